@@ -13,6 +13,7 @@ use plait_store::Options;
 use rand::prelude::*;
 use tempfile::tempdir;
 
+use crate::power;
 use crate::rig::{LANE, Rig, flip, lane, options, segments, span, spans};
 
 const BLOCK: usize = 4000;
@@ -183,6 +184,33 @@ fn a_crash_may_leave_the_old_files_the_new_and_a_draft() {
     rig.free(&freed, u64::MAX);
     rig.check(&batches, &freed);
     assert!(used(dir.path()) <= needed * 11 / 10);
+}
+
+/// Segments become packs, packs are rewritten, and small packs are joined.
+#[test]
+fn a_power_loss_at_any_step_of_freeing_loses_nothing() {
+    let (dir, batches, options) = (tempdir().unwrap(), small_files(24), || options(SEGMENT / 8));
+    Rig::open(dir.path(), options()).write(&batches);
+    for share in [0.4, 0.8, 1.0] {
+        let (mut rig, freed) = (Rig::open(dir.path(), options()), at_random(&batches, share));
+        let images = power::losses_during(dir.path(), || _ = rig.free(&freed, u64::MAX));
+        let has_draft =
+            |image: &power::Image| image.keys().any(|name| name.extension() == Some("draft".as_ref()));
+        assert!(images.iter().any(has_draft), "no sync of a pack was seen");
+        for image in images {
+            let dir = tempdir().unwrap();
+            power::restore(&image, dir.path());
+            let mut rig = Rig::open(dir.path(), options());
+            assert_eq!(rig.held(), spans(&batches), "{:?}", image.keys());
+            for (found, batch) in rig.ship(0..spans(&batches).end()).iter().zip(&batches) {
+                assert_eq!(found.outline().index, batch.outline().index);
+                for block in blocks(batch).filter(|block| !freed.covers(block)) {
+                    assert_eq!(found.remains().read(&block), batch.remains().read(&block));
+                    assert_eq!(rig.block(block.clone()), batch.remains().read(&block));
+                }
+            }
+        }
+    }
 }
 
 #[test]

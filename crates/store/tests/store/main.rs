@@ -6,6 +6,7 @@ mod format;
 mod free;
 mod model;
 mod policy;
+mod power;
 mod registers;
 mod rig;
 mod writes;
