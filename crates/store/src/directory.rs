@@ -101,9 +101,10 @@ impl Directory {
             }
         }
         self.write(IDENTITY_DRAFT, &format!("plait\nformat {FORMAT}\nnode {node}\n")).map_err(failed)?;
+        // No later start syncs the parent.
+        sync(&self.path.join("..")).map_err(failed)?;
         fs::rename(self.path.join(IDENTITY_DRAFT), self.path.join(IDENTITY)).map_err(failed)?;
-        sync(&self.path).map_err(failed)?;
-        sync(&self.path.join("..")).map_err(failed)
+        sync(&self.path).map_err(failed)
     }
 
     fn read(&self, name: &str) -> Result<Option<String>, Error> {

@@ -37,7 +37,8 @@ fn recover_lane(lane: &Lane) -> Result<(), Error> {
     directory::sync(&lane.dir).map_err(failed)
 }
 
-/// Returns what `segment` holds below `limit`, and deletes it if that is nothing.
+/// Returns what `segment` holds below `limit`, and deletes it if that is nothing. Bytes that the disk refuses to
+/// read are not held, but stay: the fault may pass, and a start after a power cut may find no other copy.
 fn recover_segment(lane: LaneId, segment: &Segment, limit: Offset) -> io::Result<Ranges> {
     let (start, mark) = (segment.start, segment.mark());
     let metadata = segment.metadata()?;
@@ -47,20 +48,23 @@ fn recover_segment(lane: LaneId, segment: &Segment, limit: Offset) -> io::Result
     let end = limit.min(start + metadata.len());
     // A file that ends before its mark was truncated, so the mark is void.
     let trusted = if mark <= end { mark } else { start };
-    let mut held = Ranges::default();
+    let (mut held, mut had_errors) = (Ranges::default(), false);
     if trusted < end {
         let file = segment.open()?;
         file.sync_data().map_err(directory::failed_sync)?;
-        held = scan::sound(lane, segment, &iter::once(trusted..end).collect(), scan::AT_ONCE)?;
+        scan::Survey { sound: held, had_errors } =
+            scan::survey(lane, segment, &iter::once(trusted..end).collect(), scan::AT_ONCE)?;
         let sound_end = held.end().max(trusted);
-        if sound_end < end {
+        if had_errors {
+            tracing::warn!(path = ?segment.path(), "cannot read all of a segment");
+        } else if sound_end < end {
             tracing::info!(%lane, from = sound_end, bytes = end - sound_end, "trimming a torn tail");
             file.set_len(sound_end - start)?;
             file.sync_data().map_err(directory::failed_sync)?;
         }
     }
     held.insert(start..trusted);
-    if held.is_empty() {
+    if held.is_empty() && !had_errors {
         fs::remove_file(segment.path())?;
     } else if let Err(error) = segment.rename(|| held.run_from(start))
         && !is_shortage(&error)

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use plait_model::access::Policy;
 use plait_model::disk::{Outcome, Recovered};
 use plait_model::{Cut, Topology, codec, retained::Pledge};
+use rustix::fs::{Advice, fadvise};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::directory::failed_sync;
@@ -127,6 +128,9 @@ impl<T: Stored> Register<T> {
 impl Slot {
     fn open<T: Stored>(path: &Path) -> io::Result<(Self, Option<(u64, T)>)> {
         let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        file.sync_data().map_err(failed_sync)?;
+        // Pages whose sync failed in an earlier process pass for clean, so only the disk's word counts.
+        fadvise(&file, 0, None, Advice::DontNeed)?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
         let stored = bytes.split_first_chunk().and_then(|(len, rest)| {

@@ -21,9 +21,20 @@ pub const AT_ONCE: Pace<'static> = &|_| Ok(());
 
 /// The sound batches within `ranges`, each of which starts at a batch boundary.
 pub fn sound(lane: LaneId, segment: &Segment, ranges: &Ranges, pace: Pace) -> io::Result<Ranges> {
+    survey(lane, segment, ranges, pace).map(|survey| survey.sound)
+}
+
+pub struct Survey {
+    pub sound: Ranges,
+    /// Whether the disk refused a read. It may give those bytes another time.
+    pub had_errors: bool,
+}
+
+pub fn survey(lane: LaneId, segment: &Segment, ranges: &Ranges, pace: Pace) -> io::Result<Survey> {
     let file = segment.open_uncached()?;
     let file_end = segment.start + file.metadata()?.len();
-    let mut reader = Reader { file, base: segment.start, window: Bytes::new(), window_start: 0, pace };
+    let mut reader =
+        Reader { file, base: segment.start, window: Bytes::new(), window_start: 0, pace, had_errors: false };
     let mut sound = Ranges::default();
     for range in ranges.iter() {
         let (mut at, end) = (range.start, range.end.min(file_end));
@@ -45,7 +56,7 @@ pub fn sound(lane: LaneId, segment: &Segment, ranges: &Ranges, pace: Pace) -> io
             }
         }
     }
-    Ok(sound)
+    Ok(Survey { sound, had_errors: reader.had_errors })
 }
 
 struct Reader<'a> {
@@ -56,6 +67,7 @@ struct Reader<'a> {
     /// The window's position in the file.
     window_start: u64,
     pace: Pace<'a>,
+    had_errors: bool,
 }
 
 impl Reader<'_> {
@@ -85,9 +97,12 @@ impl Reader<'_> {
         Ok(())
     }
 
-    fn try_read(&self, buffer: &mut [u8], position: u64) -> io::Result<usize> {
+    fn try_read(&mut self, buffer: &mut [u8], position: u64) -> io::Result<usize> {
         match self.file.read_at(buffer, position) {
-            Err(error) if is_bad_media(&error) => Ok(0),
+            Err(error) if is_bad_media(&error) => {
+                self.had_errors = true;
+                Ok(0)
+            }
             result => result,
         }
     }
