@@ -1,6 +1,7 @@
 """Measures the one-machine table of docs/performance.md, and prints a line for each figure.
 
-It needs a release build and 50 GB free in DIR. `bench/plots.py` draws from the output of `--json`.
+It needs 50 GB free in DIR, SeaweedFS's `weed`, and `cargo build --release --bins --example seaweedfs`.
+`bench/plots.py` draws from the output of `--json`.
 """
 
 import argparse
@@ -16,6 +17,7 @@ from typing import Any
 
 Figure = dict[str, Any]
 
+RELEASE = Path(__file__).parents[1] / "target/release"
 COPIES = 6
 # Each size's mean bytes, and the rates among which its fresh rate is sought.
 SIZES = {
@@ -40,11 +42,17 @@ ROWS = {
     "files": 15,
 }
 
-STEPS = ["limit", *SIZES, *ROWS]
+STEPS = ["limit", "seaweedfs", *SIZES, *ROWS]
 
 
 def figure(what: str, value: float, unit: str = "") -> Figure:
     return {"what": what, "value": value, "unit": unit}
+
+
+def figures_of(*command: object) -> list[Figure]:
+    return [
+        json.loads(line) for line in subprocess.check_output(list(map(str, command)), text=True).splitlines()
+    ]
 
 
 class Bench:
@@ -55,8 +63,7 @@ class Bench:
         self.limits: dict[str, float] = {}
 
     def run(self, *words: object) -> list[Figure]:
-        command = [self.args.plait, "bench", *map(str, words), "--json"]
-        return [json.loads(line) for line in subprocess.check_output(command, text=True).splitlines()]
+        return figures_of(self.args.plait, "bench", *words, "--json")
 
     def rest(self) -> None:
         """Lets the disk get over the gigabytes that it has just taken and freed."""
@@ -67,6 +74,11 @@ class Bench:
         figures = self.run("limit", self.args.dir, "--seconds", self.args.seconds)
         rates = [each["value"] * 1e6 for each in figures if each["unit"] == "MB/s"]
         self.limits = dict(zip(["burst", "sustained", "slowest second's"], rates, strict=False))
+        self.rest()
+        return figures
+
+    def seaweedfs(self) -> list[Figure]:
+        figures = figures_of(RELEASE / "examples/seaweedfs", self.args.dir, "--weed", self.args.weed)
         self.rest()
         return figures
 
@@ -118,7 +130,12 @@ class Bench:
             os.sync()
 
     def step(self, name: str) -> Iterator[Figure]:
-        yield from self.limit() if name == "limit" else self.search(name) if name in SIZES else self.row(name)
+        if name in SIZES:
+            yield from self.search(name)
+        elif name in ROWS:
+            yield from self.row(name)
+        else:
+            yield from self.limit() if name == "limit" else self.seaweedfs()
 
 
 def main() -> None:
@@ -126,7 +143,8 @@ def main() -> None:
     cli.add_argument("dir", type=Path, help="a folder on the disk to measure")
     cli.add_argument("--only", dest="steps", nargs="+", choices=STEPS, default=STEPS, help="the steps to run")
     cli.add_argument("--json", action="store_true", help="print JSON, with the whole report of each hand-off")
-    cli.add_argument("--plait", type=Path, default=Path(__file__).parents[1] / "target/release/plait")
+    cli.add_argument("--plait", type=Path, default=RELEASE / "plait")
+    cli.add_argument("--weed", default="weed", help="SeaweedFS's program")
     cli.add_argument("--writers", type=int, default=600, help="writers in each hand-off")
     cli.add_argument(
         "--seconds", type=int, default=30, help="the length of the limit and of each try at a rate"

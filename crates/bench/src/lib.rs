@@ -10,7 +10,7 @@ pub mod limit;
 pub mod noise;
 mod pool;
 pub mod table;
-mod usage;
+pub mod usage;
 
 pub use figure::Figure;
 pub use interrupt::interruptible;

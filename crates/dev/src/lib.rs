@@ -3,7 +3,7 @@
 mod cluster;
 mod daemon;
 mod options;
-mod ports;
+pub mod ports;
 mod program;
 mod ready;
 pub mod wan;

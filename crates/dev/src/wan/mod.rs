@@ -17,7 +17,7 @@ use plait_model::codec;
 use serde::{Deserialize, Serialize};
 
 pub use plan::{Partition, Plan, Throttle};
-pub use server::serve;
+pub use server::{delay, serve};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 

@@ -94,6 +94,18 @@ fn conditions(plan: &Plan, topology: &Topology, from: NodeId, to: NodeId) -> Con
     }
 }
 
+/// Carries connections from `address` to `target` over a link of their own, for as long as the runtime lasts.
+pub fn delay(address: SocketAddr, target: SocketAddr, round_trip: Duration) -> Result<()> {
+    let conditions =
+        watch::Sender::new(Conditions { delay: round_trip / 2, rate: None, shared: false, blocked: false });
+    let listener = listen(address)?;
+    tokio::spawn(async move {
+        let way = || Way { link: Arc::default(), conditions: conditions.subscribe() };
+        carry(listener, target.to_string(), [way(), way()]).await
+    });
+    Ok(())
+}
+
 async fn carry(listener: TcpListener, target: String, ways: [Way; 2]) {
     loop {
         tokio::spawn(relay::relay(accept(&listener).await, target.clone(), ways.clone()));
