@@ -269,3 +269,36 @@ fn sessions_open_one_after_another_at_an_empty_site_that_cannot_catch_up() {
         join(open(sim, node(1, 0)), later).await;
     });
 }
+
+#[test]
+fn a_new_site_that_hears_another_but_gets_none_of_its_data_serves_without_it() {
+    case(&[THREE], async |sim| {
+        publish(sim, node(0, 0), "far", "data").await;
+        sim.world().lose(|from, to, it| from.site != to.site && matches!(it, Message::Shipped { .. }));
+        sim.add_site(THREE).await;
+        let client = open(sim, node(1, 0)).await;
+        client.put("near", "data").await.unwrap();
+        assert_eq!(text(&client, "near").await.unwrap(), "data");
+    });
+}
+
+/// Only the session's write in the second lane depends on the put, and that lane is lost too.
+#[test]
+fn the_bytes_of_a_rename_that_outlives_its_site_are_listed_as_missing() {
+    case(&[THREE, THREE], async |sim| {
+        sim.world().lose(|from, to, it| {
+            from.site != to.site && matches!(it, Message::Shipped { run, .. } if run.lane.author().number < 2)
+        });
+        publish(sim, node(0, 0), "f", "data").await;
+        let client = open(sim, node(0, 1)).await;
+        assert_eq!(text(&client, "f").await.unwrap(), "data");
+        client.put("note", "seen").await.unwrap();
+        client.reset();
+        client.rename("f", "g").await.unwrap();
+        assert_eq!(client.home(), Some(node(0, 2)));
+        sim.sleep(ms(500)).await;
+        sim.world().destroy_site(SiteId(0));
+        sim.settle().await;
+        assert!(matches!(open(sim, node(1, 0)).await.get("g").await, Err(plait_client::Error::Lost(_))));
+    });
+}

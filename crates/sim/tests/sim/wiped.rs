@@ -68,6 +68,22 @@ fn a_session_waits_for_as_long_as_the_other_site_is_out_of_reach() {
 }
 
 #[test]
+fn a_wiped_site_that_hears_another_shows_nothing_until_its_data_comes() {
+    for writer in [node(0, 0), node(1, 0)] {
+        case(&[THREE, THREE], async move |sim| {
+            publish(sim, writer, "f", "data").await;
+            sees(sim, &open(sim, node(0, 0)).await, "f", "data").await;
+            sim.sleep(ms(500)).await;
+            let backlog = sim.world().lose(|_, _, it| matches!(it, Message::Shipped { .. }));
+            wipe_first_site(sim);
+            assert!(matches!(open(sim, node(0, 1)).await.get("f").await, Err(Error::Unavailable(_))));
+            sim.world().heal([backlog]);
+            assert_eq!(read(sim, node(0, 1), "f").await.unwrap(), "data");
+        });
+    }
+}
+
+#[test]
 fn a_session_whose_unflushed_write_is_gone_ends_and_others_go_on() {
     case_with_loss(async |sim| {
         let (writer, bystander) = (veteran(sim).await, veteran(sim).await);

@@ -2,9 +2,12 @@
 
 use plait_model::retained::Claim;
 use plait_model::snapshot::Snapshot;
-use plait_model::{Change, Container, Deps, Piece};
+use plait_model::{Change, Container, Deps, LaneId, LogId, Piece, Position};
 
 use crate::wire::client::Op;
+
+/// No lane has this log, so a cut takes it as far as the lane itself.
+const WHOLE_LANE: LogId = 0;
 
 /// What must not have been reclaimed for `op` to be taken.
 pub fn claim_of(op: &Op) -> Claim {
@@ -14,6 +17,17 @@ pub fn claim_of(op: &Op) -> Claim {
         claim.stage(block.lane, block.offset);
     }
     claim
+}
+
+/// Makes `op`, which goes into `lane`, wait for the bytes that it names in other lanes. It follows from them
+/// anyway, but perhaps only through a record that is declared lost, and then nothing would miss them.
+pub fn depend_on_bytes(op: &mut Op, lane: LaneId) {
+    let blocks = op.edits.iter().flat_map(|edit| edit.change.pieces()).filter_map(Piece::block);
+    let positions = blocks
+        .filter(|block| block.lane != lane)
+        .map(|block| Position { lane: block.lane, log: WHOLE_LANE, end: block.range().end })
+        .collect();
+    op.deps.merge(Deps { positions, whole: None });
 }
 
 /// Fills in the records of an operation on the snapshots of `container`, or says what is wrong with it.

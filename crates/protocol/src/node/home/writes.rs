@@ -236,6 +236,7 @@ fn append(
         let completed = borrowing::complete_snapshot(&log.container, &mut op, log.mid_change);
         completed.map_err(|reason| Refusal::anywhere(Error::Invalid(reason)))?;
     }
+    borrowing::depend_on_bytes(&mut op, author.lane);
     author.append(cx, log, op).map_err(Refusal::anywhere)?;
     if !claim.is_empty() {
         borrowers.note(cx, claim, author.last_batch());

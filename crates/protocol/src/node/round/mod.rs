@@ -1,6 +1,7 @@
 //! Rounds: how a site agrees on nothing, and still gives every session a closed, published cut.
 
 mod balance;
+mod catch_up;
 mod census;
 mod closure;
 pub mod cutter;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use plait_model::{Cut, NodeId, SiteId};
 
+use super::catch_up::{self, CatchUp};
 use super::roster::Roster;
 use crate::node::context::Context;
 use crate::node::cuts::descends;
@@ -17,8 +18,6 @@ use crate::{Now, ms};
 const UNREACHABLE_AFTER: Duration = ms(2000);
 /// Digests go to any node of a site whose cutter has been silent this long.
 const SEEK_AFTER: Duration = ms(500);
-/// How long a wholly empty site waits to hear from another before it serves without it.
-const CATCH_UP_GRACE: Duration = ms(3000);
 const MOST_UNCOVERED: usize = 64;
 
 #[derive(Default)]
@@ -33,7 +32,7 @@ pub struct OtherSite {
     /// The step up to which it has ours.
     acknowledged: u64,
     pub cut: Arc<Cut>,
-    first_cut: Option<Arc<Cut>>,
+    catch_up: Option<CatchUp>,
     /// Its cuts that ours does not cover yet, with when each arrived.
     pub uncovered: VecDeque<(Now, Arc<Cut>)>,
     /// When the newest that ours covers arrived.
@@ -107,18 +106,22 @@ impl Sites {
             });
         }
         other.uncovered.push_back((cx.now, digest.cut.clone()));
-        other.first_cut.get_or_insert_with(|| digest.cut.clone());
+        other.catch_up.get_or_insert_with(|| CatchUp::to(digest.cut.clone()));
         Arc::make_mut(&mut other.cut).join(&digest.cut);
     }
 
-    /// Whether `cut` has what each reachable site had when this cutter first heard from it.
-    pub fn is_caught_up(&self, cx: &Context, cut: &Cut) -> bool {
-        cx.other_sites().all(|site| {
-            match self.others.get(&site.id).and_then(|other| other.first_cut.as_ref()) {
-                Some(theirs) => cut.covers(theirs) || !self.is_reachable(cx.now, site.id),
-                None => cx.now > self.since + CATCH_UP_GRACE,
+    /// Whether a wholly empty site that has got to `cut` need wait for no other.
+    pub fn is_caught_up(&mut self, cx: &Context, cut: &Cut) -> bool {
+        let awaited = cx.other_sites().filter(|site| {
+            let reachable = self.is_reachable(cx.now, site.id);
+            match self.others.get_mut(&site.id) {
+                Some(OtherSite { catch_up: Some(catch_up), reminder, .. }) => {
+                    catch_up.goes_on(cx, cut, reminder.is_some()) && reachable
+                }
+                _ => cx.now <= self.since + catch_up::GRACE,
             }
-        })
+        });
+        awaited.count() == 0
     }
 
     /// Gives `cut` the names of forgotten cuts that it covers, since sessions know their views by name.
