@@ -70,6 +70,7 @@ pub struct Reads {
 
 impl Reads {
     pub fn begin(&mut self, cx: &mut Context, voter: &Voter, mut reading: Box<Reading>) {
+        reading.since = cx.now;
         let own = caller::all_on(reading.caller.0);
         let waiting = self.parked.range(own.clone()).chain(self.subscribed.range(own));
         let weight = reading.weight + waiting.map(|(_, other)| other.weight).sum::<usize>();
