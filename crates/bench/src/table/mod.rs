@@ -2,6 +2,7 @@
 
 mod batching;
 mod burst;
+mod bystanders;
 mod churn;
 mod compression;
 mod fresh;

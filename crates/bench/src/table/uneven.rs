@@ -1,52 +1,17 @@
-//! Uneven traffic. Each row also shows what it does to a bystander, during and afterwards.
+//! Uneven traffic. Each row also shows what it does to bystanders, during and afterwards.
 
-use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use plait_client::{Session, Write};
 use tokio::time::sleep;
 
+use super::bystanders;
 use super::rig::Rig;
 use super::site::{Files, Site, count, timed};
 use crate::Latency;
 
 const PATIENCE: Duration = Duration::from_secs(600);
-
-/// Runs `work` at Arden in a new cluster. A bystander there puts and gets a file of its own throughout.
-async fn beside_bystander(rig: &Rig<'_>, work: impl AsyncFnOnce(&Site, &Site) -> Result<()>) -> Result<()> {
-    let cluster = rig.three_sites()?;
-    let (arden, brisk) = (cluster.site("arden")?, cluster.site("brisk")?);
-    let (session, number) = (arden.connect().await?, Cell::new(0));
-    let watch_over = async |phase: std::pin::Pin<&mut dyn Future<Output = Result<()>>>| {
-        let (mut calls, files) = (Latency::default(), Files { dir: "bystander", ..Files::SMALL });
-        let calling = async {
-            loop {
-                let (began, number) = (Instant::now(), number.replace(number.get() + 1));
-                files.put(&session, number..number + 1).await?;
-                files.get_verified(session.clone(), number).await?;
-                calls.record(began.elapsed());
-                sleep(Duration::from_millis(2)).await;
-            }
-        };
-        tokio::select! { ended = phase => ended, failed = calling => failed }.map(|()| calls.ms(0.99))
-    };
-    let rest = async || {
-        sleep(rig.time() / 4).await;
-        Ok(())
-    };
-    let before = watch_over(std::pin::pin!(rest())).await?;
-    let memory = cluster.node_mib()?;
-    let during = watch_over(std::pin::pin!(work(&arden, &brisk))).await?;
-    rest().await?;
-    let after = watch_over(std::pin::pin!(rest())).await?;
-    for (when, p99) in [("before", before), ("during", during), ("after", after)] {
-        rig.say(format!("  a bystander's put and get, p99 {when}"), p99, "ms")?;
-    }
-    rig.say(format!("  growth of node memory, from {memory} MiB"), cluster.node_mib()? - memory, "MiB")?;
-    let view = session.view().await?.view().map(ToString::to_string).unwrap_or_default();
-    rig.say("  a cut's string afterwards", view.len() as f64, "bytes")
-}
 
 pub async fn hot_read(rig: &Rig<'_>) -> Result<()> {
     let read = async |site: &Site, _: &Site| {
@@ -56,7 +21,7 @@ pub async fn hot_read(rig: &Rig<'_>) -> Result<()> {
         let rate = gets.count() as f64 / rig.time().as_secs_f64();
         rig.say(format!("one file read by {readers} sessions"), rate, "/s")
     };
-    beside_bystander(rig, read).await
+    bystanders::beside(rig, read).await
 }
 
 pub async fn hot_append(rig: &Rig<'_>) -> Result<()> {
@@ -79,7 +44,7 @@ pub async fn hot_append(rig: &Rig<'_>) -> Result<()> {
             "/s",
         )
     };
-    beside_bystander(rig, append).await
+    bystanders::beside(rig, append).await
 }
 
 pub async fn watchers(rig: &Rig<'_>) -> Result<()> {
@@ -114,7 +79,7 @@ pub async fn watchers(rig: &Rig<'_>) -> Result<()> {
             "ms",
         )
     };
-    beside_bystander(rig, watch).await
+    bystanders::beside(rig, watch).await
 }
 
 /// Writes each file from a session of its own, and returns how many sessions that was a second.
@@ -143,7 +108,7 @@ pub async fn short_sessions(rig: &Rig<'_>) -> Result<()> {
             "/s",
         )
     };
-    beside_bystander(rig, visit).await
+    bystanders::beside(rig, visit).await
 }
 
 pub async fn gather(rig: &Rig<'_>) -> Result<()> {
@@ -159,5 +124,5 @@ pub async fn gather(rig: &Rig<'_>) -> Result<()> {
         ensure!(count(&reader, Files::TINY.dir, true).await? == writers, "the output came before its inputs");
         rig.say("  until Brisk shows it", seconds * 1e3, "ms")
     };
-    beside_bystander(rig, gather).await
+    bystanders::beside(rig, gather).await
 }
