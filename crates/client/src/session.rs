@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use plait_model::access::SessionKey;
 use plait_model::snapshot::ContainerAt;
 use plait_model::text::Token;
-use plait_model::{Container, Cut, Deps, View};
+use plait_model::{Container, Cut, Deps, SessionId, View};
 use plait_net::config::ClientConfig;
 use plait_protocol::session::{Draft, Horizon, Lease, Past};
 use plait_protocol::wire::client::{At, Call, Read};
@@ -125,6 +125,11 @@ impl Session {
     /// Keeps `cut` readable, or else what is staged under the lease, until that is dropped.
     pub(crate) fn lease(&self, cut: Option<Arc<Cut>>) -> Lease {
         self.port().act(|machine, now| machine.lease(now, cut))
+    }
+
+    /// The session in the order keys of its writes.
+    pub fn id(&self) -> SessionId {
+        self.port().inspect(Machine::last_key).session
     }
 
     /// The view and dependencies so far, for a new session (a forked process's) to carry on from.

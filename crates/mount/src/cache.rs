@@ -75,6 +75,8 @@ struct Dir {
     /// The listing by which a name without an entry is absent.
     listed: Option<Asked>,
     written: Seq,
+    /// A listing has had the mount's operations up to here, and the entries have forgotten them.
+    settled: Seq,
     /// How often the site was asked about single names since the last listing.
     questions: u32,
 }
@@ -172,8 +174,9 @@ impl Cache {
 
     pub fn learn(&mut self, path: &Path, stat: Option<Stat>, asked: Asked) {
         self.make_room(asked.acknowledged);
+        let settled = self.dir(split(path).0).settled;
         let entry = self.entry_mut(path);
-        if entry.written <= asked.acknowledged {
+        if entry.written.max(settled) <= asked.acknowledged {
             (entry.stat, entry.asked) = (stat, Some(asked));
         }
     }
@@ -182,7 +185,10 @@ impl Cache {
         self.make_room(asked.acknowledged);
         self.taken += children.len();
         let dir = self.dir(dir.as_bytes());
-        (dir.listed, dir.questions) = (Some(asked), 0);
+        if asked.acknowledged < dir.settled {
+            return;
+        }
+        (dir.listed, dir.questions, dir.settled) = (Some(asked), 0, asked.acknowledged.min(dir.written));
         dir.entries.retain(|_, entry| entry.written > asked.acknowledged);
         for stat in children {
             let entry = Entry { stat: Some(stat.clone()), asked: Some(asked), ..Entry::default() };
@@ -263,5 +269,25 @@ impl Cache {
         if self.taken > ENTRIES {
             self.clear(acknowledged);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_late_answer_undoes_a_write_that_a_listing_has_shown() {
+        let (mut cache, at) = (Cache::default(), Instant::now());
+        let (root, path) = (Path::default(), Path::file("f").unwrap());
+        let [before, after] =
+            [0, 1].map(|acknowledged| Asked { at, horizon: Horizon::default(), acknowledged });
+        cache.write(&path, 1, cache.predict(&path, &Edit::Append(vec![1])));
+        let written = cache.entry(&path).unwrap().stat.clone();
+        cache.learn_children(&root, written.as_slice(), after);
+        cache.learn(&path, None, before);
+        assert_eq!(cache.stat(&path, after), Some(written.clone()));
+        cache.learn_children(&root, &[], before);
+        assert_eq!(cache.stat(&path, after), Some(written));
     }
 }

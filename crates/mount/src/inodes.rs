@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use fuser::Errno;
 use plait_client::{Kind, Path, Stat};
+use plait_model::SessionId;
 use rustc_hash::FxHashMap;
 
 use crate::backlog::Edit;
-use crate::errors::Result;
+use crate::errors::{Result, ensure};
 use crate::predict::{UNSTAMPED, predict};
 use crate::scratch::Scratch;
 use crate::version::Version;
@@ -24,7 +25,7 @@ pub enum Link {
 }
 
 pub struct Inode {
-    /// As last seen. Only an inode without a name answers from this.
+    /// As last seen.
     pub stat: Stat,
     pub link: Link,
     lookups: u64,
@@ -47,11 +48,11 @@ impl Inode {
         matches!(self.link, Link::Named)
     }
 
-    /// Whether `other` is an earlier file at its path, as an answer that has been overtaken can show.
-    pub fn has_replaced(&self, other: &Stat) -> bool {
-        let puts = [self.stat.lineage.put, other.lineage.put];
-        let is_earlier = other.last.is_some() && other.last < self.stat.last;
-        is_earlier && puts[0] != puts[1] && !puts.contains(&UNSTAMPED)
+    /// The version to read, unless one must be taken. None can be once the file has lost its name.
+    pub fn readable(&self) -> Result<Option<Arc<Version>>> {
+        let is_unlinked = matches!(self.link, Link::Unlinked(_));
+        let version = self.version.clone().filter(|version| is_unlinked || version.matches(&self.stat));
+        ensure(version.is_some() || self.is_named(), Errno::ESTALE).map(|()| version)
     }
 
     /// Whether someone else removed it, and no program here has it open.
@@ -75,9 +76,10 @@ impl Inode {
     }
 
     /// Whether it can stand for the file that is now at its path. An open file keeps its identity.
-    fn can_be(&self, now: &Stat) -> bool {
-        let puts = [self.stat.lineage.put, now.lineage.put];
-        let same = puts[0] == puts[1] || puts.contains(&UNSTAMPED);
+    fn can_be(&self, now: &Stat, own: SessionId) -> bool {
+        let (old, new) = (self.stat.lineage.put, now.lineage.put);
+        let is_own = new.is_some_and(|put| put.session == own);
+        let same = old == new || new == UNSTAMPED || (old == UNSTAMPED && is_own);
         self.stat.kind == now.kind && (same || self.handles == 0 || now.kind != Kind::File)
     }
 }
@@ -85,16 +87,15 @@ impl Inode {
 pub struct Inodes {
     by_number: FxHashMap<u64, Inode>,
     by_path: BTreeMap<Path, u64>,
-}
-
-impl Default for Inodes {
-    fn default() -> Self {
-        let root = Inode::new(Stat::implicit_dir(Path::default()));
-        Self { by_number: [(ROOT, root)].into_iter().collect(), by_path: [(Path::default(), ROOT)].into() }
-    }
+    own: SessionId,
 }
 
 impl Inodes {
+    pub fn new(own: SessionId) -> Self {
+        let by_number = [(ROOT, Inode::new(Stat::implicit_dir(Path::default())))].into_iter().collect();
+        Self { by_number, by_path: [(Path::default(), ROOT)].into(), own }
+    }
+
     pub fn get(&mut self, ino: u64) -> Result<&mut Inode> {
         self.by_number.get_mut(&ino).ok_or(Errno::ESTALE)
     }
@@ -111,6 +112,10 @@ impl Inodes {
 
     pub fn at(&self, path: &Path) -> Option<u64> {
         self.by_path.get(path).copied()
+    }
+
+    pub fn stat_at(&self, path: &Path) -> Option<&Stat> {
+        self.by_number.get(&self.at(path)?).map(|inode| &inode.stat)
     }
 
     /// The number that the path has or would get. It follows from the path, so it outlasts the kernel's caches.
@@ -143,13 +148,12 @@ impl Inodes {
         }
     }
 
-    /// Takes in what is now at `path`, from a question that was asked while `ino` stood for it.
+    /// Takes in what is now at `path`, from a question that was asked in the path's turn, while `ino` stood for it.
     pub fn observe(&mut self, ino: u64, path: &Path, now: Option<&Stat>) {
-        let Ok(inode) = self.get(ino) else { return };
+        let Some(inode) = self.by_number.get_mut(&ino) else { return };
         match now {
             _ if !inode.is_named() || inode.stat.path != *path => {}
-            Some(late) if inode.has_replaced(late) => {}
-            Some(now) if inode.can_be(now) => inode.stat.clone_from(now),
+            Some(now) if inode.can_be(now, self.own) => inode.stat.clone_from(now),
             // It may come back, with programs still inside.
             None if inode.stat.is_dir() => {}
             _ => self.detach(path, |_| Link::Stale),
@@ -181,6 +185,28 @@ impl Inodes {
             self.by_path.remove(&inode.stat.path);
             self.by_path.insert(path.clone(), ino);
             (inode.stat.path, inode.stat.lineage.put) = (path, UNSTAMPED);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use plait_model::OrderKey;
+
+    use super::*;
+
+    #[test]
+    fn an_open_file_that_this_mount_renamed_is_not_one_that_another_has_put_there() {
+        for (session, stays) in [(1, true), (2, false)] {
+            let (mut inodes, [from, to]) = (Inodes::new(1), ["a", "b"].map(|name| Path::file(name).unwrap()));
+            let file = |path: &Path| Stat { kind: Kind::File, ..Stat::implicit_dir(path.clone()) };
+            let (ino, inode) = inodes.remember(&file(&from));
+            inode.handles = 1;
+            inodes.rename(&from, &to);
+            let mut found = file(&to);
+            found.lineage.put = Some(OrderKey { time: 5, session });
+            inodes.observe(ino, &to, Some(&found));
+            assert_eq!(inodes.get(ino).unwrap().is_named(), stays);
         }
     }
 }

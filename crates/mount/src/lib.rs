@@ -21,6 +21,7 @@ mod replies;
 mod scratch;
 mod streams;
 mod times;
+mod turns;
 mod version;
 mod volume;
 

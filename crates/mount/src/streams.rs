@@ -2,37 +2,37 @@
 //!
 //! They only fetch bytes at views that the mount's session has fixed and already depends on.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use plait_client::{ClientConfig, Options, Session};
 
 const EXTRA: usize = 3;
 
+/// The default has no more connections.
+#[derive(Default)]
 pub struct Streams {
-    config: ClientConfig,
-    container: String,
-    options: Options,
-    opening: AtomicBool,
+    /// Taken when they are opened.
+    unopened: Mutex<Option<(ClientConfig, String, Options)>>,
     sessions: OnceLock<Vec<Session>>,
 }
 
 impl Streams {
     pub fn new(config: ClientConfig, container: String, options: Options) -> Self {
-        Self { config, container, options, opening: AtomicBool::new(false), sessions: OnceLock::new() }
+        Self { unopened: Mutex::new(Some((config, container, options))), sessions: OnceLock::new() }
     }
 
     /// The session for chunk `number`; `None` for the mount's own. The first call starts opening them.
     pub fn pick(self: &Arc<Self>, number: u64) -> Option<Session> {
-        if !self.opening.swap(true, Ordering::Relaxed) {
-            tokio::spawn(self.clone().open());
+        if let Some((config, container, options)) = self.unopened.lock().take() {
+            tokio::spawn(self.clone().open(config, container, options));
         }
         self.sessions.get()?.get(number as usize % (EXTRA + 1)).cloned()
     }
 
-    async fn open(self: Arc<Self>) {
-        let connect = |_| Session::connect_with(&self.config, &self.container, self.options.clone());
+    async fn open(self: Arc<Self>, config: ClientConfig, container: String, options: Options) {
+        let connect = |_| Session::connect_with(&config, &container, options.clone());
         let opened = join_all((0..EXTRA).map(connect)).await;
         self.sessions.get_or_init(|| opened.into_iter().flatten().collect());
     }

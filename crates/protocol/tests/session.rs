@@ -1,12 +1,12 @@
-//! What a session tells its callers of refusals and time-outs, with a node played by hand.
+//! What a session tells its callers of refusals, time-outs and what it has seen, with a node played by hand.
 
 use std::time::Duration;
 
 use plait_model::access::SessionKey;
 use plait_model::change::Payload;
-use plait_model::{Change, Path};
+use plait_model::{Change, Cut, CutName, LaneId, Path, Position, View};
 use plait_protocol::session::{Draft, Event, Past, Session};
-use plait_protocol::wire::client::{At, Call, Edit, Read, Reply, Request, Seq, Welcome};
+use plait_protocol::wire::client::{At, Call, Edit, Read, Reply, Request, Response, Seq, Value, Welcome};
 use plait_protocol::{Error, Now};
 
 const DEADLINE: Now = Duration::from_secs(30);
@@ -105,4 +105,21 @@ fn a_time_out_names_what_was_waited_for_and_blames_no_node_that_answers() {
     rig.0.tick(DEADLINE);
     let text = "time ran out waiting for a read: the session's node is connected, but has not finished it";
     assert_eq!(rig.failures(), [("read", Error::Unavailable(text.into()))]);
+}
+
+#[test]
+fn answers_from_before_a_whole_cut_that_replaces_the_dependencies_may_not_be_repeated() {
+    let mut rig = Rig::open();
+    let answer = |rig: &mut Rig, round, decided_by, view| {
+        let id = |request| if let Request::Call { id, .. } = request { Some(id) } else { None };
+        let id = std::iter::from_fn(|| rig.0.next_request()).find_map(id).unwrap();
+        let mark = Some(CutName { term: 1, round });
+        let result = Ok(Response { mark, decided_by, view, ..Value::Nothing.into() });
+        rig.0.receive(Now::ZERO, Reply::Done { id, result });
+    };
+    rig.0.call(Now::ZERO, Call::Read { at: At::Latest, read: Read::Nothing }, DEADLINE, "read");
+    answer(&mut rig, 1, (0..2000).map(|log| Position { lane: LaneId(1), log, end: 1 }).collect(), None);
+    let before = rig.0.horizon();
+    answer(&mut rig, 2, Vec::new(), Some(View { cut: Cut::default().into(), ahead: Vec::new() }));
+    assert!(before.views >= before.news && before.views < rig.0.horizon().news);
 }

@@ -44,12 +44,13 @@ impl Changes {
 }
 
 impl Volume {
+    /// The kernel keeps no file's name, so the caller has this one open or found it in the same system call.
     pub async fn getattr(&self, ino: u64) -> Result<Node> {
         let _paths = self.paths.read().await;
         // Until then a written file's mtime is not known.
         let written = self.state.lock().inodes.get(ino)?.written;
         self.stamped(written).await;
-        self.node(ino).await
+        self.node_or_last(ino).await
     }
 
     pub async fn access(&self, ino: u64, access: AccessFlags) -> Result<()> {

@@ -15,7 +15,7 @@ use rustix::fs::OFlags;
 use super::{Changes, Node, Volume};
 use crate::backlog::{Edit, Witness};
 use crate::errors::{Result, ensure};
-use crate::inodes::Link;
+use crate::inodes::{Inode, Link};
 use crate::read_ahead::ReadAhead;
 use crate::version::Version;
 
@@ -52,34 +52,15 @@ fn access_of(flags: OFlags) -> AccessFlags {
 }
 
 impl Volume {
-    fn hold(self: &Arc<Self>, ino: u64, flags: OFlags) -> Result<OpenFile> {
-        let (mut state, writes) = (self.state.lock(), access_of(flags).contains(AccessFlags::W_OK));
-        let inode = state.inodes.get(ino)?;
+    fn hold(self: &Arc<Self>, ino: u64, inode: &mut Inode, flags: OFlags) -> Result<OpenFile> {
+        let writes = access_of(flags).contains(AccessFlags::W_OK);
+        ensure(!writes || !matches!(inode.link, Link::Stale), Errno::ESTALE)?;
         if inode.writers == 0 && inode.written <= self.progress.borrow().acknowledged {
             inode.refused = None;
         }
         inode.handles += 1;
         inode.writers += u32::from(writes);
         Ok(OpenFile { volume: self.clone(), ino, writes, ahead: Mutex::default() })
-    }
-
-    /// The file must stay readable if someone else removes it. Until it is held, another program's close can
-    /// drop its version, or a look-up find it replaced. A file that is being written may never keep one.
-    async fn hold_with_version(self: &Arc<Self>, ino: u64, flags: OFlags) -> Result<OpenFile> {
-        let mut retries = 3;
-        loop {
-            self.version(ino).await?;
-            let file = self.hold(ino, flags)?;
-            let has_version = {
-                let state = &mut *self.state.lock();
-                let inode = state.inodes.get(ino)?;
-                inode.version.as_ref().is_some_and(|version| version.matches(&inode.stat))
-            };
-            if has_version || retries == 0 {
-                return Ok(file);
-            }
-            retries -= 1;
-        }
     }
 
     pub async fn create(
@@ -101,19 +82,16 @@ impl Volume {
                 .chain((mode != Kind::File.default_mode()).then_some(chmod))
                 .collect()
         };
-        let node = {
-            let state = &mut *self.state.lock();
-            ensure(!state.closed, Errno::EIO)?;
-            let mut stat = state.cache.predict(&path, &edits[0]).stat.ok_or(Errno::EIO)?;
-            stat.mode = mode;
-            let node = Self::adopt(state, stat);
-            for edit in edits {
-                self.queue(state, &path, Witness::File(node.ino), edit)?;
-            }
-            node
-        };
+        let state = &mut *self.state.lock();
+        ensure(!state.closed, Errno::EIO)?;
+        let mut stat = state.cache.predict(&path, &edits[0]).stat.ok_or(Errno::EIO)?;
+        stat.mode = mode;
+        let node = Self::adopt(state, stat);
+        for edit in edits {
+            self.queue(state, &path, Witness::File(node.ino), edit)?;
+        }
         // Creating is a write, for which `close` waits.
-        let file = self.hold(node.ino, OFlags::RDWR)?;
+        let file = self.hold(node.ino, state.inodes.get(node.ino)?, OFlags::RDWR)?;
         Ok((node, file))
     }
 
@@ -122,15 +100,12 @@ impl Volume {
         let (access, truncates) = (access_of(flags), flags.contains(OFlags::TRUNC));
         let node = self.node(ino).await?;
         self.permit(&node.stat, if truncates { access | AccessFlags::W_OK } else { access })?;
-        let file = match truncates {
-            true => self.hold(ino, OFlags::RDWR)?,
-            false if access == AccessFlags::W_OK => self.hold(ino, flags)?,
-            false => self.hold_with_version(ino, flags).await?,
+        let file = if truncates || access == AccessFlags::W_OK {
+            self.hold(ino, self.state.lock().inodes.get(ino)?, OFlags::RDWR)?
+        } else {
+            // It must stay readable if someone else removes it.
+            self.with_version(&node, |inode, _| self.hold(ino, inode, flags)).await??
         };
-        ensure(
-            !file.writes || !matches!(self.state.lock().inodes.get(ino)?.link, Link::Stale),
-            Errno::ESTALE,
-        )?;
         if truncates {
             self.change(&node, Changes { size: Some(0), ..Changes::default() }).await?;
         }
@@ -139,39 +114,46 @@ impl Volume {
 
     /// The inode's bytes as they are now, or as they were when it lost its name.
     pub(super) async fn version(&self, ino: u64) -> Result<Arc<Version>> {
-        loop {
-            let Node { stat, is_named, .. } = self.node(ino).await?;
-            let (known, written) = {
+        self.with_version(&self.node(ino).await?, |_, version| version).await
+    }
+
+    /// Calls `then` with bytes that are no older than `node`, before another program can make them go.
+    async fn with_version<T>(
+        &self,
+        node: &Node,
+        then: impl FnOnce(&mut Inode, Arc<Version>) -> T,
+    ) -> Result<T> {
+        let (ino, path, mut turn) = (node.ino, &node.stat.path, None);
+        let (size, written) = loop {
+            {
                 let state = &mut *self.state.lock();
                 let inode = state.inodes.get(ino)?;
-                let is_unlinked = matches!(inode.link, Link::Unlinked(_));
-                if let Some(version) = inode.version.as_ref().filter(|it| is_unlinked || it.matches(&stat)) {
-                    return Ok(version.clone());
+                if let Some(version) = inode.readable()? {
+                    return Ok(then(inode, version));
+                } else if turn.is_some() {
+                    break (inode.stat.size, state.cache.written(path));
                 }
-                ensure(is_named, Errno::ESTALE)?;
-                (inode.stat.lineage, state.cache.written(&stat.path))
-            };
-            let asked = self.ask_after(written).await;
-            let version = Version::take(&self.session, &stat.path, stat.size).await?.map(Arc::new);
+            }
+            turn = Some(self.turns.take(path).await);
+        };
+        let asked = self.ask_after(written).await;
+        let taken = Version::take(&self.session, path, size).await?.map(Arc::new);
 
-            let state = &mut *self.state.lock();
-            let Some(version) = version else {
-                state.cache.doubt(&stat.path);
-                continue;
-            };
-            state.cache.learn(&stat.path, Some(version.stat.clone()), asked);
-            state.inodes.observe(ino, &stat.path, Some(&version.stat));
-            let inode = state.inodes.get(ino)?;
-            if inode.is_named() && inode.stat.lineage != known && inode.has_replaced(&version.stat) {
-                continue;
-            }
-            if inode.is_named() && inode.written <= asked.acknowledged {
-                inode.version = Some(version.clone());
-            }
-            if inode.is_named() || inode.version.is_none() {
-                return Ok(version);
-            }
+        let state = &mut *self.state.lock();
+        match &taken {
+            Some(version) => state.cache.learn(path, Some(version.stat.clone()), asked),
+            None => state.cache.doubt(path),
         }
+        state.inodes.observe(ino, path, taken.as_ref().map(|version| &version.stat));
+        let inode = state.inodes.get(ino)?;
+        let version = match taken.filter(|_| inode.is_named()) {
+            Some(version) => {
+                inode.version = (inode.written <= asked.acknowledged).then(|| version.clone());
+                version
+            }
+            None => inode.readable()?.ok_or(Errno::ESTALE)?,
+        };
+        Ok(then(inode, version))
     }
 
     pub async fn readlink(&self, ino: u64) -> Result<Bytes> {

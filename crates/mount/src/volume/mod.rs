@@ -8,6 +8,8 @@ mod listing;
 mod names;
 mod pump;
 mod space;
+#[cfg(test)]
+mod tests;
 mod xattrs;
 
 use std::ffi::OsStr;
@@ -30,6 +32,7 @@ use crate::cache::{Asked, Cache, split};
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::{Inodes, ROOT};
 use crate::streams::Streams;
+use crate::turns::Turns;
 
 /// The longest name that can be made. Longer ones that other interfaces made can be used.
 pub const NAME: usize = 255;
@@ -57,6 +60,7 @@ pub struct Volume {
     checks_modes: bool,
     /// Held shared while an inode's path is in use, and alone while paths change under open files.
     paths: Arc<RwLock<()>>,
+    turns: Turns,
     queued: Notify,
     progress: watch::Sender<Progress>,
 }
@@ -72,7 +76,7 @@ impl Volume {
     pub fn new(session: Session, streams: Streams, private: bool) -> Self {
         let state = State {
             cache: Cache::default(),
-            inodes: Inodes::default(),
+            inodes: Inodes::new(session.id()),
             last_used: Instant::now(),
             backlog: Backlog::default(),
             refusal: None,
@@ -85,6 +89,7 @@ impl Volume {
             used: Notify::new(),
             checks_modes: private && !rustix::process::geteuid().is_root(),
             paths: Arc::default(),
+            turns: Turns::default(),
             queued: Notify::new(),
             progress: watch::Sender::default(),
         }
@@ -136,20 +141,46 @@ impl Volume {
         Ok(inode.is_named().then(|| inode.stat.path.clone()))
     }
 
-    /// The inode's present state. `ESTALE` makes the kernel resolve the caller's path afresh.
+    /// Brings the inode at `path` up to date, and in the same step gives `then` what is there.
+    async fn look<T>(&self, path: &Path, then: impl FnOnce(&mut Inodes, Option<Stat>) -> T) -> Result<T> {
+        if let Some(found) = self.cached(path) {
+            let inodes = &mut self.state.lock().inodes;
+            if inodes.stat_at(path) == found.as_ref() {
+                return Ok(then(inodes, found));
+            }
+        }
+        let mut turn = self.turns.take(path).await;
+        if let Some(found) = turn.shared() {
+            return Ok(then(&mut self.state.lock().inodes, found));
+        }
+        let (asked, known) = (Instant::now(), self.state.lock().inodes.at(path));
+        let found = self.stat(path).await?;
+        turn.share(asked, found.clone());
+        let inodes = &mut self.state.lock().inodes;
+        if let Some(ino) = known {
+            inodes.observe(ino, path, found.as_ref());
+        }
+        Ok(then(inodes, found))
+    }
+
+    /// The inode's present state, or its last one if it is a file that has lost its name.
+    async fn node_or_last(&self, ino: u64) -> Result<Node> {
+        let describe = |inodes: &mut Inodes, found: Option<Stat>| {
+            let inode = inodes.get(ino)?;
+            let is_named = inode.is_named();
+            let is_missing = if is_named { found.is_none() } else { inode.is_gone() && inode.stat.is_dir() };
+            ensure(!is_missing, Errno::ESTALE).map(|()| Node { ino, stat: inode.stat.clone(), is_named })
+        };
+        match self.path_of(ino)? {
+            Some(path) => self.look(&path, describe).await?,
+            None => describe(&mut self.state.lock().inodes, None),
+        }
+    }
+
+    /// The state of an inode that is to be used. `ESTALE` makes the kernel resolve the caller's path afresh.
     async fn node(&self, ino: u64) -> Result<Node> {
-        let mut found = None;
-        if let Some(path) = self.path_of(ino)? {
-            found = self.stat(&path).await?;
-            self.state.lock().inodes.observe(ino, &path, found.as_ref());
-        }
-        let mut state = self.state.lock();
-        let inode = state.inodes.get(ino)?;
-        match found {
-            found if inode.is_named() => Ok(Node { ino, stat: found.ok_or(Errno::ESTALE)?, is_named: true }),
-            _ if inode.is_gone() => Err(Errno::ESTALE),
-            _ => Ok(Node { ino, stat: inode.stat.clone(), is_named: false }),
-        }
+        let node = self.node_or_last(ino).await?;
+        ensure(node.is_named || !self.state.lock().inodes.get(ino)?.is_gone(), Errno::ESTALE).map(|()| node)
     }
 
     /// The directory `parent`, if the caller may use it so, and the path of `name` in it.

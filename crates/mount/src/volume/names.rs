@@ -9,7 +9,7 @@ use plait_client::{Attrs, Kind, Path, Stat};
 use super::{NAME, Node, State, Volume};
 use crate::backlog::{Edit, Witness};
 use crate::errors::{Result, ensure, errno};
-use crate::inodes::Link;
+use crate::inodes::{Inodes, Link};
 
 impl Volume {
     /// Also says whether it is a file at rest: not open, and with no write under way.
@@ -27,16 +27,11 @@ impl Volume {
 
     /// Counts as one of the kernel's references.
     pub(super) async fn node_at(&self, path: &Path) -> Result<Option<Node>> {
-        let known = self.state.lock().inodes.at(path);
-        let stat = self.stat(path).await?;
-        let inodes = &mut self.state.lock().inodes;
-        if let Some(ino) = known {
-            inodes.observe(ino, path, stat.as_ref());
-        }
-        Ok(stat.map(|stat| {
-            let (ino, inode) = inodes.remember(&stat);
-            Node { ino, stat: inode.stat.clone(), is_named: true }
-        }))
+        let remember = |inodes: &mut Inodes, found: Option<Stat>| {
+            let (ino, inode) = inodes.remember(&found?);
+            Some(Node { ino, stat: inode.stat.clone(), is_named: true })
+        };
+        self.look(path, remember).await
     }
 
     /// The path for a new name, which the kernel has just found to be free.

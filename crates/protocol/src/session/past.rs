@@ -135,6 +135,8 @@ impl Past {
 
     /// Depends on `cut`, one that the session has read at, in place of the positions in it.
     pub(super) fn collapse(&mut self, cut: Arc<Cut>) {
+        // Nothing in the cut will count as seen for the first time.
+        self.horizon.news = self.horizon.views;
         self.pending.retain(|&(lane, log), &mut end| !cut.contains(Position { lane, log, end }));
         self.pending.shrink_to_fit();
         let mut deps = Deps { positions: Vec::new(), whole: self.pending_whole.take() };
