@@ -49,5 +49,8 @@ is told `EIO` while its data stays queued.
   alternating runs at a load of 60 on 32 cores.
 - A stat could not tell a file from the one renamed over it, so an open file would have changed in mid-read.
   Stats now carry the put that made the file and a hash of its writes.
+- Answers to overlapping questions come from views in any order. Comparing their order keys missed absent files, appends and
+  inodes made in between: a test that answers four programs in random order still read backward by seed 471. Questions about
+  one path now take turns, and 600,000 such runs are clean. Asking again when overtaken was not built, since it can starve a reader.
 - Directory times that follow their entries were left out. Storing them makes each directory a record that all its
   writers change, and keeping them in one mount makes an mtime differ between sites.

@@ -13,11 +13,12 @@ use tokio::sync::OwnedMutexGuard;
 
 /// When the last turn's question was asked, and what it found.
 type LastAnswer = Option<(Instant, Option<Stat>)>;
+type Queue = Arc<tokio::sync::Mutex<LastAnswer>>;
 
 #[derive(Default)]
 pub struct Turns {
     /// The paths for which a call has the turn or waits, and how many calls.
-    queues: Mutex<FxHashMap<Path, (usize, Arc<tokio::sync::Mutex<LastAnswer>>)>>,
+    queues: Mutex<FxHashMap<Path, (usize, Queue)>>,
 }
 
 pub struct Turn<'a> {
