@@ -9,14 +9,23 @@ import plait
 import pytest
 from harness import PATIENCE, Cluster, Load, eventually, noise, paths, run
 
-# Every sync fails once the file named by FAIL_SYNCS exists.
-FAILING_SYNCS = b"""
+FAULTS = b"""
+#define _GNU_SOURCE
 #include <errno.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-int fdatasync(int fd) {
-    return access(getenv("FAIL_SYNCS"), F_OK) ? syscall(SYS_fdatasync, fd) : (errno = EIO, -1);
+#define TRIGGERED (!access(getenv("FAULT_TRIGGER"), F_OK))
+"""
+SYNCS = b"int fdatasync(int fd) { return TRIGGERED ? (errno = EIO, -1) : syscall(SYS_fdatasync, fd); }"
+SEGMENT_READS = b"""
+ssize_t pread64(int fd, void *into, size_t len, off_t at) {
+    char link[32], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", fd);
+    int fails = TRIGGERED && readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".seg");
+    return fails ? (errno = EIO, -1) : syscall(SYS_pread64, fd, into, len, at);
 }
 """
 
@@ -60,13 +69,13 @@ def test_a_full_disk_refuses_writes_serves_reads_and_recovers_without_a_restart(
 
 
 @contextlib.contextmanager
-def syncs_failing_on(trigger):
-    """The syncs of processes started meanwhile fail whenever the file `trigger` exists."""
-    library = trigger.with_name("syncs.so")
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAILING_SYNCS, check=True)
+def failing_on(trigger, calls):
+    """These calls of processes started meanwhile fail whenever the file `trigger` exists."""
+    library = trigger.with_name("faults.so")
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAULTS + calls, check=True)
     with pytest.MonkeyPatch.context() as environment:
         environment.setenv("LD_PRELOAD", str(library))
-        environment.setenv("FAIL_SYNCS", str(trigger))
+        environment.setenv("FAULT_TRIGGER", str(trigger))
         yield
 
 
@@ -74,7 +83,7 @@ def test_a_sync_that_fails_during_a_start_is_not_forgotten_by_the_next(new_clust
     cluster = new_cluster("--sites=arden")
     cluster.dev("stop", "arden-1")
     (trigger := tmp_path / "fail").touch()
-    with syncs_failing_on(trigger):
+    with failing_on(trigger, SYNCS):
         run("dev", "start", cluster.dir, "arden-1", code=1)
     assert b"out of service" in run("dev", "start", cluster.dir, "arden-1", code=1).stderr
 
@@ -82,7 +91,7 @@ def test_a_sync_that_fails_during_a_start_is_not_forgotten_by_the_next(new_clust
 def test_a_failed_sync_takes_the_node_out_of_service_until_its_disk_is_emptied(new_cluster, tmp_path):
     cluster, trigger = new_cluster("--sites=arden"), tmp_path / "fail"
     cluster.dev("stop", "arden-1")
-    with syncs_failing_on(trigger):
+    with failing_on(trigger, SYNCS):
         cluster.dev("start", "arden-1")
 
     def up():
@@ -98,6 +107,20 @@ def test_a_failed_sync_takes_the_node_out_of_service_until_its_disk_is_emptied(n
         cluster.dev("start", "arden-1")
         eventually(up, "the emptied node to serve")
     load.verify(cluster.connect("arden", "load"))
+
+
+def test_a_start_destroys_nothing_that_the_disk_fails_to_read(new_cluster, tmp_path):
+    cluster = new_cluster("--sites=arden", "--nodes=2")
+    with cluster.connect("arden") as session:
+        session.put("kept", data := noise(50_000))
+    cluster.kill(*cluster.nodes())
+    (trigger := tmp_path / "fail").touch()
+    with failing_on(trigger, SEGMENT_READS):
+        for node in cluster.nodes():
+            cluster.dev("start", node)
+    cluster.kill(*cluster.nodes())
+    cluster.dev("up")
+    assert cluster.connect("arden").get("kept") == data
 
 
 def flip_a_bit(cluster, node, data):
