@@ -1,5 +1,6 @@
 //! Histograms of durations that can be stored and added up.
 
+use std::iter::Sum;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
@@ -41,6 +42,14 @@ impl Latency {
     /// In milliseconds; zero if nothing was recorded.
     pub fn ms(&self, quantile: f64) -> f64 {
         self.0.value_at_quantile(quantile) as f64 / 1000.0
+    }
+}
+
+impl Sum for Latency {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        let mut sum = Self::default();
+        parts.for_each(|part| sum.add(&part));
+        sum
     }
 }
 

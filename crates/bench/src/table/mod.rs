@@ -12,6 +12,7 @@ mod reclaim;
 mod rig;
 mod site;
 mod soak;
+mod stragglers;
 mod thin;
 mod uneven;
 
@@ -111,15 +112,15 @@ async fn measure(rig: &Rig<'_>, row: Row) -> Result<()> {
         Row::Fresh => fresh::search(rig, Size::Small).await.map(drop),
         Row::FreshMixed => fresh::search(rig, Size::Mixed).await.map(drop),
         Row::Visibility => fresh::visibility(rig).await,
-        Row::Stopped => fresh::stopped(rig).await,
-        Row::Crawl => fresh::crawl(rig).await,
-        Row::Flapping => fresh::flapping(rig).await,
+        Row::Stopped => stragglers::stopped(rig).await,
+        Row::Crawl => stragglers::crawl(rig).await,
+        Row::Flapping => stragglers::flapping(rig).await,
         Row::Hog => thin::hogs(rig).await,
         Row::ThinLink => thin::bursts(rig, false).await,
         Row::CappedLink => thin::bursts(rig, true).await,
         Row::BurstHog => burst::compare(rig, "a hog", 1).await,
         Row::BurstAll => burst::compare(rig, "100 writers", 100).await,
-        Row::Failover => fresh::failover(rig).await,
+        Row::Failover => stragglers::failover(rig).await,
         Row::Gets => operations::gets(rig).await,
         Row::Lone => operations::lone(rig).await,
         Row::Operations => operations::each(rig).await,

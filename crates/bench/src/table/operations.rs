@@ -1,17 +1,14 @@
 //! The rows that time single operations of the Rust client.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use futures::{TryStreamExt, future::try_join_all};
 use plait_client::{Session, Write};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::rig::Rig;
-use super::site::{Files, any_below, count, repeat, timed};
+use super::site::{Files, PATIENCE, any_below, count, repeat, timed};
 use crate::{Latency, limit, noise};
 
-const PATIENCE: Duration = Duration::from_secs(600);
 const SMALL: Files = Files::SMALL;
 
 /// Each site writes a third of the files, and has a third of the readers, who read the other two thirds.
@@ -34,8 +31,7 @@ pub async fn gets(rig: &Rig<'_>) -> Result<()> {
         let remote = move || (first + third + any_below(2 * third)) % files;
         site.hammer(64, rig.time(), move |session| SMALL.get_verified(session, remote()))
     });
-    let mut gets = Latency::default();
-    try_join_all(reading).await?.iter().for_each(|each| gets.add(each));
+    let gets: Latency = try_join_all(reading).await?.into_iter().sum();
     let what = format!("verified 4k gets over {files} files, 192 readers");
     rig.say(what, gets.count() as f64 / rig.time().as_secs_f64(), "/s")?;
     rig.say("  p99", gets.ms(0.99), "ms")?;

@@ -10,6 +10,8 @@ use plait_client::{ClientConfig, Session};
 use crate::{Latency, Pool, noise};
 
 pub const CONTAINER: &str = "bench";
+/// How long a row waits for something that must happen.
+pub const PATIENCE: Duration = Duration::from_secs(600);
 
 /// Numbered files, whose names and bytes follow from their numbers.
 #[derive(Clone, Copy)]
@@ -94,9 +96,7 @@ impl Site {
         call: impl Fn(Session) -> F + Copy + Send + Sync + 'static,
     ) -> Result<Latency> {
         let repeating = |session: Session, _| repeat(time, move |_| call(session.clone()));
-        let mut sum = Latency::default();
-        self.with_each(&self.sessions(count).await?, repeating).await?.iter().for_each(|each| sum.add(each));
-        Ok(sum)
+        Ok(self.with_each(&self.sessions(count).await?, repeating).await?.into_iter().sum())
     }
 }
 

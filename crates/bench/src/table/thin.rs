@@ -10,14 +10,13 @@ use tokio::time::{interval, sleep, sleep_until, timeout};
 
 use super::fresh::{compare, disturbed, load};
 use super::rig::{Rig, Scratch};
-use super::site::{Files, Site, count, timed};
+use super::site::{Files, PATIENCE, Site, count, timed};
 use crate::handoff::Size;
 use crate::{Latency, noise};
 
 const LINK_MBIT: u32 = 40;
 const LINK_BYTES: f64 = LINK_MBIT as f64 * 125e3;
 const HOG_WRITE: usize = 256 << 10;
-const PATIENCE: Duration = Duration::from_secs(600);
 const LIGHT_WRITERS: u64 = 30;
 const LIGHT_PACE: Duration = Duration::from_millis(500);
 

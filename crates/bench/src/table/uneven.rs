@@ -8,10 +8,8 @@ use tokio::time::sleep;
 
 use super::bystanders;
 use super::rig::Rig;
-use super::site::{Files, Site, count, timed};
+use super::site::{Files, PATIENCE, Site, count, timed};
 use crate::Latency;
-
-const PATIENCE: Duration = Duration::from_secs(600);
 
 pub async fn hot_read(rig: &Rig<'_>) -> Result<()> {
     let read = async |site: &Site, _: &Site| {
@@ -71,8 +69,7 @@ pub async fn watchers(rig: &Rig<'_>) -> Result<()> {
             }
             Ok(writer.sync().await?)
         };
-        let mut lags = Latency::default();
-        tokio::try_join!(watching, writing)?.0.iter().for_each(|each| lags.add(each));
+        let lags: Latency = tokio::try_join!(watching, writing)?.0.into_iter().sum();
         rig.say(
             format!("{} watchers of 100 new files a second: lag p99", sessions.len()),
             lags.ms(0.99),
