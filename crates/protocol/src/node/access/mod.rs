@@ -8,6 +8,8 @@ mod counter;
 mod gossip;
 mod needs;
 mod quota;
+mod replies;
+mod requests;
 mod vouchers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,29 +27,17 @@ use self::client::Client;
 use self::counter::Counter;
 use self::gossip::Gossip;
 use self::needs::Need;
-use self::quota::{Accounts, Decision};
-use self::vouchers::Signer;
+use self::quota::Accounts;
 use super::caller::{self, Caller};
 use super::context::Context;
 use super::home::Home;
-use super::io::{ConnId, Output, Principal};
+use super::io::{ConnId, Principal};
 use super::pace::Every;
-use super::refusal::Refusal;
 use super::round::voter::Voter;
+use crate::ms;
 use crate::wire::access::Notice;
-use crate::wire::client::{Op, Reply, Request, Response, Value};
+use crate::wire::client::Reply;
 use crate::wire::peer::{RequestId, Unanswered};
-use crate::{Error, ms};
-
-/// What the guard makes of a request.
-enum Verdict {
-    Pass(Request),
-    Hold(Request),
-    /// The operation is refused in its turn.
-    Refuse(Op, Refusal),
-    End(Error),
-    Handled,
-}
 
 /// What is left to do when a call is answered.
 enum Sequel {
@@ -132,167 +122,6 @@ impl Guard {
         Some(client)
     }
 
-    pub fn request(
-        &mut self,
-        cx: &mut Context,
-        voter: &mut Voter,
-        home: &mut Home,
-        conn: ConnId,
-        request: Request,
-    ) {
-        match self.clients.get_mut(&conn) {
-            Some(client) if !client.held.is_empty() => client.held.push_back(request),
-            _ => drop(self.pass(cx, voter, home, conn, request)),
-        }
-    }
-
-    /// False if the request has to wait, and is now the first that is held.
-    fn pass(
-        &mut self,
-        cx: &mut Context,
-        voter: &mut Voter,
-        home: &mut Home,
-        conn: ConnId,
-        request: Request,
-    ) -> bool {
-        match self.judge(cx, voter, conn, request) {
-            Verdict::Pass(request) => home.request(cx, voter, conn, request),
-            Verdict::Hold(request) => {
-                if let Some(client) = self.clients.get_mut(&conn) {
-                    client.held.push_front(request);
-                }
-                self.holding.insert(conn);
-                return false;
-            }
-            Verdict::Refuse(op, refusal) => {
-                if let Some(client) = self.clients.get_mut(&conn) {
-                    client.discarding = true;
-                }
-                home.refuse(cx, conn, op, refusal);
-            }
-            Verdict::End(error) => {
-                self.remove(cx, conn);
-                cx.reply(conn, Reply::Rejected(error));
-                home.disconnected(conn);
-            }
-            Verdict::Handled => {}
-        }
-        true
-    }
-
-    fn judge(&mut self, cx: &mut Context, voter: &Voter, conn: ConnId, request: Request) -> Verdict {
-        let Some(client) = self.clients.get_mut(&conn) else { return Verdict::Handled };
-        let policy = &*self.gossip.policy;
-        let Some(container) = client.session.as_ref().map(|session| session.container.clone()) else {
-            let ready =
-                self.gossip.is_informed(cx.now) && !(client.is_limited() && policy.secrets.is_empty());
-            return match &request {
-                Request::Hello(_) if !ready => Verdict::Hold(request),
-                Request::Hello(hello) => match client.greet(cx, policy, voter.clock(cx), hello) {
-                    Ok(()) => Verdict::Pass(request),
-                    Err(reason) => Verdict::End(client.deny(cx, reason)),
-                },
-                Request::Ping => Verdict::Pass(request),
-                _ => Verdict::End(Error::Invalid("a connection starts with one greeting".into())),
-            };
-        };
-        match request {
-            Request::Write(_) if client.discarding => Verdict::Handled,
-            Request::Write(op) => {
-                if let Err(reason) = client.check_op(policy, &op) {
-                    return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason)));
-                } else if client.is_untimely(cx, self.clock, &op) {
-                    let error = Error::Invalid("the operation's time is ahead of the site's".into());
-                    return Verdict::Refuse(op, Refusal::here(error));
-                }
-                let decide =
-                    |quota| self.accounts.decide(cx, voter, (&container, quota), &mut client.spender, &op);
-                match policy.quota(&container).map_or(Decision::Admit, decide) {
-                    Decision::Admit => {
-                        client.admitted(cx, &op);
-                        Verdict::Pass(Request::Write(op))
-                    }
-                    Decision::Wait => Verdict::Hold(Request::Write(op)),
-                    Decision::Refuse(error) => Verdict::Refuse(op, Refusal::anywhere(error)),
-                }
-            }
-            Request::Call { id, basis, call } => {
-                if let Err(reason) = client.check(needs::of_call(&call)) {
-                    let error = client.deny(cx, reason);
-                    cx.finish((conn, id), Err(error));
-                    return Verdict::Handled;
-                }
-                if let Some(act) = audit::act_of(&call, policy) {
-                    // An id that is used twice must not hide the first act.
-                    if let Some(Sequel::Record(act)) = self.sequels.insert((conn, id), Sequel::Record(act)) {
-                        client.audit(cx, AuditEvent::Admin { act, error: None });
-                    }
-                } else if client.is_limited() && needs::gives_layout(&call) {
-                    self.sequels.insert((conn, id), Sequel::Vouch);
-                }
-                let state = (&mut self.gossip, &mut self.accounts);
-                let call = self.calls.take(cx, voter, state, ((conn, id), &container), call);
-                call.map_or(Verdict::Handled, |call| Verdict::Pass(Request::Call { id, basis, call }))
-            }
-            Request::Resume => {
-                client.discarding = false;
-                Verdict::Pass(request)
-            }
-            Request::Cancel(id) => {
-                self.sequels
-                    .extract_if((conn, id)..=(conn, id), |_, it| matches!(it, Sequel::Vouch))
-                    .for_each(drop);
-                Verdict::Pass(request)
-            }
-            Request::Lease(..) if client.check(Need::Read).is_err() => Verdict::Handled,
-            Request::Hello(_) | Request::Lease(..) | Request::Ping => Verdict::Pass(request),
-        }
-    }
-
-    /// Sees the replies among the node's outputs, just before they leave.
-    pub fn outgoing(&mut self, cx: &mut Context) {
-        let mut outputs = std::mem::take(&mut cx.outputs);
-        for output in &mut outputs {
-            if let Output::Reply(conn, reply) = output {
-                self.reply(cx, *conn, reply);
-            }
-        }
-        outputs.append(&mut cx.outputs);
-        cx.outputs = outputs;
-    }
-
-    fn reply(&mut self, cx: &mut Context, conn: ConnId, reply: &mut Reply) {
-        let Some(client) = self.clients.get_mut(&conn) else { return };
-        let Some(container) = client.session.as_ref().map(|session| &session.container) else { return };
-        let signer = || Signer::new(&self.gossip.policy, self.clock, container);
-        match reply {
-            Reply::Acked { seq, position, staged, vouchers, .. } => {
-                if let Some(signer) = (!staged.is_empty() && client.is_limited()).then(signer).flatten() {
-                    vouchers.extend(staged.iter().flat_map(|&(_, piece)| signer.vouch(&[piece])));
-                }
-                self.accounts.acknowledged(container, &mut client.spender, *seq, *position);
-            }
-            Reply::Refused { .. } => {
-                client.discarding = true;
-                self.accounts.release(container, &mut client.spender);
-            }
-            Reply::Done { result: Ok(Response { value: Value::Status(status), .. }), .. } => {
-                client.redact(status)
-            }
-            Reply::Done { id, result } => match (self.sequels.remove(&(conn, *id)), result) {
-                (Some(Sequel::Vouch), Ok(response)) => {
-                    if let Some(signer) = signer() {
-                        signer.vouch_for_layouts(&mut response.value);
-                    }
-                }
-                (Some(Sequel::Record(act)), result) => client
-                    .audit(cx, AuditEvent::Admin { act, error: result.as_ref().err().map(Error::to_string) }),
-                _ => {}
-            },
-            _ => {}
-        }
-    }
-
     pub fn receive(&mut self, cx: &mut Context, voter: &Voter, from: NodeId, notice: Notice) {
         match notice {
             Notice::Compare { start, digest } => return self.gossip.compare(cx, from, start, digest),
@@ -349,9 +178,7 @@ impl Guard {
         self.clock = voter.clock(cx);
         self.end_lapsed(cx, home);
         for conn in std::mem::take(&mut self.holding) {
-            while let Some(request) = self.clients.get_mut(&conn).and_then(|client| client.held.pop_front())
-                && self.pass(cx, voter, home, conn, request)
-            {}
+            self.release(cx, voter, home, conn);
         }
         self.accounts.advance(cx, voter);
         self.calls.advance(cx, &self.gossip, &self.accounts);

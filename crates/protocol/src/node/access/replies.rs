@@ -1,0 +1,55 @@
+//! What the guard does with replies: it adds vouchers, settles quotas, redacts, and records outcomes.
+
+use super::audit::AuditEvent;
+use super::vouchers::Signer;
+use super::{Guard, Sequel};
+use crate::Error;
+use crate::node::context::Context;
+use crate::node::io::{ConnId, Output};
+use crate::wire::client::{Reply, Response, Value};
+
+impl Guard {
+    /// Sees the replies among the node's outputs, just before they leave.
+    pub fn outgoing(&mut self, cx: &mut Context) {
+        let mut outputs = std::mem::take(&mut cx.outputs);
+        for output in &mut outputs {
+            if let Output::Reply(conn, reply) = output {
+                self.reply(cx, *conn, reply);
+            }
+        }
+        outputs.append(&mut cx.outputs);
+        cx.outputs = outputs;
+    }
+
+    fn reply(&mut self, cx: &mut Context, conn: ConnId, reply: &mut Reply) {
+        let Some(client) = self.clients.get_mut(&conn) else { return };
+        let Some(container) = client.session.as_ref().map(|session| &session.container) else { return };
+        let signer = || Signer::new(&self.gossip.policy, self.clock, container);
+        match reply {
+            Reply::Acked { seq, position, staged, vouchers, .. } => {
+                if let Some(signer) = (!staged.is_empty() && client.is_limited()).then(signer).flatten() {
+                    vouchers.extend(staged.iter().flat_map(|&(_, piece)| signer.vouch(&[piece])));
+                }
+                self.accounts.acknowledged(container, &mut client.spender, *seq, *position);
+            }
+            Reply::Refused { .. } => {
+                client.discarding = true;
+                self.accounts.release(container, &mut client.spender);
+            }
+            Reply::Done { result: Ok(Response { value: Value::Status(status), .. }), .. } => {
+                client.redact(status)
+            }
+            Reply::Done { id, result } => match (self.sequels.remove(&(conn, *id)), result) {
+                (Some(Sequel::Vouch), Ok(response)) => {
+                    if let Some(signer) = signer() {
+                        signer.vouch_for_layouts(&mut response.value);
+                    }
+                }
+                (Some(Sequel::Record(act)), result) => client
+                    .audit(cx, AuditEvent::Admin { act, error: result.as_ref().err().map(Error::to_string) }),
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+}

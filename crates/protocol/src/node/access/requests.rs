@@ -1,0 +1,137 @@
+//! What the guard does with a client's requests: it passes each on, holds it or refuses it.
+
+use super::audit::{self, AuditEvent};
+use super::needs::{self, Need};
+use super::quota::Decision;
+use super::{Guard, Sequel};
+use crate::Error;
+use crate::node::context::Context;
+use crate::node::home::Home;
+use crate::node::io::ConnId;
+use crate::node::refusal::Refusal;
+use crate::node::round::voter::Voter;
+use crate::wire::client::{Op, Reply, Request};
+
+/// What the guard makes of a request.
+enum Verdict {
+    Pass(Request),
+    Hold(Request),
+    /// The operation is refused in its turn.
+    Refuse(Op, Refusal),
+    End(Error),
+    Handled,
+}
+
+impl Guard {
+    pub fn request(
+        &mut self,
+        cx: &mut Context,
+        voter: &mut Voter,
+        home: &mut Home,
+        conn: ConnId,
+        request: Request,
+    ) {
+        let Some(client) = self.clients.get_mut(&conn) else { return };
+        client.held.push_back(request);
+        if client.held.len() == 1 {
+            self.release(cx, voter, home, conn);
+        }
+    }
+
+    /// Passes on the connection's requests, up to the first that has to wait.
+    pub(super) fn release(&mut self, cx: &mut Context, voter: &mut Voter, home: &mut Home, conn: ConnId) {
+        while let Some(request) = self.clients.get_mut(&conn).and_then(|client| client.held.pop_front()) {
+            match self.judge(cx, voter, conn, request) {
+                Verdict::Pass(request) => home.request(cx, voter, conn, request),
+                Verdict::Hold(request) => {
+                    if let Some(client) = self.clients.get_mut(&conn) {
+                        client.held.push_front(request);
+                    }
+                    self.holding.insert(conn);
+                    return;
+                }
+                Verdict::Refuse(op, refusal) => {
+                    if let Some(client) = self.clients.get_mut(&conn) {
+                        client.discarding = true;
+                    }
+                    home.refuse(cx, conn, op, refusal);
+                }
+                Verdict::End(error) => {
+                    self.remove(cx, conn);
+                    cx.reply(conn, Reply::Rejected(error));
+                    home.disconnected(conn);
+                }
+                Verdict::Handled => {}
+            }
+        }
+    }
+
+    fn judge(&mut self, cx: &mut Context, voter: &Voter, conn: ConnId, request: Request) -> Verdict {
+        let Some(client) = self.clients.get_mut(&conn) else { return Verdict::Handled };
+        let policy = &*self.gossip.policy;
+        let Some(container) = client.session.as_ref().map(|session| session.container.clone()) else {
+            let ready =
+                self.gossip.is_informed(cx.now) && !(client.is_limited() && policy.secrets.is_empty());
+            return match &request {
+                Request::Hello(_) if !ready => Verdict::Hold(request),
+                Request::Hello(hello) => match client.greet(cx, policy, voter.clock(cx), hello) {
+                    Ok(()) => Verdict::Pass(request),
+                    Err(reason) => Verdict::End(client.deny(cx, reason)),
+                },
+                Request::Ping => Verdict::Pass(request),
+                _ => Verdict::End(Error::Invalid("a connection starts with one greeting".into())),
+            };
+        };
+        match request {
+            Request::Write(_) if client.discarding => Verdict::Handled,
+            Request::Write(op) => {
+                if let Err(reason) = client.check_op(policy, &op) {
+                    return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason)));
+                } else if client.is_untimely(cx, self.clock, &op) {
+                    let error = Error::Invalid("the operation's time is ahead of the site's".into());
+                    return Verdict::Refuse(op, Refusal::here(error));
+                }
+                let decide =
+                    |quota| self.accounts.decide(cx, voter, (&container, quota), &mut client.spender, &op);
+                match policy.quota(&container).map_or(Decision::Admit, decide) {
+                    Decision::Admit => {
+                        client.admitted(cx, &op);
+                        Verdict::Pass(Request::Write(op))
+                    }
+                    Decision::Wait => Verdict::Hold(Request::Write(op)),
+                    Decision::Refuse(error) => Verdict::Refuse(op, Refusal::anywhere(error)),
+                }
+            }
+            Request::Call { id, basis, call } => {
+                if let Err(reason) = client.check(needs::of_call(&call)) {
+                    let error = client.deny(cx, reason);
+                    cx.finish((conn, id), Err(error));
+                    return Verdict::Handled;
+                }
+                if let Some(act) = audit::act_of(&call, policy) {
+                    // An id that is used twice must not hide the first act.
+                    if let Some(Sequel::Record(act)) = self.sequels.insert((conn, id), Sequel::Record(act)) {
+                        client.audit(cx, AuditEvent::Admin { act, error: None });
+                    }
+                } else if client.is_limited() && needs::gives_layout(&call) {
+                    self.sequels.insert((conn, id), Sequel::Vouch);
+                }
+                let state = (&mut self.gossip, &mut self.accounts);
+                let call = self.calls.take(cx, voter, state, ((conn, id), &container), call);
+                call.map_or(Verdict::Handled, |call| Verdict::Pass(Request::Call { id, basis, call }))
+            }
+            Request::Resume => {
+                client.discarding = false;
+                Verdict::Pass(request)
+            }
+            Request::Cancel(id) => {
+                self.sequels
+                    .extract_if((conn, id)..=(conn, id), |_, it| matches!(it, Sequel::Vouch))
+                    .for_each(drop);
+                Verdict::Pass(request)
+            }
+            Request::Lease(..) if client.check(Need::Read).is_err() => Verdict::Handled,
+            Request::Hello(_) | Request::Lease(..) | Request::Ping => Verdict::Pass(request),
+        }
+    }
+}
