@@ -121,25 +121,35 @@ impl Topology {
         self.lost.iter().find(|lost| lost.lane == lane && lost.range.contains(&offset))
     }
 
-    /// Refuses a next version that would take back what the cluster has already acted on.
+    /// Refuses a topology that cannot be the next version.
     pub fn check_successor(&self, new: &Topology) -> Result<(), String> {
         new.check()?;
         if new.version <= self.version {
             return Err(format!("the cluster's topology is already at version {}", self.version));
-        } else if !new.lost.starts_with(&self.lost) || new.lost.iter().any(|lost| lost.range.is_empty()) {
+        }
+        self.check_kept_by(new)
+    }
+
+    /// Refuses a topology that forgets or takes back something that is for good.
+    pub fn check_kept_by(&self, new: &Topology) -> Result<(), String> {
+        if !new.lost.starts_with(&self.lost) || new.lost.iter().any(|lost| lost.range.is_empty()) {
             return Err("a range that was declared lost stays lost, and is not empty".into());
         }
-        let removed = |member: &Member| member.state == MemberState::Removed;
-        for site in &self.sites {
-            let name = &site.name;
-            let kept = new.site(site.id).filter(|kept| kept.name == *name && kept.retired >= site.retired);
-            let kept = kept.ok_or(format!("site {name} must stay listed, and cannot return once retired"))?;
-            for member @ Member { number, .. } in &site.nodes {
-                if !kept.nodes.iter().any(|it| it.number == *number && removed(it) >= removed(member)) {
-                    return Err(format!(
-                        "node {name}-{number} must stay listed, and cannot return once removed"
-                    ));
-                }
+        for site @ Site { name, .. } in &self.sites {
+            let kept = new.site(site.id).filter(|kept| kept.name == *name);
+            let kept = kept.ok_or(format!("site {name} must keep its entry, name and id"))?;
+            if site.retired && !kept.retired {
+                return Err(format!("site {name} is retired for good; add it again under a new name"));
+            }
+            for Member { number, state, .. } in &site.nodes {
+                let flaw = match kept.nodes.iter().find(|member| member.number == *number) {
+                    None => "must keep its entry; `plait admin remove` removes a node",
+                    Some(member) if *state == MemberState::Removed && member.state != *state => {
+                        "is removed for good; add it again as a new node"
+                    }
+                    Some(_) => continue,
+                };
+                return Err(format!("{name}-{number} {flaw}"));
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! What one topology changes in another, in words.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Error, Result};
 use plait_model::Topology;
 use plait_model::topology::{MemberState, Site};
 
@@ -13,17 +13,15 @@ pub struct Change {
 
 /// Fails if `new` forgets or takes back something that is for good.
 pub fn between(old: &Topology, new: &Topology) -> Result<Vec<Change>> {
+    old.check_kept_by(new).map_err(Error::msg)?;
     let mut changes = Vec::new();
     let mut note = |risky, text| changes.push(Change { text, risky });
-    for was in &old.sites {
-        let site = new.site(was.id).filter(|site| site.name == was.name);
-        let site = site.with_context(|| format!("site {} must keep its entry, name and id", was.name))?;
-        within_site(was, site, &mut note)?;
+    for site in &new.sites {
+        match old.site(site.id) {
+            Some(was) => within_site(was, site, &mut note),
+            None => note(false, format!("add site {} with {} nodes", site.name, site.nodes.len())),
+        }
     }
-    for site in new.sites.iter().filter(|site| old.site(site.id).is_none()) {
-        note(false, format!("add site {} with {} nodes", site.name, site.nodes.len()));
-    }
-    ensure!(old.lost.iter().all(|lost| new.lost.contains(lost)), "a range that was declared lost stays lost");
     for lost in new.lost.iter().filter(|lost| !old.lost.contains(lost)) {
         note(true, format!("declare {:?} of lane {} lost", lost.range, lost.lane));
     }
@@ -55,9 +53,8 @@ fn between_sites(old: &Topology, new: &Topology, note: &mut impl FnMut(String)) 
     }
 }
 
-fn within_site(was: &Site, site: &Site, note: &mut impl FnMut(bool, String)) -> Result<()> {
+fn within_site(was: &Site, site: &Site, note: &mut impl FnMut(bool, String)) {
     let name = &site.name;
-    ensure!(site.retired || !was.retired, "site {name} is retired for good; add it again under a new name");
     if site.retired != was.retired {
         note(true, format!("retire site {name}"));
     }
@@ -67,16 +64,13 @@ fn within_site(was: &Site, site: &Site, note: &mut impl FnMut(bool, String)) -> 
     if site.remote_copies != was.remote_copies {
         note(false, format!("set remote_copies at {name} to {}", site.remote_copies));
     }
-    for old in &was.nodes {
-        let node = format!("{name}-{}", old.number);
-        let new = site.nodes.iter().find(|new| new.number == old.number);
-        let new =
-            new.with_context(|| format!("{node} must keep its entry; `plait admin remove` removes a node"))?;
+    for new in &site.nodes {
+        let node = format!("{name}-{}", new.number);
+        let Some(old) = was.nodes.iter().find(|old| old.number == new.number) else {
+            note(false, format!("add {node} at {}", new.address));
+            continue;
+        };
         if new.state != old.state {
-            ensure!(
-                old.state != MemberState::Removed,
-                "{node} is removed for good; add it again as a new node"
-            );
             let verb = match new.state {
                 MemberState::Active => "stop draining",
                 MemberState::Draining => "drain",
@@ -88,10 +82,6 @@ fn within_site(was: &Site, site: &Site, note: &mut impl FnMut(bool, String)) -> 
             note(false, format!("move {node} to {} on machine {:?}", new.address, new.machine));
         }
     }
-    for new in site.nodes.iter().filter(|new| was.nodes.iter().all(|old| old.number != new.number)) {
-        note(false, format!("add {name}-{} at {}", new.number, new.address));
-    }
-    Ok(())
 }
 
 #[cfg(test)]
