@@ -86,3 +86,15 @@ def test_a_mount_reports_the_quota_and_gives_edquot(cluster, container, tmp_path
             os.unlink(folder / name)
         eventually(lambda: room() == (8 * MIB, 8 * MIB, 100, 100), "df to show the room")
         write("third", 4 * MIB)
+
+
+def test_a_new_file_that_was_refused_goes_on_giving_edquot(cluster, container, arden, tmp_path):
+    limit(cluster, container, "--files", "1")
+    arden.put("only", b"")
+    with mounted(cluster, "arden", container, tmp_path / "mount", code=1) as folder:
+        file = os.open(folder / "new", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+        for call, *args in ((os.fsync,), (os.write, b"x"), (os.setxattr, "user.a", b""), (os.close,)):
+            os.fstat(file)
+            with pytest.raises(OSError) as refusal:
+                call(file, *args)
+            assert refusal.value.errno == errno.EDQUOT

@@ -60,9 +60,11 @@ impl Inode {
         matches!(self.link, Link::Stale) && self.handles == 0 && self.version.is_none()
     }
 
-    /// Changes a file that has no name, which nobody else will see.
+    /// Changes a file that has no name, which nobody else will see. A new one has none if the site refused it.
     pub fn edit_nameless(&mut self, edit: Edit) -> Result<()> {
-        let Link::Unlinked(scratch) = &mut self.link else { return Err(Errno::ESTALE) };
+        let Link::Unlinked(scratch) = &mut self.link else {
+            return Err(self.refused.unwrap_or(Errno::ESTALE));
+        };
         match &edit {
             Edit::Append(data) => scratch.write(self.stat.size, data)?,
             Edit::WriteAt(offset, data) => scratch.write(*offset, data)?,
