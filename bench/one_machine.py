@@ -6,6 +6,7 @@ It needs 50 GB free in DIR, SeaweedFS's `weed`, and `cargo build --release --bin
 
 import argparse
 import json
+import mmap
 import os
 import subprocess
 import sys
@@ -42,7 +43,7 @@ ROWS = {
     "files": 15,
 }
 
-STEPS = ["limit", "seaweedfs", *SIZES, *ROWS]
+STEPS = ["warm-up", "limit", "seaweedfs", *SIZES, *ROWS]
 
 
 def figure(what: str, value: float, unit: str = "") -> Figure:
@@ -53,6 +54,13 @@ def figures_of(*command: object) -> list[Figure]:
     return [
         json.loads(line) for line in subprocess.check_output(list(map(str, command)), text=True).splitlines()
     ]
+
+
+def warm_up() -> list[Figure]:
+    """Touches half of the memory. A new virtual machine's first use of a page costs a fault at its host."""
+    began, size = time.monotonic(), os.sysconf("SC_PHYS_PAGES") // 2 * mmap.PAGESIZE
+    mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE).close()
+    return [figure("touching half of the memory", round(time.monotonic() - began, 1), "s")]
 
 
 class Bench:
@@ -135,7 +143,7 @@ class Bench:
         elif name in ROWS:
             yield from self.row(name)
         else:
-            yield from self.limit() if name == "limit" else self.seaweedfs()
+            yield from {"warm-up": warm_up, "limit": self.limit, "seaweedfs": self.seaweedfs}[name]()
 
 
 def main() -> None:

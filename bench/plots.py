@@ -6,11 +6,13 @@ dot and the line joins their medians.
 
 import argparse
 import json
+import math
 import re
 import statistics
 import sys
 from collections import defaultdict
 from collections.abc import Callable
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -79,6 +81,10 @@ def batching(figures: Figures, sheet: Figure) -> None:
     for axes, what in zip(sheet.subplots(1, 2), ["syncs", "WAN messages"], strict=True):
         points = series(figures, rf"{what} per write at (\d+)/s", "batching")
         draw(axes, points, "writes a second", f"{what} per write")
+        # A share of the fresh rate may lie too near the next for both to have a label.
+        places = sorted(points)
+        apart = [place for place, after in pairwise([*places, math.inf]) if after > 2.5 * place]
+        axes.set_xticks(apart, [ticker.EngFormatter(sep="")(place) for place in apart])
         values = [value for runs in points.values() for value in runs]
         axes.set_ylim(min(values) / 2, max(values) * 2)
         axes.set_yscale("log", subs=[])
