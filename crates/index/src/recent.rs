@@ -193,6 +193,20 @@ impl Recent {
         while log.bytes > self.budget && log.forget_oldest(self.budget).is_some() {}
     }
 
+    /// No watcher may start from below the floor.
+    pub fn forget_below(&self, floor: &Cut) {
+        let is_passed = |log: &Log| {
+            let lane = log.order.front()?;
+            Some(log.lanes.get(lane)?.touches.front()?.ends().1 <= floor.lanes.get(lane)?.lowest())
+        };
+        // The lock is let go at each step, for writes and watchers.
+        while let mut log = self.log.lock()
+            && is_passed(&log) == Some(true)
+        {
+            log.forget_oldest(self.budget);
+        }
+    }
+
     /// `None` if the log does not reach back to `since`.
     pub fn difference(&self, since: &Cut, view: &View) -> Option<Arc<Difference>> {
         let is_same = |kept: &&Arc<Difference>| kept.view == *view && kept.since == *since;

@@ -190,6 +190,7 @@ impl Replica {
         if !self.covers(&horizon.clone().into()) || !retained.follows(&self.pruned.by()) {
             return Ok(None);
         }
+        self.recent.forget_below(&retained.floor);
         let pass = Pass::over(&*self.table, Judge::new(retained, lost), listed, self.tuning.listed_blocks)?;
         let had_dead = pass.is_worth_pruning();
         if had_dead {

@@ -64,8 +64,15 @@ pub async fn appends(rig: &Rig<'_>) -> Result<()> {
 }
 
 pub async fn folder(rig: &Rig<'_>) -> Result<()> {
+    for files in [1_000_000, 3_000_000, 10_000_000] {
+        folder_of(rig, rig.shrunk(files)).await?;
+    }
+    Ok(())
+}
+
+async fn folder_of(rig: &Rig<'_>, files: u64) -> Result<()> {
     const DIR: &str = "tiny/0";
-    let (cluster, files) = (rig.one_site()?, rig.shrunk(10_000_000));
+    let cluster = rig.one_site()?;
     let site = cluster.site("arden")?;
     site.fill(Files { folders: 1, ..Files::TINY }, 0..files, 24).await?;
     let (session, before) = (site.connect().await?, cluster.node_mib()?);

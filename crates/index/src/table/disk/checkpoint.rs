@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use plait_model::codec;
 
-use super::run::{EXTENSION, FileInfo, Run, Shelf};
+use super::file::FileInfo;
+use super::run::{EXTENSION, Run, Shelf};
 use crate::error::{Error, Result};
 use crate::table::Frontier;
 

@@ -93,12 +93,9 @@ impl Engine {
 
     /// All rows, read past the cache.
     pub fn read_through(&self) -> Result<Merge> {
-        // No merge can commit, and delete a file, until all are open.
-        let stored = self.stored.lock();
         let layers = self.layers();
         let runs = layers.runs.iter().map(|run| run.read_through().map(Source::Run));
         let mut sources = runs.collect::<Result<_>>()?;
-        drop(stored);
         for buffer in layers.sealed.iter().chain([&layers.buffer]) {
             buffer.seek(&[], END, None, &mut sources);
         }
@@ -214,7 +211,7 @@ impl Engine {
         *stored = next;
         drop((layers, stored));
         remove(merged);
-        merged.iter().for_each(|run| self.shelf.forget_filters(run));
+        merged.iter().for_each(|run| self.shelf.forget(run));
         Ok(())
     }
 

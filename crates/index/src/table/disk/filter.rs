@@ -30,7 +30,7 @@ impl Probe {
         })
     }
 
-    pub fn may_be_in(self, page: &[u8; PAGE]) -> bool {
+    pub fn may_be_in(self, page: &[u8]) -> bool {
         self.bits().all(|(byte, mask)| page[byte] & mask != 0)
     }
 }

@@ -4,6 +4,7 @@
 mod buffer;
 mod checkpoint;
 mod engine;
+mod file;
 mod filter;
 mod merge;
 mod pack;

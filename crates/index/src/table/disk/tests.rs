@@ -40,21 +40,23 @@ fn sweep(table: &DiskTable) {
 }
 
 #[test]
-fn a_sweep_caches_nothing() {
+fn listings_and_sweeps_cache_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let table = stored(dir.path());
+    assert!(table.scan(b"c", b"d", None).unwrap().row().is_some());
+    assert!(table.engine.shelf.cache.is_empty());
     sweep(&table);
-    assert_eq!(table.engine.shelf.cached(), (0, 0));
+    assert!(table.engine.shelf.cache.is_empty());
 }
 
 #[test]
-fn a_merged_runs_filters_leave_the_cache() {
+fn a_merged_runs_pages_leave_the_cache() {
     let dir = tempfile::tempdir().unwrap();
     let table = stored(dir.path());
     assert!((0..ROWS).all(|number| Cursor::name(&table, &name(number)).unwrap().row().is_some()));
-    assert!(table.engine.shelf.cached().1 > 1);
+    assert!(table.engine.shelf.cache.len() > 1);
     sweep(&table);
-    assert_eq!(table.engine.shelf.cached().1, 0);
+    assert!(table.engine.shelf.cache.is_empty());
 }
 
 #[test]
