@@ -48,10 +48,10 @@ pub fn sites(cluster: &Cluster, pool: &Pool) -> Result<Vec<Site>> {
     cluster.sites()?.into_iter().map(site).collect()
 }
 
-pub async fn delete(session: &Session, numbers: &[u64]) -> Result<(), Error> {
+pub async fn delete(session: &Session, files: Files, numbers: &[u64]) -> Result<(), Error> {
     let mut pending = Vec::new();
     for &number in numbers {
-        pending.push(session.start_change(FILES.path(number), Change::Delete).await?);
+        pending.push(session.start_change(files.path(number), Change::Delete).await?);
     }
     try_join_all(pending).await.map(drop)
 }
@@ -133,7 +133,7 @@ impl Churn {
     }
 
     async fn step(session: &Session, doomed: &[u64], first: u64) -> Result<(), Error> {
-        delete(session, doomed).await?;
+        delete(session, FILES, doomed).await?;
         session.put_many((first..first + STEP).map(|number| (FILES.path(number), FILES.data(number)))).await
     }
 }

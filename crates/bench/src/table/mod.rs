@@ -11,6 +11,7 @@ mod operations;
 mod reclaim;
 mod rig;
 mod site;
+mod slowest;
 mod soak;
 mod stragglers;
 mod thin;
@@ -86,6 +87,8 @@ pub enum Row {
     Reclaim,
     /// The servers' CPU time for each write, with and without reclaiming
     ReclaimCost,
+    /// The slowest puts and gets during compaction and during repair
+    Slowest,
 }
 
 /// Measures `rows`, or all of them, and hands each figure to `print` as soon as it is known.
@@ -137,5 +140,6 @@ async fn measure(rig: &Rig<'_>, row: Row) -> Result<()> {
         Row::Gather => uneven::gather(rig).await,
         Row::Reclaim => reclaim::delay(rig).await,
         Row::ReclaimCost => reclaim::cost(rig).await,
+        Row::Slowest => slowest::each(rig).await,
     }
 }

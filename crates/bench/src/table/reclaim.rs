@@ -41,7 +41,7 @@ pub async fn delay(rig: &Rig<'_>) -> Result<()> {
         let doomed: Vec<_> = live.extract_if(.., |_| rand::random_bool(share)).collect();
         let goal = lane_bytes(&cluster)? as f64 - 0.9 * stored(doomed.len() as u64);
         for numbers in doomed.chunks(4096) {
-            churn::delete(&session, numbers).await?;
+            churn::delete(&session, FILES, numbers).await?;
         }
         let window_ends = Instant::now() + WINDOW;
         while lane_bytes(&cluster)? as f64 > goal {
