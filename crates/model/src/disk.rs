@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::access::Policy;
 use crate::batch::{Batch, Outline};
-use crate::retained::Pledge;
+use crate::retained::Pledged;
 use crate::{Cut, LaneId, Offset, Ranges, Topology};
 
 /// Pairs a job with its outcome.
@@ -20,7 +20,7 @@ pub struct Recovered {
     /// `None` on a disk that has never stored a cut.
     pub cut: Option<Cut>,
     pub topology: Option<Topology>,
-    pub pledge: Option<Pledge>,
+    pub pledge: Option<Pledged>,
     pub policy: Policy,
 }
 
@@ -81,7 +81,7 @@ pub enum Job {
     /// Like `SaveCut`.
     SavePledge {
         id: JobId,
-        pledge: Arc<Pledge>,
+        pledge: Arc<Pledged>,
     },
     /// Like `SaveCut`.
     SavePolicy {

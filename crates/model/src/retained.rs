@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Container, Cut, LaneCut, LaneId, Offset, View, codec};
+use crate::{Container, Cut, LaneCut, LaneId, Offset, Ranges, View, codec};
 
 /// A cut of one container that a snapshot names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +90,23 @@ impl Pledge {
             whole
         })
     }
+}
+
+/// How a site tells the disks that have been away from it. Its cutter calls ever higher numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roll {
+    pub called: u64,
+    /// Every node of the site has stored a call this high.
+    pub answered: u64,
+}
+
+/// All that a node stores for the floor. It is saved as one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pledged {
+    pub pledge: Pledge,
+    pub roll: Roll,
+    /// Batches that are on the disk, and that the node must act as if it lacked.
+    pub disowned: BTreeMap<LaneId, Ranges>,
 }
 
 fn hash(lanes: &BTreeMap<LaneId, LaneCut>) -> u64 {

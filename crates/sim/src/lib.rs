@@ -25,7 +25,7 @@ use rand::{Rng, SeedableRng};
 pub use shape::{Shape, node};
 pub use sim::{Record, Sim, Trace};
 pub use tally::Tally;
-pub use world::{Conditions, Crash, Fullness, World};
+pub use world::{Conditions, Crash, Disk, Fullness, World};
 
 /// Incompressible bytes, which take their full size on disks and links.
 pub fn noise(key: u64, len: usize) -> Vec<u8> {

@@ -9,9 +9,9 @@ use plait_model::NodeId;
 
 use crate::Error;
 
-const FORMAT: &str = "2";
-/// Has no packs, and is otherwise the same.
-const FIRST_FORMAT: &str = "1";
+const FORMAT: &str = "3";
+/// These have only what the present one can read too.
+const EARLIER_FORMATS: [&str; 2] = ["1", "2"];
 const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.new";
 const BROKEN: &str = "BROKEN";
@@ -71,24 +71,24 @@ impl Directory {
     fn check(&self, identity: &str, node: NodeId) -> Result<(), Error> {
         let dir = self.path.clone();
         match identity.split_whitespace().collect::<Vec<_>>()[..] {
-            ["plait", "format", FORMAT, "node", owner] if owner == node.to_string() => Ok(()),
-            ["plait", "format", FIRST_FORMAT, "node", owner] if owner == node.to_string() => {
-                self.raise_format(identity).map_err(Error::at(&self.path))
+            ["plait", "format", found, ..] if found != FORMAT && !EARLIER_FORMATS.contains(&found) => {
+                Err(Error::Format { dir, found: found.into() })
             }
-            ["plait", "format", FORMAT | FIRST_FORMAT, "node", owner] => {
+            ["plait", "format", _, "node", owner] if owner != node.to_string() => {
                 Err(Error::OtherNode { dir, owner: owner.escape_debug().collect(), node })
             }
-            ["plait", "format", found, ..] if ![FORMAT, FIRST_FORMAT].contains(&found) => {
-                Err(Error::Format { dir, found: found.into() })
+            ["plait", "format", FORMAT, "node", _] => Ok(()),
+            ["plait", "format", earlier, "node", _] => {
+                self.raise_format(identity, earlier).map_err(Error::at(&self.path))
             }
             _ => Err(Error::Foreign { dir, entry: IDENTITY.into() }),
         }
     }
 
     /// Changes one byte in place, which is atomic and takes no room.
-    fn raise_format(&self, identity: &str) -> io::Result<()> {
+    fn raise_format(&self, identity: &str, earlier: &str) -> io::Result<()> {
         let mut file = File::options().write(true).open(self.path.join(IDENTITY))?;
-        file.write_all(identity.replacen(FIRST_FORMAT, FORMAT, 1).as_bytes())?;
+        file.write_all(identity.replacen(earlier, FORMAT, 1).as_bytes())?;
         file.sync_all()
     }
 

@@ -9,7 +9,7 @@ use std::{os::unix::fs::FileExt, path::Path, sync::Arc};
 use parking_lot::Mutex;
 use plait_model::access::Policy;
 use plait_model::disk::{Outcome, Recovered};
-use plait_model::{Cut, Topology, codec, retained::Pledge};
+use plait_model::{Cut, Topology, codec, retained::Pledged};
 use rustix::fs::{Advice, fadvise};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -34,8 +34,13 @@ impl Stored for Cut {
     const VERSION: u8 = 1;
 }
 
-impl Stored for Pledge {
-    const VERSION: u8 = 1;
+impl Stored for Pledged {
+    const VERSION: u8 = 2;
+
+    fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
+        let (sequence, pledge) = codec::unwrap(1, slot, "slot").ok()?;
+        Some((sequence, Self { pledge, ..Self::default() }))
+    }
 }
 
 impl Stored for Policy {
@@ -58,7 +63,7 @@ pub type Save<T> = (Arc<T>, Option<Outcome>);
 pub struct Registers {
     pub cut: Register<Cut>,
     pub topology: Register<Topology>,
-    pub pledge: Register<Pledge>,
+    pub pledge: Register<Pledged>,
     pub policy: Register<Policy>,
 }
 

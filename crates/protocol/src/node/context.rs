@@ -4,6 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use plait_model::batch::Batch;
 use plait_model::disk::Job;
+use plait_model::retained::Pledged;
 use plait_model::topology::{MemberState, Site};
 use plait_model::{NodeId, Time, Topology, codec};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -64,6 +65,9 @@ impl Context {
         let topology =
             Arc::new(stored.filter(|stored| stored.site(setup.me.site).is_some()).unwrap_or(setup.topology));
         let mut rng = StdRng::from_seed(setup.seed);
+        let Pledged { pledge, roll, disowned } = setup.disk.pledge.unwrap_or_default();
+        let cuts = Cuts::new(setup.disk.cut);
+        let disk = Ledger::new(setup.disk.held, disowned, &cuts.known);
         let mut context = Self {
             me: setup.me,
             now: clocks.now,
@@ -77,10 +81,10 @@ impl Context {
             pressure: Pressure::default(),
             repair_after: setup.repair_after,
             directory: Directory::new(setup.me.site),
-            cuts: Cuts::new(setup.disk.cut),
-            floor: Floor::new(setup.retention, setup.disk.pledge),
+            cuts,
+            floor: Floor::new(setup.retention, pledge, roll, !disk.doubted.is_empty()),
             own_reads: OwnReads::default(),
-            disk: Ledger::new(setup.disk.held),
+            disk,
             wan: Wan::default(),
             lookout: Lookout::default(),
             outputs: Vec::new(),
@@ -218,6 +222,9 @@ impl Context {
     pub fn store(&mut self, batches: &[Batch]) {
         let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return };
         let (lane, range) = (first.header.lane, first.header.start..last.header.end());
+        if self.disk.acquit(lane, range.clone()) {
+            self.save_pledge();
+        }
         if !self.disk.holds(lane, &range) && !self.disk.is_writing(lane, &range) && self.has_room_for(batches)
         {
             let bytes = batches.iter().map(|batch| batch.bytes.len() as u64).sum();

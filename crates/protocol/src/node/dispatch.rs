@@ -26,7 +26,10 @@ impl Node {
             }
             Outcome::Blocks { id, blocks } => self.holder.blocks_read(cx, id, blocks),
             Outcome::Batches { id, batches } => self.shipper.read(cx, id, &batches),
-            Outcome::Outlines { id, outlines } => self.holder.outlines_read(cx, id, &outlines),
+            Outcome::Outlines { id, outlines } => {
+                self.warden.outlines_read(cx, &self.voter, id, &outlines);
+                self.holder.outlines_read(cx, id, &outlines)
+            }
             Outcome::CutSaved { id } => self.voter.cut_saved(cx, id),
             Outcome::PolicySaved { id } => self.guard.policy_saved(cx, id),
             Outcome::PledgeSaved { id } => cx.floor.saved(id),

@@ -89,7 +89,7 @@ impl Node {
             shards,
             reclaimer: Reclaimer::default(),
             voter: Voter::new(&mut cx, had_data),
-            warden: Warden::new(clocks.now),
+            warden: Warden::new(&cx),
             relay: Relay::default(),
             election: Election::new(clocks.now),
             cutter: None,

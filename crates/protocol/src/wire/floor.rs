@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use plait_model::retained::Pledge;
+use plait_model::retained::{Pledge, Roll};
 use plait_model::status::FloorHold;
 use plait_model::{Cut, LaneId, Offset};
 use serde::{Deserialize, Serialize};
@@ -19,9 +19,10 @@ pub struct Survey {
     pub pledge: Pledge,
     /// The checksum of the pledge's kept cuts. They are left out if every node had them last time.
     pub kept: u32,
+    pub roll: Roll,
 }
 
-/// The node has the survey's bar on its disk, and refuses what it does not allow.
+/// The node has the survey's bar and roll call on its disk, and refuses what it does not allow.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Consent {
     pub id: u64,
@@ -35,6 +36,7 @@ pub struct Consent {
     pub kept: u32,
     /// Its pledge, if that goes beyond the survey's.
     pub pledge: Option<Pledge>,
+    pub roll: Roll,
 }
 
 /// No node of a site will take a record that `bar` does not allow, and those taken lie below `ends`.
@@ -48,11 +50,24 @@ pub struct Promise {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Account {
     pub topology: TopologyStamp,
+    /// All of the site's nodes have stored it.
     pub bar: Arc<Cut>,
     /// The site has no use for what is superseded in this cut.
     pub wish: Option<Arc<Cut>>,
     pub promise: Option<Promise>,
     pub holds: Vec<FloorHold>,
+}
+
+/// How much a node knows of what it may have pledged in an earlier life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Certainty {
+    /// It has only its own disk's word.
+    None,
+    /// It knows what the site's running nodes do.
+    OfSite,
+    /// And it has stopped waiting for the other sites.
+    Alone,
+    Sure,
 }
 
 /// A node that has just started asks what it may have pledged in an earlier life.
@@ -62,10 +77,11 @@ pub enum Recall {
         incarnation: u64,
         checksum: u32,
     },
-    /// The pledge is left out if its checksum is the asker's. Unless `sure`, the teller is asking too.
+    /// The pledge is left out if its checksum is the asker's.
     Tell {
         incarnation: u64,
-        sure: bool,
+        certainty: Certainty,
+        roll: Roll,
         pledge: Option<Pledge>,
     },
 }

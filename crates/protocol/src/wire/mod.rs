@@ -13,7 +13,7 @@ use plait_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// The version of the wire format.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// What a connection between two nodes is for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

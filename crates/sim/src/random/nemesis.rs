@@ -1,13 +1,15 @@
 //! Injects faults at random, several at once, within the fault model of docs/simulation.md.
 
+use std::time::Duration;
+
 use futures::future::{join, join_all};
 use plait_model::topology::MemberState;
-use plait_model::{NodeId, SiteId};
+use plait_model::{LaneId, NodeId, Offset, SiteId};
 use plait_protocol::wire::peer::Channel;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use super::stage::Stage;
-use crate::{Conditions, Crash, Fullness, Shape, ms};
+use crate::{Conditions, Crash, Fullness, Shape, World, ms};
 
 const HOUR: i64 = 3_600_000_000_000;
 
@@ -25,6 +27,8 @@ enum Fault {
     FailedSync,
     EmptyDisk,
     OlderDisk,
+    DiskReturns,
+    OlderSite,
     FlippedBits,
     DamagedIndex,
     Split,
@@ -47,7 +51,7 @@ enum Fault {
 use Fault::*;
 
 /// Those from [`Clock`] on must not make a local call fail.
-const FAULTS: [(Fault, &str); 29] = [
+const FAULTS: [(Fault, &str); 31] = [
     (Kill, "node killed"),
     (PowerLoss, "power loss of a machine"),
     (SitePowerLoss, "power loss of a site"),
@@ -60,6 +64,8 @@ const FAULTS: [(Fault, &str); 29] = [
     (FailedSync, "failed sync"),
     (EmptyDisk, "empty disk"),
     (OlderDisk, "older disk"),
+    (DiskReturns, "disk replaced, and put back later"),
+    (OlderSite, "older disks at a whole site that is cut off"),
     (FlippedBits, "flipped bits"),
     (DamagedIndex, "damaged index"),
     (Split, "split inside a site"),
@@ -190,6 +196,18 @@ async fn strike(stage: &Stage, fault: Fault, node: NodeId) {
             }
             crash(&[node], Crash::PowerLoss).await
         }
+        DiskReturns => {
+            let taken_out = sim.world().back_up(node);
+            for (disk, stays) in [(None, ms(sim.random(1500..5000))), (Some(taken_out), ms(0))] {
+                sim.world().end_process(node, Crash::PowerLoss);
+                if sim.world().can_lose_disk(node) {
+                    sim.world().replace_disk(node, disk);
+                }
+                sim.world().start(node);
+                sim.sleep(stays).await;
+            }
+        }
+        OlderSite => restore_site(stage, node.site, lasting).await,
         FlippedBits => (0..sim.random(1..6)).for_each(|_| _ = sim.world().damage_a_batch(node)),
         DamagedIndex => sim.world().damage_index(node),
         Clock => step_clock(stage, node),
@@ -229,6 +247,35 @@ async fn strike(stage: &Stage, fault: Fault, node: NodeId) {
             sim.world().heal(faults);
         }
     }
+}
+
+/// Gives all of a site's nodes the disks that they had some seconds before, and keeps it cut off for a while.
+async fn restore_site(stage: &Stage, site: SiteId, lasting: Duration) {
+    let sim = &stage.sim;
+    let nodes = sim.world().nodes_of(site);
+    let disks: Vec<_> = nodes.iter().map(|&node| sim.world().back_up(node)).collect();
+    sim.sleep(ms(sim.random(500..4000))).await;
+    let can_lose = |world: &World| world.nodes_of(site) == nodes && has_shipped_all(world, site);
+    if sim.comes_true(ms(1000), can_lose).await {
+        let apart = sim.world().isolate(site);
+        nodes.iter().zip(disks).for_each(|(&node, disk)| sim.world().replace_disk(node, Some(disk)));
+        nodes.iter().for_each(|&node| sim.world().start(node));
+        sim.sleep(ms(2000) + lasting).await;
+        sim.world().heal(apart);
+    }
+}
+
+/// Whether there are other sites, and they have a sound copy of every sealed batch that this one holds.
+fn has_shipped_all(world: &World, site: SiteId) -> bool {
+    let is_shipped = |&(lane, start): &(LaneId, Offset)| {
+        let is_there = |&node: &NodeId| world.back_up(node).sound().any(|it| it == (lane, start));
+        !world.oracle.is_stored(site, lane, start)
+            || world.nodes().iter().filter(|it| it.site != site).any(is_there)
+    };
+    let nodes = world.nodes_of(site);
+    world.sites().len() > 1
+        && world.can_spare(&nodes)
+        && nodes.iter().all(|&node| world.back_up(node).sound().all(|it| is_shipped(&it)))
 }
 
 fn break_network(stage: &Stage, fault: Fault, node: NodeId, site: &[NodeId]) -> Vec<u64> {

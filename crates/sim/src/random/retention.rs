@@ -9,10 +9,18 @@ use crate::{Client, Sim, ms};
 pub async fn call(stage: &Stage, client: &Client, file: &str, other: &str) -> Result<()> {
     let (sim, session) = (&stage.sim, &client.session);
     let (name, long) = (format!("s{}", sim.random(0..2)), ms(sim.random(300..3500)));
+    let began = sim.now();
     match sim.random(0..12) {
         0..3 => match session.create_snapshot(&name).await {
             // It waits for the data that the session has seen.
             Err(Error::Unavailable(_)) if session.is_early() => Ok(()),
+            // A site that has restarted whole must hear from the others first.
+            Err(Error::Unavailable(why))
+                if why.contains("all nodes of the site have restarted")
+                    && !stage.was_calm_everywhere(began) =>
+            {
+                Ok(())
+            }
             result => result.map(drop),
         },
         3..6 => match session.snapshot(&name).await {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use plait_model::access::Policy;
 use plait_model::batch::Batch;
 use plait_model::disk::{Job, Outcome, Recovered, Unnamed};
-use plait_model::retained::Pledge;
+use plait_model::retained::Pledged;
 use plait_model::{Cut, LaneId, Offset, Ranges, Topology};
 use plait_protocol::Now;
 
@@ -49,7 +49,7 @@ pub struct Disk {
     pub(super) unsynced: VecDeque<Vec<Batch>>,
     cut: Option<(u64, Arc<Cut>)>,
     topology: Option<Arc<Topology>>,
-    pledge: Option<(u64, Arc<Pledge>)>,
+    pledge: Option<(u64, Arc<Pledged>)>,
     policy: Policy,
 }
 
@@ -64,7 +64,7 @@ impl Disk {
         let (cut, topology) =
             (self.cut.as_ref().map(|(_, cut)| Cut::clone(cut)), self.topology.as_deref().cloned());
         self.pledge.iter_mut().for_each(|(job, _)| *job = 0);
-        let pledge = self.pledge.as_ref().map(|(_, pledge)| Pledge::clone(pledge));
+        let pledge = self.pledge.as_ref().map(|(_, pledge)| Pledged::clone(pledge));
         Recovered { held: self.held(), cut, topology, policy: self.policy.clone(), pledge }
     }
 
@@ -77,7 +77,7 @@ impl Disk {
     }
 
     /// The batches that are synced and sound.
-    pub(super) fn sound(&self) -> impl Iterator<Item = Place> {
+    pub(crate) fn sound(&self) -> impl Iterator<Item = Place> {
         self.batches.keys().copied().filter(|place| !self.rotten.contains(place))
     }
 

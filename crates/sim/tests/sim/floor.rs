@@ -12,27 +12,27 @@ use plait_sim::{Crash, Effect, Fullness, World, node, noise};
 
 use crate::*;
 
-const BRIEF: Shape = Shape { retention: ms(400), ..THREE };
+pub const BRIEF: Shape = Shape { retention: ms(400), ..THREE };
 /// Longer than the window, a lease and the floor's own steps together.
-const AGES: Duration = ms(6000);
+pub const AGES: Duration = ms(6000);
 
 async fn present(sim: &Sim, home: NodeId) -> View {
     open(sim, home).await.session.view().await.unwrap().view().unwrap().clone()
 }
 
 /// The whole cut that a new session beside `home` would read at.
-async fn published(sim: &Sim, home: NodeId) -> View {
+pub async fn published(sim: &Sim, home: NodeId) -> View {
     present(sim, home).await;
     sim.world().node(home).unwrap().published().unwrap().clone().into()
 }
 
-fn has_passed(world: &World, view: &View) -> bool {
+pub fn has_passed(world: &World, view: &View) -> bool {
     let mut running = world.nodes().into_iter().filter_map(|node| world.node(node));
     running.all(|node| node.retained().floor.covers(&view.cut))
 }
 
 /// Waits until every node's floor has passed all that is published beside `home`.
-async fn floor_passes(sim: &Sim, home: NodeId) {
+pub async fn floor_passes(sim: &Sim, home: NodeId) {
     let view = published(sim, home).await;
     assert!(sim.comes_true(AGES, |world| has_passed(world, &view)).await, "progress: the floor stands still");
 }
@@ -46,7 +46,7 @@ async fn floor_is_held(sim: &Sim, home: NodeId) -> Vec<(String, HoldCause)> {
     status.floor.held_by.into_iter().map(|hold| (hold.by, hold.cause)).collect()
 }
 
-async fn delete(sim: &Sim, home: NodeId, path: &str) {
+pub async fn delete(sim: &Sim, home: NodeId, path: &str) {
     let client = open(sim, home).await;
     client.write(path, Effect::Delete).await.unwrap();
     client.session.close().await.unwrap();
@@ -378,10 +378,10 @@ fn the_cuts_that_sessions_hold_stay_short_through_restarts() {
             sim.world().start(restarted);
             publish(sim, restarted, &format!("{:?}", sim.now()), "data").await;
         }
-        floor_passes(sim, node(1, 0)).await;
+        join(floor_passes(sim, node(0, 0)), floor_passes(sim, node(1, 0))).await;
         publish(sim, node(0, 0), "last", "data").await;
         let view = present(sim, node(0, 0)).await;
-        assert!(view.cut.entries() <= 3, "{view:?}");
+        assert!(view.cut.entries() <= 2, "{view:?}");
         let elsewhere = open(sim, node(1, 1)).await.session.view_at(view, SOON).await.unwrap();
         assert_eq!(elsewhere.list("", true).unwrap().collect().await.unwrap().len(), 13);
         drop(elsewhere);
@@ -464,7 +464,7 @@ fn fill_first_site(sim: &Sim, fullness: Fullness) {
 }
 
 /// A session of the second site that still sees the file "f", which the first has deleted.
-async fn unaware_of_a_delete(sim: &Sim) -> Client {
+pub async fn unaware_of_a_delete(sim: &Sim) -> Client {
     publish(sim, node(0, 0), "f", "bytes").await;
     let client = open(sim, node(1, 0)).await;
     sees(sim, &client, "f", "bytes").await;
@@ -474,7 +474,7 @@ async fn unaware_of_a_delete(sim: &Sim) -> Client {
     client
 }
 
-async fn lose_second_site(sim: &Sim) {
+pub async fn lose_second_site(sim: &Sim) {
     sim.sleep(ms(500)).await;
     sim.world().destroy_site(SiteId(1));
     sim.retire(SiteId(1)).await;

@@ -3,6 +3,7 @@
 mod early;
 mod floor;
 mod freeing;
+mod old_disks;
 mod operations;
 mod promises;
 mod regressions;

@@ -6,7 +6,7 @@ use plait_model::batch::{Batch, BatchIndex, Chunk, HEADER, Hint, Part, Record};
 use plait_model::change::Payload;
 use plait_model::compression::Codec;
 use plait_model::disk::Job;
-use plait_model::retained::{Kept, Pledge, Retained};
+use plait_model::retained::{Kept, Pledge, Pledged, Retained, Roll};
 use plait_model::topology::{Member, MemberState, Site};
 use plait_model::{Attrs, Change, Deps, Piece, Position, SiteId, Topology, codec};
 use tempfile::tempdir;
@@ -113,7 +113,7 @@ fn data_is_freed_in_the_sample_directory() {
     let found = rig.blocks(old.iter().chain([&large]).map(|batch| batch.header.data()));
     assert_eq!(found, [Some("first".into()), Some("second".into()), None, Some(FRAME.into()), None]);
     // The first release would take the pack's batches for missing.
-    assert!(fs::read_to_string(dir.path().join("identity")).unwrap().contains("format 2"));
+    assert!(fs::read_to_string(dir.path().join("identity")).unwrap().contains("format 3"));
 }
 
 /// The sample's batches, without the data of the second. `PLAIT_RECORD_PACK` records it anew.
@@ -154,22 +154,27 @@ fn the_sample_topology_with_gateways_and_caps_is_read() {
     assert_eq!(recovered, Some(topology));
 }
 
-/// A pledge slot. `PLAIT_RECORD_PLEDGE` records it anew.
+/// Pledge slots of both versions. `PLAIT_RECORD_PLEDGE` records the second anew.
 #[test]
-fn the_sample_pledge_is_read() {
-    let sample = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pledge-1"));
+fn the_sample_pledges_are_read() {
+    let samples = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests"));
     let kept = vec![Kept { container: "halcyon".try_into().unwrap(), cut: cut(1, 1).into() }];
     let retained = Retained { floor: cut(2, 2).into(), horizon: cut(4, 2).into(), kept: kept.into() };
     let (dir, pledge) = (tempdir().unwrap(), Pledge { bar: cut(3, 2).into(), retained: retained.into() });
+    let first = Pledged { pledge, ..Pledged::default() };
+    let disowned = [(LANE, spans(&batches()))].into();
+    let second = Pledged { roll: Roll { called: 9, answered: 7 }, disowned, ..first.clone() };
     let slot = dir.path().join("pledge.0");
     let mut rig = Rig::open(dir.path(), options(200));
-    rig.send(Job::SavePledge { id: 1, pledge: Arc::new(pledge.clone()) });
+    rig.send(Job::SavePledge { id: 1, pledge: Arc::new(second.clone()) });
     drop(rig);
     if std::env::var_os("PLAIT_RECORD_PLEDGE").is_some() {
-        fs::write(sample, &fs::read(&slot).unwrap()[..256]).unwrap();
+        fs::write(samples.join("pledge-2"), &fs::read(&slot).unwrap()[..256]).unwrap();
     }
-    fs::copy(sample, slot).unwrap();
-    assert_eq!(Rig::open(dir.path(), options(200)).recovered.pledge, Some(pledge));
+    for (sample, pledged) in [("pledge-1", first), ("pledge-2", second)] {
+        fs::copy(samples.join(sample), &slot).unwrap();
+        assert_eq!(Rig::open(dir.path(), options(200)).recovered.pledge, Some(pledged));
+    }
 }
 
 /// Set `PLAIT_RECORD_FORMAT` to record a new format's sample.

@@ -4,7 +4,7 @@
 //! 2. The *bar* rises to the meet of all wishes. A node that hears of it refuses renames, snapshots and
 //!    commits of staged data whose claims it does not allow.
 //! 3. Once all its nodes have consented to a bar, a site *promises* it, and says where the records end
-//!    that they took before.
+//!    that they took before. First it calls the *roll*, so that a disk that was not counted can tell.
 //! 4. The *floor* is the meet of all promises, and the *horizon* the join of those ends. They take effect
 //!    when every site has both, and the snapshots at the horizon have been read.
 //!
@@ -12,6 +12,7 @@
 
 mod borrowers;
 mod catalog;
+mod inquest;
 mod leases;
 mod recall;
 mod site;

@@ -1,9 +1,9 @@
 //! Surveys every node of the cutter's site, for the site's wish and promise.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use plait_model::retained::Pledge;
+use plait_model::retained::{Pledge, Roll};
 use plait_model::status::{FloorHold, HoldCause};
 use plait_model::{Cut, LaneCut, LaneId, NodeId, Retained};
 
@@ -15,6 +15,9 @@ use crate::node::round::status;
 use crate::wire::floor::{Consent, Promise, Survey};
 use crate::wire::peer::Message;
 use crate::wire::round::ToVoter;
+
+/// The most promises that wait for their roll calls.
+const MOST_WAITING: usize = 6;
 
 struct Surveying {
     survey: Arc<Survey>,
@@ -46,6 +49,11 @@ pub struct SiteSurvey {
     open: Option<Surveying>,
     last: Option<Surveying>,
     draft: Option<Draft>,
+    /// Promises that hold only once every disk that they did not count is known to have been away. Each has
+    /// the last roll call that such a disk can have stored.
+    waiting: VecDeque<(Promise, u64)>,
+    /// Every node knew that this call was answered before any gave its last consent.
+    answered: u64,
     /// The draft waits for records that the site holds beyond a gap.
     has_gap: bool,
     asking: Every,
@@ -56,11 +64,26 @@ impl SiteSurvey {
         if let Some(pledge) = &consent.pledge.take() {
             cx.pledge(pledge);
         }
+        cx.note_roll(consent.roll);
         let is_for = |open: &&mut Surveying| open.survey.id == consent.id;
         if let Some(open) = self.open.as_mut().filter(is_for)
             && consent.topology == cx.topology_stamp
         {
             open.consents.insert(from, consent);
+        }
+    }
+
+    /// A bar that all of the site's nodes have stored.
+    pub fn stored_bar(&self) -> Arc<Cut> {
+        self.last.as_ref().map(|last| last.survey.pledge.bar.clone()).unwrap_or_default()
+    }
+
+    /// Makes the promises whose roll calls are over, and whose bars `is_stored_elsewhere`.
+    pub fn release(&mut self, is_stored_elsewhere: impl Fn(&Cut) -> bool) {
+        let is_due =
+            |(it, called): &mut (Promise, u64)| *called < self.answered && is_stored_elsewhere(&it.bar);
+        while let Some((promise, _)) = self.waiting.pop_front_if(is_due) {
+            self.promise = Some(promise);
         }
     }
 
@@ -71,14 +94,17 @@ impl SiteSurvey {
         }
         self.has_gap =
             self.draft.is_some() && !status::beyond_gaps(cx, scene.roster, &scene.written()).is_empty();
-        let draft = self.draft.as_ref().filter(|_| !self.has_gap);
+        let draft = self.draft.as_ref().filter(|_| !self.has_gap && self.waiting.len() < MOST_WAITING);
         if let Some(promise) = draft.and_then(|draft| draft.finish(cx, scene)) {
-            (self.draft, self.promise) = (None, Some(promise));
+            self.draft = None;
+            if self.waiting.back().map(|(last, _)| last).or(self.promise.as_ref()) != Some(&promise) {
+                self.waiting.push_back((promise, cx.floor.roll.called));
+            }
         }
         if !self.asking.due(cx.now, cx.survey_period()) {
             return None;
         }
-        let Some(open) = &self.open else { return Some(self.begin(cx)) };
+        let Some(open) = &self.open else { return Some(self.begin(cx, scene)) };
         let silent =
             cx.members().filter(|node| !open.consents.contains_key(node) && cx.directory.is_up(*node));
         for node in silent.collect::<Vec<_>>() {
@@ -87,7 +113,13 @@ impl SiteSurvey {
         None
     }
 
-    fn begin(&mut self, cx: &mut Context) -> Arc<Survey> {
+    fn begin(&mut self, cx: &mut Context, scene: &Scene) -> Arc<Survey> {
+        let Roll { mut called, .. } = cx.floor.roll;
+        if self.waiting.back().is_some_and(|&(_, last)| last == called) {
+            // A cut's time never goes back, so this also passes the calls that a wiped site has forgotten.
+            called = called.max(scene.cut.time) + 1;
+        }
+        cx.note_roll(Roll { called, answered: self.last.as_ref().map_or(0, |last| last.survey.roll.called) });
         let (Pledge { bar, mut retained }, kept) = (cx.floor.pledge.clone(), cx.floor.kept);
         if self.last.as_ref().is_some_and(|last| last.consents.values().all(|it| it.kept == kept)) {
             retained = Arc::new(Retained { kept: Arc::default(), ..Retained::clone(&retained) });
@@ -98,6 +130,7 @@ impl SiteSurvey {
             retention: cx.floor.retention,
             pledge: Pledge { bar, retained },
             kept,
+            roll: cx.floor.roll,
         });
         self.open = Some(Surveying { survey: survey.clone(), since: cx.now, consents: BTreeMap::new() });
         survey
@@ -108,16 +141,18 @@ impl SiteSurvey {
         let short = done.consents.values().filter_map(|consent| consent.short.as_ref());
         short.for_each(|(cut, _)| Arc::make_mut(&mut wish).meet(cut));
         self.wish = Some(wish);
-        match self.last.as_ref().filter(|last| last.has_same_processes(&done)) {
-            // Every node had the last bar on disk before any gave this consent.
-            Some(last) if self.draft.is_none() => {
+        // Every node had the last survey's bar and roll on disk before any gave this consent.
+        if let Some(last) = self.last.as_ref().filter(|last| last.has_same_processes(&done)) {
+            self.answered = last.survey.roll.answered;
+            if self.draft.is_none() {
                 let ends = done.consents.values().flat_map(|consent| consent.ends);
                 let lanes = ends.map(|(lane, end)| (lane, LaneCut::at(end))).collect();
                 let (bar, ends) = (last.survey.pledge.bar.clone(), Cut { lanes, ..Cut::default() });
                 self.draft = Some(Draft { bar, ends, round });
             }
-            Some(_) => {}
-            None => self.draft = None,
+        } else {
+            self.draft = None;
+            self.waiting.clear();
         }
         self.last = Some(done);
     }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::disk::{Job, JobId};
-use plait_model::retained::{Claim, Pledge};
+use plait_model::retained::{Claim, Pledge, Pledged, Roll};
 use plait_model::{Cut, LaneId, Retained, codec};
 
 use crate::node::context::Context;
 use crate::node::refusal::Refusal;
+use crate::wire::floor::Certainty;
 use crate::{Error, Now, ms};
 
 /// How many of its past cuts a node remembers, spread over the retention window.
@@ -18,8 +19,10 @@ const SAMPLES: u32 = 64;
 pub struct Floor {
     pub retention: Duration,
     pub pledge: Pledge,
-    /// Whether the pledge is known to include any that an earlier process of this node made.
-    pub sure: bool,
+    pub roll: Roll,
+    pub certainty: Certainty,
+    /// The disk has tails, and the inquest has yet to end.
+    pub(super) is_in_doubt: bool,
     /// The checksums of the pledge's kept cuts, and of all of it.
     pub(super) kept: u32,
     pub(super) checksum: u32,
@@ -44,15 +47,23 @@ fn unsure() -> Error {
     Error::Unavailable("the node has only just started".into())
 }
 
+fn alone() -> Error {
+    let reason = "all nodes of the site have restarted, and it cannot know what the other sites have freed \
+                  since; bring them back, or retire those that are lost";
+    Error::Unavailable(reason.into())
+}
+
 impl Floor {
-    pub fn new(retention: Duration, stored: Option<Pledge>) -> Self {
-        let (pledge, saving, history) = (stored.unwrap_or_default(), VecDeque::new(), VecDeque::new());
+    pub fn new(retention: Duration, pledge: Pledge, roll: Roll, is_in_doubt: bool) -> Self {
+        let (saving, history) = (VecDeque::new(), VecDeque::new());
         let (kept, on_disk) = (kept_checksum(&pledge.retained), pledge.retained.clone());
         Self {
             retention,
             checksum: checksum(&pledge, kept),
             pledge,
-            sure: false,
+            roll,
+            certainty: Certainty::None,
+            is_in_doubt,
             kept,
             on_disk,
             saving,
@@ -73,7 +84,7 @@ impl Floor {
     }
 
     pub(super) fn is_saved(&self) -> bool {
-        self.saving.is_empty()
+        self.saving.is_empty() && !self.is_in_doubt
     }
 
     pub fn saved(&mut self, job: JobId) {
@@ -123,14 +134,24 @@ impl Floor {
         } else {
             // No earlier process can have pledged anything about what this one staged.
             let is_fresh = claim.cut.is_none() && claim.staged.keys().all(|lane| own_lanes.contains(lane));
-            if self.sure || is_fresh { Ok(()) } else { Err(Refusal::here(unsure())) }
+            match self.certainty {
+                _ if is_fresh => Ok(()),
+                Certainty::None | Certainty::OfSite => Err(Refusal::here(unsure())),
+                Certainty::Alone => Err(Refusal::anywhere(alone())),
+                Certainty::Sure => Ok(()),
+            }
         }
+    }
+
+    /// Whether the node is about to know more of its pledge.
+    pub fn is_starting(&self) -> bool {
+        self.certainty < Certainty::Alone
     }
 
     /// Puts back the lanes that a session's cut leaves out.
     pub fn restore(&self, cut: &mut Arc<Cut>) -> Result<(), Error> {
         if cut.retired != 0 {
-            let failure = || if self.sure { self.expired("the view") } else { unsure() };
+            let failure = || if self.is_starting() { unsure() } else { self.expired("the view") };
             *cut = self.pledge.restore(cut).ok_or_else(failure)?.into();
         }
         Ok(())
@@ -156,18 +177,36 @@ impl Context {
 
     /// Pledges whatever is new in `pledge`.
     pub(super) fn pledge(&mut self, pledge: &Pledge) {
-        let kept = self.floor.pledge.retained.kept.clone();
-        if self.floor.pledge.merge(pledge) {
-            let (id, floor) = (self.next_id(), &mut self.floor);
+        self.pledge_with(pledge, Roll::default());
+    }
+
+    pub(super) fn note_roll(&mut self, roll: Roll) {
+        self.pledge_with(&Pledge::default(), roll);
+    }
+
+    /// Takes in both with one save.
+    pub(super) fn pledge_with(&mut self, pledge: &Pledge, Roll { called, answered }: Roll) {
+        let (kept, old) = (self.floor.pledge.retained.kept.clone(), self.floor.roll);
+        self.floor.roll = Roll { called: called.max(old.called), answered: answered.max(old.answered) };
+        if self.floor.pledge.merge(pledge) || self.floor.roll != old {
+            let floor = &mut self.floor;
             if !Arc::ptr_eq(&kept, &floor.pledge.retained.kept) {
                 floor.kept = kept_checksum(&floor.pledge.retained);
             }
             floor.checksum = checksum(&floor.pledge, floor.kept);
             floor.note_published(self.cuts.published.as_ref().map(|(_, cut)| cut));
-            floor.saving.push_back((id, floor.pledge.retained.clone()));
-            self.submit(Job::SavePledge { id, pledge: Arc::new(self.floor.pledge.clone()) });
-            self.wake_now();
+            self.save_pledge();
         }
+    }
+
+    pub fn save_pledge(&mut self) {
+        if !self.floor.is_in_doubt {
+            let (id, pledge, roll) = (self.next_id(), self.floor.pledge.clone(), self.floor.roll);
+            self.floor.saving.push_back((id, pledge.retained.clone()));
+            let pledge = Arc::new(Pledged { pledge, roll, disowned: self.disk.disowned.clone() });
+            self.submit(Job::SavePledge { id, pledge });
+        }
+        self.wake_now();
     }
 
     /// The time between surveys. Each carries a few whole cuts, so a large site has fewer.

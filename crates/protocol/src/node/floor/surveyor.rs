@@ -79,9 +79,12 @@ impl Surveyor {
             return None;
         }
         let survey = self.site.advance(cx, scene);
+        self.site.release(|bar| {
+            cx.other_sites().all(|site| self.accounts.get(&site.id).is_some_and(|it| it.bar.covers(bar)))
+        });
         let own = Account {
             topology: self.topology,
-            bar: cx.floor.pledge.bar.clone(),
+            bar: self.site.stored_bar(),
             wish: self.site.wish.clone(),
             promise: self.site.promise.clone(),
             holds: self.site.holds(cx),

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use plait_model::batch::Outline;
+use plait_model::disk::JobId;
 use plait_model::retained::Pledge;
 use plait_model::status::{FloorHold, HoldCause};
 use plait_model::{Cut, LaneId, NodeId, Offset, Retained};
 
+use super::inquest::Inquest;
 use super::leases::Leases;
 use super::recall::Recalling;
 use super::state::kept_checksum;
@@ -18,13 +21,18 @@ use crate::wire::round::ToCutter;
 pub struct Warden {
     started: Now,
     recalling: Recalling,
+    inquest: Inquest,
     /// The survey that it has yet to answer, and since when.
     open: Option<(Route, Arc<Survey>, Now)>,
 }
 
 impl Warden {
-    pub fn new(now: Now) -> Self {
-        Self { started: now, recalling: Recalling::default(), open: None }
+    pub fn new(cx: &Context) -> Self {
+        Self { started: cx.now, recalling: Recalling::default(), inquest: Inquest::new(cx), open: None }
+    }
+
+    pub fn outlines_read(&mut self, cx: &mut Context, voter: &Voter, job: JobId, outlines: &[Outline]) {
+        self.inquest.outlines_read(cx, voter, job, outlines);
     }
 
     pub fn recall(&mut self, cx: &mut Context, voter: &Voter, from: NodeId, message: Recall) {
@@ -41,7 +49,7 @@ impl Warden {
         } else {
             own.clone()
         };
-        cx.pledge(&Pledge { bar, retained });
+        cx.pledge_with(&Pledge { bar, retained }, survey.roll);
         let since = self.open.as_ref().filter(|(_, open, _)| open.id == survey.id).map(|&(.., since)| since);
         self.open = Some((route, survey, since.unwrap_or(cx.now)));
     }
@@ -55,6 +63,7 @@ impl Warden {
         ends: impl FnOnce(&Cut) -> Option<[(LaneId, Offset); 2]>,
     ) {
         self.recalling.tick(cx, voter);
+        self.inquest.tick(cx, voter);
         leases.expire(cx.now);
         if let Some((_, published)) = &cx.cuts.published {
             cx.floor.remember(cx.now, published);
@@ -73,6 +82,7 @@ impl Warden {
             short: self.short_of(cx, leases, &survey),
             kept: cx.floor.kept,
             pledge: is_ahead.then(|| own.clone()),
+            roll: cx.floor.roll,
         };
         self.open = None;
         route.send(cx, ToCutter::Consent(Box::new(consent)));

@@ -5,6 +5,7 @@ mod afar;
 mod asker;
 mod bereaved;
 mod borrowing;
+mod carrier;
 mod errands;
 mod fetcher;
 mod hedge;
@@ -178,7 +179,12 @@ impl Home {
     pub fn receive(&mut self, cx: &mut Context, voter: &Voter, from: NodeId, message: Message) {
         match message {
             Message::Answered { id, answers } => self.reads.answered(cx, from, id, answers),
-            Message::Fetched { id, blocks } => self.reads.fetched(cx, from, id, blocks),
+            Message::Fetched { id, blocks } => {
+                if !self.writes.carrier.is_idle() {
+                    self.writes.carrier.fetched(cx, from, id, blocks.clone());
+                }
+                self.reads.fetched(cx, from, id, blocks)
+            }
             Message::Flushed(id) if from.site != cx.me.site => self.errands.flushed(cx, id),
             Message::Status(status) => self.errands.got_status(cx, &status),
             Message::Time { id, time } => self.openings.heard_time(cx, voter, from, id, time),

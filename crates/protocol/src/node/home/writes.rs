@@ -6,6 +6,7 @@ use plait_model::ids::DAY;
 use plait_model::{Change, Container, Cut, Deps, LaneId, Offset, SessionId, Time};
 
 use super::borrowing;
+use super::carrier::Carrier;
 use super::share::Share;
 use super::writer::Writer;
 use crate::node::context::Context;
@@ -27,6 +28,7 @@ pub struct Writes {
     authors: [Author; 2],
     borrowers: [Borrowers; 2],
     writers: BTreeMap<ConnId, Writer>,
+    pub carrier: Carrier,
     /// As of the last tick that looked.
     site_is_full: bool,
     reassuring: Every,
@@ -45,6 +47,7 @@ impl Writes {
             authors,
             borrowers: Default::default(),
             writers: BTreeMap::new(),
+            carrier: Carrier::default(),
             site_is_full: false,
             reassuring: Every::default(),
             holding_back: false,
@@ -95,6 +98,7 @@ impl Writes {
 
     pub fn forget(&mut self, conn: ConnId) {
         self.writers.remove(&conn);
+        self.carrier.forget(conn);
     }
 
     pub fn resume(&mut self, conn: ConnId) {
@@ -112,22 +116,34 @@ impl Writes {
     }
 
     pub fn write(&mut self, cx: &mut Context, conn: ConnId, op: Op) {
-        let (own_lanes, seq) = (self.lanes(), op.seq);
+        let own_lanes = self.lanes();
         let Some(writer) = self.writers.get_mut(&conn).filter(|writer| !writer.discarding) else { return };
+        if self.carrier.has(conn) {
+            return writer.moving.push(op);
+        }
         if !writer.moving.is_empty() || writer.wants_bulk(cx.now, &op, self.share) != writer.bulk {
             if !writer.is_settled() {
                 return writer.moving.push(op);
             }
             writer.change_lane(self.authors[usize::from(!writer.bulk)].new_log());
         }
+        if let Some(op) = self.carrier.offer(cx, conn, op, own_lanes, writer.bulk) {
+            self.take(cx, conn, op, None);
+        }
+    }
+
+    /// Appends `op` to the writer's present lane, or refuses it.
+    fn take(&mut self, cx: &mut Context, conn: ConnId, op: Op, refusal: Option<Refusal>) {
+        let (own_lanes, seq) = (self.lanes(), op.seq);
+        let Some(writer) = self.writers.get_mut(&conn) else { return };
         let which = usize::from(writer.bulk);
         let (author, borrowers) = (&mut self.authors[which], &mut self.borrowers[which]);
         writer.held_back = cx.pressure.holds_back(cx.now, author.lane, false);
         self.holding_back |= writer.held_back;
         writer.note_arrival(cx.now);
         let barred = writer.barred.take_if(|(barred, _)| *barred == seq);
-        let appended = barred
-            .map_or(Ok(()), |(_, refusal)| Err(refusal))
+        let appended = (barred.map(|(_, refusal)| refusal).or(refusal))
+            .map_or(Ok(()), Err)
             .and_then(|()| check_room(cx, self.site_is_full, &writer.log, &op))
             .and_then(|()| check_time(cx, self.clock, &op))
             .and_then(|()| append(cx, &own_lanes, author, borrowers, &mut writer.log, op));
@@ -153,6 +169,9 @@ impl Writes {
 
     pub fn advance(&mut self, cx: &mut Context, keepers: &mut Keepers, clock: Time) {
         self.clock = clock;
+        for (conn, op, refusal) in self.carrier.advance(cx, &mut self.authors) {
+            self.take(cx, conn, op, refusal);
+        }
         for which in 0..self.authors.len() {
             let Some(keeper) = keepers.get_mut(self.authors[which].lane) else { continue };
             self.borrowers[which].sealed(keeper.sealed());
@@ -180,9 +199,11 @@ impl Writes {
                 self.holding_back |= writer.held_back;
             }
         }
+        self.carrier.tick(cx);
         if !self.reassuring.due(cx.now, ms(100)) {
             return;
         }
+        self.carrier.fetching().for_each(|conn| cx.reply(conn, Reply::Busy));
         self.share = self.share.renewed(cx, self.writers.values().map(|writer| (&writer.usage, writer.bulk)));
         self.site_is_full = cx.site_is_full();
         let busy = self
@@ -228,7 +249,7 @@ fn append(
     mut op: Op,
 ) -> Result<(), Refusal> {
     if let Some(source) = &mut op.source {
-        cx.floor.restore(source).map_err(|error| Refusal { error, elsewhere: !cx.floor.sure })?;
+        cx.floor.restore(source).map_err(|error| Refusal { error, elsewhere: cx.floor.is_starting() })?;
     }
     let claim = borrowing::claim_of(&op);
     cx.floor.check(&claim, own_lanes)?;

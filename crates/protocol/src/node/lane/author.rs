@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use plait_model::batch::{Batch, BatchIndex, Chunk, HEADER, Hint, Part, Record};
+use plait_model::change::Payload;
 use plait_model::{
     Container, Deps, LaneId, LogId, Offset, Path, Piece, Position, SessionId, Time, codec, path,
 };
@@ -122,6 +123,16 @@ impl Author {
 
     pub fn is_congested(&self) -> bool {
         self.end.saturating_sub(self.sealed) > CONGESTED
+    }
+
+    /// Adds a block to the open batch, for a later operation in this lane to name.
+    pub fn stash(&mut self, cx: &Context, payload: &Payload) -> Piece {
+        let piece = payload.stored_at(self.lane, self.end + self.data.len() as u64);
+        self.data.extend_from_slice(&payload.stored);
+        if self.data.len() + self.index_bytes >= FULL {
+            self.finish(cx);
+        }
+        piece
     }
 
     /// Adds an operation to the open batch, or refuses it and changes nothing.

@@ -145,7 +145,8 @@ impl Stream {
         }
         let sealed = keeper.map_or(0, Keeper::sealed).max(cx.cuts.known.upto(self.lane));
         let held = cx.disk.run_from(self.lane, self.at);
-        let available = if self.to.site == cx.me.site && keeper.is_none_or(|keeper| !keeper.is_live(cx)) {
+        let gives_tail = self.to.site == cx.me.site && !cx.disk.doubted.contains_key(&self.lane);
+        let available = if gives_tail && keeper.is_none_or(|keeper| !keeper.is_live(cx)) {
             held
         } else {
             held.min(sealed)

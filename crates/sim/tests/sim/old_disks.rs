@@ -1,0 +1,288 @@
+//! Disks that come back after the floor has moved on without them.
+
+use std::{cell::Cell, rc::Rc};
+
+use futures::future::join;
+use plait_client::Error;
+use plait_model::SiteId;
+use plait_protocol::wire::floor::Account;
+use plait_protocol::wire::peer::{Errand, Message};
+use plait_sim::{Crash, Disk, node, noise};
+
+use crate::floor::{AGES, BRIEF, delete, floor_passes, lose_second_site, published, unaware_of_a_delete};
+use crate::*;
+
+const HOME: NodeId = node(0, 0);
+
+fn restart_with(sim: &Sim, node: NodeId, disk: Option<Disk>) {
+    sim.world().replace_disk(node, disk);
+    sim.world().start(node);
+}
+
+fn back_up(sim: &Sim, site: u8) -> Vec<(NodeId, Disk)> {
+    let nodes = sim.world().nodes_of(SiteId(site));
+    nodes.into_iter().map(|node| (node, sim.world().back_up(node))).collect()
+}
+
+fn restore(sim: &Sim, disks: Vec<(NodeId, Disk)>) {
+    disks.into_iter().for_each(|(node, disk)| restart_with(sim, node, Some(disk)));
+}
+
+fn cut_power(sim: &Sim, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| sim.world().end_process(node, Crash::PowerLoss));
+    nodes.iter().for_each(|&node| sim.world().start(node));
+}
+
+/// Lets `write` reach only the disk of [`HOME`], and gives that disk. The node goes on with an empty one.
+async fn stored_once<T>(sim: &Sim, client: &Client, write: impl Future<Output = T>) -> Disk {
+    let unheard = sim.world().lose(|from, _, it| from == HOME && matches!(it, Message::Copy { .. }));
+    let before = sim.world().stored_bytes(HOME);
+    assert!(sim.within(ms(100), write).await.is_none() && sim.world().stored_bytes(HOME) > before);
+    client.kill();
+    let disk = sim.world().back_up(HOME);
+    restart_with(sim, HOME, None);
+    sim.world().heal([unheard]);
+    disk
+}
+
+/// A disk with the only copy of a rename of "f" over "g". Then "f" is deleted.
+async fn disk_with_a_rename(sim: &Sim) -> Disk {
+    publish(sim, node(0, 1), "f", "bytes").await;
+    publish(sim, node(0, 1), "g", "good").await;
+    let client = open(sim, HOME).await;
+    let disk = stored_once(sim, &client, client.rename("f", "g")).await;
+    delete(sim, node(0, 1), "f").await;
+    disk
+}
+
+async fn g_stays_good(sim: &Sim) {
+    sim.sleep(SOON).await;
+    assert_eq!(read(sim, node(0, 1), "g").await.unwrap(), "good");
+    publish(sim, HOME, "later", "data").await;
+    floor_passes(sim, HOME).await;
+    assert_eq!(read(sim, HOME, "g").await.unwrap(), "good");
+}
+
+#[test]
+fn an_old_disks_rename_does_not_show_after_its_source_is_freed() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let disk = disk_with_a_rename(sim).await;
+        floor_passes(sim, node(0, 1)).await;
+        restart_with(sim, HOME, Some(disk));
+        g_stays_good(sim).await;
+    });
+}
+
+#[test]
+fn nor_does_it_whenever_the_node_loses_power_again() {
+    case(&[BRIEF], async |sim| {
+        let disk = disk_with_a_rename(sim).await;
+        floor_passes(sim, node(0, 1)).await;
+        for life in (0..400).step_by(7) {
+            restart_with(sim, HOME, Some(disk.clone()));
+            sim.sleep(ms(life)).await;
+            cut_power(sim, &[HOME]);
+            sim.sleep(ms(600)).await;
+        }
+        g_stays_good(sim).await;
+    });
+}
+
+#[test]
+fn nor_does_it_when_the_site_has_promised_a_bar_that_is_not_yet_the_floor() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        // The accounts that the first site gets are stripped of their promises, and it sends none of its own.
+        floor_passes(sim, HOME).await;
+        let mut lost = Vec::new();
+        let promised = Rc::new(Cell::new(None));
+        let (seen, late) = (promised.clone(), Rc::new(Cell::new(Vec::new())));
+        let passed_on = late.clone();
+        lost.push(sim.world().lose(move |from, to, message| {
+            let Message::Errand { errand: Errand::Floor(account), .. } = message else { return false };
+            if from.site == SiteId(0) {
+                seen.set(account.promise.clone().map(|promise| (from, to, message.clone(), promise.bar)));
+            }
+            let errand = Errand::Floor(Box::new(Account { promise: None, ..*account.clone() }));
+            let mut all = passed_on.take();
+            all.push((from, to, Message::Errand { from, forwarded: false, errand }));
+            passed_on.set(all);
+            true
+        }));
+        let disk = disk_with_a_rename(sim).await;
+        let view = published(sim, node(0, 1)).await;
+        let (from, to, promise) = loop {
+            sim.sleep(ms(20)).await;
+            late.take().into_iter().for_each(|(from, to, it)| sim.world().deliver_late(from, to, it));
+            if let Some((from, to, promise, _)) = promised.take().filter(|it| it.3.covers(&view.cut)) {
+                break (from, to, promise);
+            }
+        };
+        restart_with(sim, HOME, Some(disk));
+        sim.sleep(SOON).await;
+        sim.world().deliver_late(from, to, promise);
+        sim.sleep(SOON).await;
+        sim.world().heal(lost);
+        g_stays_good(sim).await;
+    });
+}
+
+#[test]
+fn an_old_disks_snapshot_does_not_show_after_its_files_are_freed() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 1), "f", "bytes").await;
+        let client = open(sim, HOME).await;
+        let disk = stored_once(sim, &client, client.session.create_snapshot("s")).await;
+        delete(sim, node(0, 1), "f").await;
+        floor_passes(sim, node(0, 1)).await;
+        restart_with(sim, HOME, Some(disk));
+        sim.sleep(SOON).await;
+        assert_eq!(open(sim, HOME).await.session.snapshots().await.unwrap(), []);
+    });
+}
+
+#[test]
+fn an_old_disks_commit_does_not_show_after_its_staged_data_is_freed() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 1), "g", "good").await;
+        let (client, is_staged) = (open(sim, HOME).await, Cell::new(false));
+        let pause = async {
+            sim.sleep(ms(100)).await;
+            is_staged.set(true);
+            sim.sleep(ms(20)).await;
+        };
+        let mut put = Box::pin(client.put_slowly("g", noise(1, 3 * limits::BLOCK).into(), pause));
+        while !is_staged.get() {
+            sim.within(ms(5), &mut put).await;
+        }
+        let disk = stored_once(sim, &client, put).await;
+        floor_passes(sim, node(0, 1)).await;
+        restart_with(sim, HOME, Some(disk));
+        g_stays_good(sim).await;
+    });
+}
+
+#[test]
+fn an_old_disks_copy_of_a_destroyed_sites_rename_does_not_show() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, node(0, 1), "g", "good").await;
+        let client = unaware_of_a_delete(sim).await;
+        let unsealed =
+            sim.world().lose(|_, to, it| to.site == SiteId(0) && matches!(it, Message::Copy { .. }));
+        let stored = |&(node, _): &(NodeId, Disk)| sim.world().stored_bytes(node);
+        let before: Vec<_> = back_up(sim, 0).iter().map(stored).collect();
+        client.rename("f", "g").await.unwrap();
+        sim.sleep(ms(100)).await;
+        sim.world().destroy_site(SiteId(1));
+        let mut disks = back_up(sim, 0).into_iter().zip(before);
+        let ((keeper, disk), _) = disks.find(|(now, before)| stored(now) > *before).unwrap();
+        restart_with(sim, keeper, None);
+        sim.world().heal([unsealed]);
+        lose_second_site(sim).await;
+        floor_passes(sim, HOME).await;
+        restart_with(sim, keeper, Some(disk));
+        g_stays_good(sim).await;
+    });
+}
+
+#[test]
+fn an_old_disk_gives_back_what_names_no_freed_data() {
+    case(&[BRIEF], async |sim| {
+        let client = open(sim, HOME).await;
+        let disk = stored_once(sim, &client, client.put("g", "the last copy")).await;
+        publish(sim, node(0, 1), "f", "bytes").await;
+        floor_passes(sim, node(0, 1)).await;
+        restart_with(sim, HOME, Some(disk));
+        sees(sim, &open(sim, node(0, 1)).await, "g", "the last copy").await;
+    });
+}
+
+#[test]
+fn a_rename_of_old_data_that_was_acknowledged_just_before_a_power_loss_shows() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, node(0, 1), "0", "bytes").await;
+        floor_passes(sim, HOME).await;
+        let site = sim.world().nodes_of(SiteId(0));
+        for turn in 0..12 {
+            publish(sim, node(0, 1), "other", "data").await;
+            sim.sleep(ms(600 + 70 * turn)).await;
+            let (from, to) = (turn.to_string(), (turn + 1).to_string());
+            open(sim, HOME).await.rename(&from, &to).await.unwrap();
+            cut_power(sim, &site);
+            sees(sim, &open(sim, HOME).await, &to, "bytes").await;
+        }
+    });
+}
+
+/// Cuts off the second site, and gives it disks on which "f" exists. The first site has freed that file.
+async fn restore_second_site(sim: &Sim, data: Bytes) -> [u64; 2] {
+    let writer = open(sim, HOME).await;
+    writer.put("f", data).await.unwrap();
+    writer.flush(SOON).await.unwrap();
+    writer.session.close().await.unwrap();
+    sim.sleep(ms(300)).await;
+    let disks = back_up(sim, 1);
+    delete(sim, HOME, "f").await;
+    floor_passes(sim, HOME).await;
+    let apart = sim.world().isolate(SiteId(1));
+    restore(sim, disks);
+    sim.sleep(SOON).await;
+    apart
+}
+
+#[test]
+fn a_restored_sites_rename_keeps_bytes_that_the_others_have_freed() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let data = Bytes::from(noise(1, 20 * limits::BLOCK));
+        let apart = restore_second_site(sim, data.clone()).await;
+        let client = open(sim, node(1, 0)).await;
+        let behind = async {
+            sim.sleep(ms(3)).await;
+            client.put("h", "written behind it").await
+        };
+        assert_eq!(join(client.rename("f", "g"), behind).await, (Ok(()), Ok(())));
+        sim.world().heal(apart);
+        client.flush(AGES).await.unwrap();
+        sim.world().destroy_site(SiteId(1));
+        assert_eq!(open(sim, HOME).await.get("g").await.unwrap(), Some(data));
+    });
+}
+
+#[test]
+fn a_restored_site_makes_no_snapshot_until_it_has_heard_the_others() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let apart = restore_second_site(sim, "bytes".into()).await;
+        let client = open(sim, node(1, 0)).await;
+        assert!(matches!(client.session.create_snapshot("s").await, Err(Error::Unavailable(_))));
+        client.put("g", "the session goes on").await.unwrap();
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        client.session.create_snapshot("s").await.unwrap();
+    });
+}
+
+#[test]
+fn two_restored_sites_do_not_take_each_others_word() {
+    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        publish(sim, HOME, "f", "bytes").await;
+        sim.sleep(ms(400)).await;
+        let disks = [back_up(sim, 1), back_up(sim, 2)];
+        delete(sim, HOME, "f").await;
+        floor_passes(sim, HOME).await;
+        let apart = sim.world().isolate(SiteId(0));
+        disks.into_iter().for_each(|disks| restore(sim, disks));
+        sim.sleep(SOON).await;
+        open(sim, node(1, 0)).await.rename("f", "g").await.unwrap();
+        sim.world().heal(apart);
+        sees(sim, &open(sim, HOME).await, "g", "bytes").await;
+    });
+}
+
+#[test]
+fn a_site_that_restarts_borrows_again_once_it_hears_one_that_did_not() {
+    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        sim.world().destroy_site(SiteId(2));
+        let site = sim.world().nodes_of(SiteId(0));
+        cut_power(sim, &site);
+        open(sim, HOME).await.session.create_snapshot("s").await.unwrap();
+    });
+}
