@@ -39,7 +39,31 @@ For the cuts that sessions hold there is a way with no new state: leave out the 
 lies above every node's bar, and every bar above every floor, so the bar has the same offsets; a hash in `Cut::retired`
 tells when it no longer does. The nodes' own cuts still grow with restarts.
 
-## Known gap
-A batch that was never acknowledged can turn up after the barrier: on an old disk that is put back, or from the socket of
-a dead process. If it holds a rename whose source has been freed since, the target cannot be read. Closing this needs
-finished lanes to be fenced at an agreed length.
+## Old disks
+A disk that was away while its site promised can hold the only copy of a rename. Sealing it later made the target
+unreadable; scripted cases showed that for renames, commits, snapshots and a destroyed site's lane.
+
+| how to tell such a tail | why not |
+| --- | --- |
+| fence each finished lane at an agreed length | a lane that no cut has yet has no entry to fence, and its id does not say when it began |
+| stamp each batch with its author's bar | a new batch format, and another site's stamp says nothing of what this site has counted |
+| the disk's bar does not cover the floor | misses a promise that is not yet the floor, and a disk that stored the bar just before it left; kept as a second sign, since it also works across sites |
+| **a roll call after the count** | chosen. It costs three more surveys before each floor: 15 s at the default window |
+
+The test must never hold for a disk that only restarted, whose tail may be acknowledged. Hence two numbers: a call is
+"answered" only when every node has stored it. The batches stay on the disk and the pledge lists them as given up, so the
+verdict and the new roll are one atomic save.
+
+A whole site on old disks, cut off, looks like one that lost power.
+
+| its renames | why not |
+| --- | --- |
+| wait for another site | ends promise 5 for the call with which workflows commit |
+| keep the bytes, and let the others fetch them back | a flush would vouch for thinned copies, and snapshots need pruned records too |
+| the client sends the bytes | a resent rename must keep its order key, and every client would need the code |
+| **the home node copies the bytes into the lane** | chosen |
+
+A snapshot cannot carry its bytes, so it fails. Hearing any other site is not enough, since two may have been restored.
+
+Not closed: a site that hears no other must show what its own disks have, as it must after a power loss. If those hold a
+rename that the rest of the cluster never got, nothing at the site can know that its source is gone elsewhere.
