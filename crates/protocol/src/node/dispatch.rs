@@ -81,11 +81,11 @@ impl Node {
             Message::Pull(pull) => self.shipper.pull(cx, from, pull),
             Message::Awaited(lane) => cx.note_awaited(lane),
             Message::Stop { stream } => self.shipper.stop(from, stream),
-            Message::Shipped { stream, after, run } => {
+            Message::Shipped { stream, after, run, head } => {
                 let batches = run.verify();
                 if let Some(keeper) = self.keepers.get_mut(run.lane) {
                     self.holder.note_growth(cx.now, run.lane);
-                    keeper.shipped(cx, stream, (after, &batches));
+                    keeper.shipped(cx, stream, (after, &batches), head);
                 }
                 self.repairer.shipped(cx, run.lane, stream, (after, &batches));
             }

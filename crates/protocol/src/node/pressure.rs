@@ -1,7 +1,7 @@
 //! Holds back new records while a site's index cannot keep up, so that its backlog stays near a second.
 //!
 //! The cutter tells all nodes how long entries wait at the median node, so a minority of slow replicas
-//! slows nobody. Bulk lanes stop first, and other sites' lanes before the site's own.
+//! slows nobody. Bulk lanes stop first. Keepers slow other sites' lanes well before these limits.
 
 use std::time::Duration;
 
@@ -11,8 +11,6 @@ use crate::{Now, ms};
 
 const BULK: Duration = ms(300);
 const SHARED: Duration = ms(900);
-/// How much sooner another site's lane stops.
-const SOONER: Duration = ms(50);
 /// A replica that takes this much longer than expected is stuck, and fewer records would not help it.
 const STUCK: Duration = ms(3000);
 /// Acknowledgements need no cutter, so its word lapses.
@@ -79,9 +77,13 @@ impl Pressure {
         (self.heard, self.site) = (now, site);
     }
 
-    pub fn holds_back(&self, now: Now, lane: LaneId, is_remote: bool) -> bool {
-        let limit = if lane.is_bulk() { BULK } else { SHARED } - SOONER * is_remote.into();
-        self.site > limit && now < self.heard + LAPSE
+    pub fn site(&self, now: Now) -> Duration {
+        if now < self.heard + LAPSE { self.site } else { Duration::ZERO }
+    }
+
+    /// Whether the writers of one of this node's own lanes must wait.
+    pub fn holds_back(&self, now: Now, lane: LaneId) -> bool {
+        self.site(now) > if lane.is_bulk() { BULK } else { SHARED }
     }
 }
 
@@ -93,7 +95,7 @@ mod tests {
     fn held(waits: &[u64], after: u64) -> [bool; 2] {
         let mut pressure = Pressure::default();
         pressure.hear(Now::ZERO, Pressure::of_site(waits.iter().map(|&wait| ms(wait))));
-        [true, false].map(|bulk| pressure.holds_back(ms(after), LaneId(1).with_bulk(bulk), false))
+        [true, false].map(|bulk| pressure.holds_back(ms(after), LaneId(1).with_bulk(bulk)))
     }
 
     #[test]

@@ -34,6 +34,8 @@ pub enum Message {
         stream: RequestId,
         after: Offset,
         run: Run,
+        /// How far the sender could ship the lane.
+        head: Offset,
     },
     /// The stream's last run on this connection ended at `at`. Unless `live`, it expects no more.
     Idle {

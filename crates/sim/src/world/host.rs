@@ -229,8 +229,13 @@ impl World {
                 self.schedule(me, delay, Chore::Sync);
             }
             Output::Disk(job) => {
-                let syncs =
-                    matches!(job, Job::SaveCut { .. } | Job::SaveTopology(_) | Job::SavePledge { .. });
+                let syncs = matches!(
+                    job,
+                    Job::SaveCut { .. }
+                        | Job::SaveTopology(_)
+                        | Job::SavePledge { .. }
+                        | Job::SavePolicy { .. }
+                );
                 let delay = self.about(if syncs { conditions.sync } else { conditions.sync / 8 });
                 self.schedule(me, delay, Chore::Disk(job));
             }

@@ -138,7 +138,7 @@ impl Writes {
         let Some(writer) = self.writers.get_mut(&conn) else { return };
         let which = usize::from(writer.bulk);
         let (author, borrowers) = (&mut self.authors[which], &mut self.borrowers[which]);
-        writer.held_back = cx.pressure.holds_back(cx.now, author.lane, false);
+        writer.held_back = cx.pressure.holds_back(cx.now, author.lane);
         self.holding_back |= writer.held_back;
         writer.note_arrival(cx.now);
         let barred = writer.barred.take_if(|(barred, _)| *barred == seq);
@@ -193,7 +193,7 @@ impl Writes {
 
     pub fn tick(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.holding_back) {
-            let still = self.lanes().map(|lane| cx.pressure.holds_back(cx.now, lane, false));
+            let still = self.lanes().map(|lane| cx.pressure.holds_back(cx.now, lane));
             for writer in self.writers.values_mut() {
                 writer.held_back &= still[usize::from(writer.bulk)];
                 self.holding_back |= writer.held_back;

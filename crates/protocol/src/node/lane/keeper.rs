@@ -9,6 +9,7 @@ use plait_model::{LaneId, LogId, NodeId, Offset, Position, ShardId};
 
 use super::RUN_BYTES;
 use super::feeder::{Feeder, Feeds};
+use super::intake::Intake;
 use super::puller::{Progress, Puller};
 use super::scanner::Scanner;
 use super::scout::Scout;
@@ -27,6 +28,7 @@ const RECENT_AGE: std::time::Duration = ms(500);
 
 pub struct Keeper {
     lane: LaneId,
+    intake: Intake,
     sealer: Sealer,
     tracker: Tracker,
     feeder: Feeder,
@@ -44,6 +46,7 @@ impl Keeper {
         let (sealer, tracker, feeder) = (Sealer::new(lane), Tracker::new(lane), Feeder::new(lane));
         Self {
             lane,
+            intake: Intake::new(lane),
             sealer,
             tracker,
             feeder,
@@ -59,9 +62,14 @@ impl Keeper {
         self.sealer.sealed
     }
 
+    /// Where the next batch starts.
+    fn next(&self) -> Offset {
+        self.intake.end().unwrap_or(self.sealer.end())
+    }
+
     /// The end of all that it has, in memory too.
     fn received(&self) -> Offset {
-        self.sealer.end().max(self.puller.as_ref().map_or(0, Puller::furthest))
+        self.next().max(self.puller.as_ref().map_or(0, Puller::furthest))
     }
 
     /// Whether new batches will come as soon as they exist.
@@ -91,18 +99,23 @@ impl Keeper {
         self.sealer.copied(cx, by, range);
     }
 
-    pub fn shipped(&mut self, cx: &mut Context, stream: RequestId, run: (Offset, &[Batch])) {
-        let next = self.sealer.end();
-        let fresh = self.puller.as_mut().map(|puller| puller.accept(cx, stream, run, next));
-        // One run can release many that had overtaken it, and each push becomes one message to the partner.
-        let stretch = |batch: &Batch| (batch.header.start - next) / (2 * RUN_BYTES as u64);
-        for batches in fresh.unwrap_or_default().chunk_by(|a, b| stretch(a) == stretch(b)) {
+    pub fn shipped(&mut self, cx: &mut Context, stream: RequestId, run: (Offset, &[Batch]), head: Offset) {
+        let next = self.next();
+        let Some(puller) = &mut self.puller else { return };
+        self.intake.arrived(cx.now, puller.accept(cx, stream, run, next), stream, head);
+        cx.wake_now();
+    }
+
+    /// Each push becomes one message to the partner, so none is much over a megabyte.
+    fn take_in(&mut self, cx: &mut Context, batches: &[Batch]) {
+        let stretch = |batch: &Batch| (batch.header.start - batches[0].header.start) / (2 * RUN_BYTES as u64);
+        for batches in batches.chunk_by(|a, b| stretch(a) == stretch(b)) {
             self.push(cx, batches.to_vec());
         }
     }
 
     pub fn idle(&mut self, cx: &mut Context, from: NodeId, stream: RequestId, at: Offset, live: bool) {
-        let next = self.sealer.end();
+        let next = self.next();
         if let Some(puller) = &mut self.puller {
             puller.idle(cx, from, stream, at, live, next);
         }
@@ -141,7 +154,7 @@ impl Keeper {
         let lost = cx.topology.lost_at(self.lane, self.sealed()).filter(|_| self.puller.is_some());
         let passed = cx.cuts.known.upto(self.lane).max(lost.map_or(0, |lost| lost.range.end));
         if passed > self.sealed() {
-            let outrun = passed > self.sealer.end();
+            let outrun = passed > self.next();
             self.sealer.skip_to(passed);
             self.feeder.skip_to(passed);
             self.tracker.skip_to(passed, &cx.cuts.known);
@@ -150,6 +163,7 @@ impl Keeper {
                 puller.stop(cx);
             }
         }
+        self.intake.sealed(cx.now, self.sealer.sealed);
         let stale = |(batch, at): &mut (Batch, Now)| {
             *at + RECENT_AGE < cx.now || batch.header.end() + RECENT_BYTES < self.sealer.sealed
         };
@@ -157,11 +171,10 @@ impl Keeper {
     }
 
     fn pull(&mut self, cx: &mut Context) {
-        let Some(puller) = &mut self.puller else { return };
-        let (next, done) = (self.sealer.end(), self.sealer.sealed);
-        // No credit at all would make a probe of the request.
-        let limit = if cx.pressure.holds_back(cx.now, self.lane, true) { next.max(1) } else { Offset::MAX };
-        puller.advance(cx, Progress { next, done, limit });
+        let fresh = self.intake.take_fresh(cx.now, cx.pressure.site(cx.now));
+        self.take_in(cx, &fresh);
+        let progress = Progress { next: self.next(), done: self.sealer.sealed, limit: self.intake.limit() };
+        self.puller.iter_mut().for_each(|puller| puller.advance(cx, progress));
     }
 }
 
@@ -231,9 +244,11 @@ impl Keepers {
             self.reassign(cx);
         }
         for keeper in self.lanes.values_mut() {
+            let backlog = keeper.intake.tick(cx.now, cx.pressure.site(cx.now));
+            keeper.take_in(cx, &backlog);
             keeper.sealer.tick(cx);
             keeper.scan(cx);
-            keeper.scout.advance(cx, keeper.lane, &keeper.feeder, keeper.sealer.end());
+            keeper.scout.advance(cx, keeper.lane, &keeper.feeder, keeper.next());
         }
     }
 

@@ -4,6 +4,7 @@ pub mod author;
 pub mod feeder;
 mod flight;
 pub mod holder;
+mod intake;
 pub mod keeper;
 pub mod puller;
 pub mod repair;

@@ -33,6 +33,8 @@ struct Stream {
     id: RequestId,
     lane: LaneId,
     at: Offset,
+    /// How far it could go.
+    head: Offset,
     credit: Offset,
     awaited: bool,
     renewed: Now,
@@ -61,7 +63,7 @@ impl Stream {
         (self.at, self.shipped) = (range.end, cx.now);
         let stripe = self.flight.as_mut().map_or(0, |flight| flight.send(cx.now, range));
         let after = std::mem::replace(&mut self.ends[stripe], self.at);
-        let message = Message::Shipped { stream: self.id, after, run: Run::of(batches) };
+        let message = Message::Shipped { stream: self.id, after, run: Run::of(batches), head: self.head };
         self.owes_word &= stripe > 0;
         match self.flight {
             Some(_) => cx.send_far(self.to, Channel::of_stripe(self.lane, stripe), self.class(cx), message),
@@ -151,6 +153,7 @@ impl Stream {
         } else {
             held.min(sealed)
         };
+        self.head = available;
         self.send_what_it_may(cx, keeper, available);
         if let Some(flight) = &self.flight {
             let (class, is_own) = (self.class(cx), self.lane.author() == cx.me);
@@ -186,6 +189,7 @@ impl Shipper {
             id: pull.stream,
             lane: pull.lane,
             at: pull.from,
+            head: pull.from,
             credit: 0,
             awaited: false,
             renewed: Now::ZERO,
