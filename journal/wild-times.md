@@ -15,3 +15,8 @@ never fall, so the cluster would not have recovered.
 
 The refusal tells the session to try another node and drops nothing, so a node whose cut lags costs only
 time. A client that raises the time by a year on purpose, about 500 times, still uses up the range.
+
+Limited credentials have a ceiling of 10 minutes. Once random runs used them, 1 of the first 500 such seeds left a
+session unable to write: it had stamped from a clock that then stepped back by hours. A ceiling of a day would have
+covered that, and let any client skew all containers' times by as much. Instead each node measures from the highest clock
+that it has known, and from the early cuts that it has offered.

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use plait_model::access::{ANY_CONTAINER, Policy, Subject};
-use plait_model::ids::SECOND;
 use plait_model::status::{HoldCause, Status};
 use plait_model::{Change, Container, SessionId, Time};
 
@@ -19,10 +18,6 @@ use crate::wire::client::{Hello, Op, Request};
 
 /// A connection's refusals, or an operation's snapshots, put no more lines than this in the audit log.
 const MOST_LOGGED: u32 = 16;
-/// Every later write, in any container, sorts after an operation's time. So limited credentials may be
-/// only this far beyond the site's clock or, where others' writes have gone further, beyond those.
-const BEYOND_CLOCK: Time = 600 * SECOND;
-const BEYOND_CUT: Time = SECOND / 100;
 
 pub struct Session {
     pub id: SessionId,
@@ -139,10 +134,5 @@ impl Client {
                 *holder = "another client".into();
             }
         }
-    }
-
-    pub fn is_untimely(&self, cx: &Context, clock: Time, op: &Op) -> bool {
-        self.is_limited()
-            && op.time > clock.saturating_add(BEYOND_CLOCK).max(cx.cuts.known.time.saturating_add(BEYOND_CUT))
     }
 }

@@ -3,6 +3,7 @@
 
 mod audit;
 mod calls;
+mod ceiling;
 mod client;
 mod counter;
 mod gossip;
@@ -23,6 +24,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::audit::{Audit, AuditEvent};
 use self::calls::Calls;
+use self::ceiling::Ceiling;
 use self::client::Client;
 use self::counter::Counter;
 use self::gossip::Gossip;
@@ -59,6 +61,7 @@ pub struct Guard {
     calls: Calls,
     reassuring: Every,
     clock: Time,
+    ceiling: Ceiling,
 }
 
 impl Guard {
@@ -78,6 +81,7 @@ impl Guard {
             calls,
             reassuring,
             clock,
+            ceiling: Ceiling::default(),
         }
     }
 
@@ -176,6 +180,7 @@ impl Guard {
 
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter, home: &mut Home) {
         self.clock = voter.clock(cx);
+        self.ceiling.follow(cx, self.clock);
         self.end_lapsed(cx, home);
         for conn in std::mem::take(&mut self.holding) {
             self.release(cx, voter, home, conn);

@@ -87,7 +87,7 @@ impl Guard {
             Request::Write(op) => {
                 if let Err(reason) = client.check_op(policy, &op) {
                     return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason)));
-                } else if client.is_untimely(cx, self.clock, &op) {
+                } else if client.is_limited() && !self.ceiling.allows(cx, op.time) {
                     let error = Error::Invalid("the operation's time is ahead of the site's".into());
                     return Verdict::Refuse(op, Refusal::here(error));
                 }
