@@ -1,20 +1,18 @@
 //! The real client, with each call reported to the oracle.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use plait_client::{
-    Attrs, Error, Follow, Followed, Options, Reader, Result, Session, Stat, Token, Watch, Write,
-};
+use plait_client::{Attrs, Error, Options, Reader, Result, Session, Token, Write};
 use plait_model::query::{Detail, Query};
 use plait_model::status::Status;
-use plait_model::{Change, NodeId, Path, Time, View, limits};
+use plait_model::{Change, Deps, NodeId, Path, Time, View, limits};
+use plait_protocol::node::Principal;
 
 use crate::link::{Controls, Link};
-use crate::oracle::{Oracle, Past, SessionNumber, Sight};
-use crate::{Effect, Sim, ms};
+use crate::oracle::{Oracle, Past, SessionNumber};
+use crate::{Effect, Sim, ms, users};
 
 /// How long calls may go without an answer.
 pub const TIMEOUT: Duration = ms(6000);
@@ -24,8 +22,9 @@ pub const TIMEOUT: Duration = ms(6000);
 pub struct Client {
     pub session: Session,
     pub beside: NodeId,
-    sim: Sim,
-    number: SessionNumber,
+    pub(crate) principal: Principal,
+    pub(crate) sim: Sim,
+    pub(crate) number: SessionNumber,
     controls: Rc<Controls>,
 }
 
@@ -48,22 +47,28 @@ impl Queued {
     }
 }
 
-fn path(text: &str) -> Path {
+pub fn path(text: &str) -> Path {
     Path::dir(text).expect("the path is valid")
 }
 
 impl Sim {
     /// Opens a session on the machine of `home`. It moves on to the nodes with the next numbers.
     pub async fn open(&self, home: NodeId) -> Result<Client> {
-        self.open_from(home, None, false).await
+        self.open_as(home, users::admin(), None, false).await
     }
 
     /// Like [`Self::open`], with early views.
     pub async fn open_early(&self, home: NodeId) -> Result<Client> {
-        self.open_from(home, None, true).await
+        self.open_as(home, users::admin(), None, true).await
     }
 
-    async fn open_from(&self, beside: NodeId, parent: Option<&Client>, early: bool) -> Result<Client> {
+    pub async fn open_as(
+        &self,
+        beside: NodeId,
+        principal: Principal,
+        parent: Option<&Client>,
+        early: bool,
+    ) -> Result<Client> {
         let (key, clock) = (plait_client::SessionKey(self.random(0..=u64::MAX)), self.world().clock());
         let id = key.id();
         let number = self.world().oracle.open(id, beside.site, parent.map(|parent| parent.number));
@@ -72,23 +77,36 @@ impl Sim {
             self.world().oracle.reads_early(number);
         }
         let past = parent.map(|parent| parent.session.bequest()).unwrap_or_default();
-        let (port, opening) =
-            Session::over_port(key, "sim", Options { timeout: TIMEOUT, past, early }, clock)?;
+        let (port, opening) = Session::over_port(
+            key,
+            users::container().as_str(),
+            Options { timeout: TIMEOUT, past, early },
+            clock,
+        )?;
         let mut nodes = self.world().nodes_of(beside.site);
         nodes.sort_by_key(|&node| node < beside);
         let controls = Rc::<Controls>::default();
         let (sim, nodes) = (self.clone(), nodes.into());
-        self.spawn(Link { sim, port, session: number, beside, nodes, controls: controls.clone() }.run());
+        let link = Link {
+            sim,
+            port,
+            session: number,
+            principal: principal.clone(),
+            beside,
+            nodes,
+            controls: controls.clone(),
+        };
+        self.spawn(link.run());
         let session = opening.await?;
         self.world().oracle.opened(number);
-        Ok(Client { session, beside, sim: self.clone(), number, controls })
+        Ok(Client { session, beside, principal, sim: self.clone(), number, controls })
     }
 }
 
 impl Client {
     /// The session of a forked process.
     pub async fn fork(&self) -> Result<Client> {
-        self.sim.open_from(self.beside, Some(self), false).await
+        self.sim.open_as(self.beside, self.principal.clone(), Some(self), false).await
     }
 
     /// The node that it is connected to.
@@ -106,6 +124,12 @@ impl Client {
     pub fn stop_before_writing(&self, time: Duration) {
         self.controls.stop_before_writing.set(Some(time));
         self.controls.was_stopped.set(true);
+    }
+
+    /// Makes its next write claim these dependencies too, as a buggy client's might. A snapshot or a rename
+    /// claims to have read their cut.
+    pub fn forge(&self, deps: Deps) {
+        self.controls.forged.set(Some(deps));
     }
 
     /// Whether its leases may have lapsed for that reason.
@@ -211,9 +235,18 @@ impl Client {
 
     /// Whether it is early, and its writes wait for data that it has seen and its site has yet to publish.
     pub fn awaits_a_backlog(&self) -> bool {
+        self.lacks_a_cause(false)
+    }
+
+    /// The same for its next write, such as a snapshot.
+    pub fn has_read_ahead(&self) -> bool {
+        self.lacks_a_cause(true)
+    }
+
+    fn lacks_a_cause(&self, reads: bool) -> bool {
         let world = self.sim.world();
         let cut = self.home().and_then(|home| world.node(home)?.published());
-        self.session.is_early() && cut.is_some_and(|cut| world.oracle.lacks_a_cause(self.number, cut))
+        self.session.is_early() && cut.is_some_and(|cut| world.oracle.lacks_a_cause(self.number, reads, cut))
     }
 
     /// What the session has written and seen, once its link has had a turn to send what is queued.
@@ -252,65 +285,5 @@ impl Client {
         let status = self.session.status().await?;
         self.sim.world().oracle.got_status(self.beside.site, asked, &status);
         Ok(status)
-    }
-
-    pub fn watch(&self, dir: &str) -> Watcher {
-        let watch = self.session.watch(dir).expect("the path is valid");
-        Watcher { sim: self.sim.clone(), dir: path(dir), watch, known: BTreeMap::new() }
-    }
-
-    /// A session may have one follower.
-    pub fn follow(&self, name: &str) -> Follower {
-        let follow = self.session.follow(name).expect("the path is valid");
-        Follower { client: self.clone(), path: path(name), follow, given: Vec::new() }
-    }
-}
-
-pub struct Watcher {
-    sim: Sim,
-    dir: Path,
-    watch: Watch,
-    /// What the events so far say exists.
-    pub known: BTreeMap<Path, Stat>,
-}
-
-impl Watcher {
-    /// Takes the next events, and says how many there were.
-    pub async fn step(&mut self, quiet: Duration) -> Result<usize> {
-        let events = self.watch.next_batch(Some(quiet)).await?;
-        for event in &events {
-            match &event.stat {
-                Some(stat) => self.known.insert(event.path.clone(), stat.clone()),
-                None => self.known.remove(&event.path),
-            };
-        }
-        let (cut, early) = (self.watch.reached().cloned(), self.watch.reached_early().cloned());
-        if cut.is_some() || early.is_some() {
-            let reached = Sight { view: cut.unwrap_or_default().into(), early };
-            self.sim.world().oracle.watched(&self.dir, &reached, &self.known);
-        }
-        Ok(events.len())
-    }
-}
-
-pub struct Follower {
-    client: Client,
-    path: Path,
-    follow: Follow,
-    /// The bytes since the file was last replaced.
-    pub given: Vec<u8>,
-}
-
-impl Follower {
-    /// Takes bytes until none have come for `quiet`.
-    pub async fn catch_up(&mut self, quiet: Duration) -> Result<()> {
-        while let Some(followed) = self.follow.next(Some(quiet)).await? {
-            match followed {
-                Followed::Restart => self.given.clear(),
-                Followed::Data(data) => self.given.extend(data),
-            }
-        }
-        self.client.sim.world().oracle.followed(self.client.number, &self.path, &self.given);
-        Ok(())
     }
 }

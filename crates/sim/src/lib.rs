@@ -1,8 +1,8 @@
 //! Runs whole clusters in one thread, from one seed: the real node, client and index, over a simulated
 //! clock, network and disks. An oracle that sees everything panics when a promise is broken.
 //!
-//! Imports run downwards: `random` and `scale`, `settle`, `operator`, `client`, `link`, `sim`, `world`,
-//! `oracle`. docs/simulation.md has the fault model.
+//! Imports run downwards: `random` and `scale`, `settle`, `operator`, `subscribers`, `client`, `link`,
+//! `sim`, `world`, `oracle`. docs/simulation.md has the fault model.
 
 mod client;
 mod link;
@@ -13,7 +13,9 @@ pub mod scale;
 mod settle;
 mod shape;
 mod sim;
+mod subscribers;
 mod tally;
+pub mod users;
 mod world;
 
 use std::time::Duration;

@@ -9,9 +9,9 @@ use std::time::Duration;
 use futures::channel::mpsc::UnboundedReceiver;
 use futures::{FutureExt, StreamExt, select_biased};
 use plait_client::{Port, Signal};
-use plait_model::NodeId;
+use plait_model::{Deps, NodeId};
 use plait_protocol::Now;
-use plait_protocol::node::ConnId;
+use plait_protocol::node::{ConnId, Principal};
 use plait_protocol::session::TICK;
 use plait_protocol::wire::client::{Reply, Request};
 
@@ -25,6 +25,8 @@ pub struct Controls {
     pub was_stopped: Cell<bool>,
     /// How long it will stop for when it is about to send its next write.
     pub stop_before_writing: Cell<Option<Duration>>,
+    /// What its next write will claim to have read.
+    pub forged: Cell<Option<Deps>>,
     pub conn: Cell<Option<(ConnId, NodeId)>>,
 }
 
@@ -32,6 +34,7 @@ pub struct Link {
     pub sim: Sim,
     pub port: Arc<Port>,
     pub session: SessionNumber,
+    pub principal: Principal,
     /// The node on whose machine the client runs.
     pub beside: NodeId,
     /// The front one is tried next.
@@ -49,7 +52,7 @@ impl Link {
             }
             let (node, began) = (self.nodes[0], self.sim.now());
             self.nodes.rotate_left(1);
-            let dialled = self.sim.world().dial(self.beside, node);
+            let dialled = self.sim.world().dial(self.beside, node, self.principal.clone());
             match dialled {
                 Ok((conn, replies)) => {
                     self.controls.conn.set(Some((conn, node)));
@@ -74,12 +77,16 @@ impl Link {
     }
 
     async fn send_requests(&self, conn: ConnId) {
-        while let Some(request) = self.port.next_request() {
+        while let Some(mut request) = self.port.next_request() {
             self.sim.world().oracle.requested(self.session, &request);
-            if matches!(request, Request::Write(_))
-                && let Some(time) = self.controls.stop_before_writing.take()
-            {
-                self.sim.sleep(time).await;
+            if let Request::Write(op) = &mut request {
+                if let Some(forged) = self.controls.forged.take() {
+                    op.source = op.source.take().map(|read| forged.whole.clone().unwrap_or(read));
+                    op.deps.merge(forged);
+                }
+                if let Some(time) = self.controls.stop_before_writing.take() {
+                    self.sim.sleep(time).await;
+                }
             }
             self.sim.world().request(conn, request);
         }

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::ready;
+use plait_model::access::{Policy, SessionKey};
 use plait_model::status::Status;
 use plait_model::topology::{Lost, MemberState, Site};
 use plait_model::{NodeId, Ranges, SiteId, Topology};
+use plait_protocol::wire::client::{Basis, Call, Hello, Reply, Request};
 
-use crate::{Shape, Sim, ms, shape};
+use crate::{Shape, Sim, ms, shape, users};
 
 /// How long the cluster may take to get something done, once the last fault has ended.
 const PATIENCE: Duration = ms(20_000);
@@ -98,6 +102,19 @@ impl Sim {
 
     pub async fn retire(&self, site: SiteId) {
         self.reconfigure(|topology| site_mut(topology, site).retired = true).await;
+    }
+
+    /// Sends revocations or quotas to one node. Whether it confirmed them in time.
+    pub(crate) async fn amend(&self, node: NodeId, amendment: &Policy) -> bool {
+        let Ok((conn, replies)) = self.world().dial(node, node, users::admin()) else { return false };
+        let (key, container) = (SessionKey(self.random(0..=u64::MAX)), users::container());
+        let hello = Request::Hello(Hello { key, container, machine: String::new(), opening: false });
+        let call = Request::Call { id: 0, basis: Basis::default(), call: Call::Amend(amendment.clone()) };
+        [hello, call].into_iter().for_each(|request| self.world().request(conn, request));
+        let confirmed = replies.any(|reply| ready(matches!(reply, Reply::Done { result: Ok(_), .. })));
+        let confirmed = self.within(ms(2000), confirmed).await;
+        self.world().hang_up(conn);
+        confirmed == Some(true)
     }
 
     /// Declares lost what the status lists as missing, as far as no node really has it.

@@ -102,7 +102,10 @@ impl Sim {
             self.declare_lost(&status).await;
         }
         let short = self.world().short_of_copies(site);
-        let sound = status.caught_up && status.index_complete && status.missing.is_empty();
+        let sound = status.caught_up
+            && status.index_complete
+            && status.missing.is_empty()
+            && status.nodes.iter().all(|node| node.has_room);
         if sound && status.short_of_copies_bytes == 0 && short.is_none() {
             Ok(())
         } else {

@@ -63,7 +63,7 @@ impl Oracle {
             } else {
                 self.shown(&view.cut.clone().into())
             };
-            self.published.entry(session.site).or_default().extend(published.iter());
+            self.freshness.published.entry(session.site).or_default().extend(published.iter());
             self.sessions[number].viewed.extend(shown.iter());
         }
         let seen = self.check_value(&read, reached, &response.value, &shown);

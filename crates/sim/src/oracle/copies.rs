@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
 use plait_model::batch::Batch;
 use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, SiteId, Topology};
@@ -11,7 +10,6 @@ use plait_protocol::wire::client::Reply;
 use plait_protocol::wire::peer::Message;
 
 use super::Oracle;
-use super::history::OpId;
 
 type Holdings = BTreeMap<LaneId, Ranges>;
 
@@ -77,36 +75,8 @@ impl Oracle {
     }
 
     pub fn disk_replaced(&mut self, node: NodeId, older: Option<Holdings>) {
-        if older.is_some() {
-            // An older disk passes for one with data, so it may tip a majority that has forgotten.
-            self.published.remove(&node.site);
-        }
         let former = self.copies.held.insert(node, older.unwrap_or_default());
         self.copies.former.push((node, former.unwrap_or_default(), self.now));
-    }
-
-    /// How many of `cuts` have each operation.
-    fn holders(&self, cuts: &[Arc<Cut>]) -> impl Fn(OpId) -> usize + use<> {
-        let known: Vec<_> = cuts.iter().map(|cut| self.within(&cut.clone().into())).collect();
-        move |op| known.iter().filter(|known| known.has(op)).count()
-    }
-
-    /// A site cannot know that it published what two or more `lost` disks had in their cuts, and none `left` has.
-    pub fn cuts_lost(&mut self, site: SiteId, lost: &[Arc<Cut>], left: &[Arc<Cut>]) {
-        let (lost, left) = (self.holders(lost), self.holders(left));
-        let sessions = self.sessions.iter_mut().filter(|it| it.site == site).map(|it| &mut it.fresh);
-        for due in sessions.chain(self.published.get_mut(&site)) {
-            due.retain(|op| left(op) > 0 || lost(op) < 2);
-        }
-    }
-
-    /// An open session takes its first cut when it first reads, perhaps from a majority that an older disk
-    /// has made forget. Later it is held to what it has viewed.
-    pub fn cut_went_back(&mut self, site: SiteId, left: &[Arc<Cut>], majority: usize) {
-        let holders = self.holders(left);
-        for session in self.sessions.iter_mut().filter(|it| it.site == site) {
-            session.fresh.retain(|op| left.len() - holders(op) < majority);
-        }
     }
 
     pub fn copies_due(&self, site: SiteId, lane: LaneId) -> usize {
@@ -158,7 +128,10 @@ impl Oracle {
 
     pub fn sent(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match message {
-            Message::ToVoter(message) | Message::Spread { message, .. } => self.cutter_said(from, message),
+            Message::ToVoter(message) | Message::Spread { message, .. } => {
+                self.check_proposal(from, message);
+                self.follow_round(from.site, message);
+            }
             Message::Shipped { run, .. } if from.site != to.site => {
                 let end = run.verify().last().map_or(run.start, |batch| batch.header.end());
                 let sealed = self.is_sealed(run.lane.author().site, run.lane, end);

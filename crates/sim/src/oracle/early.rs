@@ -51,11 +51,16 @@ impl Oracle {
         }
     }
 
-    /// Whether the session's acknowledged writes follow from another site's that `cut` does not show.
-    pub fn lacks_a_cause(&self, session: SessionNumber, cut: &Arc<Cut>) -> bool {
+    /// Whether the session's acknowledged writes, or with `reads` also what it has seen since, follow from
+    /// another site's write that `cut` does not show.
+    pub fn lacks_a_cause(&self, session: SessionNumber, reads: bool, cut: &Arc<Cut>) -> bool {
         let (session, shown) = (&self.sessions[session], self.within(&cut.clone().into()));
         let is_foreign = |op: OpId| self.sessions[self.history.ops[op].session].site != session.site;
-        self.history.causal_past(session.own.iter()).into_iter().any(|op| is_foreign(op) && !shown.has(op))
+        let seen = session.causes.iter().copied().filter(|_| reads);
+        self.history
+            .causal_past(session.own.iter().chain(seen))
+            .into_iter()
+            .any(|op| is_foreign(op) && !shown.has(op))
     }
 
     /// Whether an early session wrote it, and a site that it may have read from is gone. It is due again

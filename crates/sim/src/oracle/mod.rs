@@ -3,11 +3,13 @@
 //! They take no dependency, deciding position or file state from the product. What a session has seen
 //! and what a file holds are worked out from the calls that were made.
 
+mod access;
 mod answers;
 mod copies;
 mod early;
 mod files;
 mod floors;
+mod fresh;
 mod history;
 mod sessions;
 mod views;
@@ -19,11 +21,13 @@ use plait_model::topology::Lost;
 use plait_model::{Cut, CutName, SiteId, Topology};
 use plait_protocol::Now;
 
+use self::access::Credentials;
 use self::copies::Copies;
 pub use self::early::Sight;
 pub use self::files::Effect;
 use self::files::Files;
 use self::floors::Floors;
+use self::fresh::Freshness;
 use self::history::{History, OpSet};
 use self::sessions::Session;
 pub use self::sessions::{Past, SessionNumber};
@@ -37,13 +41,13 @@ pub struct Oracle {
     history: History,
     files: Files,
     floors: Floors,
+    freshness: Freshness,
+    pub credentials: Credentials,
     sessions: Vec<Session>,
     /// Every cut that a cutter has proposed.
     cuts: BTreeMap<CutName, Arc<Cut>>,
     /// The join of each site's.
     newest: BTreeMap<SiteId, Arc<Cut>>,
-    /// What sessions at each site have been shown as published.
-    published: BTreeMap<SiteId, OpSet>,
     /// What flushes have vouched for.
     flushed: OpSet,
     destroyed: BTreeSet<SiteId>,

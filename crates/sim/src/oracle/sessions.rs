@@ -58,10 +58,9 @@ pub struct Session {
 impl Oracle {
     pub fn open(&mut self, id: SessionId, site: SiteId, parent: Option<SessionNumber>) -> SessionNumber {
         self.checks.count("sessions");
-        let fresh = self.published.get(&site).cloned().unwrap_or_default();
+        let fresh = self.freshness.published.get(&site).cloned().unwrap_or_default();
         let (causes, viewed) = parent.map(|parent| self.bequest(parent)).unwrap_or_default();
         let (own, calls, intents, renaming, planned, followed) = Default::default();
-        let above = fresh.iter().map(|op| self.history.ops[op].key.time).max().unwrap_or(0);
         self.sessions.push(Session {
             id,
             site,
@@ -70,7 +69,7 @@ impl Oracle {
             early: false,
             causes,
             fresh,
-            above,
+            above: 0,
             viewed,
             own,
             calls,
@@ -96,8 +95,8 @@ impl Oracle {
 
     pub fn opened(&mut self, session: SessionNumber) {
         let session = &mut self.sessions[session];
-        if self.now >= session.opened + GOES_AHEAD_AFTER {
-            session.above = 0;
+        if self.now < session.opened + GOES_AHEAD_AFTER {
+            session.above = session.fresh.iter().map(|op| self.history.ops[op].key.time).max().unwrap_or(0);
         }
     }
 
@@ -190,7 +189,9 @@ impl Oracle {
             assert!(safe, "two machines: the write {key:?} returned before it was synced on two");
             self.sessions[session].own.extend(id);
             id.into_iter().for_each(|id| self.history.ops[id].returned = Some(self.now));
-        } else if let (Err(Error::NoSpace(_)), Some(op)) = (result, id.map(|id| &mut self.history.ops[id])) {
+        } else if let (Err(Error::NoSpace(_) | Error::OverQuota(_)), Some(op)) =
+            (result, id.map(|id| &mut self.history.ops[id]))
+        {
             assert!(op.attempts.is_empty(), "refusal: {key:?} is stored, and its caller was told otherwise");
             op.void = true;
         }

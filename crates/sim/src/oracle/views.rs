@@ -67,7 +67,7 @@ impl Oracle {
         }
     }
 
-    pub(super) fn cutter_said(&mut self, cutter: NodeId, message: &ToVoter) {
+    pub(super) fn check_proposal(&mut self, cutter: NodeId, message: &ToVoter) {
         if let ToVoter::Propose { name, base, change, .. } = message
             && !self.cuts.contains_key(name)
         {

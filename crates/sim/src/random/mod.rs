@@ -1,15 +1,17 @@
 //! A whole run from one seed: a cluster's shape, a workload and a mix of faults.
 
 mod backlog;
+mod changes;
 mod lasting;
 mod nemesis;
+mod policy;
 mod retention;
 mod stage;
 mod workload;
 
 use std::rc::Rc;
 
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join4};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use self::stage::Stage;
@@ -44,15 +46,21 @@ pub fn run(seed: u64, trace: Trace) -> Record {
     let shapes = shapes(seed);
     Sim::run(seed, &shapes.clone(), trace, async move |sim| {
         sim.world().note(format_args!("seed {seed}: {shapes:?}"));
-        let stage = Rc::new(Stage::new(&sim));
+        let stage = Rc::new(Stage::new(&sim, seed % 4 == 1));
         let actors = (0..sim.random(3..=7)).map(|_| workload::act(stage.clone()));
-        join3(join_all(actors), nemesis::run(&stage), backlog::run(&stage)).await;
+        join4(join_all(actors), nemesis::run(&stage), backlog::run(&stage), policy::run(&stage)).await;
+        if stage.guarded {
+            policy::make_room(&sim).await;
+        }
         if sim.one_in(2) {
             lasting::run(&sim).await;
         }
         sim.settle().await;
         if seed.is_multiple_of(4) {
             retention::floor_catches_up(&sim).await;
+        } else if stage.guarded {
+            policy::revocations_have_spread(&sim).await;
+            policy::quota_is_exact(&sim).await;
         }
     })
 }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use plait_model::topology::MemberState;
-use plait_model::{LaneId, NodeId, Offset, SiteId};
+use plait_model::{NodeId, SiteId};
 use plait_protocol::wire::peer::Channel;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
+use super::changes;
 use super::stage::Stage;
-use crate::{Conditions, Crash, Fullness, Shape, World, ms};
+use crate::{Conditions, Crash, Fullness, World, ms};
 
 const HOUR: i64 = 3_600_000_000_000;
 
@@ -104,7 +104,7 @@ pub async fn run(stage: &Stage) {
         while stage.is_on() && !mix.is_empty() {
             let writer = if sim.one_in(2) { stage.ambush().await } else { None };
             let ((fault, name), node) =
-                (sim.pick(&mix), victim(stage, writer.and_then(|writer| writer.home())));
+                (sim.pick(&mix), stage.victim(writer.and_then(|writer| writer.home())));
             sim.world().faults.count(name);
             sim.world().note(format_args!("fault at {node}: {name}"));
             match is_local(fault) {
@@ -115,22 +115,8 @@ pub async fn run(stage: &Stage) {
         }
     };
     sim.world().faults_until = stage.end + stage.longest_fault + ms(2500);
-    join(join_all((0..sim.random(1..=4)).map(inject)), operate(stage)).await;
+    join(join_all((0..sim.random(1..=4)).map(inject)), changes::run(stage)).await;
     sim.world().faults_until = ms(0);
-}
-
-/// Cutters and sessions' homes are the likeliest, or else a busy node and its partner.
-fn victim(stage: &Stage, busy: Option<NodeId>) -> NodeId {
-    let sim = &stage.sim;
-    let (role, nodes) = (sim.random(0..3), sim.world().nodes());
-    let fits = |&node: &NodeId| match role {
-        _ if let Some(busy) = busy => node == NodeId { number: busy.number + u16::from(role == 0), ..busy },
-        0 => sim.world().node(node).is_some_and(|node| node.is_cutter()),
-        1 => stage.clients.borrow().iter().any(|client| client.home() == Some(node)),
-        _ => true,
-    };
-    let fitting: Vec<_> = nodes.iter().copied().filter(fits).collect();
-    sim.pick(if fitting.is_empty() { &nodes } else { &fitting })
 }
 
 fn step_clock(stage: &Stage, node: NodeId) {
@@ -255,7 +241,7 @@ async fn restore_site(stage: &Stage, site: SiteId, lasting: Duration) {
     let nodes = sim.world().nodes_of(site);
     let disks: Vec<_> = nodes.iter().map(|&node| sim.world().back_up(node)).collect();
     sim.sleep(ms(sim.random(500..4000))).await;
-    let can_lose = |world: &World| world.nodes_of(site) == nodes && has_shipped_all(world, site);
+    let can_lose = |world: &World| world.nodes_of(site) == nodes && world.has_shipped_all(site);
     if sim.comes_true(ms(1000), can_lose).await {
         let apart = sim.world().isolate(site);
         nodes.iter().zip(disks).for_each(|(&node, disk)| sim.world().replace_disk(node, Some(disk)));
@@ -263,19 +249,6 @@ async fn restore_site(stage: &Stage, site: SiteId, lasting: Duration) {
         sim.sleep(ms(2000) + lasting).await;
         sim.world().heal(apart);
     }
-}
-
-/// Whether there are other sites, and they have a sound copy of every sealed batch that this one holds.
-fn has_shipped_all(world: &World, site: SiteId) -> bool {
-    let is_shipped = |&(lane, start): &(LaneId, Offset)| {
-        let is_there = |&node: &NodeId| world.back_up(node).sound().any(|it| it == (lane, start));
-        !world.oracle.is_stored(site, lane, start)
-            || world.nodes().iter().filter(|it| it.site != site).any(is_there)
-    };
-    let nodes = world.nodes_of(site);
-    world.sites().len() > 1
-        && world.can_spare(&nodes)
-        && nodes.iter().all(|&node| world.back_up(node).sound().all(|it| is_shipped(&it)))
 }
 
 fn break_network(stage: &Stage, fault: Fault, node: NodeId, site: &[NodeId]) -> Vec<u64> {
@@ -299,74 +272,5 @@ fn break_network(stage: &Stage, fault: Fault, node: NodeId, site: &[NodeId]) -> 
             from.site == node.site && (to.site == from.site) == (fault == Resets) && rng.random_ratio(1, odds)
         })],
         _ => Vec::new(),
-    }
-}
-
-/// In some runs the operator changes the cluster, one step at a time, or a site is lost for good.
-async fn operate(stage: &Stage) {
-    let sim = &stage.sim;
-    let odds = sim.pick(&[1, 1000, 1000]);
-    sim.sleep(ms(sim.random(500..3000))).await;
-    while stage.is_on() && sim.one_in(odds) {
-        let node = victim(stage, None);
-        stage.troubling(node.site, change_cluster(stage, node)).await;
-        sim.sleep(sim.a_while(ms(3000))).await;
-    }
-}
-
-async fn change_cluster(stage: &Stage, node: NodeId) {
-    let sim = &stage.sim;
-    let count = |name| sim.world().faults.count(name);
-    let sites = sim.world().sites();
-    let sites_ever = sim.world().topology.sites.len();
-    let dispensable = sim.world().can_do_without(node);
-    match sim.random(0..7) {
-        0 => {
-            count("node added");
-            sim.add_node(node.site).await;
-        }
-        1 if dispensable && sim.world().can_lose_disk(node) => {
-            count("dead node removed");
-            sim.world().end_process(node, Crash::PowerLoss);
-            sim.set_state(node, MemberState::Removed).await;
-        }
-        1 | 2 if dispensable => {
-            count("node drained");
-            sim.drain(node).await;
-            if sim.world().can_spare(&[node]) {
-                count("drained node removed");
-                sim.set_state(node, MemberState::Removed).await;
-            } else {
-                sim.set_state(node, MemberState::Active).await;
-            }
-        }
-        3 if sites.len() < 4 => {
-            count("site added");
-            let added = SiteId(sites_ever as u8);
-            stage.troubling(added, sim.add_site(Shape::of(sim.random(2..=3)))).await;
-        }
-        4 | 5 if sites.len() > 1 && sites.len() == sites_ever => lose_site(stage, node.site).await,
-        _ => {
-            count("index resharded");
-            sim.reshard(node.site, sim.random(1..=4)).await;
-        }
-    }
-}
-
-/// Destroys the site at the instant that a flush returns there.
-async fn lose_site(stage: &Stage, site: SiteId) {
-    let sim = &stage.sim;
-    let client =
-        stage.clients.borrow().iter().rfind(|it| it.home().is_some_and(|home| home.site == site)).cloned();
-    if let Some(client) = client {
-        _ = client.flush(ms(1000)).await;
-    }
-    let nodes = sim.world().nodes_of(site);
-    if sim.world().can_spare(&nodes) {
-        sim.world().faults.count("site destroyed");
-        sim.world().destroy_site(site);
-        if sim.one_in(2) {
-            sim.retire(site).await;
-        }
     }
 }

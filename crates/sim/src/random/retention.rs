@@ -12,8 +12,7 @@ pub async fn call(stage: &Stage, client: &Client, file: &str, other: &str) -> Re
     let began = sim.now();
     match sim.random(0..12) {
         0..3 => match session.create_snapshot(&name).await {
-            // It waits for the data that the session has seen.
-            Err(Error::Unavailable(_)) if session.is_early() => Ok(()),
+            Err(Error::Unavailable(_)) if client.has_read_ahead() => Ok(()),
             // A site that has restarted whole must hear from the others first.
             Err(Error::Unavailable(why))
                 if why.contains("all nodes of the site have restarted")

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use plait_model::{SiteId, View};
+use plait_model::{NodeId, SiteId, View};
 use plait_protocol::Now;
+use plait_protocol::node::Principal;
 
-use crate::{Client, Conditions, Handoff, Sim, ms};
+use crate::{Client, Conditions, Handoff, Sim, ms, users};
 
 /// How long after its last fault a site may still fail a call.
 const RECOVERY: Duration = ms(5000);
@@ -25,6 +26,10 @@ pub struct Stage {
     pub heavy: bool,
     /// Whether some sessions have early views, and links have backlogs.
     pub early: bool,
+    /// Whether sessions have limited credentials, which may be revoked, and the container a quota.
+    pub guarded: bool,
+    /// Users are numbered, and revoked in that order. The next few are at work.
+    revoked: Cell<u32>,
     /// How a machine behaves without a fault. Slower ones leave longer moments for faults to hit.
     pub usual: Conditions,
     pub clients: RefCell<Vec<Client>>,
@@ -40,7 +45,7 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub fn new(sim: &Sim) -> Self {
+    pub fn new(sim: &Sim, guarded: bool) -> Self {
         let (clients, tokens, views, troubles, words, ambushes) = Default::default();
         let (sync, index) = (Duration::from_micros(sim.pick(&[700, 700, 5000, 30_000])), sim.a_while(ms(10)));
         let (usual, heavy) = (Conditions { sync, index, ..Conditions::default() }, sim.one_in(8));
@@ -57,6 +62,8 @@ impl Stage {
             think,
             heavy,
             early: sim.one_in(3),
+            guarded,
+            revoked: Cell::default(),
             usual,
             clients,
             tokens,
@@ -77,12 +84,45 @@ impl Stage {
         Some(client)
     }
 
+    /// Cutters and sessions' homes are the likeliest, or else a busy node and its partner.
+    pub fn victim(&self, busy: Option<NodeId>) -> NodeId {
+        let sim = &self.sim;
+        let (role, nodes) = (sim.random(0..3), sim.world().nodes());
+        let fits = |&node: &NodeId| match role {
+            _ if let Some(busy) = busy => {
+                node == NodeId { number: busy.number + u16::from(role == 0), ..busy }
+            }
+            0 => sim.world().node(node).is_some_and(|node| node.is_cutter()),
+            1 => self.clients.borrow().iter().any(|client| client.home() == Some(node)),
+            _ => true,
+        };
+        let fitting: Vec<_> = nodes.iter().copied().filter(fits).collect();
+        sim.pick(if fitting.is_empty() { &nodes } else { &fitting })
+    }
+
     pub fn begins_write(&self, client: &Client) {
         self.ambushes.take().into_iter().for_each(|trigger| _ = trigger.send(client.clone()));
     }
 
     pub fn is_on(&self) -> bool {
         self.sim.now() < self.end
+    }
+
+    /// Credentials for a new session: now and then the last that were revoked.
+    pub fn user(&self) -> Principal {
+        if !self.guarded {
+            return users::admin();
+        }
+        users::limited((self.revoked.get() + self.sim.random(0..4)).max(1).to_string())
+    }
+
+    pub fn revoke_a_user(&self) -> String {
+        self.revoked.update(|last| last + 1);
+        self.revoked.get().to_string()
+    }
+
+    pub fn is_revoked(&self, user: &Principal) -> bool {
+        user.name.parse().is_ok_and(|number: u32| number <= self.revoked.get())
     }
 
     /// Bytes that no other write has.

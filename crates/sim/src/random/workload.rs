@@ -22,10 +22,14 @@ pub async fn act(stage: Rc<Stage>) {
         let sites = sim.world().sites();
         let (site, began) = (sim.pick(&sites), sim.now());
         let parent = stage.clients.borrow().last().filter(|last| last.beside.site == site).cloned();
-        let opened = match parent.filter(|_| sim.one_in(6)) {
+        let parent = parent.filter(|_| sim.one_in(6));
+        let user = parent.as_ref().map_or_else(|| stage.user(), |parent| parent.principal.clone());
+        let opened = match parent {
             Some(parent) => parent.fork().await,
-            None if stage.early && sim.one_in(2) => sim.open_early(sim.any_node_of(site)).await,
-            None => sim.open(sim.any_node_of(site)).await,
+            None => {
+                let early = stage.early && sim.one_in(2);
+                sim.open_as(sim.any_node_of(site), user.clone(), None, early).await
+            }
         };
         match opened {
             Ok(client) => {
@@ -38,6 +42,7 @@ pub async fn act(stage: Rc<Stage>) {
                 };
                 select(pin!(actor.run()), pin!(second_thread)).await;
             }
+            Err(Error::Denied(_)) if stage.is_revoked(&user) => sim.sleep(ms(20)).await,
             Err(error) => assert!(!stage.was_calm(site, began), "available: no session at {site:?}: {error}"),
         }
     }
@@ -60,6 +65,10 @@ impl Actor {
             let (site, began) = (client.beside.site, sim.now());
             match self.call().await {
                 Err(error) if error.is_ended() => break,
+                Err(Error::Denied(_)) if stage.is_revoked(&client.principal) => break,
+                // The oracle has checked that the node lacks the secret behind its vouchers.
+                Err(Error::Denied(why)) if why.contains("names bytes") => break,
+                Err(Error::OverQuota(_)) if stage.guarded => {}
                 // Its reads may need another site. A backlog alone is no excuse.
                 Err(Error::Unavailable(_))
                     if client.session.is_early() && !stage.was_calm_everywhere(began) => {}
@@ -70,7 +79,9 @@ impl Actor {
                 Err(error @ Error::Expired(_)) => {
                     assert!(client.was_stopped() || !stage.was_calm(site, began), "lease: {error}");
                 }
-                Err(error @ (Error::Invalid(_) | Error::Lost(_) | Error::Denied(_))) => {
+                Err(
+                    error @ (Error::Invalid(_) | Error::Lost(_) | Error::Denied(_) | Error::OverQuota(_)),
+                ) => {
                     panic!("available: {error}")
                 }
                 _ => {}

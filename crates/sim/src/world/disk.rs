@@ -50,7 +50,7 @@ pub struct Disk {
     cut: Option<(u64, Arc<Cut>)>,
     topology: Option<Arc<Topology>>,
     pledge: Option<(u64, Arc<Pledged>)>,
-    policy: Policy,
+    pub(super) policy: Policy,
 }
 
 pub fn range_of(batches: &[Batch]) -> (LaneId, Range<Offset>) {
@@ -77,7 +77,7 @@ impl Disk {
     }
 
     /// The batches that are synced and sound.
-    pub(crate) fn sound(&self) -> impl Iterator<Item = Place> {
+    pub(super) fn sound(&self) -> impl Iterator<Item = Place> {
         self.batches.keys().copied().filter(|place| !self.rotten.contains(place))
     }
 

@@ -1,9 +1,7 @@
-//! What can befall a node and its disk, and what is left of the data afterwards.
-
-use std::collections::BTreeSet;
+//! What can befall a node and its disk.
 
 use plait_model::disk::Outcome;
-use plait_model::{LaneId, NodeId, Offset, Ranges, SiteId};
+use plait_model::{NodeId, SiteId};
 use plait_protocol::node::{Cpu, IndexOutcome, Input};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -68,11 +66,6 @@ impl World {
         self.deliver(node, Input::Cpu(Cpu { node: 0.0, machine: Some(machine) }));
     }
 
-    /// The bytes of lanes on the node's disk.
-    pub fn stored_bytes(&self, node: NodeId) -> u64 {
-        self.hosts[&node].disk.held().values().map(Ranges::bytes).sum()
-    }
-
     pub fn fail_sync(&mut self, node: NodeId) {
         self.host(node).disk.unsynced.clear();
         self.set_paused(node, false);
@@ -99,7 +92,13 @@ impl World {
         self.end_process(node, Crash::PowerLoss);
         self.note(format_args!("{node} gets another disk, an older one: {}", older.is_some()));
         self.oracle.disk_replaced(node, older.as_ref().map(Disk::held));
-        let (host, is_older) = (self.host(node), older.is_some());
+        let others = self.nodes().into_iter().filter(|&other| other != node);
+        let policies: Vec<_> = others.map(|other| &self.hosts[&other].disk.policy).collect();
+        self.oracle.policy_lost(node, &policies);
+        if let (Some(_), Some(cut)) = (&older, self.hosts[&node].disk.cut()) {
+            self.oracle.cut_went_back(node.site, cut);
+        }
+        let host = self.host(node);
         host.lost_cuts.extend(host.disk.cut());
         (host.disk, host.indexes) = (older.unwrap_or_default(), Indexes::default());
         let (members, mut lost, mut left) = (self.nodes_of(node.site), Vec::new(), Vec::new());
@@ -107,12 +106,9 @@ impl World {
             lost.extend(host.lost_cuts.iter().cloned());
             if members.contains(other) { &mut left } else { &mut lost }.extend(host.disk.cut());
         }
-        // A wholly empty site catches up with the others first.
-        if !left.is_empty() {
-            self.oracle.cuts_lost(node.site, &lost, &left);
-        }
-        if is_older {
-            self.oracle.cut_went_back(node.site, &left, members.len() / 2 + 1);
+        // A wholly empty site catches up with the others first, if it reaches any.
+        if !left.is_empty() || self.is_cut_off(node.site) {
+            self.oracle.cuts_lost(node.site, &lost, &left, members.len() / 2 + 1);
         }
     }
 
@@ -132,63 +128,5 @@ impl World {
         let now = self.now();
         self.host(node).disk.rot(place, now);
         true
-    }
-
-    fn holders(&self, among: &[NodeId], place: (LaneId, Offset)) -> impl Iterator<Item = NodeId> {
-        among.iter().copied().filter(move |node| self.hosts[node].disk.has_sound(place))
-    }
-
-    pub(crate) fn held_anywhere(&self, lane: LaneId) -> Ranges {
-        let held = self.nodes().into_iter().filter_map(|node| self.hosts[&node].disk.held().remove(&lane));
-        held.flat_map(|ranges| ranges.iter().collect::<Vec<_>>()).collect()
-    }
-
-    /// Whether only added sites are left, and some node's bar has bytes that none of them ever had, and that
-    /// are not declared lost.
-    pub(crate) fn has_lost_part_of_a_bar(&self) -> bool {
-        let sites = self.sites();
-        let mut bars = self.nodes().into_iter().filter_map(|node| Some(self.node(node)?.bar().clone()));
-        let is_gone = |(lane, start)| {
-            sites.iter().all(|&site| !self.oracle.is_stored(site, lane, start))
-                && self.held_anywhere(lane).run_from(start) == start
-        };
-        sites.iter().all(|site| !self.first_sites.contains(site))
-            && bars.any(|bar| self.oracle.batches_of(&bar).any(is_gone))
-    }
-
-    /// Whether other nodes have a sound copy of each batch that `nodes` hold and that was ever sealed at
-    /// a site where some of the others are.
-    pub fn can_spare(&self, nodes: &[NodeId]) -> bool {
-        let others: Vec<_> = self.nodes().into_iter().filter(|other| !nodes.contains(other)).collect();
-        let sites: BTreeSet<_> = others.iter().map(|node| node.site).collect();
-        let needed = |&(lane, start): &_| sites.iter().any(|&site| self.oracle.is_stored(site, lane, start));
-        let mut batches = nodes.iter().flat_map(|node| self.hosts[node].disk.sound()).filter(needed);
-        batches.all(|place| self.holders(&others, place).next().is_some())
-    }
-
-    /// Whether the node's site has two machines without it, and others have all its data.
-    pub fn can_do_without(&self, node: NodeId) -> bool {
-        let others = self.nodes_of(node.site).into_iter().filter(|&other| other != node);
-        let machines: BTreeSet<_> =
-            others.filter_map(|other| self.topology.member(other)).map(|it| &it.machine).collect();
-        machines.len() > 1 && self.can_spare(&[node])
-    }
-
-    /// Whether the node's disk holds no last copy, and all others of its site have stored a cut again
-    /// since theirs were replaced.
-    pub fn can_lose_disk(&self, node: NodeId) -> bool {
-        let has_cut = |other| other == node || self.hosts[&other].disk.cut().is_some();
-        self.nodes_of(node.site).into_iter().all(has_cut) && self.can_spare(&[node])
-    }
-
-    /// A batch of the site's published cut that has too few sound copies on the site's machines.
-    pub fn short_of_copies(&self, site: SiteId) -> Option<(LaneId, Offset)> {
-        let nodes = self.nodes_of(site);
-        let cut = nodes.iter().find_map(|&node| self.node(node)?.published())?;
-        let machine = |node| self.topology.member(node).map(|member| &member.machine);
-        self.oracle.batches_of(cut).find(|&(lane, start)| {
-            let machines: BTreeSet<_> = self.holders(&nodes, (lane, start)).map(machine).collect();
-            machines.len() < self.oracle.copies_due(site, lane)
-        })
     }
 }

@@ -250,7 +250,8 @@ impl World {
                 }
                 self.schedule(me, delay, Chore::Index(shard, job));
             }
-            Output::Topology(_) | Output::Policy(_) | Output::Audit(_) => {}
+            Output::Policy(policy) => self.oracle.credentials.node_enforces(me, &policy),
+            Output::Topology(_) | Output::Audit(_) => {}
             Output::Shortcut(new) => {
                 if let Some(Process { shortcuts: [older, newer], .. }) = &mut self.host(me).process {
                     *older = newer.replace(new);

@@ -3,6 +3,7 @@
 mod agenda;
 mod disk;
 mod faults;
+mod holdings;
 mod host;
 mod index;
 mod net;

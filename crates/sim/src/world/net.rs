@@ -29,6 +29,8 @@ struct Conn {
     node: NodeId,
     life: u32,
     replies: mpsc::UnboundedSender<Reply>,
+    /// The node has rejected the session, and sends nothing after that.
+    rejected: bool,
 }
 
 pub struct Net {
@@ -106,6 +108,9 @@ impl World {
     pub(super) fn reply(&mut self, from: NodeId, conn: ConnId, reply: Reply) {
         self.oracle.node_answered(conn, &reply);
         self.oracle.replied(from, &reply);
+        let Some(open) = self.net.conns.get_mut(&conn).filter(|open| !open.rejected) else { return };
+        open.rejected = matches!(reply, Reply::Rejected(_));
+        self.oracle.check_access(from, conn, &reply);
         self.traffic.iter_mut().for_each(|traffic| traffic.with_client(from, conn, &reply));
         self.transmit(Pipe::Replies(conn), 256, Packet::ToClient(Some(reply)));
     }
@@ -122,6 +127,7 @@ impl World {
         &mut self,
         beside: NodeId,
         node: NodeId,
+        principal: Principal,
     ) -> Result<(ConnId, mpsc::UnboundedReceiver<Reply>), Duration> {
         let host = &self.hosts[&node];
         let silent = !host.powered || host.process.as_ref().is_some_and(|process| process.paused);
@@ -131,8 +137,7 @@ impl World {
             return Err(LAN_DELAY);
         }
         let (conn, (replies, receiver)) = (self.net.next_id(), mpsc::unbounded());
-        self.net.conns.insert(conn, Conn { beside, node, life: host.life, replies });
-        let principal = Principal { name: "sim".into(), admin: true, ..Principal::default() };
+        self.net.conns.insert(conn, Conn { beside, node, life: host.life, replies, rejected: false });
         self.transmit(Pipe::Requests(conn), 0, Packet::ToNode(Input::Connected(conn, principal)));
         Ok((conn, receiver))
     }
@@ -172,6 +177,7 @@ impl World {
                 if matches!(input, Input::Disconnected(_)) || (!is_served && host.powered) {
                     self.reset(conn);
                 } else if is_served {
+                    self.oracle.credentials.node_gets(&input);
                     self.deliver(to, input);
                 }
             }

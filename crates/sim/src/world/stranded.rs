@@ -44,8 +44,12 @@ impl World {
         }
     }
 
+    pub(super) fn is_cut_off(&self, site: SiteId) -> bool {
+        self.isolation.since.contains_key(&site)
+    }
+
     pub(super) fn looked_up(&mut self, home: NodeId, view: &View, ask: &Ask, answer: &Answer) {
-        if self.isolation.since.contains_key(&home.site)
+        if self.is_cut_off(home.site)
             && let Query::File { detail: Detail::Range { .. }, .. } = ask.query
         {
             let pieces = match &answer.found {

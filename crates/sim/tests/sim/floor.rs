@@ -12,10 +12,6 @@ use plait_sim::{Crash, Effect, Fullness, World, node, noise};
 
 use crate::*;
 
-pub const BRIEF: Shape = Shape { retention: ms(400), ..THREE };
-/// Longer than the window, a lease and the floor's own steps together.
-pub const AGES: Duration = ms(6000);
-
 async fn present(sim: &Sim, home: NodeId) -> View {
     open(sim, home).await.session.view().await.unwrap().view().unwrap().clone()
 }
@@ -75,40 +71,30 @@ async fn paused_rename(
     join(client.rename("f", "g"), later).await.0
 }
 
+/// The second site renames a file that the first deletes. Both come to show the delete, and only the second
+/// the rename, while `meanwhile` happens.
+async fn rename_outlasts_a_delete(sim: &Sim, meanwhile: impl FnOnce()) {
+    publish(sim, node(0, 0), "f", "bytes").await;
+    let brisk = open(sim, node(1, 0)).await;
+    sees(sim, &brisk, "f", "bytes").await;
+    let stuck = stop_pulling(sim, |lane| lane.author().site == SiteId(1));
+    join(brisk.rename("f", "g"), delete(sim, node(0, 0), "f")).await.0.unwrap();
+    meanwhile();
+    floor_is_held(sim, node(0, 0)).await;
+    sim.world().heal([stuck]);
+    floor_passes(sim, node(1, 1)).await;
+    assert_eq!(read(sim, node(0, 1), "g").await.unwrap(), "bytes");
+}
+
 #[test]
 fn one_site_renames_a_file_while_another_deletes_it() {
-    case(&[BRIEF, BRIEF], async |sim| {
-        publish(sim, node(0, 0), "f", "bytes").await;
-        let brisk = open(sim, node(1, 0)).await;
-        sees(sim, &brisk, "f", "bytes").await;
-        let stuck = sim.world().lose(|_, _, message| {
-            matches!(message, Message::Shipped { run, .. } if run.lane.author().site == SiteId(1))
-        });
-        join(brisk.rename("f", "g"), delete(sim, node(0, 0), "f")).await.0.unwrap();
-        // Both sites come to show the delete, and only one the rename.
-        floor_is_held(sim, node(0, 0)).await;
-        sim.world().heal([stuck]);
-        floor_passes(sim, node(1, 0)).await;
-        assert_eq!(read(sim, node(0, 1), "g").await.unwrap(), "bytes");
-    });
+    case(&[BRIEF, BRIEF], async |sim| rename_outlasts_a_delete(sim, || ()).await);
 }
 
 #[test]
 fn a_rename_in_the_lane_of_a_restarted_node_keeps_its_bytes() {
     case(&[BRIEF, BRIEF], async |sim| {
-        publish(sim, node(0, 0), "f", "bytes").await;
-        let brisk = open(sim, node(1, 0)).await;
-        sees(sim, &brisk, "f", "bytes").await;
-        let stuck = sim.world().lose(|_, _, message| {
-            matches!(message, Message::Shipped { run, .. } if run.lane.author().site == SiteId(1))
-        });
-        join(brisk.rename("f", "g"), delete(sim, node(0, 0), "f")).await.0.unwrap();
-        sim.world().replace_disk(node(1, 0), None);
-        sim.world().start(node(1, 0));
-        floor_is_held(sim, node(0, 0)).await;
-        sim.world().heal([stuck]);
-        floor_passes(sim, node(1, 1)).await;
-        assert_eq!(read(sim, node(0, 1), "g").await.unwrap(), "bytes");
+        rename_outlasts_a_delete(sim, || restart_with(sim, node(1, 0), None)).await;
     });
 }
 
@@ -158,8 +144,7 @@ fn a_node_with_an_empty_disk_refuses_it_too() {
                 to == node(0, 1)
                     && matches!(message, Message::Recall(_) | Message::ToVoter(ToVoter::Survey(_)))
             });
-            sim.world().replace_disk(node(0, 1), None);
-            sim.world().start(node(0, 1));
+            restart_with(sim, node(0, 1), None);
             client.reset();
             sim.sleep(ms(500)).await;
             sim.world().heal([deaf]);
@@ -301,9 +286,7 @@ fn a_new_site_reads_nothing_below_the_floor() {
         publish(sim, node(0, 0), "f", "v1").await;
         publish(sim, node(0, 1), "f", "longer").await;
         floor_passes(sim, node(0, 0)).await;
-        let stuck = sim.world().lose(|_, _, message| {
-            matches!(message, Message::Shipped { run, .. } if run.lane.author() == node(0, 1))
-        });
+        let stuck = stop_pulling(sim, |lane| lane.author() == node(0, 1));
         // Alone, the site begins to serve before it has caught up.
         let alone = sim.world().lose(|from, to, _| from.site != to.site);
         join(sim.add_site(BRIEF), async {
@@ -417,8 +400,7 @@ fn a_site_that_was_emptied_while_cut_off_has_the_bar_before_any_old_file() {
         publish(sim, node(0, 1), "f", "v2").await;
         floor_passes(sim, node(0, 0)).await;
         let apart = sim.world().isolate(SiteId(1));
-        (0..3).for_each(|number| sim.world().replace_disk(node(1, number), None));
-        (0..3).for_each(|number| sim.world().start(node(1, number)));
+        wipe(sim, 1);
         let client = open(sim, node(1, 0)).await;
         client.put("g", "precious").await.unwrap();
         sim.sleep(AGES).await;
@@ -447,20 +429,11 @@ fn a_write_depends_on_a_delete_whose_file_has_left_the_index() {
         let client = open(sim, node(0, 2)).await;
         assert_eq!(text(&client, "f").await, None);
         client.put("g", "f is gone").await.unwrap();
-        let stuck = sim.world().lose(|_, _, message| {
-            matches!(message, Message::Shipped { run, .. } if run.lane.author() == node(0, 1))
-        });
+        let stuck = stop_pulling(sim, |lane| lane.author() == node(0, 1));
         sim.add_site(BRIEF).await;
         sim.sleep(SOON).await;
         sim.world().heal([stuck]);
     });
-}
-
-fn fill_first_site(sim: &Sim, fullness: Fullness) {
-    for full in (0..3).map(|number| node(0, number)) {
-        sim.world().change(full, |it| it.fullness = fullness);
-        sim.world().report_space(full);
-    }
 }
 
 /// A session of the second site that still sees the file "f", which the first has deleted.
@@ -484,11 +457,11 @@ pub async fn lose_second_site(sim: &Sim) {
 fn a_retired_sites_rename_that_found_no_room_does_not_show_after_its_source_is_freed() {
     case(&[Shape { remote_copies: 1, ..BRIEF }, BRIEF], async |sim| {
         let client = unaware_of_a_delete(sim).await;
-        fill_first_site(sim, Fullness::Wholly);
+        fill(sim, 0, Fullness::Wholly);
         client.rename("f", "g").await.unwrap();
         lose_second_site(sim).await;
         floor_passes(sim, node(0, 0)).await;
-        fill_first_site(sim, Fullness::Roomy);
+        fill(sim, 0, Fullness::Roomy);
         sim.sleep(ms(1000)).await;
         assert_eq!(read(sim, node(0, 0), "g").await, None);
     });
@@ -498,14 +471,14 @@ fn a_retired_sites_rename_that_found_no_room_does_not_show_after_its_source_is_f
 fn a_retired_sites_rename_behind_a_gap_that_a_third_site_can_fill_keeps_its_bytes() {
     case(&[BRIEF, BRIEF, BRIEF], async |sim| {
         let client = unaware_of_a_delete(sim).await;
-        fill_first_site(sim, Fullness::Nearly);
+        fill(sim, 0, Fullness::Nearly);
         client.put("gap", "finds no room").await.unwrap();
         client.flush(SOON).await.unwrap();
         sim.world().cut(&[node(1, 0), node(1, 1), node(1, 2)], &[node(2, 0), node(2, 1), node(2, 2)]);
         client.rename("f", "g").await.unwrap();
         lose_second_site(sim).await;
         sim.sleep(AGES).await;
-        fill_first_site(sim, Fullness::Roomy);
+        fill(sim, 0, Fullness::Roomy);
         sees(sim, &open(sim, node(0, 0)).await, "g", "bytes").await;
         floor_passes(sim, node(0, 0)).await;
         assert_eq!(read(sim, node(2, 0), "g").await.unwrap(), "bytes");
@@ -516,13 +489,13 @@ fn a_retired_sites_rename_behind_a_gap_that_a_third_site_can_fill_keeps_its_byte
 fn a_retired_sites_rename_behind_a_gap_holds_the_floor_until_the_gap_is_declared_lost() {
     case(&[BRIEF, BRIEF], async |sim| {
         let client = unaware_of_a_delete(sim).await;
-        fill_first_site(sim, Fullness::Nearly);
+        fill(sim, 0, Fullness::Nearly);
         client.put("gap", "finds no room").await.unwrap();
         sim.sleep(ms(100)).await;
         client.rename("f", "g").await.unwrap();
         lose_second_site(sim).await;
         assert_eq!(floor_is_held(sim, node(0, 0)).await, [("s0".into(), HoldCause::Behind)]);
-        fill_first_site(sim, Fullness::Roomy);
+        fill(sim, 0, Fullness::Roomy);
         sim.declare_lost(&sim.status_of(SiteId(0)).await.unwrap()).await;
         floor_passes(sim, node(0, 0)).await;
         assert_eq!(read(sim, node(0, 0), "g").await.unwrap(), "bytes");
@@ -559,7 +532,7 @@ fn a_new_site_whose_source_is_destroyed_lists_what_it_lacks_of_the_bar() {
     case(&[BRIEF], async |sim| {
         publish(sim, node(0, 0), "f", "bytes").await;
         floor_passes(sim, node(0, 0)).await;
-        sim.world().lose(|_, _, message| matches!(message, Message::Shipped { .. }));
+        stop_pulling(sim, |_| true);
         sim.add_site(BRIEF).await;
         sim.world().destroy_site(SiteId(0));
         sim.retire(SiteId(0)).await;
@@ -575,7 +548,7 @@ fn a_new_site_whose_source_is_destroyed_lists_what_it_lacks_of_the_bar() {
 fn a_wiped_sites_rename_that_found_no_room_does_not_show_after_its_source_is_freed() {
     case(&[Shape { remote_copies: 1, ..BRIEF }, BRIEF], async |sim| {
         let client = unaware_of_a_delete(sim).await;
-        fill_first_site(sim, Fullness::Wholly);
+        fill(sim, 0, Fullness::Wholly);
         // The second site never publishes the rename.
         sim.world().lose(|_, to, it| to.site == SiteId(1) && matches!(it, Message::ToVoter(_)));
         client.rename("f", "g").await.unwrap();
@@ -585,7 +558,7 @@ fn a_wiped_sites_rename_that_found_no_room_does_not_show_after_its_source_is_fre
         sim.world().heal_all();
         (0..3).for_each(|number| sim.world().start(node(1, number)));
         floor_passes(sim, node(0, 0)).await;
-        fill_first_site(sim, Fullness::Roomy);
+        fill(sim, 0, Fullness::Roomy);
         sim.sleep(ms(1000)).await;
         assert_eq!(read(sim, node(0, 0), "g").await, None);
         // Only the loss of its site excuses an acknowledged write from the final convergence.

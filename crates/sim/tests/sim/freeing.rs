@@ -6,7 +6,6 @@ use plait_sim::{node, noise};
 
 use crate::*;
 
-const BRIEF: Shape = Shape { retention: ms(400), ..THREE };
 const SIZE: usize = 1000;
 
 /// The bytes that a site's disks have freed.
@@ -15,13 +14,13 @@ async fn freed(sim: &Sim, site: u8) -> u64 {
 }
 
 /// Requires that both copies of so many files come to be freed at a site.
-async fn frees(sim: &Sim, site: u8, files: u64) {
+pub async fn frees(sim: &Sim, site: u8, files: u64) {
     let enough =
         async || if freed(sim, site).await >= 2 * files * SIZE as u64 { Ok(()) } else { Err("less".into()) };
     sim.insist("deleted bytes are freed", enough).await;
 }
 
-async fn put_all(client: &Client, names: &[&str]) {
+pub async fn put_all(client: &Client, names: &[&str]) {
     for (seed, name) in (0..).zip(names) {
         client.put(name, noise(seed, SIZE)).await.unwrap();
     }
@@ -70,9 +69,6 @@ fn lost_sweeps_only_delay_it_and_a_new_site_gets_what_is_left() {
     });
 }
 
-/// Long enough for the floor to pass all that it may, and for sweeps to follow.
-const AGES: Duration = ms(6000);
-
 /// Ends the faults after the floor has had every chance to pass `f`, which must survive as `g`.
 async fn outlasts_its_source(sim: &Sim, faults: impl IntoIterator<Item = u64>) {
     sim.sleep(AGES).await;
@@ -111,8 +107,7 @@ fn a_flushed_rename_keeps_its_bytes_when_its_site_is_retired() {
 fn a_flushed_rename_keeps_its_bytes_when_its_site_is_wiped() {
     case(&[BRIEF; 3], async |sim| {
         let stuck = rename_that_one_site_lacks(sim).await;
-        (0..3).for_each(|number| sim.world().replace_disk(node(2, number), None));
-        (0..3).for_each(|number| sim.world().start(node(2, number)));
+        wipe(sim, 2);
         outlasts_its_source(sim, [stuck]).await;
     });
 }
@@ -121,7 +116,7 @@ fn a_flushed_rename_keeps_its_bytes_when_its_site_is_wiped() {
 fn an_early_rename_keeps_bytes_that_have_not_reached_its_site() {
     case(&[BRIEF, BRIEF], async |sim| {
         let early = sim.open_early(node(1, 0)).await.unwrap();
-        let backlog = sim.world().lose(|_, _, message| matches!(message, Message::Shipped { .. }));
+        let backlog = stop_pulling(sim, |_| true);
         publish(sim, node(0, 0), "f", "v1").await;
         sees(sim, &early, "f", "v1").await;
         early.rename("f", "g").await.unwrap();

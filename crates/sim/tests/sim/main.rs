@@ -1,7 +1,9 @@
 //! Scripted cases and a few hundred random seeds. The oracle checks every promise throughout each.
 
 mod early;
+mod faults;
 mod floor;
+mod forged;
 mod freeing;
 mod old_disks;
 mod operations;
@@ -20,20 +22,32 @@ use plait_client::Attrs;
 use plait_model::{NodeId, limits};
 use plait_sim::{Client, Effect, Shape, Sim, Trace, ms};
 
+use self::faults::*;
+
 const THREE: Shape = Shape::of(3);
+const BRIEF: Shape = Shape { retention: ms(400), ..THREE };
+/// Longer than that window, a lease, the floor's own steps and a sweep together.
+const AGES: Duration = ms(6000);
 const SOON: Duration = ms(3000);
 
-/// Runs `script` on a cluster that has started up, under a few seeds, and then lets it settle.
+/// Runs `script` on a cluster that has started up, under a few seeds.
 /// With `PLAIT_SIM_TRACE` set, it prints all that happens.
-fn case(sites: &[Shape], script: impl AsyncFn(&Sim) + Copy + 'static) {
+fn unsettled_case(sites: &[Shape], script: impl AsyncFn(&Sim) + Copy + 'static) {
     let trace = if std::env::var_os("PLAIT_SIM_TRACE").is_some() { Trace::Print } else { Trace::Off };
     for seed in 0..3 {
         Sim::run(seed, sites, trace, async move |sim| {
             sim.sleep(ms(1500)).await;
             script(&sim).await;
-            sim.settle().await;
         });
     }
+}
+
+/// The same, and then the cluster must settle, which it cannot if an acknowledged write never shows.
+fn case(sites: &[Shape], script: impl AsyncFn(&Sim) + Copy + 'static) {
+    unsettled_case(sites, async move |sim| {
+        script(sim).await;
+        sim.settle().await;
+    });
 }
 
 async fn open(sim: &Sim, home: NodeId) -> Client {

@@ -9,15 +9,10 @@ use plait_protocol::wire::floor::Account;
 use plait_protocol::wire::peer::{Errand, Message};
 use plait_sim::{Crash, Disk, node, noise};
 
-use crate::floor::{AGES, BRIEF, delete, floor_passes, lose_second_site, published, unaware_of_a_delete};
+use crate::floor::{delete, floor_passes, lose_second_site, published, unaware_of_a_delete};
 use crate::*;
 
 const HOME: NodeId = node(0, 0);
-
-fn restart_with(sim: &Sim, node: NodeId, disk: Option<Disk>) {
-    sim.world().replace_disk(node, disk);
-    sim.world().start(node);
-}
 
 fn back_up(sim: &Sim, site: u8) -> Vec<(NodeId, Disk)> {
     let nodes = sim.world().nodes_of(SiteId(site));

@@ -3,7 +3,6 @@
 use plait_client::Error;
 use plait_model::SiteId;
 use plait_model::topology::MemberState;
-use plait_protocol::wire::peer::Message;
 use plait_sim::{Crash, Shape, ms, node};
 
 use crate::*;
@@ -64,8 +63,7 @@ fn a_new_site_catches_up_before_it_serves() {
 #[test]
 fn declaring_a_range_lost_releases_the_logs_that_wait_for_it() {
     case(&[THREE, THREE], async |sim| {
-        sim.world()
-            .lose(|_, _, it| matches!(it, Message::Shipped { run, .. } if run.lane.author() == node(0, 0)));
+        stop_pulling(sim, |lane| lane.author() == node(0, 0));
         publish(sim, node(0, 0), "cause", "1").await;
         let dependent = open(sim, node(0, 1)).await;
         sees(sim, &dependent, "cause", "1").await;
@@ -91,8 +89,7 @@ fn reads_of_bytes_that_were_declared_lost_fail_and_others_go_on() {
         client.put("h", "kept").await.unwrap();
         client.session.publish().await.unwrap();
         for number in 0..2 {
-            sim.world().replace_disk(node(0, number), None);
-            sim.world().start(node(0, number));
+            restart_with(sim, node(0, number), None);
         }
         sim.sleep(ms(1000)).await;
         let status = client.status().await.unwrap();

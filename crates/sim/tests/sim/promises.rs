@@ -2,18 +2,12 @@
 
 use futures::future::{join, join_all};
 use plait_client::Error;
-use plait_model::{LaneId, SiteId};
+use plait_model::SiteId;
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::round::ToVoter;
-use plait_sim::{Crash, Effect, Shape, Sim, ms, node};
+use plait_sim::{Crash, Effect, Shape, ms, node};
 
 use crate::*;
-
-fn stop_shipping(sim: &Sim, stopped: fn(LaneId) -> bool) -> u64 {
-    sim.world().lose(move |from, to, message| {
-        from.site != to.site && matches!(message, Message::Shipped { run, .. } if stopped(run.lane))
-    })
-}
 
 #[test]
 fn an_acknowledged_write_survives_a_power_loss_and_the_loss_of_its_home() {
@@ -55,8 +49,7 @@ fn a_flush_is_answered_from_the_copies_that_a_site_holds_now() {
         client.put("f", "data").await.unwrap();
         sees(sim, &open(sim, node(1, 2)).await, "f", "data").await;
         let stopped = stop_shipping(sim, |_| true);
-        sim.world().replace_disk(node(1, 0), None);
-        sim.world().start(node(1, 0));
+        restart_with(sim, node(1, 0), None);
         assert!(matches!(client.flush(SOON).await, Err(Error::Flush(_))));
         sim.world().heal([stopped]);
         client.flush(SOON * 2).await.unwrap();

@@ -6,7 +6,7 @@ use futures::future::join;
 use plait_model::{SiteId, codec::encode, topology::MemberState};
 use plait_protocol::wire::peer::{Channel, Message};
 use plait_protocol::wire::round::ToVoter;
-use plait_sim::{Crash, Effect, Fullness, Shape, ms, node};
+use plait_sim::{Crash, Effect, Fullness, Shape, ms, node, users};
 
 use crate::*;
 
@@ -93,7 +93,7 @@ fn an_unacknowledged_batch_behind_a_gap_is_not_missing_data() {
 fn a_site_is_not_caught_up_while_another_has_writes_that_it_cannot_publish() {
     case(&[THREE, THREE], async |sim| {
         let client = open(sim, node(1, 0)).await;
-        sim.world().lose(|_, _, it| matches!(it, Message::Shipped { .. }));
+        stop_pulling(sim, |_| true);
         (0..3).for_each(|number| sim.world().change(node(1, number), |it| it.index = ms(15_000)));
         client.put("f", "data").await.unwrap();
         sim.sleep(ms(6000)).await;
@@ -163,8 +163,7 @@ fn a_lost_end_of_a_large_rename_releases_the_logs_that_wait_for_it() {
 #[test]
 fn a_fork_inherits_what_a_session_had_seen_though_it_has_ended() {
     case(&[THREE, THREE], async |sim| {
-        sim.world()
-            .lose(|_, _, it| matches!(it, Message::Shipped { run, .. } if run.lane.author() == node(0, 0)));
+        stop_pulling(sim, |lane| lane.author() == node(0, 0));
         publish(sim, node(0, 0), "cause", "1").await;
         let parent = open(sim, node(0, 1)).await;
         sees(sim, &parent, "cause", "1").await;
@@ -259,9 +258,8 @@ fn a_new_site_goes_on_without_a_node_that_fails_just_as_it_has_caught_up() {
 fn sessions_open_one_after_another_at_an_empty_site_that_cannot_catch_up() {
     case(&[THREE, THREE], async |sim| {
         publish(sim, node(0, 0), "f", "data").await;
-        sim.world().lose(|_, _, message| matches!(message, Message::Shipped { .. }));
-        (0..3).for_each(|number| sim.world().replace_disk(node(1, number), None));
-        (0..3).for_each(|number| sim.world().start(node(1, number)));
+        stop_pulling(sim, |_| true);
+        wipe(sim, 1);
         let later = async {
             sim.sleep(ms(1000)).await;
             open(sim, node(1, 0)).await.put("g", "data").await.unwrap();
@@ -274,7 +272,7 @@ fn sessions_open_one_after_another_at_an_empty_site_that_cannot_catch_up() {
 fn a_new_site_that_hears_another_but_gets_none_of_its_data_serves_without_it() {
     case(&[THREE], async |sim| {
         publish(sim, node(0, 0), "far", "data").await;
-        sim.world().lose(|from, to, it| from.site != to.site && matches!(it, Message::Shipped { .. }));
+        stop_shipping(sim, |_| true);
         sim.add_site(THREE).await;
         let client = open(sim, node(1, 0)).await;
         client.put("near", "data").await.unwrap();
@@ -286,9 +284,7 @@ fn a_new_site_that_hears_another_but_gets_none_of_its_data_serves_without_it() {
 #[test]
 fn the_bytes_of_a_rename_that_outlives_its_site_are_listed_as_missing() {
     case(&[THREE, THREE], async |sim| {
-        sim.world().lose(|from, to, it| {
-            from.site != to.site && matches!(it, Message::Shipped { run, .. } if run.lane.author().number < 2)
-        });
+        stop_shipping(sim, |lane| lane.author().number < 2);
         publish(sim, node(0, 0), "f", "data").await;
         let client = open(sim, node(0, 1)).await;
         assert_eq!(text(&client, "f").await.unwrap(), "data");
@@ -300,5 +296,28 @@ fn the_bytes_of_a_rename_that_outlives_its_site_are_listed_as_missing() {
         sim.world().destroy_site(SiteId(0));
         sim.settle().await;
         assert!(matches!(open(sim, node(1, 0)).await.get("g").await, Err(plait_client::Error::Lost(_))));
+    });
+}
+
+#[test]
+fn limited_credentials_write_on_after_the_sites_clock_steps_back() {
+    case(&[THREE], async |sim| {
+        let client = sim.open_as(node(0, 0), users::limited("kim".into()), None, false).await.unwrap();
+        set_clocks(sim, 0, -2);
+        sim.sleep(SOON).await;
+        client.put("f", "data").await.unwrap();
+    });
+}
+
+#[test]
+fn limited_credentials_write_after_an_early_read_from_a_site_whose_clock_is_ahead() {
+    case(&[THREE, THREE], async |sim| {
+        set_clocks(sim, 0, 2);
+        stop_shipping(sim, |_| true);
+        sim.sleep(ms(500)).await;
+        publish(sim, node(0, 0), "input", "1").await;
+        let client = sim.open_as(node(1, 0), users::limited("kim".into()), None, true).await.unwrap();
+        sees(sim, &client, "input", "1").await;
+        client.put("output", "2").await.unwrap();
     });
 }

@@ -116,8 +116,7 @@ fn a_copy_that_went_some_other_way_leaves_no_excuse() {
         let client = begin(sim).await;
         sim.world().isolate(HERE);
         rot_all_on(sim, &[0]);
-        sim.world().replace_disk(node(0, 1), None);
-        sim.world().start(node(0, 1));
+        restart_with(sim, node(0, 1), None);
         assert!(!is_excused(&client, "f", 0).await);
     });
 }

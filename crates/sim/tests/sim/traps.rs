@@ -10,15 +10,11 @@ use crate::*;
 /// The node that cuts first at a site of three.
 const CUTTER: plait_model::NodeId = node(0, 2);
 
-fn set_clocks_back(sim: &Sim) {
-    (0..3).for_each(|number| sim.world().change(node(0, number), |it| it.skew = -3 * 3_600_000_000_000));
-}
-
 #[test]
 fn a_later_put_wins_through_a_slow_clock() {
     case(&[THREE], async |sim| {
         publish(sim, node(0, 0), "f", "v1").await;
-        set_clocks_back(sim);
+        set_clocks(sim, 0, -3);
         sim.sleep(ms(500)).await;
         publish(sim, node(0, 1), "f", "v2").await;
         assert_eq!(read(sim, CUTTER, "f").await.unwrap(), "v2");
@@ -34,7 +30,7 @@ fn a_later_put_wins_through_a_slow_clock_on_a_node_that_misses_the_rounds() {
         let mute =
             sim.world().lose(move |from, _, message| from == late && matches!(message, Message::ToVoter(_)));
         publish(sim, node(0, 1), "f", "v1").await;
-        set_clocks_back(sim);
+        set_clocks(sim, 0, -3);
         sim.world().end_process(late, Crash::Kill);
         sim.world().start(late);
         let client = open(sim, late).await;
@@ -49,9 +45,7 @@ fn a_later_put_wins_through_a_slow_clock_on_a_node_that_misses_the_rounds() {
 fn two_failovers_with_no_acknowledgement_between_them_keep_the_prefix() {
     case(&[Shape::of(5), THREE], async |sim| {
         let client = open(sim, node(0, 0)).await;
-        let slow = sim.world().lose(|_, _, message| {
-            matches!(message, Message::Shipped { run, .. } if run.lane.author() == node(0, 0))
-        });
+        let slow = stop_pulling(sim, |lane| lane.author() == node(0, 0));
         client.put("first", "1").await.unwrap();
         let unconfirmed =
             sim.world().lose(|_, to, message| to.number < 2 && matches!(message, Message::Copied { .. }));
@@ -84,13 +78,6 @@ fn a_refused_put_does_not_block_the_delete_behind_it() {
     });
 }
 
-fn fill_site(sim: &Sim, fullness: Fullness) {
-    for number in 0..3 {
-        sim.world().change(node(0, number), |it| it.fullness = fullness);
-        sim.world().report_space(node(0, number));
-    }
-}
-
 #[test]
 fn a_refusal_of_a_write_that_may_be_stored_ends_the_session() {
     case(&[THREE], async |sim| {
@@ -98,7 +85,7 @@ fn a_refusal_of_a_write_that_may_be_stored_ends_the_session() {
         let unconfirmed = sim.world().lose(|_, _, message| matches!(message, Message::Copied { .. }));
         let put = client.start("new", Effect::Put("data".into())).await.unwrap();
         sim.sleep(ms(20)).await;
-        fill_site(sim, Fullness::Nearly);
+        fill(sim, 0, Fullness::Nearly);
         assert!(matches!(put.acknowledged().await, Err(Error::EndedNoSpace(_))));
         sim.world().heal([unconfirmed]);
     });
@@ -125,8 +112,7 @@ fn a_rebuilding_shard_freezes_no_view() {
     case(&[Shape::of(5)], async |sim| {
         publish(sim, node(0, 3), "old", "data").await;
         sim.world().lose(|from, _, message| from == node(0, 0) && matches!(message, Message::Scan { .. }));
-        sim.world().replace_disk(node(0, 0), None);
-        sim.world().start(node(0, 0));
+        restart_with(sim, node(0, 0), None);
         views_keep_advancing(sim).await;
     });
 }
@@ -155,6 +141,25 @@ fn a_node_that_lost_its_disk_and_is_sent_an_older_cut_does_not_count() {
         let stale = async { sim.open(CUTTER).await?.session.view().await };
         assert!(matches!(stale.await, Err(Error::Unavailable(_))));
         assert!(sim.world().node(node(0, 1)).unwrap().published().is_some(), "it was sent the older cut");
+    });
+}
+
+#[test]
+fn an_older_disk_tips_no_majority_while_a_node_with_the_newer_cut_is_only_late() {
+    case(&[THREE], async |sim| {
+        publish(sim, node(0, 0), "f", "old").await;
+        let older = sim.world().back_up(node(0, 1));
+        let split = sim.world().lose(|from, to, _| from == CUTTER || to == CUTTER);
+        publish(sim, node(0, 0), "f", "new").await;
+        assert_eq!(read(sim, node(0, 0), "f").await.unwrap(), "new");
+        sim.world().set_paused(node(0, 0), true);
+        restart_with(sim, node(0, 1), Some(older));
+        sim.world().heal([split]);
+        let waking = async {
+            sim.sleep(ms(2500)).await;
+            sim.world().set_paused(node(0, 0), false);
+        };
+        assert_eq!(join(read(sim, CUTTER, "f"), waking).await.0.unwrap(), "new");
     });
 }
 

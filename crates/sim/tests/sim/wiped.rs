@@ -2,25 +2,9 @@
 
 use plait_client::Error;
 use plait_model::SiteId;
-use plait_protocol::wire::peer::Message;
 use plait_sim::node;
 
 use crate::*;
-
-fn wipe_first_site(sim: &Sim) {
-    (0..3).for_each(|number| sim.world().replace_disk(node(0, number), None));
-    (0..3).for_each(|number| sim.world().start(node(0, number)));
-}
-
-/// Like [`case`], for a script that loses acknowledged writes, after which the sites cannot settle.
-fn case_with_loss(script: impl AsyncFn(&Sim) + Copy + 'static) {
-    for seed in 0..3 {
-        Sim::run(seed, &[THREE, THREE], Trace::Off, async move |sim| {
-            sim.sleep(ms(1500)).await;
-            script(&sim).await;
-        });
-    }
-}
 
 /// A session that has flushed `f` and read it, long enough ago for the other site to know the cut.
 async fn veteran(sim: &Sim) -> Client {
@@ -45,7 +29,7 @@ fn a_session_and_its_watch_carry_on_if_another_site_has_their_past() {
         let mut watcher = client.watch("");
         assert_eq!(watcher.step(SOON).await.unwrap(), 1);
         sim.sleep(ms(500)).await;
-        wipe_first_site(sim);
+        wipe(sim, 0);
         assert_eq!(text(&client, "f").await.unwrap(), "data");
         client.put("g", "more").await.unwrap();
         client.flush(SOON).await.unwrap();
@@ -58,7 +42,7 @@ fn a_session_waits_for_as_long_as_the_other_site_is_out_of_reach() {
     case(&[THREE, THREE], async |sim| {
         let client = veteran(sim).await;
         let partition = sim.world().isolate(SiteId(0));
-        wipe_first_site(sim);
+        wipe(sim, 0);
         for _ in 0..3 {
             assert!(matches!(client.get("f").await, Err(Error::Unavailable(_))));
         }
@@ -74,8 +58,8 @@ fn a_wiped_site_that_hears_another_shows_nothing_until_its_data_comes() {
             publish(sim, writer, "f", "data").await;
             sees(sim, &open(sim, node(0, 0)).await, "f", "data").await;
             sim.sleep(ms(500)).await;
-            let backlog = sim.world().lose(|_, _, it| matches!(it, Message::Shipped { .. }));
-            wipe_first_site(sim);
+            let backlog = stop_pulling(sim, |_| true);
+            wipe(sim, 0);
             assert!(matches!(open(sim, node(0, 1)).await.get("f").await, Err(Error::Unavailable(_))));
             sim.world().heal([backlog]);
             assert_eq!(read(sim, node(0, 1), "f").await.unwrap(), "data");
@@ -85,12 +69,12 @@ fn a_wiped_site_that_hears_another_shows_nothing_until_its_data_comes() {
 
 #[test]
 fn a_session_whose_unflushed_write_is_gone_ends_and_others_go_on() {
-    case_with_loss(async |sim| {
+    unsettled_case(&[THREE, THREE], async |sim| {
         let (writer, bystander) = (veteran(sim).await, veteran(sim).await);
-        let unshipped = sim.world().lose(|_, _, it| matches!(it, Message::Shipped { .. }));
+        let unshipped = stop_pulling(sim, |_| true);
         writer.put("f", "unflushed").await.unwrap();
         sim.sleep(ms(500)).await;
-        wipe_first_site(sim);
+        wipe(sim, 0);
         sim.world().heal([unshipped]);
         // For this long after a lane last grew, its holders claim whatever may follow.
         sim.sleep(ms(10_000)).await;
@@ -101,13 +85,13 @@ fn a_session_whose_unflushed_write_is_gone_ends_and_others_go_on() {
 
 #[test]
 fn a_session_that_read_what_is_gone_ends_rather_than_go_backward() {
-    case_with_loss(async |sim| {
+    unsettled_case(&[THREE, THREE], async |sim| {
         let reader = veteran(sim).await;
-        let unshipped = sim.world().lose(|_, _, it| matches!(it, Message::Shipped { .. }));
+        let unshipped = stop_pulling(sim, |_| true);
         publish(sim, node(0, 1), "f", "unflushed").await;
         sees(sim, &reader, "f", "unflushed").await;
         sim.sleep(ms(500)).await;
-        wipe_first_site(sim);
+        wipe(sim, 0);
         sim.world().heal([unshipped]);
         ends_with(&reader, "all that it had read").await;
     });
@@ -115,7 +99,6 @@ fn a_session_that_read_what_is_gone_ends_rather_than_go_backward() {
 
 #[test]
 fn a_site_with_old_disks_hears_the_bar_before_it_takes_a_rename() {
-    const BRIEF: Shape = Shape { retention: ms(400), ..THREE };
     case(&[BRIEF, BRIEF], async |sim| {
         publish(sim, node(0, 0), "f", "v1").await;
         sim.sleep(ms(500)).await;
@@ -124,8 +107,7 @@ fn a_site_with_old_disks_hears_the_bar_before_it_takes_a_rename() {
         sim.sleep(ms(6000)).await;
         let slow = sim.world().isolate(plait_model::SiteId(1));
         for (restored, disk) in old {
-            sim.world().replace_disk(restored, Some(disk));
-            sim.world().start(restored);
+            restart_with(sim, restored, Some(disk));
         }
         let healing = async {
             sim.sleep(ms(1000)).await;

@@ -1,0 +1,20 @@
+//! The credentials that sessions present, and the container that they share.
+
+use plait_model::Container;
+use plait_model::access::Right;
+use plait_protocol::node::Principal;
+
+pub fn container() -> Container {
+    "sim".try_into().expect("the name is valid")
+}
+
+pub fn admin() -> Principal {
+    Principal { name: "sim".into(), admin: true, ..Principal::default() }
+}
+
+/// May only write the container, and so needs vouchers for the blocks that it names.
+pub fn limited(name: String) -> Principal {
+    let mut user = Principal { name, ..Principal::default() };
+    user.credential.terms.grants = Some([(container(), Right::Write)].into());
+    user
+}

@@ -1,0 +1,93 @@
+//! What the disks really hold, and so which faults the promises still cover.
+
+use std::collections::BTreeSet;
+
+use plait_model::access::Subject;
+use plait_model::{LaneId, NodeId, Offset, Ranges, SiteId};
+
+use super::World;
+
+impl World {
+    /// The bytes of lanes on the node's disk.
+    pub fn stored_bytes(&self, node: NodeId) -> u64 {
+        self.hosts[&node].disk.held().values().map(Ranges::bytes).sum()
+    }
+
+    pub(super) fn holders(&self, among: &[NodeId], place: (LaneId, Offset)) -> impl Iterator<Item = NodeId> {
+        among.iter().copied().filter(move |node| self.hosts[node].disk.has_sound(place))
+    }
+
+    /// The clients that the policy on some node's disk has revoked.
+    pub(crate) fn revoked_anywhere(&self) -> BTreeSet<String> {
+        let subjects =
+            self.nodes().into_iter().flat_map(|node| self.hosts[&node].disk.policy.revoked_before.clone());
+        subjects
+            .filter_map(|(subject, _)| if let Subject::Client(name) = subject { Some(name) } else { None })
+            .collect()
+    }
+
+    pub(crate) fn held_anywhere(&self, lane: LaneId) -> Ranges {
+        let held = self.nodes().into_iter().filter_map(|node| self.hosts[&node].disk.held().remove(&lane));
+        held.flat_map(|ranges| ranges.iter().collect::<Vec<_>>()).collect()
+    }
+
+    /// Whether only added sites are left, and some node's bar has bytes that none of them ever had, and that
+    /// are not declared lost.
+    pub(crate) fn has_lost_part_of_a_bar(&self) -> bool {
+        let sites = self.sites();
+        let mut bars = self.nodes().into_iter().filter_map(|node| Some(self.node(node)?.bar().clone()));
+        let is_gone = |(lane, start)| {
+            sites.iter().all(|&site| !self.oracle.is_stored(site, lane, start))
+                && self.held_anywhere(lane).run_from(start) == start
+        };
+        sites.iter().all(|site| !self.first_sites.contains(site))
+            && bars.any(|bar| self.oracle.batches_of(&bar).any(is_gone))
+    }
+
+    /// Whether other nodes have a sound copy of each batch that `nodes` hold and that was ever sealed at
+    /// a site where some of the others are.
+    pub fn can_spare(&self, nodes: &[NodeId]) -> bool {
+        let others: Vec<_> = self.nodes().into_iter().filter(|other| !nodes.contains(other)).collect();
+        let sites: BTreeSet<_> = others.iter().map(|node| node.site).collect();
+        let needed = |&(lane, start): &_| sites.iter().any(|&site| self.oracle.is_stored(site, lane, start));
+        let mut batches = nodes.iter().flat_map(|node| self.hosts[node].disk.sound()).filter(needed);
+        batches.all(|place| self.holders(&others, place).next().is_some())
+    }
+
+    /// Whether there are other sites, and they have a sound copy of every sealed batch that this one holds.
+    pub(crate) fn has_shipped_all(&self, site: SiteId) -> bool {
+        let (here, elsewhere): (Vec<_>, Vec<_>) =
+            self.nodes().into_iter().partition(|node| node.site == site);
+        let held = here.iter().flat_map(|node| self.hosts[node].disk.sound());
+        let mut sealed = held.filter(|&(lane, start)| self.oracle.is_stored(site, lane, start));
+        !elsewhere.is_empty()
+            && self.can_spare(&here)
+            && sealed.all(|place| self.holders(&elsewhere, place).next().is_some())
+    }
+
+    /// Whether the node's site has two machines without it, and others have all its data.
+    pub fn can_do_without(&self, node: NodeId) -> bool {
+        let others = self.nodes_of(node.site).into_iter().filter(|&other| other != node);
+        let machines: BTreeSet<_> =
+            others.filter_map(|other| self.topology.member(other)).map(|it| &it.machine).collect();
+        machines.len() > 1 && self.can_spare(&[node])
+    }
+
+    /// Whether the node's disk holds no last copy, and all others of its site have stored a cut again
+    /// since theirs were replaced.
+    pub fn can_lose_disk(&self, node: NodeId) -> bool {
+        let has_cut = |other| other == node || self.hosts[&other].disk.cut().is_some();
+        self.nodes_of(node.site).into_iter().all(has_cut) && self.can_spare(&[node])
+    }
+
+    /// A batch of the site's published cut that has too few sound copies on the site's machines.
+    pub fn short_of_copies(&self, site: SiteId) -> Option<(LaneId, Offset)> {
+        let nodes = self.nodes_of(site);
+        let cut = nodes.iter().find_map(|&node| self.node(node)?.published())?;
+        let machine = |node| self.topology.member(node).map(|member| &member.machine);
+        self.oracle.batches_of(cut).find(|&(lane, start)| {
+            let machines: BTreeSet<_> = self.holders(&nodes, (lane, start)).map(machine).collect();
+            machines.len() < self.oracle.copies_due(site, lane)
+        })
+    }
+}
