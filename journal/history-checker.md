@@ -33,6 +33,36 @@ linearizability checkers do, is exponential, and linearizability is not what Pla
 - With one node's clock two hours ahead, no `mtime` moved by that much, so the fault tested little. Half
   of the clock faults now hit a whole site.
 
+## Races inside one session
+
+The mount once read backward, or gave `ESTALE`, when a file was replaced while two programs opened it (fixed in
+`13de4a0` and `13f75ce`). The checker missed both: a mount had one program, and a failed call was only counted.
+
+Threads and programs are now writers of their own, which pass tokens in the record when one's action ends before
+another's begins. That keeps each writer sequential, so the verifier needed one more kind of step and no search.
+Errors that no fault explains break a rule.
+
+With both fixes reverted, on one site and 30 s of contention:
+
+| Replacements | Pause between them | Reads | Backward | `ESTALE` |
+| --- | --- | ---: | ---: | ---: |
+| up to 1 KiB | none | 40,390 | 7 | 6 |
+| up to 1 KiB | up to 10 ms | 40,619 | 2 | 4 |
+| up to 100 KiB | none | 22,063 | 2 | 1 |
+| up to 500 KiB | none | 14,498 | 0 | 0 |
+
+Large files were the first guess, since their answers are overtaken more easily, but the number of reads matters more.
+On three sites, three programs contending for 0.7 s a round found nothing in 100 s. Five programs for 1.5 s found
+4 backward reads and 8 `ESTALE`s in 150 s. The new rule also found that a file whose first write is refused then gave
+`ESTALE` instead of `EDQUOT`.
+
+## What is owed after a site is destroyed
+
+Records alone cannot tell what had left the lost site, or what an early session's writes waited for. So a whole run's
+unflushed writes there, and the last writes of every early session that died, were excused. The run now stops the
+recorders once, until the sites say that they have caught up, and owes everything from before. Trading cut strings would
+have needed no pause, but covers only what is published. The same pause makes the loss of all of a site's disks checkable.
+
 ## Two findings of the longer runs
 
 With `--mounts`, seed 9103 failed twice on `intact`: an open file mixed two versions. After a clock has run ahead

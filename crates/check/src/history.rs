@@ -82,6 +82,26 @@ pub enum Op {
     /// A put as programs make it: a new file is written elsewhere, and renamed. Its mtime is that of
     /// the writing, so it says nothing of the order.
     Install(File),
+    /// Copies a register to the first leaf of a tree.
+    Copy {
+        register: u8,
+        to: Tree,
+    },
+}
+
+impl Op {
+    /// The register that it reads, to rename or copy it.
+    pub fn source(&self) -> Option<File> {
+        match *self {
+            Self::Move { register, .. } | Self::Copy { register, .. } => Some(File::Register(register)),
+            _ => None,
+        }
+    }
+
+    /// Whether it gives stored bytes another path.
+    pub fn relocates(&self) -> bool {
+        matches!(self, Self::Move { .. } | Self::Copy { .. } | Self::Rename { .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,8 +109,10 @@ pub enum Outcome {
     Acked,
     /// It may or may not take effect.
     Raised,
-    /// A rename found no source.
+    /// A rename or a copy found no source.
     NoSource,
+    NoSpace,
+    OverQuota,
 }
 
 /// What a read asked about. A file in the scope that the read does not list was absent.
@@ -186,6 +208,8 @@ pub enum Step {
     /// The session took a token, and logged it under this name before it told anyone.
     Token(u64),
     Waited(u64),
+    /// Another thread of the same session logged this token before the next call began.
+    Inherited(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -230,6 +254,20 @@ pub enum Event {
     Snapshot(SnapshotName),
     /// Revoked credentials were refused.
     ShutOut,
+    /// All sites said that they have caught up, with every recorder stopped from `since` until now.
+    Level {
+        since: Micros,
+    },
+    /// The site had only old disks at `since`, and is whole again now.
+    Forgot {
+        site: String,
+        since: Micros,
+    },
+    /// The container's quota left no room: possibly from `since` until now, and for certain in `certain`.
+    Squeezed {
+        since: Micros,
+        certain: Range<Micros>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

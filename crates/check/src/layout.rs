@@ -9,6 +9,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::history::{File, Round, Scope, Shown, Stamp, Tree};
 
 pub const REGISTERS: u8 = 12;
+/// The register that is replaced again and again while the programs in a mount read it.
+pub const CONTESTED: File = File::Register(1);
 /// The registers that are also deleted.
 pub const DELETED: Range<u8> = 4..8;
 /// The registers that are also renamed.

@@ -38,13 +38,13 @@ impl Log {
         Ok(log)
     }
 
-    /// On return the events survive the death of the process. Reads alone may wait for the next event,
-    /// since nothing depends on them before then.
+    /// On return the events survive the death of the process. Reads and what they inherit may wait for the
+    /// next event, since nothing depends on them before then.
     pub fn add(&self, writer: Writer, events: impl IntoIterator<Item = Event>) -> Result<()> {
         let mut stream = self.0.lock();
         let (at, mut is_urgent) = (now(), false);
         for event in events {
-            is_urgent |= !matches!(event, Event::Step(_, Step::Read(_)));
+            is_urgent |= !matches!(event, Event::Step(_, Step::Read(_) | Step::Inherited(_)));
             stream.write_all(&encode(&Entry { at, writer, event })?).context("writing the record")?;
         }
         if is_urgent {

@@ -30,10 +30,12 @@ pub enum Rule {
     Progress,
     Snapshot,
     Access,
+    Quota,
+    Errors,
 }
 
 impl Rule {
-    pub const ALL: [(Rule, &str); 24] = [
+    pub const ALL: [(Rule, &str); 26] = [
         (Rule::Intact, "intact"),
         (Rule::Origin, "origin"),
         (Rule::OwnWrites, "own-writes"),
@@ -58,6 +60,8 @@ impl Rule {
         (Rule::Progress, "progress"),
         (Rule::Snapshot, "snapshot"),
         (Rule::Access, "access"),
+        (Rule::Quota, "quota"),
+        (Rule::Errors, "errors"),
     ];
 }
 

@@ -466,9 +466,92 @@ fn writes_stall_while_cut_off() {
 
 #[test]
 fn what_a_recorder_found_by_itself_fails_the_check() {
-    for rule in [Rule::Intact, Rule::Ends] {
+    for rule in [Rule::Intact, Rule::Ends, Rule::Errors] {
         catches(rule, |s, [a, ..], bad| {
             unless(!bad, Event::Broke(rule, String::new())).into_iter().for_each(|event| s.event(a, event))
+        });
+    }
+}
+
+#[test]
+fn a_thread_reads_an_earlier_file_than_another_has_read() {
+    catches(Rule::Monotonic, |s, [a, b, c], bad| {
+        let (old, new) = (s.put(a, X), s.put(a, X));
+        s.read(b, vec![value(X, new)]);
+        s.step(b, Step::Token(7));
+        s.read(c, vec![value(X, old)]);
+        s.step(c, Step::Inherited(7));
+        s.read(c, vec![value(X, if bad { old } else { new })]);
+    });
+}
+
+#[test]
+fn what_came_before_the_sites_were_level_is_lost_with_one_of_them() {
+    for is_early in [false, true] {
+        catches_at_the_end(Rule::Durable, |s, [a, b], bad| {
+            s.event(b, Event::Early);
+            let writer = if is_early { b } else { a };
+            let before = value(X, s.put(writer, X));
+            s.event(0, Event::Level { since: now() + 1 });
+            s.put(writer, Y);
+            s.finish("brisk", unless(bad, before));
+        });
+    }
+}
+
+#[test]
+fn a_lost_sites_write_survives_without_one_of_an_earlier_round() {
+    catches_at_the_end(Rule::Causal, |s, [a, _], bad| {
+        let (earlier, later) = (s.put(a, X), Stamp { writer: a, seq: 99 });
+        s.event(a, Event::Step(1, Step::Write { seq: later.seq, op: Op::Put(X) }));
+        let last = s.open("brisk");
+        s.read_by(last, Via::Final, unless(bad, value(X, earlier)));
+        let files = vec![value(X, later)];
+        s.event(last, Event::Step(1, Step::Read(Read { via: Via::Final, scope: Scope::Round, files })));
+        s.event(last, Event::Finished);
+    });
+}
+
+#[test]
+fn a_site_misses_a_published_write_after_it_has_got_over_its_old_disks() {
+    catches(Rule::Published, |s, [a, ..], bad| {
+        let x = s.put(a, X);
+        s.event(a, Event::Published { seq: x.seq });
+        let (since, later) = (now(), s.open("arden"));
+        s.read(later, vec![]);
+        s.event(0, Event::Forgot { site: "arden".into(), since });
+        s.read(later, unless(bad, value(X, x)));
+    });
+}
+
+#[test]
+fn a_copy_takes_its_source_away() {
+    catches(Rule::OwnWrites, |s, [a, ..], bad| {
+        let x = s.put(a, X);
+        s.write(a, Op::Copy { register: 0, to: TREE });
+        s.read(a, [unless(bad, value(X, x)), vec![value(File::Leaf(TREE, 0), x)]].concat());
+    });
+}
+
+#[test]
+fn a_refused_write_takes_effect() {
+    catches(Rule::Errors, |s, [a, b, _], bad| {
+        s.read(b, unless(!bad, value(X, s.send(a, Op::Put(X), Some(Outcome::NoSpace)))));
+    });
+}
+
+#[test]
+fn a_quota_refuses_or_admits_the_wrong_write() {
+    for planted in 0..3 {
+        catches(Rule::Quota, |s, [a, ..], bad| {
+            let send = |number, op, [right, wrong]: [Outcome; 2]| {
+                s.send(a, op, Some(if bad && number == planted { wrong } else { right }))
+            };
+            let since = now();
+            send(0, APPEND, [Outcome::OverQuota, Outcome::Acked]);
+            send(1, Op::Delete(X), [Outcome::Acked, Outcome::OverQuota]);
+            s.event(0, Event::Squeezed { since, certain: since..now() });
+            send(2, APPEND, [Outcome::Acked, Outcome::OverQuota]);
         });
     }
 }

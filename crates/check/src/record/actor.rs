@@ -1,4 +1,4 @@
-//! One session of the workload. It makes one call at a time, apart from pipelined writes.
+//! One session of the workload, or one thread of it. It makes one call at a time, apart from pipelined writes.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,6 +9,7 @@ use rand::prelude::*;
 
 use super::Process;
 use super::exchange::{Note, Subject};
+use super::siblings::Siblings;
 use crate::Rule;
 use crate::history::{Event, Micros, Round, Step, Tree, Writer};
 
@@ -33,6 +34,19 @@ pub struct Actor {
     /// The tree that this session goes on renaming, with its number of leaves.
     pub tree: Option<(Round, Tree, u16)>,
     pub is_broken: bool,
+    siblings: Siblings,
+}
+
+/// Whether some fault, or the workload itself, can make the call fail so.
+fn is_explained(call: &str, error: &Error) -> bool {
+    match error {
+        // The client's words for answers that contradict one another.
+        Error::Unavailable(text) => !text.contains("wrong kind of answer"),
+        Error::Timeout(_) | Error::Flush(_) | Error::Ended(_) | Error::Expired(_) => true,
+        Error::NotFound(_) => call == "rename",
+        Error::NoSnapshot(_) => call.ends_with("_snapshot"),
+        error => error.is_no_space(),
+    }
 }
 
 /// Counts seconds one by one, so that time during which this process was stopped is left out.
@@ -58,10 +72,11 @@ async fn attempt<T>(
         }
     };
     if let Err(error) = &result {
-        process.log.add(writer, [Event::Failed { call: name.into(), error: format!("{error:?}") }])?;
-    }
-    if let Err(error @ (Error::Denied(_) | Error::OverQuota(_))) = &result {
-        process.log.add(writer, [Event::Broke(Rule::Access, format!("{name} was refused: {error}"))])?;
+        let failed = Event::Failed { call: name.into(), error: format!("{error:?}") };
+        let rule = if matches!(error, Error::Denied(_)) { Rule::Access } else { Rule::Errors };
+        let broke =
+            (!is_explained(name, error)).then(|| Event::Broke(rule, format!("{name} failed: {error}")));
+        process.log.add(writer, [failed].into_iter().chain(broke))?;
     }
     Ok(result)
 }
@@ -83,9 +98,7 @@ impl Actor {
         early: bool,
         rng: StdRng,
     ) -> Result<Option<Self>> {
-        let writer = rand::random_range(1..=Writer::MAX);
-        let open = Event::Open { site: process.clients[client].site.clone() };
-        process.log.add(writer, [open].into_iter().chain(early.then_some(Event::Early)))?;
+        let writer = process.enrol(client, early)?;
         let session =
             attempt(process, writer, "connect", connect(process, client, &process.container, early)).await?;
         Ok(session.ok().map(|session| Self {
@@ -98,7 +111,23 @@ impl Actor {
             acked: None,
             tree: None,
             is_broken: false,
+            siblings: Siblings::default(),
         }))
+    }
+
+    /// Another thread on the same session. Its `writer` was enrolled before the session connected.
+    pub fn sibling(&mut self, writer: Writer) -> Self {
+        Self {
+            process: self.process.clone(),
+            session: self.session.clone(),
+            writer,
+            rng: StdRng::from_rng(&mut self.rng),
+            seq: 0,
+            acked: None,
+            tree: None,
+            siblings: self.siblings.clone(),
+            ..*self
+        }
     }
 
     pub async fn call<T>(
@@ -123,8 +152,17 @@ impl Actor {
         self.log(Event::Step(self.round, step))
     }
 
+    /// Returns how many operations that was.
+    pub async fn act_often(&mut self, times: usize) -> Result<u32> {
+        let mut operations = 0;
+        for _ in 0..times {
+            operations += self.act().await?;
+        }
+        Ok(operations)
+    }
+
     /// Does something at random, and returns how many operations that was.
-    pub async fn act(&mut self) -> Result<u32> {
+    async fn act(&mut self) -> Result<u32> {
         // Earlier rounds stay in use, since that is where late data from other sites arrives.
         let newest = self.process.exchange.round();
         self.round = match self.rng.random_range(0..20) {
@@ -133,10 +171,12 @@ impl Actor {
             _ => newest,
         };
         let before = self.seq;
+        self.siblings.begin(&self.process.log, self.writer, self.round)?;
         match self.rng.random_range(0..100) {
             0..25 => self.burst().await?,
             25..31 => self.tend_tree().await?,
             31..34 => self.move_register().await?,
+            35 => self.copy_register().await?,
             34 if self.rng.random_ratio(2, 3) => self.use_snapshot().await?,
             34..80 => self.read_latest().await?,
             80..84 => self.pin().await?,
@@ -145,6 +185,7 @@ impl Actor {
             95..97 => self.publish().await?,
             _ => self.flush().await?,
         }
+        self.siblings.end(&self.process.log, self.writer, self.round)?;
         Ok((self.seq - before).max(1))
     }
 

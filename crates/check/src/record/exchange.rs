@@ -13,6 +13,7 @@ use super::{Process, actor, side_container};
 use crate::history::{Round, Scope};
 
 const ROUND: Duration = Duration::from_secs(5);
+const RUSH: Duration = Duration::from_millis(1500);
 const NOTES_KEPT: usize = 16;
 const MAILBOXES: u8 = 8;
 
@@ -47,6 +48,12 @@ impl Exchange {
             *round = (round.0 + 1, Instant::now());
         }
         round.0
+    }
+
+    /// Whether the programs in a mount now contend for one file, as they do at the start of each round.
+    pub fn is_rush(&self) -> bool {
+        self.round();
+        self.round.lock().1.elapsed() < RUSH
     }
 
     pub fn post(&self, note: Note) {

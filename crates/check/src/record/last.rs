@@ -11,8 +11,6 @@ use super::{Process, Target, side_container};
 use crate::history::{Event, Round, Scope, SnapshotName, Via};
 use crate::{Rule, layout};
 
-/// How long a site must say that it has caught up. It covers the age of what it last heard.
-const STEADY: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -28,6 +26,8 @@ pub struct Final {
 
 impl Final {
     pub const PATIENCE: u32 = 120;
+    /// How long a site must say that it has caught up. It covers the age of what it last heard.
+    pub const STEADY: Duration = Duration::from_secs(2);
 
     fn is_settled(&self, status: &Status) -> bool {
         let mut living = status.links.iter().filter(|link| !self.destroyed.contains(&link.site));
@@ -109,7 +109,7 @@ impl Actor {
                 if Instant::now() >= deadline {
                     return Ok(Err(serde_json::to_string(&status)?));
                 }
-            } else if since.get_or_insert_with(Instant::now).elapsed() >= STEADY {
+            } else if since.get_or_insert_with(Instant::now).elapsed() >= Final::STEADY {
                 return Ok(Ok(()));
             }
             tokio::time::sleep(RETRY).await;

@@ -5,6 +5,7 @@ mod exchange;
 mod last;
 mod mounted;
 mod reads;
+mod siblings;
 mod snapshots;
 mod streams;
 mod writes;
@@ -15,6 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use plait_client::ClientConfig;
 use rand::prelude::*;
 use tokio::signal::unix::{SignalKind, signal};
@@ -25,7 +27,11 @@ use self::actor::Actor;
 use self::exchange::Exchange;
 pub use self::last::{Final, read_final};
 use self::mounted::Mounted;
+use crate::history::{Event, Writer};
 use crate::log::Log;
+
+/// Those of a session that has several.
+const THREADS: usize = 3;
 
 /// What every recording command needs.
 #[derive(Clone, Debug, clap::Args)]
@@ -83,13 +89,20 @@ impl Process {
         Ok(Arc::new(Self { log, container, clients, exchange, is_stopping, next_snapshot }))
     }
 
+    /// Names a session, or a thread of one, that has yet to connect.
+    fn enrol(&self, client: usize, early: bool) -> Result<Writer> {
+        let writer = rand::random_range(1..=Writer::MAX);
+        let open = Event::Open { site: self.clients[client].site.clone() };
+        self.log.add(writer, [open].into_iter().chain(early.then_some(Event::Early))).map(|()| writer)
+    }
+
     fn goes_on(&self, until: Instant) -> bool {
         Instant::now() < until && !self.is_stopping.load(Ordering::Relaxed)
     }
 }
 
 /// Runs the workload until its time is up or SIGTERM comes. Failed calls are recorded; an error means
-/// that the record could not be written. With a `mount` of the container, that is the only session.
+/// that the record could not be written. With a `mount` of the container, it works through that.
 pub async fn record(target: &Target, workload: &Workload, mount: Option<PathBuf>) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let process = Process::start(target)?;
@@ -104,9 +117,11 @@ pub async fn record(target: &Target, workload: &Workload, mount: Option<PathBuf>
     let courier = tokio::spawn(exchange::courier(process.clone()));
     let mut workers = JoinSet::new();
     if let Some(dir) = mount {
-        let (mounted, pace) =
-            (Mounted::new(process.clone(), dir, seeds), Duration::from_secs(1) / workload.rate);
-        workers.spawn_blocking(move || mounted.work(pace, end));
+        let pace = Duration::from_secs(mounted::PROGRAMS.into()) / workload.rate;
+        for program in Mounted::programs(&process, &dir, &mut seeds)? {
+            workers.spawn_blocking(move || program.work(pace, end));
+        }
+        workers.spawn(contend(process.clone(), seeds, end));
     } else {
         for number in 0..usize::from(workload.sessions) {
             workers.spawn(work(process.clone(), number, StdRng::from_rng(&mut seeds), pace, end));
@@ -122,8 +137,8 @@ pub async fn record(target: &Target, workload: &Workload, mount: Option<PathBuf>
     process.log.finish()
 }
 
-/// One session after another. Every third worker keeps its sessions for minutes, and one session in four
-/// has early views.
+/// One session after another. Every third worker keeps its sessions for minutes. One session in four has
+/// early views, and one in five has several threads.
 async fn work(
     process: Arc<Process>,
     number: usize,
@@ -134,6 +149,8 @@ async fn work(
     let is_long = number.is_multiple_of(3);
     while process.goes_on(end) {
         let (client, early) = (rng.random_range(..process.clients.len()), rng.random_ratio(1, 4));
+        let others = if rng.random_ratio(1, 5) { THREADS - 1 } else { 0 };
+        let others = (0..others).map(|_| process.enrol(client, early)).collect::<Result<Vec<_>>>()?;
         let Some(mut actor) = Actor::open(&process, client, early, StdRng::from_rng(&mut rng)).await? else {
             tokio::time::sleep(Duration::from_millis(200)).await;
             continue;
@@ -146,12 +163,31 @@ async fn work(
         }
         let until =
             lasts(if is_long { rng.random_range(20_000..300_000) } else { rng.random_range(0..2000) });
+        let mut others: Vec<_> = others.into_iter().map(|writer| actor.sibling(writer)).collect();
         while actor.goes_on(until) {
-            let began = Instant::now();
-            let operations = actor.act().await?;
+            // Threads act back to back, so that their calls overlap.
+            let (began, actions) = (Instant::now(), 1 + 2 * others.len());
+            let threads = others.iter_mut().chain([&mut actor]).map(|thread| thread.act_often(actions));
+            let operations: u32 = try_join_all(threads.collect::<Vec<_>>()).await?.into_iter().sum();
             tokio::time::sleep_until(until.min(began + pace * operations).into()).await;
         }
         actor.leave().await?;
+    }
+    Ok(())
+}
+
+/// Replaces one file again and again during each rush, from outside the mount.
+async fn contend(process: Arc<Process>, mut rng: StdRng, end: Instant) -> Result<()> {
+    while process.goes_on(end) {
+        if process.exchange.is_rush()
+            && let Some(mut actor) = Actor::open(&process, 0, false, StdRng::from_rng(&mut rng)).await?
+        {
+            while process.exchange.is_rush() && actor.replace_contested().await? {
+                tokio::time::sleep(Duration::from_millis(rng.random_range(0..4))).await;
+            }
+            actor.leave().await?;
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
     }
     Ok(())
 }

@@ -39,9 +39,14 @@ async fn get(reader: &Reader, round: Round, files: &[File]) -> Result<Answer, Er
 /// A whole round takes several calls, so it needs a reader with a fixed view.
 pub async fn fetch(reader: &Reader, round: Round, scope: &Scope) -> Result<Answer, Error> {
     if let Scope::Files(files) = scope {
+        if files.iter().all(|file| matches!(file, File::Register(_))) && rand::random_ratio(1, 3) {
+            let stats = reader.stat_many(files.iter().map(|file| layout::path(round, *file))).await?;
+            return Ok(decode_stats(round, stats.iter().flatten()));
+        }
         return get(reader, round, files).await;
     }
-    let stats = reader.list(layout::scope_dir(round, scope), true)?.collect().await?;
+    let is_recursive = *scope != Scope::Registers || rand::random();
+    let stats = reader.list(layout::scope_dir(round, scope), is_recursive)?.collect().await?;
     if !stats.is_sorted_by(|a, b| a.path < b.path) {
         return Ok(Err(format!("a listing of {scope:?} is not sorted by path, or repeats one")));
     }
@@ -57,6 +62,17 @@ pub async fn fetch(reader: &Reader, round: Round, scope: &Scope) -> Result<Answe
         Ok(files) => get(reader, round, &files).await,
         Err(reason) => Ok(Err(reason)),
     }
+}
+
+/// Whether a range of a file is that part of the whole, at a fixed view.
+async fn range_agrees(reader: &Reader, path: &str) -> Result<bool, Error> {
+    let Some(whole) = reader.read_many([path], 0, None).await?.pop().flatten() else { return Ok(true) };
+    let size = whole.data.len();
+    let (offset, len) = (rand::random_range(..=size), rand::random_range(..=size));
+    let part = reader.read_many([path], offset as u64, Some(len as u64)).await?.pop().flatten();
+    Ok(part.is_some_and(|part| {
+        part.stat == whole.stat && part.data == whole.data[offset..size.min(offset + len)]
+    }))
 }
 
 impl Actor {
@@ -111,6 +127,12 @@ impl Actor {
     pub async fn pin(&mut self) -> Result<()> {
         let (session, scope) = (self.session.clone(), self.any_scope());
         let Ok(reader) = self.call("view", session.view()).await? else { return Ok(()) };
+        if let Scope::Files(files) = &scope {
+            let path = layout::path(self.round, files[0]);
+            if self.call("read", range_agrees(&reader, &path)).await? == Ok(false) {
+                self.log(Event::Broke(Rule::Intact, format!("a range of {path} differs from the whole")))?;
+            }
+        }
         let Some(view) = reader.view() else {
             // An early view has no string.
             return self.read_at(&reader, Via::Latest, scope).await.map(drop);

@@ -8,7 +8,7 @@ use rand::prelude::*;
 use super::actor::Actor;
 use crate::history::{Event, File, Micros, Op, Outcome, Round, Scope, Stamp, Step, Tree};
 use crate::layout::{
-    self, BUCKETS, CELL_BYTES, CELLS, DELETED, HEADER, LOGS, MOVED, REGISTERS, SHEETS, WIDE_BUCKET,
+    self, BUCKETS, CELL_BYTES, CELLS, CONTESTED, DELETED, HEADER, LOGS, MOVED, REGISTERS, SHEETS, WIDE_BUCKET,
 };
 use crate::log;
 
@@ -19,7 +19,7 @@ pub fn new_tree(name: Stamp, rng: &mut StdRng) -> Tree {
     Tree { bucket: rng.random_range(WIDE_BUCKET + 1..BUCKETS), name, generation: 0 }
 }
 
-/// Queues a write; a rename is done by the time this returns, so it has nothing pending.
+/// Queues a write; a rename or a copy is done by the time this returns, so it has nothing pending.
 async fn send(
     session: &Session,
     round: Round,
@@ -51,6 +51,10 @@ async fn send(
                 .await
                 .map(|()| None);
         }
+        Op::Copy { register, to } => {
+            let (from, to) = (path(File::Register(register)), path(File::Leaf(to, 0)));
+            return session.copy(from, to).await.map(|()| None);
+        }
         Op::Rename { tree, .. } => {
             let (from, to) = (layout::tree_dir(round, tree), layout::tree_dir(round, tree.next()));
             return session.rename(from, to).await.map(|()| None);
@@ -66,11 +70,13 @@ struct Flight {
 }
 
 impl Actor {
-    /// Mostly small. Only the first register and the first log get writes of several blocks or replies.
+    /// Mostly small. Only the first two registers and the first log get writes of several blocks or replies.
     fn len_for(&mut self, op: &Op) -> usize {
         let most = match (op, self.rng.random_range(0..100)) {
             (Op::Put(File::Register(0)), 0) => 6 << 20,
             (Op::Put(File::Register(0)), 1..15) | (Op::Append { log: 0 }, 0..3) => 700 << 10,
+            (Op::Put(CONTESTED), 0) => 400 << 10,
+            (Op::Put(CONTESTED), _) => 1 << 10,
             (Op::Put(File::Register(_)), 0..20) => 64 << 10,
             _ => 1 << 10,
         };
@@ -85,7 +91,7 @@ impl Actor {
         let (session, mut flight) = (self.session.clone(), Flight { sent: log::now(), writes: Vec::new() });
         for (seq, op) in ops {
             let (stamp, len) = (Stamp { writer: self.writer, seq }, self.len_for(&op));
-            let name = if matches!(op, Op::Move { .. } | Op::Rename { .. }) { "rename" } else { "write" };
+            let name = if op.relocates() { "rename" } else { "write" };
             flight.writes.push((seq, self.call(name, send(&session, self.round, stamp, &op, len)).await?));
         }
         Ok(flight)
@@ -102,6 +108,8 @@ impl Actor {
             let outcome = match result {
                 Ok(()) => Outcome::Acked,
                 Err(Error::NotFound(_)) => Outcome::NoSource,
+                Err(Error::NoSpace(_)) => Outcome::NoSpace,
+                Err(Error::OverQuota(_)) => Outcome::OverQuota,
                 Err(_) => Outcome::Raised,
             };
             match outcome {
@@ -143,6 +151,11 @@ impl Actor {
         self.land(flight).await.map(drop)
     }
 
+    pub async fn replace_contested(&mut self) -> Result<bool> {
+        self.round = self.process.exchange.round();
+        self.write(vec![Op::Put(CONTESTED)]).await
+    }
+
     fn new_tree(&mut self) -> Tree {
         new_tree(Stamp { writer: self.writer, seq: self.seq + 1 }, &mut self.rng)
     }
@@ -182,5 +195,12 @@ impl Actor {
         }
         self.write(vec![Op::Move { register, to }]).await?;
         self.read(Scope::Files(vec![File::Register(register), File::Leaf(to, 0)])).await
+    }
+
+    /// The copy shares bytes with a file that is soon replaced, and must keep them.
+    pub async fn copy_register(&mut self) -> Result<()> {
+        let (register, to) = (self.rng.random_range(..REGISTERS), self.new_tree());
+        self.write(vec![Op::Copy { register, to }]).await?;
+        self.read(Scope::Files(vec![File::Leaf(to, 0)])).await
     }
 }

@@ -1,71 +1,146 @@
-//! Credentials under faults: limited ones must keep working, and revoked ones must never work again.
+//! What operators do to credentials, keys and quotas, while a node is away or before it loses its disk.
 
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use plait_client::{ClientConfig, Error, Options, Session};
+use plait_client::{ClientConfig, Error, Session};
 use plait_dev::{Cluster, Program};
+use rand::prelude::*;
 
-use crate::Rule;
+use super::Fault;
+use super::nemesis::Nemesis;
 use crate::history::Event;
-use crate::log::Log;
-use crate::record;
+use crate::{Rule, log, record};
 
 const LIMITED: &str = "limited";
-const REVOKED: &str = "revoked";
-const PAUSE: Duration = Duration::from_millis(100);
+/// A quota that is counted, and never reached.
+const AMPLE: &str = "--bytes=1000TiB";
+/// Less than any write, so that no count of the container matters.
+const NO_ROOM: &str = "--bytes=1";
 
 /// A client file with rights to the run's containers alone, so that its renames and commits need vouchers.
 pub fn limited_client(cluster: &Cluster, site: &str) -> PathBuf {
     cluster.client_file(&format!("{site}.{LIMITED}"))
 }
 
-/// Issues both kinds of credentials, and sets a quota that is counted but never reached.
-pub fn prepare(cluster: &Cluster, program: &Program, seed: u64) -> Result<()> {
-    let plait = |command: &[&str], args: &[&str]| {
-        let output = program.command().args(command).arg(cluster.dir()).args(args).output()?;
+/// Runs the commands that take the deployment directory.
+#[derive(Clone, Copy)]
+struct Operator<'a> {
+    cluster: &'a Cluster,
+    program: &'a Program,
+    seed: u64,
+}
+
+impl Operator<'_> {
+    fn run(self, command: &[&str], args: &[&str]) -> Result<()> {
+        let output = self.program.command().args(command).arg(self.cluster.dir()).args(args).output()?;
         ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
         Ok(())
-    };
-    let container = record::container(seed);
-    let both = format!("{container},{}", record::side_container(&container));
-    for site in cluster.sites()? {
-        for name in [LIMITED, REVOKED] {
-            plait(&["credential"], &[&site, name, "--write", &both])?;
-        }
     }
-    plait(&["admin", "quota"], &[&container, "--bytes=1000TiB"])?;
-    plait(&["admin", "revoke"], &[REVOKED])
+
+    /// A client file for each site.
+    fn issue(self, name: &str) -> Result<Vec<ClientConfig>> {
+        let container = record::container(self.seed);
+        let both = format!("{container},{}", record::side_container(&container));
+        let issue = |site: &String| {
+            self.run(&["credential"], &[site, name, "--write", &both])?;
+            self.cluster.client_config(&format!("{site}.{name}"))
+        };
+        self.cluster.sites()?.iter().map(issue).collect()
+    }
+
+    fn revoke(self, name: &str) -> Result<()> {
+        self.run(&["admin", "revoke"], &[name])
+    }
+
+    fn set_quota(self, limit: &str) -> Result<()> {
+        self.run(&["admin", "quota"], &[&record::container(self.seed), limit])
+    }
 }
 
-/// Tries the revoked credentials at every site, again and again.
-pub fn try_revoked(
-    cluster: &Cluster,
-    records: &Path,
-    seed: u64,
-) -> Result<impl Future<Output = Result<()>> + use<>> {
-    let load = |site: &String| cluster.client_config(&format!("{site}.{REVOKED}"));
-    let clients: Vec<_> = cluster.sites()?.iter().map(load).collect::<Result<_>>()?;
-    let (log, container) = (Log::create(&records.join(REVOKED))?, record::container(seed));
-    Ok(async move {
-        let sites = clients.iter().map(|client| try_at(client, &container, &log));
-        futures::future::try_join_all(sites).await.map(drop)
-    })
+/// Issues the limited credentials and sets a quota. Returns other credentials, which it has revoked.
+pub fn prepare(cluster: &Cluster, program: &Program, seed: u64) -> Result<Vec<ClientConfig>> {
+    let operator = Operator { cluster, program, seed };
+    operator.issue(LIMITED)?;
+    operator.set_quota(AMPLE)?;
+    let revoked = operator.issue("revoked")?;
+    operator.revoke("revoked").map(|()| revoked)
 }
 
-async fn try_at(client: &ClientConfig, container: &str, log: &Log) -> Result<()> {
-    loop {
-        let options = Options { timeout: Duration::from_secs(1), ..Options::default() };
-        match Session::connect_with(client, container, options).await {
-            Ok(session) => {
-                session.abort();
-                let text = format!("{} opened a session for revoked credentials", client.site);
-                log.add(0, [Event::Broke(Rule::Access, text)])?;
+impl<'a> Nemesis<'a> {
+    fn operator(&self) -> Operator<'a> {
+        Operator { cluster: self.cluster, program: self.program, seed: self.options.seed }
+    }
+
+    /// The node is down during `act`, or afterwards gets an empty disk or one from before.
+    fn behind_the_back<T>(
+        &mut self,
+        site: &str,
+        node: String,
+        act: impl FnOnce(&Self) -> Result<T>,
+    ) -> Result<T> {
+        let node = [self.expendable(site, node)];
+        let outcome = match self.rng.random_range(0..3) {
+            0 => {
+                eprintln!("    {} is down", node[0]);
+                self.cluster.kill(&node[0]).and_then(|()| act(self))?
             }
-            Err(Error::Denied(_)) => log.add(0, [Event::ShutOut])?,
-            Err(_) => {}
+            1 => {
+                eprintln!("    {} gets an old disk", node[0]);
+                self.back_up(&node)?;
+                act(self).and_then(|outcome| self.restore(&node).map(|()| outcome))?
+            }
+            _ => {
+                eprintln!("    {} is wiped", node[0]);
+                act(self).and_then(|outcome| self.cluster.wipe(&node[0]).map(|()| outcome))?
+            }
+        };
+        self.cluster.start(&node[0]).map(|()| outcome)
+    }
+
+    /// Revokes credentials that have a session open at each site.
+    pub async fn revoke(&mut self, site: &str, node: String) -> Result<()> {
+        let (operator, name) = (self.operator(), format!("revoked-{}", log::now()));
+        self.announce(Fault::Revoke, &name)?;
+        let (clients, mut sessions) = (operator.issue(&name)?, Vec::new());
+        for client in &clients {
+            let session = Session::connect(client, &record::container(self.options.seed)).await?;
+            sessions.push((client.site.clone(), session));
         }
-        tokio::time::sleep(PAUSE).await;
+        self.behind_the_back(site, node, |nemesis| {
+            operator.revoke(&name).map(|()| nemesis.revoked.add(clients))
+        })?;
+        for (site, session) in sessions {
+            match session.latest().stat_many(["probe"]).await {
+                Ok(_) => self.record(Event::Broke(Rule::Access, format!("{site} still serves {name}")))?,
+                Err(Error::Denied(_)) => self.record(Event::ShutOut)?,
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives all nodes new keys, and revokes their earlier ones.
+    pub async fn rotate(&mut self, site: &str, node: String) -> Result<()> {
+        let operator = self.operator();
+        self.announce(Fault::Rotate, "all nodes")?;
+        self.behind_the_back(site, node, |_| operator.run(&["admin", "rotate"], &[]))?;
+        self.hold().await;
+        operator.run(&["admin", "rotate"], &["--finish"])
+    }
+
+    /// Lowers the container's quota until it leaves no room, and raises it again.
+    pub async fn squeeze(&mut self, site: &str, node: String) -> Result<()> {
+        let (operator, since) = (self.operator(), log::now());
+        self.announce(Fault::Quota, "no room")?;
+        for site in &self.sites {
+            self.mounts.iter_mut().for_each(|mount| mount.expect_refusals(site));
+        }
+        let lower = |_: &Self| operator.set_quota(NO_ROOM).map(|()| log::now());
+        let lowered = self.behind_the_back(site, node, lower)?;
+        self.hold().await;
+        let certain = lowered..log::now();
+        operator.set_quota(AMPLE)?;
+        self.record(Event::Squeezed { since, certain })
     }
 }

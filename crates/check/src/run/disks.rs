@@ -1,7 +1,7 @@
 //! Faults of a node's disk. They treat its data directory as opaque files.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -30,19 +30,6 @@ fn files_by_kind(data: &Path) -> BTreeMap<PathBuf, Vec<(PathBuf, u64)>> {
     kinds
 }
 
-fn copy_tree(from: &Path, to: &Path) -> Result<()> {
-    for entry in WalkDir::new(from) {
-        let entry = entry?;
-        let target = to.join(entry.path().strip_prefix(from)?);
-        if entry.file_type().is_dir() {
-            fs::create_dir_all(target)?
-        } else {
-            fs::copy(entry.path(), target).map(drop)?
-        }
-    }
-    Ok(())
-}
-
 fn flip_bit(file: &File, len: u64, rng: &mut StdRng) -> Result<()> {
     let (offset, mut byte) = (rng.random_range(..len), [0]);
     if file.read_at(&mut byte, offset)? == 1 {
@@ -66,8 +53,12 @@ fn tear_tail(file: &File, len: u64, rng: &mut StdRng) -> Result<()> {
 impl Nemesis<'_> {
     /// A site is only promised to survive harm to one copy at a time. It has recovered from the last
     /// fault, but flipped bits may lie unnoticed, so the same node is hit until its disk is replaced.
+    pub fn expendable(&self, site: &str, node: String) -> String {
+        self.damaged.get(site).cloned().unwrap_or(node)
+    }
+
     pub async fn damage(&mut self, fault: Fault, site: &str, node: String) -> Result<()> {
-        let node = self.damaged.get(site).cloned().unwrap_or(node);
+        let node = self.expendable(site, node);
         let (cluster, data) = (self.cluster, self.cluster.data_dir(&node));
         self.announce(fault, &node)?;
         match fault {
@@ -75,16 +66,6 @@ impl Nemesis<'_> {
                 cluster.wipe(&node)?;
                 self.damaged.remove(site);
                 self.hold().await;
-            }
-            Fault::OldDisk => {
-                let copy = data.with_extension("old");
-                cluster.kill(&node)?;
-                copy_tree(&data, &copy)?;
-                cluster.start(&node)?;
-                self.hold().await;
-                cluster.kill(&node)?;
-                fs::remove_dir_all(&data)?;
-                fs::rename(&copy, &data)?;
             }
             _ => {
                 self.damaged.insert(site.into(), node.clone());
@@ -112,6 +93,19 @@ impl Nemesis<'_> {
         self.cluster.start_all(&[&wiped, &others[0]])?;
         self.hold().await;
         self.cluster.start_all(&others)
+    }
+
+    /// Loses nothing, since the other sites have it all.
+    pub async fn wipe_site(&mut self, site: &str) -> Result<()> {
+        self.level().await?;
+        self.announce(Fault::WipeSite, site)?;
+        let nodes = self.nodes_at(site)?;
+        self.cluster.kill_all(&nodes)?;
+        nodes.iter().try_for_each(|node| self.cluster.wipe(node))?;
+        self.damaged.remove(site);
+        self.resume_recorders()?;
+        self.hold().await;
+        self.cluster.start_all(&nodes)
     }
 
     fn corrupt(&mut self, data: &Path, harm: fn(&File, u64, &mut StdRng) -> Result<()>) -> Result<()> {

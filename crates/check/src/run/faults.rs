@@ -36,6 +36,12 @@ pub enum Fault {
     Storm,
     Amnesia,
     ThinLinks,
+    StaleDisk,
+    StaleSite,
+    WipeSite,
+    Revoke,
+    Rotate,
+    Quota,
 }
 
 impl Fault {
@@ -45,7 +51,9 @@ impl Fault {
 
     /// Whether it may strike during a WAN partition.
     pub(super) fn mixes(self) -> bool {
-        !self.is_wan_partition() && !matches!(self, Self::AddNode | Self::RemoveNode | Self::Reshard)
+        let needs_all_sites = matches!(self, Self::StaleDisk | Self::StaleSite | Self::WipeSite);
+        let changes_topology = matches!(self, Self::AddNode | Self::RemoveNode | Self::Reshard);
+        !self.is_wan_partition() && !needs_all_sites && !changes_topology
     }
 }
 
@@ -79,9 +87,14 @@ impl Nemesis<'_> {
                     sleep(Duration::from_millis(10)).await;
                 }
             }
-            Fault::EmptyDisk | Fault::OldDisk | Fault::FlipBits | Fault::TearTails => {
-                self.damage(fault, site, node).await?
-            }
+            Fault::EmptyDisk | Fault::FlipBits | Fault::TearTails => self.damage(fault, site, node).await?,
+            Fault::OldDisk => self.old_disk(site, node).await?,
+            Fault::StaleDisk => self.stale_disk(site, node).await?,
+            Fault::StaleSite => self.stale_site(site).await?,
+            Fault::WipeSite => self.wipe_site(site).await?,
+            Fault::Revoke => self.revoke(site, node).await?,
+            Fault::Rotate => self.rotate(site, node).await?,
+            Fault::Quota => self.squeeze(site, node).await?,
             Fault::FullDisk => self.fill_disks(site, node).await?,
             Fault::IsolateSite | Fault::CutLink | Fault::OneWay | Fault::ThinLinks => {
                 self.partition(fault, site)?;

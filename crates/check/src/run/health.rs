@@ -6,9 +6,12 @@ use anyhow::{Result, bail};
 use plait_client::{Options, Session};
 use plait_model::status::Status;
 use plait_model::topology::MemberState;
+use rustix::process::Signal;
 use tokio::time::sleep;
 
 use super::nemesis::Nemesis;
+use crate::history::Event;
+use crate::log;
 use crate::record::Final;
 
 /// A site counts as whole once it has said so this many times, since one answer may predate the fault.
@@ -20,13 +23,17 @@ fn is_whole(status: &Status, version: u64) -> bool {
     has_all && is_current && status.publishing && status.short_of_copies_bytes == 0 && status.index_complete
 }
 
+pub fn freed_bytes(status: &Status) -> u64 {
+    status.nodes.iter().map(|node| node.freed_bytes).sum()
+}
+
 impl Nemesis<'_> {
     pub async fn admin(&self, site: &str) -> Result<Session> {
         let options = Options { timeout: Duration::from_secs(5), ..Options::default() };
         Ok(Session::connect_with(&self.cluster.client_config(site)?, "check", options).await?)
     }
 
-    async fn status(&self, site: &str) -> Result<Status> {
+    pub async fn status(&self, site: &str) -> Result<Status> {
         Ok(self.admin(site).await?.status().await?)
     }
 
@@ -36,12 +43,35 @@ impl Nemesis<'_> {
 
     /// Waits until every site has all its nodes, copies and index replicas.
     pub async fn recover(&self) -> Result<()> {
+        self.await_sites(|_| true).await
+    }
+
+    /// Stops all recorders, and waits until every site is whole and says that it has caught up.
+    pub async fn level(&self) -> Result<()> {
+        let since = log::now();
+        self.signal_recorders(Signal::STOP)?;
+        // The nodes still take what was sent, and what the sites last heard of one another has an age.
+        sleep(Final::STEADY).await;
+        self.await_sites(|status| status.caught_up).await?;
+        self.record(Event::Level { since })
+    }
+
+    pub fn resume_recorders(&self) -> Result<()> {
+        self.signal_recorders(Signal::CONT)
+    }
+
+    fn signal_recorders(&self, signal: Signal) -> Result<()> {
+        self.recorders.iter().chain(&self.mounts).try_for_each(|recorder| recorder.signal(signal))
+    }
+
+    async fn await_sites(&self, is_also: fn(&Status) -> bool) -> Result<()> {
         let version = self.cluster.topology()?.version;
-        let sites = self.sites.iter().map(|site| self.recover_site(site, version));
+        let is_ready = move |status: &Status| is_whole(status, version) && is_also(status);
+        let sites = self.sites.iter().map(|site| self.await_site(site, is_ready));
         futures::future::try_join_all(sites).await.map(drop)
     }
 
-    async fn recover_site(&self, site: &str, version: u64) -> Result<()> {
+    async fn await_site(&self, site: &str, is_ready: impl Fn(&Status) -> bool) -> Result<()> {
         let (deadline, mut confirmations) = (Instant::now() + Duration::from_secs(Final::PATIENCE.into()), 0);
         while confirmations < CONFIRMATIONS {
             for node in self.nodes_at(site)? {
@@ -50,7 +80,7 @@ impl Nemesis<'_> {
                 }
             }
             match self.status(site).await {
-                Ok(status) if is_whole(&status, version) => confirmations += 1,
+                Ok(status) if is_ready(&status) => confirmations += 1,
                 _ if Instant::now() < deadline => {}
                 Ok(status) => bail!(
                     "{site} did not recover in {} s: {}",

@@ -7,7 +7,9 @@ mod faults;
 mod health;
 mod members;
 mod nemesis;
+mod old_disks;
 mod recorders;
+mod revoked;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,7 +18,6 @@ use anyhow::{Context, Result, bail, ensure};
 use plait_client::{ClientConfig, Session};
 use plait_dev::{Cluster, Program, Settings};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::task::JoinSet;
 
 pub use self::faults::Fault;
 use self::nemesis::Nemesis;
@@ -81,12 +82,7 @@ async fn run_in(dir: &Path, options: &Options, program: &Program) -> Result<Repo
     let cluster = Cluster::create(&dir.join("cluster"), &shape, program.clone())?.down_on_drop();
     cluster.up()?;
 
-    access::prepare(&cluster, program, options.seed)?;
-    let mut revoked = JoinSet::new();
-    revoked.spawn(access::try_revoked(&cluster, &records, options.seed)?);
     let destroyed = Nemesis::start(&cluster, &records, options, program)?.run().await?;
-    revoked.try_join_next().transpose()?.transpose()?;
-    revoked.shutdown().await;
     let survivors = shape.sites.iter().filter(|site| !destroyed.contains(site));
     let clients = survivors.map(|site| cluster.client_file(site)).collect();
     let target = Target { clients, output: records.join("final"), seed: options.seed };
@@ -107,8 +103,7 @@ async fn freed_bytes(clients: &[PathBuf]) -> Result<u64> {
     for client in clients {
         let config = ClientConfig::load(client)?;
         let status = async { Session::connect(&config, "check").await?.status().await };
-        freed +=
-            status.await.iter().flat_map(|status| &status.nodes).map(|node| node.freed_bytes).sum::<u64>();
+        freed += status.await.as_ref().map_or(0, health::freed_bytes);
     }
     Ok(freed)
 }

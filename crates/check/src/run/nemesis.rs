@@ -11,7 +11,8 @@ use rand::prelude::*;
 use tokio::time::sleep;
 
 use super::recorders::Recorder;
-use super::{Fault, Options, clocks};
+use super::revoked::Revoked;
+use super::{Fault, Options, access, clocks};
 use crate::Rule;
 use crate::history::{Event, Micros, seconds};
 use crate::log::{self, Log};
@@ -33,6 +34,7 @@ pub struct Nemesis<'a> {
     pub mounts: Vec<Recorder>,
     /// For each site, the node whose disk may hold damage that nothing has noticed yet.
     pub damaged: HashMap<String, String>,
+    pub revoked: Revoked,
     /// The site that is cut off from all others, and since when.
     isolated: Option<(String, Micros)>,
     log: Log,
@@ -45,6 +47,8 @@ impl<'a> Nemesis<'a> {
         options: &'a Options,
         program: &'a Program,
     ) -> Result<Self> {
+        let revoked = Revoked::start(cluster, records, options.seed)?;
+        revoked.add(access::prepare(cluster, program, options.seed)?);
         Ok(Self {
             cluster,
             options,
@@ -54,6 +58,7 @@ impl<'a> Nemesis<'a> {
             mounts: Recorder::start_mounts(cluster, records, options, program)?,
             recorders: Recorder::start_all(cluster, records, options, program)?,
             damaged: HashMap::new(),
+            revoked,
             isolated: None,
             log: Log::create(&records.join("faults"))?,
         })
@@ -80,6 +85,11 @@ impl<'a> Nemesis<'a> {
             }
             outcome = self.episode(deck.pop().context("there is no fault to draw")?, &menu).await;
         }
+        if outcome.is_ok() && self.options.destroy {
+            // Then only the last seconds' writes can be lost with the site.
+            outcome = self.level().await;
+        }
+        self.resume_recorders()?;
         match outcome {
             Err(error) => {
                 self.broke(format!("the faults ended early: {error:#}"))?;
@@ -93,6 +103,7 @@ impl<'a> Nemesis<'a> {
         }
         self.recorders.append(&mut self.mounts);
         Recorder::stop_all(&mut self.recorders).await?;
+        self.revoked.stop().await?;
         self.log.finish().map(|()| destroyed)
     }
 
@@ -118,6 +129,7 @@ impl<'a> Nemesis<'a> {
     /// Flushes return all the time, so some did just before this.
     async fn destroy(&mut self) -> Result<String> {
         let site = self.any_site();
+        sleep(3 * WARM_UP).await;
         if self.rng.random() {
             // Then one survivor may have its last writes only by way of the other.
             self.partition(Fault::CutLink, &site)?;
@@ -165,23 +177,27 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    fn heal(&mut self, calm: bool) -> Result<()> {
+    pub fn heal(&mut self, calm: bool) -> Result<()> {
         if let Some((site, since)) = self.isolated.take() {
-            self.log.add(0, [Event::Isolated { site, since, calm }])?;
+            self.record(Event::Isolated { site, since, calm })?;
         }
         self.cluster.set_cap(None)?;
         self.cluster.heal()
     }
 
+    pub fn record(&self, event: Event) -> Result<()> {
+        self.log.add(0, [event])
+    }
+
     pub fn announce(&self, fault: impl ToString, victim: &str) -> Result<()> {
         let name = fault.to_string();
         eprintln!("{} {name}: {victim}", seconds(log::now()));
-        self.log.add(0, [Event::Fault { name, victim: victim.into() }])
+        self.record(Event::Fault { name, victim: victim.into() })
     }
 
     pub fn broke(&self, text: String) -> Result<()> {
         eprintln!("{} {text}", seconds(log::now()));
-        self.log.add(0, [Event::Broke(Rule::Progress, text)])
+        self.record(Event::Broke(Rule::Progress, text))
     }
 
     /// How long a fault lasts: at times longer than the clients' time-outs.

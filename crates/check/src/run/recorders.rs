@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use plait_dev::{Cluster, Program};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use tokio::process::{Child, Command};
 
 use super::{Options, access};
@@ -23,13 +23,26 @@ pub struct Recorder {
     stem: PathBuf,
     /// Where it has a mount made to work through.
     mount: Option<PathBuf>,
-    /// Its whole site has been full, or is destroyed.
+    /// Its whole site has had no room, or is destroyed.
     may_be_refused: bool,
     starts: u32,
     child: Option<Child>,
 }
 
 impl Recorder {
+    fn launch(
+        program: &Program,
+        options: &Options,
+        clients: Vec<PathBuf>,
+        stem: PathBuf,
+        mount: Option<PathBuf>,
+    ) -> Result<Self> {
+        let (program, options) = (program.clone(), options.clone());
+        let mut recorder =
+            Self { program, options, clients, stem, mount, may_be_refused: false, starts: 0, child: None };
+        recorder.start().map(|()| recorder)
+    }
+
     /// One process for each site, and one with sessions at all, whose tokens outrun the WAN. The
     /// former have limited credentials.
     pub fn start_all(
@@ -43,18 +56,7 @@ impl Recorder {
         let start = |(name, sites): (&str, &[String])| {
             let client = if sites.len() == 1 { access::limited_client } else { Cluster::client_file };
             let clients = sites.iter().map(|site| client(cluster, site)).collect();
-            let (program, options, stem) = (program.clone(), options.clone(), records.join(name));
-            let mut recorder = Self {
-                program,
-                options,
-                clients,
-                stem,
-                mount: None,
-                may_be_refused: false,
-                starts: 0,
-                child: None,
-            };
-            recorder.start().map(|()| recorder)
+            Self::launch(program, options, clients, records.join(name), None)
         };
         local.chain([("everywhere", &sites[..])]).map(start).collect()
     }
@@ -71,18 +73,7 @@ impl Recorder {
             let (name, clients) = (format!("mount-{site}"), vec![cluster.client_file(&site)]);
             let (stem, dir) = (records.join(&name), records.with_file_name(name));
             std::fs::create_dir(&dir)?;
-            let (program, options) = (program.clone(), options.clone());
-            let mut recorder = Self {
-                program,
-                options,
-                clients,
-                stem,
-                mount: Some(dir),
-                may_be_refused: false,
-                starts: 0,
-                child: None,
-            };
-            recorder.start()?;
+            let mut recorder = Self::launch(program, options, clients, stem, Some(dir))?;
             while !recorder.stem.with_extension("1").exists() {
                 let ended = recorder.child.as_mut().map(Child::try_wait).transpose()?.flatten();
                 ensure!(ended.is_none(), "the mount at {site} did not start");
@@ -101,6 +92,7 @@ impl Recorder {
             let plait = self.program.command();
             command.arg("--config").args(&self.clients).args(["run", "--timeout=8"]);
             command.arg(record::container(self.options.seed)).arg(dir);
+            command.stderr(std::fs::File::create(dir.with_extension("log"))?);
             command.arg("--").arg(plait.get_program()).args(plait.get_args());
         }
         command.args(["check", "record"]).args(&self.clients);
@@ -112,6 +104,7 @@ impl Recorder {
         self.child = Some(
             command
                 .stdin(Stdio::null())
+                .process_group(0)
                 .kill_on_drop(self.mount.is_none())
                 .spawn()
                 .context("starting a recorder")?,
@@ -123,9 +116,11 @@ impl Recorder {
         self.may_be_refused |= self.stem.ends_with(format!("mount-{site}"));
     }
 
+    /// `plait run` passes SIGTERM on to its recorder, and cannot do so with the others.
     pub fn signal(&self, signal: Signal) -> Result<()> {
         let pid = self.child.as_ref().and_then(Child::id).and_then(|id| Pid::from_raw(id as i32));
-        Ok(pid.map_or(Ok(()), |pid| kill_process(pid, signal))?)
+        let send = if signal == Signal::TERM { kill_process } else { kill_process_group };
+        Ok(pid.map_or(Ok(()), |pid| send(pid, signal))?)
     }
 
     pub async fn kill(&mut self) -> Result<()> {
@@ -159,6 +154,6 @@ impl Recorder {
 impl Drop for Recorder {
     /// A mount that is killed stays in the way, so it is asked to end.
     fn drop(&mut self) {
-        let _ = self.signal(Signal::TERM);
+        let _ = self.signal(Signal::TERM).and_then(|()| self.signal(Signal::CONT));
     }
 }

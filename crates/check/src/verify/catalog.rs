@@ -41,17 +41,13 @@ pub struct Write {
     /// It was acknowledged, or some read showed it.
     pub took_effect: bool,
     pub mtime: Option<i64>,
-    /// For a [`Op::Move`], the put that was found at its target.
+    /// For a rename or a copy of a register, the put that was found at its target.
     pub moved: Option<Id>,
 }
 
 impl Write {
     pub fn is_in(&self, clock: &Clock) -> bool {
         clock.counts[self.who] >= self.number
-    }
-
-    pub fn is_rename(&self) -> bool {
-        matches!(self.op, Op::Move { .. } | Op::Rename { .. })
     }
 
     pub fn clears(&self) -> bool {
@@ -69,7 +65,7 @@ pub struct SlotWrites {
     pub by_session: Vec<Vec<Id>>,
     /// The clears and removals: all that can explain an absence.
     pub erasers: Vec<Id>,
-    /// The one rename that has this slot as its target.
+    /// The one rename or copy that has this slot as its target.
     pub arrival: Option<Id>,
 }
 
@@ -160,6 +156,7 @@ impl<'a> Catalog<'a> {
             Op::WriteAt { sheet, cells: ref range } => (cells(sheet, range.clone()), vec![]),
             Op::Truncate { sheet, cells: kept } => (cells(sheet, kept..CELLS), vec![]),
             Op::Move { register, to } => (leaves(to, 1), vec![(File::Register(register), 0)]),
+            Op::Copy { to, .. } => (leaves(to, 1), vec![]),
             Op::Rename { tree, leaves: count } => (leaves(tree.next(), count), leaves(tree, count)),
         };
         for target in targets {
@@ -169,7 +166,7 @@ impl<'a> Catalog<'a> {
                 None => slot.by_session.push(vec![id]),
             }
             slot.erasers.extend(write.clears().then_some(id));
-            slot.arrival = write.is_rename().then_some(id).or(slot.arrival);
+            slot.arrival = write.op.relocates().then_some(id).or(slot.arrival);
         }
         for source in sources {
             self.slots.entry(source).or_default().erasers.push(id);
@@ -183,7 +180,7 @@ impl<'a> Catalog<'a> {
             self.writes[shown].took_effect = true;
             let write = &mut self.writes[setter];
             write.took_effect = true;
-            if matches!(write.op, Op::Move { .. }) {
+            if write.op.source().is_some() {
                 write.moved = Some(shown);
             } else if let Some(mtime) = mtime.filter(|_| matches!(write.op, Op::Put(_))) {
                 let known = *write.mtime.get_or_insert(mtime);
@@ -214,10 +211,8 @@ impl<'a> Catalog<'a> {
         };
         let arrival = self.slots.get(&slot)?.arrival?;
         let rename = &self.writes[arrival];
-        let is_possible = match (&rename.op, slot.0) {
-            (Op::Move { register, .. }, _) => {
-                origin == File::Register(*register) && rename.moved.is_none_or(|moved| moved == shown)
-            }
+        let is_possible = match (rename.op.source(), slot.0) {
+            (Some(source), _) => origin == source && rename.moved.is_none_or(|moved| moved == shown),
             (_, File::Leaf(tree, leaf)) => origin == File::Leaf(Tree { generation: 0, ..tree }, leaf),
             _ => false,
         };
@@ -237,6 +232,12 @@ impl<'a> Catalog<'a> {
             }
             Scope::Round => self.slots.keys().copied().collect(),
         }
+    }
+
+    /// The session's last acknowledged write in this round, up to `seq`.
+    pub fn last_acked(&self, who: Who, seq: u32) -> Option<Id> {
+        let is_it = |id: &Id| self.writes[*id].stamp.seq <= seq && self.writes[*id].ended(Outcome::Acked);
+        self.actors[who].writes.clone().rfind(is_it)
     }
 
     pub fn describe(&self, id: Id) -> String {

@@ -1,14 +1,18 @@
 //! The first pass over the records. It sorts the steps into rounds, and keeps them compressed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
+use super::catalog::sightings;
 use super::report::{Place, Report};
-use crate::history::{Entry, Event, Micros, Outcome, Read, Round, SnapshotName, Step, Via, Writer, seconds};
+use crate::history::{
+    Entry, Event, Micros, Outcome, Read, Round, SnapshotName, Stamp, Step, Via, Writer, seconds,
+};
 use crate::{Rule, log};
 
 /// Uncompressed steps that one record may hold at a time.
@@ -37,12 +41,26 @@ pub struct Isolation {
     pub calm: bool,
 }
 
+/// When the container's quota left no room.
+pub struct Squeeze {
+    pub machine: String,
+    pub possible: Range<Micros>,
+    pub certain: Range<Micros>,
+}
+
 #[derive(Default)]
 pub struct History {
     pub sessions: FxHashMap<Writer, Session>,
     /// Compressed runs of entries. Those of one session are in order.
     pub rounds: BTreeMap<Round, Vec<Vec<u8>>>,
     pub isolations: Vec<Isolation>,
+    pub squeezes: Vec<Squeeze>,
+    /// When a site may have lacked what it had published, since it had only old disks.
+    pub lapses: Vec<(Place, Range<Micros>)>,
+    /// For a machine, the last time before which all that was acknowledged or seen has reached every site.
+    pub levels: BTreeMap<String, Micros>,
+    /// Each session's last write that some final state shows, in any round.
+    pub survivors: FxHashMap<Writer, u32>,
 }
 
 impl History {
@@ -58,6 +76,10 @@ impl History {
                 all.rounds.entry(round).or_default().extend(chunks);
             }
             all.isolations.extend(part.history.isolations);
+            all.squeezes.extend(part.history.squeezes);
+            all.lapses.extend(part.history.lapses);
+            all.levels.extend(part.history.levels);
+            part.history.survivors.into_iter().for_each(|(writer, seq)| all.survives(Stamp { writer, seq }));
             report.merge(part.report);
         }
         let machines: BTreeSet<_> = all.sessions.values().map(|session| &session.place.machine).collect();
@@ -65,6 +87,11 @@ impl History {
         report.tally("History", "records", records.len() as u64);
         report.tally("History", "sessions", all.sessions.len() as u64);
         Ok((all, report))
+    }
+
+    fn survives(&mut self, write: Stamp) {
+        let last = self.survivors.entry(write.writer).or_default();
+        *last = write.seq.max(*last);
     }
 
     pub fn sites(&self) -> BTreeSet<&str> {
@@ -132,6 +159,12 @@ impl Loader {
                     calm: *calm,
                 });
             }
+            (Event::Squeezed { since, certain }, _) => {
+                let (machine, certain) = (self.machine.clone(), certain.clone());
+                self.history.squeezes.push(Squeeze { machine, possible: *since..at, certain });
+            }
+            (Event::Forgot { site, since }, _) => self.history.lapses.push((place(site), *since..at)),
+            (Event::Level { since }, _) => drop(self.history.levels.insert(self.machine.clone(), *since)),
             (Event::Broke(rule, text), session) => report.violate(*rule, || match session {
                 Some(session) => format!(
                     "session {:x} at {}, at {}: {text}",
@@ -145,13 +178,14 @@ impl Loader {
                 let kind = error.split('(').next().unwrap_or(error);
                 report.tally("Calls that raised", format!("{call}: {kind}"), 1);
                 report.count(Rule::Ends);
+                report.count(Rule::Errors);
                 report.count_many(Rule::FlushFails, usize::from(call == "flush"));
             }
             (event, session) => {
                 let session = session.context("an event comes before its session opened")?;
                 report.count_many(
                     Rule::Ends,
-                    usize::from(!matches!(event, Event::Step(_, Step::Write { .. }))),
+                    usize::from(!matches!(event, Event::Step(_, Step::Write { .. } | Step::Inherited(_)))),
                 );
                 match *event {
                     Event::Flushed { seq, sent } => session.flushes.push((seq, sent, at)),
@@ -175,6 +209,9 @@ impl Loader {
                     _ => {}
                 }
             }
+        }
+        if let Event::Step(_, Step::Read(read @ Read { via: Via::Final, .. })) = &entry.event {
+            sightings(read).for_each(|(_, write, _)| self.history.survives(write));
         }
         if let Event::Step(round, _) = entry.event {
             let frame = log::encode(&entry)?;

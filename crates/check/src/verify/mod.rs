@@ -7,6 +7,7 @@ mod catalog;
 mod clock;
 mod load;
 mod order;
+mod refusals;
 mod replay;
 mod report;
 mod snapshots;

@@ -134,7 +134,7 @@ impl State {
         }
         let took_it_away = |id: &&Id| {
             let write = &catalog.writes[**id];
-            write.is_rename()
+            write.op.relocates()
                 && write.took_effect
                 && write.is_in(bound)
                 && order.precedes(catalog, value, **id)

@@ -1,5 +1,7 @@
 //! Replays one round in causal order, and holds each read against what its session was owed.
 
+mod finals;
+
 use std::collections::BTreeMap;
 
 use anyhow::Result;
@@ -9,10 +11,11 @@ use super::catalog::{Catalog, Id, Steps, Who};
 use super::clock::Clock;
 use super::load::History;
 use super::order::Order;
+use super::refusals::check_refusals;
 use super::report::{Place, Report};
 use super::state::{Flaw, State};
 use crate::Rule;
-use crate::history::{File, Micros, Op, Outcome, Read, Round, Scope, Shown, Stamp, Step, Via};
+use crate::history::{File, Micros, Outcome, Read, Round, Scope, Shown, Stamp, Step, Via};
 
 /// What a session's views must include, by the promise that says so.
 #[derive(Clone)]
@@ -22,6 +25,8 @@ struct Owed {
     tokens: Option<Clock>,
     /// What was published at its site before it opened.
     published: Option<Clock>,
+    /// Its past when the sites were last level, which outlasts the loss of any of them.
+    shipped: Clock,
 }
 
 /// A step that cannot be replayed until another session has got further.
@@ -31,6 +36,7 @@ enum Blocked {
 }
 
 struct Replay<'a> {
+    history: &'a History,
     catalog: Catalog<'a>,
     order: Order,
     report: Report,
@@ -46,8 +52,6 @@ struct Replay<'a> {
     peers: Vec<Who>,
 }
 
-static NOTHING: Read = Read { via: Via::Final, scope: Scope::Round, files: Vec::new() };
-
 pub fn check(history: &History, round: Round, chunks: &[Vec<u8>], destroyed: &[String]) -> Result<Report> {
     let mut report = Report::default();
     let (catalog, steps) = Catalog::build(history, round, chunks, &mut report)?;
@@ -56,7 +60,7 @@ pub fn check(history: &History, round: Round, chunks: &[Vec<u8>], destroyed: &[S
     let peers = places.map(|(who, place)| *firsts.entry(place).or_insert(who)).collect();
     let (order, owed) = (Order::new(catalog.writes.len()), vec![None; catalog.actors.len()]);
     let (tokens, cuts, finals, arrivals) = Default::default();
-    let mut replay = Replay { catalog, order, report, owed, tokens, cuts, finals, arrivals, peers };
+    let mut replay = Replay { history, catalog, order, report, owed, tokens, cuts, finals, arrivals, peers };
     if replay.run(&steps) {
         replay.check_finals(destroyed);
     }
@@ -115,14 +119,6 @@ impl<'a> Replay<'a> {
         Ok(clock)
     }
 
-    /// The session's last acknowledged write in this round, up to `seq`.
-    fn last_acked(&self, who: Who, seq: u32) -> Option<Id> {
-        let is_it = |id: &Id| {
-            self.catalog.writes[*id].stamp.seq <= seq && self.catalog.writes[*id].ended(Outcome::Acked)
-        };
-        self.catalog.actors[who].writes.clone().rfind(is_it)
-    }
-
     fn open(&self, who: Who) -> Result<Owed, Blocked> {
         let opened = self.catalog.actors[who].session.opened;
         let peers = (0..self.peers.len()).filter(|other| self.peers[*other] == self.peers[who]);
@@ -130,16 +126,20 @@ impl<'a> Replay<'a> {
             .filter_map(|other| {
                 let (_, seq) =
                     self.catalog.actors[other].session.published.iter().rfind(|(at, _)| *at < opened)?;
-                self.last_acked(other, *seq)
+                self.catalog.last_acked(other, *seq)
             })
             .collect();
         let published = (!published.is_empty()).then(|| self.closure(self.empty(), published)).transpose()?;
-        Ok(Owed { past: self.empty(), tokens: None, published })
+        Ok(Owed { past: self.empty(), tokens: None, published, shipped: self.empty() })
     }
 
     fn step(&mut self, who: Who, at: Micros, step: &'a Step) -> Result<(), Blocked> {
         let mut owed = self.owed[who].take().map_or_else(|| self.open(who), Ok)?;
         let outcome = self.apply(who, at, step, &mut owed);
+        let level = self.history.levels.get(&self.catalog.actors[who].session.place.machine);
+        if level.is_some_and(|level| at < *level) {
+            owed.shipped.join(&owed.past);
+        }
         self.owed[who] = Some(owed);
         outcome
     }
@@ -158,6 +158,7 @@ impl<'a> Replay<'a> {
                 owed.past.join(token);
                 owed.tokens.get_or_insert_with(|| token.clone()).join(token);
             }
+            Step::Inherited(name) => owed.past.join(self.tokens.get(name).ok_or(Blocked::Token(*name))?),
             Step::Read(read) if read.via == Via::Final => drop(self.finals.insert(who, (at, read))),
             Step::Read(read) => {
                 self.read(who, at, read, owed, None)?;
@@ -178,10 +179,9 @@ impl<'a> Replay<'a> {
     fn write(&mut self, id: Id, owed: &mut Owed) -> Result<(), Blocked> {
         let write = &self.catalog.writes[id];
         let (who, ended) = (write.who, write.outcome.map_or(Micros::MAX, |(_, at)| at));
-        match write.op {
-            // A rename reads its source: it found what it moved, or nothing.
-            Op::Move { register, .. } if write.moved.is_some() || write.ended(Outcome::NoSource) => {
-                let file = File::Register(register);
+        match write.op.source() {
+            // A rename or a copy reads its source: it found what it moved, or nothing.
+            Some(file) if write.moved.is_some() || write.ended(Outcome::NoSource) => {
                 let found = write
                     .moved
                     .map(|moved| (file, Shown::Value { put: self.catalog.writes[moved].stamp, mtime: 0 }));
@@ -192,11 +192,11 @@ impl<'a> Replay<'a> {
                 };
                 self.read(who, ended, &read, owed, Some(Rule::Rename))?;
             }
-            Op::Rename { .. } => self.report.count(Rule::Rename),
+            None if write.op.relocates() => self.report.count(Rule::Rename),
             _ => {}
         }
         let write = &self.catalog.writes[id];
-        if write.ended(Outcome::NoSource) && !matches!(write.op, Op::Move { .. }) {
+        if write.ended(Outcome::NoSource) && write.op.source().is_none() {
             self.report.violate(Rule::Rename, || {
                 format!("{} missed the session's own files", self.catalog.describe(id))
             });
@@ -241,11 +241,14 @@ impl<'a> Replay<'a> {
             Via::Follow => Some(Rule::Follow),
             _ => None,
         });
+        let place = &self.catalog.actors[who].session.place;
+        let has_lapsed = self.history.lapses.iter().any(|(site, times)| site == place && times.contains(&at));
+        let published = owed.published.clone().filter(|_| !has_lapsed);
         let mut seen = self.closure(self.empty(), state.writes())?;
         let mut bound = seen.clone();
         if !is_old_cut {
             bound.join(&owed.past);
-            owed.published.iter().for_each(|published| bound.join(published));
+            published.iter().for_each(|published| bound.join(published));
         }
         let absences = state.absences(&self.catalog, &bound);
         let erased = self.closure(self.empty(), absences.iter().copied())?;
@@ -263,7 +266,7 @@ impl<'a> Replay<'a> {
             promises.extend((own.counts[who] > 0).then_some((Rule::OwnWrites, own)));
             promises.extend(owed.tokens.clone().map(|tokens| (Rule::Token, tokens)));
             promises.push((Rule::Monotonic, owed.past.clone()));
-            promises.extend(owed.published.clone().map(|published| (Rule::Published, published)));
+            promises.extend(published.map(|published| (Rule::Published, published)));
         }
         promises.iter().for_each(|(rule, _)| self.report.count(*rule));
         self.judge(&state, read, &bound, &promises, rule);
@@ -348,41 +351,8 @@ impl<'a> Replay<'a> {
         });
     }
 
-    fn check_finals(&mut self, destroyed: &[String]) {
-        let (mut flushed, mut durable, mut readers) = (self.empty(), self.empty(), Vec::new());
-        for (who, actor) in self.catalog.actors.iter().enumerate() {
-            let last_flushed = actor.session.flushes.last().and_then(|(seq, ..)| self.last_acked(who, *seq));
-            last_flushed.into_iter().for_each(|id| self.order.include(&self.catalog, &mut flushed, id));
-            if destroyed.contains(&actor.session.place.site) {
-                continue;
-            }
-            if actor.session.is_early && !destroyed.is_empty() {
-                // It may have read what only the lost site held, unless it was told that this has arrived.
-                let published =
-                    actor.session.published.last().and_then(|(_, seq)| self.last_acked(who, *seq));
-                published.into_iter().for_each(|id| self.order.include(&self.catalog, &mut durable, id));
-            } else {
-                self.owed[who].iter().for_each(|owed| durable.join(&owed.past));
-                let unlisted = actor.session.is_finished.then_some((Micros::MAX, &NOTHING));
-                readers.extend(self.finals.get(&who).copied().or(unlisted).map(|(at, read)| (who, at, read)));
-            }
-        }
-        let promises = [(Rule::Flushed, flushed), (Rule::Durable, durable)];
-        for &(who, at, read) in &readers {
-            self.compare(Rule::Converge, readers[0], (who, at, read));
-            let Some(state) = self.state(who, at, read) else { continue };
-            let Ok(mut bound) = self.closure(self.empty(), state.writes()) else { continue };
-            for (rule, clock) in &promises {
-                let covered =
-                    self.catalog.writes.iter().filter(|write| write.took_effect && write.is_in(clock));
-                self.report.count_many(*rule, covered.count());
-                bound.join(clock);
-            }
-            self.judge(&state, read, &bound, &promises, None);
-        }
-    }
-
     fn finish(mut self) -> Report {
+        check_refusals(self.history, &self.catalog, &mut self.report);
         if let Some(text) = self.order.contradiction(&self.catalog) {
             self.report.violate(Rule::Order, || text);
         }
@@ -392,8 +362,7 @@ impl<'a> Replay<'a> {
             self.report.sight((place(who).clone(), place(write.who).clone()), [(at, write.logged)]);
         }
         let writes = &self.catalog.writes;
-        let unsure =
-            writes.iter().filter(|write| !write.ended(Outcome::Acked) && !write.ended(Outcome::NoSource));
+        let unsure = writes.iter().filter(|write| write.outcome.is_none() || write.ended(Outcome::Raised));
         let applied = unsure.clone().filter(|write| write.took_effect).count();
         self.report.tally("History", "writes", writes.len() as u64);
         self.report.tally("History", "writes that raised or had no result", unsure.count() as u64);
