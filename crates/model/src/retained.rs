@@ -100,6 +100,13 @@ pub struct Roll {
     pub answered: u64,
 }
 
+/// The last roll call and the bar that a disk had when its node started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    pub called: u64,
+    pub bar: Arc<Cut>,
+}
+
 /// All that a node stores for the floor. It is saved as one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pledged {
@@ -107,6 +114,8 @@ pub struct Pledged {
     pub roll: Roll,
     /// Batches that are on the disk, and that the node must act as if it lacked.
     pub disowned: BTreeMap<LaneId, Ranges>,
+    /// Given until the node knows whether the disk has been away.
+    pub evidence: Option<Evidence>,
 }
 
 fn hash(lanes: &BTreeMap<LaneId, LaneCut>) -> u64 {

@@ -4,7 +4,6 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use plait_model::batch::Batch;
 use plait_model::disk::Job;
-use plait_model::retained::Pledged;
 use plait_model::topology::{MemberState, Site};
 use plait_model::{NodeId, Time, Topology, codec};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -28,6 +27,8 @@ use crate::{Error, Now};
 
 pub struct Context {
     pub me: NodeId,
+    /// Tells this process from the node's others.
+    pub incarnation: u64,
     pub now: Now,
     pub wall: Time,
     /// Always lists this node's site.
@@ -65,11 +66,11 @@ impl Context {
         let topology =
             Arc::new(stored.filter(|stored| stored.site(setup.me.site).is_some()).unwrap_or(setup.topology));
         let mut rng = StdRng::from_seed(setup.seed);
-        let Pledged { pledge, roll, disowned } = setup.disk.pledge.unwrap_or_default();
-        let cuts = Cuts::new(setup.disk.cut);
-        let disk = Ledger::new(setup.disk.held, disowned, &cuts.known);
+        let pledged = setup.disk.pledge.unwrap_or_default();
+        let disk = Ledger::new(setup.disk.held, pledged.disowned.clone());
         let mut context = Self {
             me: setup.me,
+            incarnation: rng.next_u64(),
             now: clocks.now,
             wall: clocks.wall,
             topology: topology.clone(),
@@ -81,8 +82,8 @@ impl Context {
             pressure: Pressure::default(),
             repair_after: setup.repair_after,
             directory: Directory::new(setup.me.site),
-            cuts,
-            floor: Floor::new(setup.retention, pledge, roll, !disk.doubted.is_empty()),
+            cuts: Cuts::new(setup.disk.cut),
+            floor: Floor::new(setup.retention, pledged, &disk.held),
             own_reads: OwnReads::default(),
             disk,
             wan: Wan::default(),
@@ -222,9 +223,7 @@ impl Context {
     pub fn store(&mut self, batches: &[Batch]) {
         let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return };
         let (lane, range) = (first.header.lane, first.header.start..last.header.end());
-        if self.disk.acquit(lane, range.clone()) {
-            self.save_pledge();
-        }
+        self.note_arrival(lane, range.clone());
         if !self.disk.holds(lane, &range) && !self.disk.is_writing(lane, &range) && self.has_room_for(batches)
         {
             let bytes = batches.iter().map(|batch| batch.bytes.len() as u64).sum();

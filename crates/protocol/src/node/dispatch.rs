@@ -27,7 +27,7 @@ impl Node {
             Outcome::Blocks { id, blocks } => self.holder.blocks_read(cx, id, blocks),
             Outcome::Batches { id, batches } => self.shipper.read(cx, id, &batches),
             Outcome::Outlines { id, outlines } => {
-                self.warden.outlines_read(cx, &self.voter, id, &outlines);
+                self.warden.outlines_read(cx, id, &outlines);
                 self.holder.outlines_read(cx, id, &outlines)
             }
             Outcome::CutSaved { id } => self.voter.cut_saved(cx, id),
@@ -61,12 +61,12 @@ impl Node {
                     cx.share_topology(from, (0, 0));
                 }
             }
-            Message::Copy { run, hurried } => {
+            Message::Copy { run, hurried, incarnation } => {
                 if hurried {
                     cx.hurry.for_partner(cx.now);
                     cx.wake_now();
                 }
-                self.holder.copy(cx, from, &run)
+                self.holder.copy(cx, (from, incarnation), &run)
             }
             Message::Topology(_) => {}
             Message::Access(notice) => self.guard.receive(cx, &self.voter, from, *notice),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use plait_model::{Cut, LaneId, Offset, Ranges};
+use plait_model::{LaneId, Offset, Ranges};
 
 use crate::wire::round::{Space, Standing};
 use crate::{Now, ms};
@@ -17,8 +17,6 @@ const STALLED_FOR: std::time::Duration = ms(10_000);
 
 pub struct Ledger {
     pub held: BTreeMap<LaneId, Ranges>,
-    /// What it held beyond its stored cut at the start, until that is known to be harmless.
-    pub doubted: BTreeMap<LaneId, Ranges>,
     /// What is on the disk and not held, since it may name freed data.
     pub disowned: BTreeMap<LaneId, Ranges>,
     pub freed: u64,
@@ -29,34 +27,20 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(mut held: BTreeMap<LaneId, Ranges>, disowned: BTreeMap<LaneId, Ranges>, cut: &Cut) -> Self {
+    pub fn new(mut held: BTreeMap<LaneId, Ranges>, disowned: BTreeMap<LaneId, Ranges>) -> Self {
         for (&lane, ranges) in &disowned {
-            ranges.within(cut.upto(lane)..Offset::MAX).for_each(|range| _ = remove(&mut held, lane, range));
+            ranges.iter().for_each(|range| _ = remove(&mut held, lane, range));
         }
-        let tail = |(&lane, ranges): (&LaneId, &Ranges)| {
-            (ranges.end() > cut.upto(lane))
-                .then(|| (lane, ranges.within(cut.upto(lane)..Offset::MAX).collect()))
-        };
-        let (doubted, writing) = (held.iter().filter_map(tail).collect(), VecDeque::new());
-        Self { held, doubted, disowned, freed: 0, space: None, writing, stalled_until: Now::ZERO }
+        Self { held, disowned, freed: 0, space: None, writing: VecDeque::new(), stalled_until: Now::ZERO }
     }
 
-    /// Ends the doubt about a range.
-    pub fn vouch(&mut self, lane: LaneId, range: Range<Offset>) {
-        remove(&mut self.doubted, lane, range);
-    }
-
-    /// Gives up what is still doubted of a lane from `from` on, and keeps the rest.
-    pub fn disown(&mut self, lane: LaneId, from: Offset) {
-        for range in self.doubted.remove(&lane).unwrap_or_default().within(from..Offset::MAX) {
-            remove(&mut self.held, lane, range.clone());
-            self.disowned.entry(lane).or_default().insert(range);
-        }
+    pub fn disown(&mut self, lane: LaneId, range: Range<Offset>) {
+        remove(&mut self.held, lane, range.clone());
+        self.disowned.entry(lane).or_default().insert(range);
     }
 
     /// Another node has sent the range, so it counts. Whether it had been disowned.
     pub fn acquit(&mut self, lane: LaneId, range: Range<Offset>) -> bool {
-        self.vouch(lane, range.clone());
         remove(&mut self.disowned, lane, range)
     }
 
@@ -141,7 +125,6 @@ impl Ledger {
     pub fn damaged(&mut self, lane: LaneId, range: Range<Offset>) {
         self.writing
             .retain(|(other, run, _)| *other != lane || run.end <= range.start || range.end <= run.start);
-        self.vouch(lane, range.clone());
         remove(&mut self.held, lane, range);
     }
 }

@@ -37,6 +37,8 @@ pub struct Consent {
     /// Its pledge, if that goes beyond the survey's.
     pub pledge: Option<Pledge>,
     pub roll: Roll,
+    /// It has yet to find out whether its disk is an old one, so no promise may rest on this.
+    pub in_doubt: bool,
 }
 
 /// No node of a site will take a record that `bar` does not allow, and those taken lie below `ends`.
@@ -65,7 +67,7 @@ pub enum Certainty {
     None,
     /// It knows what the site's running nodes do.
     OfSite,
-    /// And it has stopped waiting for the other sites.
+    /// And it has stopped waiting for the other nodes and sites.
     Alone,
     Sure,
 }
@@ -81,6 +83,8 @@ pub enum Recall {
     Tell {
         incarnation: u64,
         certainty: Certainty,
+        /// The teller has heard every node of its site.
+        is_whole: bool,
         roll: Roll,
         pledge: Option<Pledge>,
     },

@@ -23,6 +23,8 @@ pub enum Message {
         run: Run,
         /// Their writer will send more as soon as they are acknowledged.
         hurried: bool,
+        /// The sender's.
+        incarnation: u64,
     },
     Copied {
         lane: LaneId,
@@ -154,6 +156,8 @@ pub struct Pull {
     pub early: Vec<Offset>,
     /// A reader at the puller's site is waiting for the lane.
     pub awaited: bool,
+    /// The height of the puller's floor.
+    pub floor: u64,
 }
 
 /// Consecutive batches.

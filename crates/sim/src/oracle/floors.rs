@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use plait_model::batch::Batch;
 use plait_model::{
-    Block, Change, Cut, NodeId, Offset, OrderKey, Path, Piece, Position, Retained, View, codec,
+    Block, Change, Cut, NodeId, Offset, OrderKey, Path, Piece, Position, Retained, SiteId, View, codec,
 };
 use plait_protocol::node::ConnId;
 use plait_protocol::wire::client::{self as wire, At, Call, CallId, Read, Reply, Request};
@@ -56,6 +56,8 @@ pub struct Floors {
     snapshots: BTreeMap<Path, (Arc<Cut>, OpId)>,
     /// Calls whose views their nodes had already given up.
     doomed: BTreeSet<(ConnId, CallId)>,
+    /// See [`Oracle::relapses`].
+    relapsed: Option<SiteId>,
 }
 
 impl Oracle {
@@ -116,6 +118,11 @@ impl Oracle {
         Verdict { retained: retained.clone(), dead_records, live_blocks, lost }
     }
 
+    /// A script gives the site back a cut that it had lost, so its own cuts may name freed data from now on.
+    pub fn relapses(&mut self, site: SiteId) {
+        self.floors.relapsed = Some(site);
+    }
+
     /// What the node would reclaim by.
     pub fn node_retains(&mut self, node: NodeId, retained: &Arc<Retained>) {
         let is_it = |verdict: &&Rc<Verdict>| verdict.retained == *retained;
@@ -130,12 +137,15 @@ impl Oracle {
             self.floors.verdicts.retain(|other| !retained.follows(&other.retained));
             self.floors.verdicts.push(verdict);
             let sites = self.newest.iter().filter(|(site, _)| !self.destroyed.contains(site));
-            sites.for_each(|(_, cut)| self.check_nothing_dead_is_named(cut));
+            sites.for_each(|(&site, cut)| self.check_nothing_dead_is_named(site, cut));
         }
     }
 
     /// No record or snapshot in `cut` may need what any node calls dead.
-    pub(super) fn check_nothing_dead_is_named(&self, cut: &Arc<Cut>) {
+    pub(super) fn check_nothing_dead_is_named(&self, site: SiteId, cut: &Arc<Cut>) {
+        if self.floors.relapsed == Some(site) {
+            return;
+        }
         let is_lost =
             |at: Position| self.lost.iter().any(|it| it.lane == at.lane && it.range.contains(&(at.end - 1)));
         for verdict in &self.floors.verdicts {

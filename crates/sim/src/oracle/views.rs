@@ -56,7 +56,7 @@ impl Oracle {
     fn check_cut(&mut self, site: SiteId, cut: &Arc<Cut>) {
         self.checks.count("cuts");
         self.shown(&cut.clone().into());
-        self.check_nothing_dead_is_named(cut);
+        self.check_nothing_dead_is_named(site, cut);
         for (&lane, taken) in &cut.lanes {
             let sealed = self.is_sealed(site, lane, taken.upto);
             assert!(

@@ -82,7 +82,14 @@ impl Disk {
     }
 
     pub(super) fn has_sound(&self, place: Place) -> bool {
-        self.batches.contains_key(&place) && !self.rotten.contains(&place)
+        self.batches.contains_key(&place)
+            && !self.rotten.contains(&place)
+            && self.disowned(place.0).run_from(place.1) == place.1
+    }
+
+    /// What its node has given up, and so counts as no copy.
+    pub(super) fn disowned(&self, lane: LaneId) -> Ranges {
+        self.pledge.as_ref().and_then(|(_, it)| it.disowned.get(&lane).cloned()).unwrap_or_default()
     }
 
     pub(super) fn cut(&self) -> Option<Arc<Cut>> {

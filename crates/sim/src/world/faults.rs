@@ -112,6 +112,11 @@ impl World {
         }
     }
 
+    /// For a script that gives a wiped site its earlier disks. No other site may show what they bring back.
+    pub fn let_name_freed_data(&mut self, site: SiteId) {
+        self.oracle.relapses(site);
+    }
+
     pub fn destroy_site(&mut self, site: SiteId) {
         self.nodes_of(site).into_iter().for_each(|node| self.end_process(node, Crash::PowerLoss));
         self.oracle.site_destroyed(site);

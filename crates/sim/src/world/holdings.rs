@@ -27,7 +27,8 @@ impl World {
     }
 
     pub(crate) fn held_anywhere(&self, lane: LaneId) -> Ranges {
-        let held = self.nodes().into_iter().filter_map(|node| self.hosts[&node].disk.held().remove(&lane));
+        let disks = self.nodes().into_iter().map(|node| &self.hosts[&node].disk);
+        let held = disks.filter_map(|disk| Some(disk.held().get(&lane)?.without(&disk.disowned(lane))));
         held.flat_map(|ranges| ranges.iter().collect::<Vec<_>>()).collect()
     }
 

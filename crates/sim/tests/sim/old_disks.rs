@@ -1,6 +1,7 @@
 //! Disks that come back after the floor has moved on without them.
 
-use std::{cell::Cell, rc::Rc};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
 use futures::future::join;
 use plait_client::Error;
@@ -279,5 +280,103 @@ fn a_site_that_restarts_borrows_again_once_it_hears_one_that_did_not() {
         let site = sim.world().nodes_of(SiteId(0));
         cut_power(sim, &site);
         open(sim, HOME).await.session.create_snapshot("s").await.unwrap();
+    });
+}
+
+#[test]
+fn a_rename_that_outlives_its_node_in_the_network_does_not_show() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 1), "f", "bytes").await;
+        publish(sim, node(0, 1), "g", "good").await;
+        let (client, delayed) = (open(sim, HOME).await, Rc::new(RefCell::new(Vec::new())));
+        let caught = delayed.clone();
+        let slow = sim.world().lose(move |from, to, message| {
+            if from == HOME && matches!(message, Message::Copy { .. }) {
+                caught.borrow_mut().push((to, message.clone()));
+            }
+            false
+        });
+        stored_once(sim, &client, client.rename("f", "g")).await;
+        sim.world().heal([slow]);
+        delete(sim, node(0, 1), "f").await;
+        floor_passes(sim, node(0, 1)).await;
+        assert!(!delayed.borrow().is_empty());
+        delayed.take().into_iter().for_each(|(to, copy)| sim.world().deliver_late(HOME, to, copy));
+        g_stays_good(sim).await;
+    });
+}
+
+#[test]
+fn a_majority_of_old_disks_does_not_speak_for_the_node_that_is_down() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, HOME, "f", "bytes").await;
+        let mut disks = back_up(sim, 0);
+        let (newer, _) = disks.pop().unwrap();
+        delete(sim, newer, "f").await;
+        floor_passes(sim, HOME).await;
+        sim.world().end_process(newer, Crash::Kill);
+        restore(sim, disks);
+        sim.sleep(AGES).await;
+        open(sim, HOME).await.rename("f", "g").await.unwrap();
+        sim.world().start(newer);
+        sim.sleep(SOON).await;
+        assert_eq!(read(sim, newer, "g").await.unwrap(), "bytes");
+    });
+}
+
+/// The second site's disks, with a published rename of "f" over "g" that never left it. The site is then
+/// wiped and rejoins, and "f" is freed.
+async fn disks_from_before_a_wipe(sim: &Sim) -> Vec<(NodeId, Disk)> {
+    publish(sim, HOME, "f", "bytes").await;
+    publish(sim, HOME, "g", "good").await;
+    let client = open(sim, node(1, 0)).await;
+    sees(sim, &client, "g", "good").await;
+    floor_passes(sim, HOME).await;
+    let apart = [sim.world().lose(|from, to, _| from.site != to.site)];
+    client.rename("f", "g").await.unwrap();
+    client.session.close().await.unwrap();
+    sim.sleep(ms(100)).await;
+    let disks = back_up(sim, 1);
+    wipe(sim, 1);
+    sim.world().let_name_freed_data(SiteId(1));
+    sim.world().heal(apart);
+    delete(sim, HOME, "f").await;
+    floor_passes(sim, HOME).await;
+    disks
+}
+
+/// Requires that the rename stays at its site, which lists it as missing until it is declared lost.
+async fn the_rename_is_lost(sim: &Sim) {
+    sim.sleep(AGES).await;
+    assert_eq!(read(sim, HOME, "g").await.unwrap(), "good");
+    let status = sim.status_of(SiteId(1)).await.unwrap();
+    assert_eq!(status.missing.len(), 1, "{status:?}");
+    sim.declare_lost(&status).await;
+    sim.sleep(SOON).await;
+    assert_eq!(read(sim, node(1, 1), "g").await.unwrap(), "good");
+    g_stays_good(sim).await;
+}
+
+#[test]
+fn a_rename_that_a_wiped_site_gets_back_from_one_disk_is_listed_as_missing() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let mut disks = disks_from_before_a_wipe(sim).await;
+        disks.truncate(1);
+        restore(sim, disks);
+        the_rename_is_lost(sim).await;
+    });
+}
+
+#[test]
+fn so_is_one_that_it_gets_back_with_all_its_disks_while_it_is_cut_off() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let disks = disks_from_before_a_wipe(sim).await;
+        let apart = sim.world().isolate(SiteId(1));
+        restore(sim, disks);
+        sim.sleep(AGES).await;
+        cut_power(sim, &[node(1, 0)]);
+        sim.sleep(SOON).await;
+        sim.world().heal(apart);
+        the_rename_is_lost(sim).await;
     });
 }

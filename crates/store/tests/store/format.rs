@@ -6,7 +6,7 @@ use plait_model::batch::{Batch, BatchIndex, Chunk, HEADER, Hint, Part, Record};
 use plait_model::change::Payload;
 use plait_model::compression::Codec;
 use plait_model::disk::Job;
-use plait_model::retained::{Kept, Pledge, Pledged, Retained, Roll};
+use plait_model::retained::{Evidence, Kept, Pledge, Pledged, Retained, Roll};
 use plait_model::topology::{Member, MemberState, Site};
 use plait_model::{Attrs, Change, Deps, Piece, Position, SiteId, Topology, codec};
 use tempfile::tempdir;
@@ -163,7 +163,8 @@ fn the_sample_pledges_are_read() {
     let (dir, pledge) = (tempdir().unwrap(), Pledge { bar: cut(3, 2).into(), retained: retained.into() });
     let first = Pledged { pledge, ..Pledged::default() };
     let disowned = [(LANE, spans(&batches()))].into();
-    let second = Pledged { roll: Roll { called: 9, answered: 7 }, disowned, ..first.clone() };
+    let evidence = Some(Evidence { called: 5, bar: cut(1, 1).into() });
+    let second = Pledged { roll: Roll { called: 9, answered: 7 }, disowned, evidence, ..first.clone() };
     let slot = dir.path().join("pledge.0");
     let mut rig = Rig::open(dir.path(), options(200));
     rig.send(Job::SavePledge { id: 1, pledge: Arc::new(second.clone()) });

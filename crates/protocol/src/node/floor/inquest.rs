@@ -1,78 +1,172 @@
-//! What a starting node does about the tails on its disk: the batches beyond its stored cut.
+//! What a starting node does about the batches on its disk that lie beyond the horizon.
 //!
 //! After an ordinary restart they may be acknowledged, and every promise has counted them. A disk that has
 //! been away may have one that no promise counted, with a record whose data has been freed since. So the node
-//! ships no tail until it knows which kind of disk it has, and gives up such records if it is the second.
+//! ships nothing until it knows which kind of disk it has, and gives up such records if it is the second.
 //!
-//! It stores no new pledge before that, so a crash leaves the next start with the same evidence.
+//! The evidence is saved with each new pledge until the inquest ends, so a crash only starts it again.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use plait_model::batch::Outline;
 use plait_model::disk::{Job, JobId};
-use plait_model::{Change, Container, Cut, LaneId, Offset, Piece, codec};
+use plait_model::retained::Evidence;
+use plait_model::{Change, Container, Cut, LaneId, Offset, Piece, Ranges, codec};
 
 use crate::node::context::Context;
-use crate::node::round::voter::Voter;
 use crate::wire::floor::Certainty;
 
 const READ_BYTES: usize = 256 << 10;
 
-pub struct Inquest {
-    /// The last roll call and the bar that the disk had.
-    called: u64,
-    bar: Arc<Cut>,
-    reading: Option<(JobId, LaneId, Offset)>,
+/// What is open about a node's disk.
+pub struct Doubt {
+    pub(super) evidence: Evidence,
+    /// What it held at the start, and what it has had since from nodes that know no more than it does.
+    suspects: BTreeMap<LaneId, Ranges>,
+    /// The height of the floor by which it last looked through them.
+    examined: Option<u64>,
 }
 
-impl Inquest {
-    pub fn new(cx: &Context) -> Self {
-        Self { called: cx.floor.roll.called, bar: cx.floor.pledge.bar.clone(), reading: None }
+impl Doubt {
+    pub fn new(evidence: Evidence, held: &BTreeMap<LaneId, Ranges>) -> Self {
+        Self { evidence, suspects: held.clone(), examined: None }
     }
+}
 
+impl Context {
     /// Every node stores a roll call before it counts as answered, and a bar before it becomes the floor.
-    fn has_been_away(&self, cx: &Context) -> bool {
-        self.called < cx.floor.roll.answered || !self.bar.covers(&cx.floor.pledge.retained.floor)
+    fn has_been_away(&self, Doubt { evidence, .. }: &Doubt) -> bool {
+        evidence.called < self.floor.roll.answered || !evidence.bar.covers(&self.floor.pledge.retained.floor)
     }
 
-    pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
-        let knows_enough = cx.floor.certainty >= Certainty::Alone && voter.counts();
-        if !cx.floor.is_in_doubt || !knows_enough || self.reading.is_some() {
-            return;
-        }
-        let next = cx.disk.doubted.iter().find_map(|(&lane, tail)| Some((lane, tail.iter().next()?)));
-        if let Some((lane, range)) = next.filter(|_| self.has_been_away(cx)) {
-            let id = cx.next_id();
-            self.reading = Some((id, lane, range.start));
-            cx.submit(Job::ReadOutlines { id, lane, range, budget: READ_BYTES });
-        } else {
-            cx.disk.doubted.clear();
-            cx.floor.is_in_doubt = false;
-            cx.save_pledge();
-        }
+    /// Whether the node must keep the lanes of other processes from one whose floor has this height.
+    pub fn withholds_from(&self, height: u64) -> bool {
+        self.floor.doubt.as_ref().is_some_and(|doubt| {
+            self.floor.is_starting()
+                || height > self.floor.height
+                || (doubt.examined != Some(self.floor.height) && self.has_been_away(doubt))
+        })
     }
 
-    pub fn outlines_read(&mut self, cx: &mut Context, voter: &Voter, job: JobId, outlines: &[Outline]) {
-        let Some((_, lane, from)) = self.reading.take_if(|&mut (id, ..)| id == job) else { return };
-        let (bar, horizon) = (&cx.floor.pledge.bar, &cx.floor.pledge.retained.horizon);
-        let counted =
-            [&cx.cuts.known, bar, horizon].map(|cut| cut.upto(lane)).into_iter().fold(0, Offset::max);
-        let is_safe = |outline: &&Outline| outline.header.start < counted || !leans_below(outline, bar);
-        match outlines.iter().take_while(is_safe).last() {
-            Some(safe) => cx.disk.vouch(lane, from..safe.header.end()),
-            // The disk has reported damage, and no longer holds that batch.
-            None if outlines.is_empty() && cx.disk.run_from(lane, from) == from => {}
-            None => {
-                tracing::warn!(%lane, from, "this disk is old: giving up batches that may name freed data");
-                cx.disk.disown(lane, from.max(counted));
+    /// Another node has sent these batches.
+    pub fn note_arrival(&mut self, lane: LaneId, range: Range<Offset>) {
+        match &mut self.floor.doubt {
+            Some(doubt) if self.floor.certainty == Certainty::Alone => {
+                doubt.suspects.entry(lane).or_default().insert(range.clone())
             }
+            Some(doubt) => doubt.suspects.get_mut(&lane).into_iter().for_each(|it| it.remove(range.clone())),
+            None => {}
         }
-        self.tick(cx, voter);
+        if self.disk.acquit(lane, range) {
+            self.save_pledge();
+        }
     }
+}
+
+/// One look through the suspects.
+struct Pass {
+    /// The floor's height when it began, and whether the node was sure by then.
+    height: u64,
+    is_last: bool,
+    /// Runs of batches, each with where to read on. That is the start of a batch unless it is a guess.
+    left: Vec<(LaneId, Range<Offset>, Option<Offset>)>,
+    reading: Option<JobId>,
+}
+
+#[derive(Default)]
+pub struct Inquest(Option<Pass>);
+
+impl Inquest {
+    /// `has_cut` says that the node knows the site's present cut.
+    pub fn tick(&mut self, cx: &mut Context, has_cut: bool) {
+        let Some(doubt) = cx.floor.doubt.as_ref().filter(|_| !cx.floor.is_starting()) else { return };
+        let (height, is_sure) = (cx.floor.height, cx.floor.certainty == Certainty::Sure);
+        if !cx.has_been_away(doubt) {
+            if is_sure {
+                close(cx);
+            }
+        } else if self.0.is_none() && has_cut && (is_sure || doubt.examined != Some(height)) {
+            // The author of a lane answers for all of it.
+            let finished = doubt.suspects.iter().filter(|&(&lane, _)| !cx.directory.is_authored(lane));
+            let runs = finished.flat_map(|(&lane, ranges)| ranges.iter().map(move |run| (lane, run)));
+            let left = runs.filter_map(|(lane, run)| {
+                let counted = counted(cx, lane);
+                (counted < run.end).then(|| (lane, run.clone(), Some(counted).filter(|&at| at > run.start)))
+            });
+            self.0 = Some(Pass { height, is_last: is_sure, left: left.collect(), reading: None });
+            self.read_on(cx);
+        }
+    }
+
+    fn read_on(&mut self, cx: &mut Context) {
+        let Some(pass) = &mut self.0 else { return };
+        if let Some((lane, run, guess)) = pass.left.last() {
+            let (id, range) = (*pass.reading.insert(cx.next_id()), guess.unwrap_or(run.start)..run.end);
+            return cx.submit(Job::ReadOutlines { id, lane: *lane, range, budget: READ_BYTES });
+        }
+        cx.floor.doubt.iter_mut().for_each(|doubt| doubt.examined = Some(pass.height));
+        if self.0.take().is_some_and(|pass| pass.is_last) {
+            close(cx);
+        }
+    }
+
+    pub fn outlines_read(&mut self, cx: &mut Context, job: JobId, outlines: &[Outline]) {
+        let Some(pass) = self.0.as_mut().filter(|pass| pass.reading == Some(job)) else { return };
+        let Some((lane, run, guess)) = pass.left.pop() else { return };
+        let next = match outlines.last() {
+            None if guess.is_some() => run.start,
+            // The disk no longer holds a batch that was damaged, and the next start is the end of that gap.
+            None if cx.disk.run_from(lane, run.start) == run.start => {
+                let rest = cx.disk.held.get(&lane).and_then(|held| held.within(run.clone()).next());
+                rest.map_or(run.end, |rest| rest.start)
+            }
+            None => {
+                disown(cx, lane, run.start.max(counted(cx, lane))..run.end);
+                run.end
+            }
+            Some(last) => {
+                outlines.iter().for_each(|outline| judge(cx, outline));
+                last.header.end()
+            }
+        };
+        pass.left.extend((next < run.end).then_some((lane, next..run.end, None)));
+        self.read_on(cx);
+    }
+}
+
+fn close(cx: &mut Context) {
+    cx.floor.doubt = None;
+    cx.save_pledge();
+}
+
+/// How far some promise has counted the lane. The site's cut proves that only if it is the only site:
+/// otherwise it may have forgotten a cut, have promised without it, and have it back from this very disk.
+fn counted(cx: &Context, lane: LaneId) -> Offset {
+    let known = if cx.topology.sites.len() == 1 { cx.cuts.known.upto(lane) } else { 0 };
+    known.max(cx.floor.pledge.bar.upto(lane)).max(cx.floor.pledge.retained.horizon.upto(lane))
+}
+
+/// A batch that the cut has leaves a gap, which repair fills or the status lists. Any other ends its lane.
+fn judge(cx: &mut Context, outline: &Outline) {
+    let (lane, start) = (outline.header.lane, outline.header.start);
+    if start >= counted(cx, lane) && leans_below(outline, &cx.floor.pledge.bar) {
+        let end = if start < cx.cuts.known.upto(lane) { outline.header.end() } else { Offset::MAX };
+        disown(cx, lane, start..end);
+    }
+}
+
+fn disown(cx: &mut Context, lane: LaneId, bounds: Range<Offset>) {
+    let Some(suspects) = cx.floor.doubt.as_mut().and_then(|it| it.suspects.get_mut(&lane)) else { return };
+    for range in suspects.within(bounds.clone()) {
+        tracing::warn!(%lane, ?range, "this disk is old: giving up batches that may name freed data");
+        cx.disk.disown(lane, range);
+    }
+    suspects.remove(bounds);
 }
 
 /// Whether the batch has a snapshot, or a record that names data below `bar`.
-fn leans_below(outline: &Outline, bar: &Cut) -> bool {
+pub fn leans_below(outline: &Outline, bar: &Cut) -> bool {
     let Ok(index) = outline.decode() else { return true };
     let snapshots = Container::snapshots();
     let mut records = index.chunks.iter().flat_map(|chunk| chunk.records.iter().map(move |it| (chunk, it)));

@@ -21,6 +21,7 @@ mod surveyor;
 mod warden;
 
 pub use borrowers::Borrowers;
+pub use inquest::leans_below;
 pub use leases::Leases;
 pub use state::Floor;
 pub use surveyor::{Scene, Surveyor};

@@ -2,7 +2,8 @@
 //!
 //! A site promises a bar only after the nodes of all sites have stored it, and its own have then consented
 //! again without a restart in between. So any node that is sure will do. When the site has none, the cutter's
-//! node asks all of its own, and the cutters of the other sites.
+//! node asks all of its own, and the cutters of the other sites. If none of those is sure either, it takes every
+//! node of the cluster: the only disk that is not old may be that of the last.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -18,11 +19,18 @@ use crate::{Now, ms};
 /// A partition must not stop the site's writes, so after this they go on in a way that needs no certainty.
 const OTHER_SITES_WITHIN: Duration = ms(1500);
 
+/// What a node has said of itself.
+struct Word {
+    is_sure: bool,
+    /// It has heard every node of its site.
+    is_whole: bool,
+}
+
 #[derive(Default)]
 pub struct Recalling {
     asking: Every,
-    heard: BTreeMap<NodeId, Certainty>,
-    /// Since when only other sites have kept it waiting.
+    heard: BTreeMap<NodeId, Word>,
+    /// Since when only silent nodes and other sites have kept it waiting.
     since: Option<Now>,
 }
 
@@ -32,9 +40,13 @@ impl Recalling {
             Recall::Ask { incarnation, checksum: theirs } => {
                 let pledge = (cx.floor.checksum != theirs).then(|| cx.floor.pledge.clone());
                 let (certainty, roll) = (cx.floor.certainty, cx.floor.roll);
-                cx.send(from, Message::Recall(Recall::Tell { incarnation, certainty, roll, pledge }));
+                let is_whole = self.is_whole(cx);
+                cx.send(
+                    from,
+                    Message::Recall(Recall::Tell { incarnation, certainty, is_whole, roll, pledge }),
+                );
             }
-            Recall::Tell { incarnation, certainty, roll, pledge }
+            Recall::Tell { incarnation, certainty, is_whole, roll, pledge }
                 if incarnation == voter.witness.incarnation =>
             {
                 if let Some(pledge) = &pledge {
@@ -44,7 +56,7 @@ impl Recalling {
                     cx.note_roll(roll);
                     cx.floor.certainty = cx.floor.certainty.max(certainty);
                 }
-                self.heard.insert(from, certainty);
+                self.heard.insert(from, Word { is_sure: certainty == Certainty::Sure, is_whole });
             }
             Recall::Tell { .. } => {}
         }
@@ -68,13 +80,16 @@ impl Recalling {
         }
     }
 
-    /// How certain a node can be that has heard its own site. The disks of another may all be old too.
+    fn is_whole(&self, cx: &Context) -> bool {
+        cx.members().all(|node| self.heard.contains_key(&node))
+    }
+
+    /// How certain a node can be that has heard its site's running nodes. The disks of another may all be old too.
     fn with_other_sites(&mut self, cx: &Context) -> Certainty {
         let since = *self.since.get_or_insert(cx.now);
-        let has_said =
-            |site: &Site, least| self.heard.iter().any(|(by, &it)| by.site == site.id && it >= least);
-        if cx.other_sites().any(|site| has_said(site, Certainty::Sure))
-            || cx.other_sites().all(|site| has_said(site, Certainty::OfSite))
+        let is_whole = |site: &Site| self.heard.iter().any(|(by, word)| by.site == site.id && word.is_whole);
+        if self.heard.values().any(|word| word.is_sure)
+            || (self.is_whole(cx) && cx.other_sites().all(is_whole))
         {
             Certainty::Sure
         } else if cx.now >= since + OTHER_SITES_WITHIN {

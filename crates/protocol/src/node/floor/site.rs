@@ -26,6 +26,11 @@ struct Surveying {
 }
 
 impl Surveying {
+    /// Whether every node had ended its inquest.
+    fn is_firm(&self) -> bool {
+        self.consents.values().all(|consent| !consent.in_doubt)
+    }
+
     fn has_same_processes(&self, other: &Surveying) -> bool {
         let process = |(&node, consent): (&NodeId, &Consent)| (node, consent.incarnation);
         self.consents.iter().map(process).eq(other.consents.iter().map(process))
@@ -119,7 +124,8 @@ impl SiteSurvey {
             // A cut's time never goes back, so this also passes the calls that a wiped site has forgotten.
             called = called.max(scene.cut.time) + 1;
         }
-        cx.note_roll(Roll { called, answered: self.last.as_ref().map_or(0, |last| last.survey.roll.called) });
+        let answered = self.last.as_ref().filter(|last| last.is_firm()).map(|last| last.survey.roll.called);
+        cx.note_roll(Roll { called, answered: answered.unwrap_or(0) });
         let (Pledge { bar, mut retained }, kept) = (cx.floor.pledge.clone(), cx.floor.kept);
         if self.last.as_ref().is_some_and(|last| last.consents.values().all(|it| it.kept == kept)) {
             retained = Arc::new(Retained { kept: Arc::default(), ..Retained::clone(&retained) });
@@ -142,7 +148,8 @@ impl SiteSurvey {
         short.for_each(|(cut, _)| Arc::make_mut(&mut wish).meet(cut));
         self.wish = Some(wish);
         // Every node had the last survey's bar and roll on disk before any gave this consent.
-        if let Some(last) = self.last.as_ref().filter(|last| last.has_same_processes(&done)) {
+        if let Some(last) = self.last.as_ref().filter(|last| last.is_firm() && last.has_same_processes(&done))
+        {
             self.answered = last.survey.roll.answered;
             if self.draft.is_none() {
                 let ends = done.consents.values().flat_map(|consent| consent.ends);

@@ -1,13 +1,14 @@
 //! What a node has pledged, and what it therefore refuses.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::disk::{Job, JobId};
-use plait_model::retained::{Claim, Pledge, Pledged, Roll};
-use plait_model::{Cut, LaneId, Retained, codec};
+use plait_model::retained::{Claim, Evidence, Pledge, Pledged, Roll};
+use plait_model::{Cut, LaneId, Ranges, Retained, codec};
 
+use super::inquest::Doubt;
 use crate::node::context::Context;
 use crate::node::refusal::Refusal;
 use crate::wire::floor::Certainty;
@@ -21,8 +22,10 @@ pub struct Floor {
     pub pledge: Pledge,
     pub roll: Roll,
     pub certainty: Certainty,
-    /// The disk has tails, and the inquest has yet to end.
-    pub(super) is_in_doubt: bool,
+    /// The bytes below the floor. Of two nodes, the one with more knows a later floor.
+    pub height: u64,
+    /// `None` once the inquest has ended.
+    pub(super) doubt: Option<Doubt>,
     /// The checksums of the pledge's kept cuts, and of all of it.
     pub(super) kept: u32,
     pub(super) checksum: u32,
@@ -43,27 +46,34 @@ fn checksum(Pledge { bar, retained }: &Pledge, kept: u32) -> u32 {
     codec::checksum(&codec::encode(&(bar, &retained.floor, &retained.horizon, kept)))
 }
 
+fn height(pledge: &Pledge) -> u64 {
+    pledge.retained.floor.lanes.values().map(|lane| lane.upto).fold(0, u64::saturating_add)
+}
+
 fn unsure() -> Error {
     Error::Unavailable("the node has only just started".into())
 }
 
 fn alone() -> Error {
-    let reason = "all nodes of the site have restarted, and it cannot know what the other sites have freed \
-                  since; bring them back, or retire those that are lost";
+    let reason = "all nodes of the site have restarted, and it cannot know what silent nodes and sites have \
+                  freed since; bring them back, or remove or retire those that are lost";
     Error::Unavailable(reason.into())
 }
 
 impl Floor {
-    pub fn new(retention: Duration, pledge: Pledge, roll: Roll, is_in_doubt: bool) -> Self {
+    pub fn new(retention: Duration, stored: Pledged, held: &BTreeMap<LaneId, Ranges>) -> Self {
+        let Pledged { pledge, roll, evidence, .. } = stored;
+        let evidence = evidence.unwrap_or(Evidence { called: roll.called, bar: pledge.bar.clone() });
         let (saving, history) = (VecDeque::new(), VecDeque::new());
         let (kept, on_disk) = (kept_checksum(&pledge.retained), pledge.retained.clone());
         Self {
             retention,
             checksum: checksum(&pledge, kept),
+            height: height(&pledge),
             pledge,
             roll,
             certainty: Certainty::None,
-            is_in_doubt,
+            doubt: Some(Doubt::new(evidence, held)),
             kept,
             on_disk,
             saving,
@@ -84,7 +94,7 @@ impl Floor {
     }
 
     pub(super) fn is_saved(&self) -> bool {
-        self.saving.is_empty() && !self.is_in_doubt
+        self.saving.is_empty()
     }
 
     pub fn saved(&mut self, job: JobId) {
@@ -193,19 +203,18 @@ impl Context {
             if !Arc::ptr_eq(&kept, &floor.pledge.retained.kept) {
                 floor.kept = kept_checksum(&floor.pledge.retained);
             }
-            floor.checksum = checksum(&floor.pledge, floor.kept);
+            (floor.checksum, floor.height) = (checksum(&floor.pledge, floor.kept), height(&floor.pledge));
             floor.note_published(self.cuts.published.as_ref().map(|(_, cut)| cut));
             self.save_pledge();
         }
     }
 
     pub fn save_pledge(&mut self) {
-        if !self.floor.is_in_doubt {
-            let (id, pledge, roll) = (self.next_id(), self.floor.pledge.clone(), self.floor.roll);
-            self.floor.saving.push_back((id, pledge.retained.clone()));
-            let pledge = Arc::new(Pledged { pledge, roll, disowned: self.disk.disowned.clone() });
-            self.submit(Job::SavePledge { id, pledge });
-        }
+        let (id, pledge, roll) = (self.next_id(), self.floor.pledge.clone(), self.floor.roll);
+        self.floor.saving.push_back((id, pledge.retained.clone()));
+        let evidence = self.floor.doubt.as_ref().map(|doubt| doubt.evidence.clone());
+        let pledge = Arc::new(Pledged { pledge, roll, disowned: self.disk.disowned.clone(), evidence });
+        self.submit(Job::SavePledge { id, pledge });
         self.wake_now();
     }
 

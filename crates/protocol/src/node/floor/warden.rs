@@ -28,11 +28,11 @@ pub struct Warden {
 
 impl Warden {
     pub fn new(cx: &Context) -> Self {
-        Self { started: cx.now, recalling: Recalling::default(), inquest: Inquest::new(cx), open: None }
+        Self { started: cx.now, recalling: Recalling::default(), inquest: Inquest::default(), open: None }
     }
 
-    pub fn outlines_read(&mut self, cx: &mut Context, voter: &Voter, job: JobId, outlines: &[Outline]) {
-        self.inquest.outlines_read(cx, voter, job, outlines);
+    pub fn outlines_read(&mut self, cx: &mut Context, job: JobId, outlines: &[Outline]) {
+        self.inquest.outlines_read(cx, job, outlines);
     }
 
     pub fn recall(&mut self, cx: &mut Context, voter: &Voter, from: NodeId, message: Recall) {
@@ -63,7 +63,7 @@ impl Warden {
         ends: impl FnOnce(&Cut) -> Option<[(LaneId, Offset); 2]>,
     ) {
         self.recalling.tick(cx, voter);
-        self.inquest.tick(cx, voter);
+        self.inquest.tick(cx, voter.counts());
         leases.expire(cx.now);
         if let Some((_, published)) = &cx.cuts.published {
             cx.floor.remember(cx.now, published);
@@ -83,6 +83,7 @@ impl Warden {
             kept: cx.floor.kept,
             pledge: is_ahead.then(|| own.clone()),
             roll: cx.floor.roll,
+            in_doubt: cx.floor.doubt.is_some(),
         };
         self.open = None;
         route.send(cx, ToCutter::Consent(Box::new(consent)));
@@ -98,7 +99,7 @@ impl Warden {
             }
         };
         // The sessions that held leases here need time to take them elsewhere.
-        if cx.now < self.started + cx.floor.lease_term() / 4 {
+        if cx.now < self.started + cx.floor.lease_term() / 4 || cx.floor.doubt.is_some() {
             lower_to(None, HoldCause::Starting);
         }
         lower_to(cx.cuts.published.as_ref().map(|(_, cut)| cut), HoldCause::Behind);

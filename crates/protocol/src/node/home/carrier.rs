@@ -56,7 +56,8 @@ impl Carrier {
             return Some(op);
         }
         let blocks = op.edits.iter().flat_map(|edit| edit.change.pieces()).filter_map(Piece::block);
-        let borrowed: BTreeSet<_> = blocks.filter(|block| !own.contains(&block.lane)).collect();
+        let is_fresh = |it: &Block| own.contains(&it.lane) && it.offset >= cx.floor.pledge.bar.upto(it.lane);
+        let borrowed: BTreeSet<_> = blocks.filter(|block| !is_fresh(block)).collect();
         let is_valid = op.edits.iter().all(|edit| edit.change.check().is_ok());
         if (borrowed.is_empty() && op.source.is_none()) || !is_valid {
             return Some(op);

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use super::range_of;
 use super::tracker::needs_of;
 use crate::node::context::Context;
+use crate::node::floor::leans_below;
 use crate::wire::peer::{Channel, Feed, Message, RequestId, Run};
 use crate::{Now, ms};
 
@@ -48,8 +49,14 @@ impl Holder {
         self.grown.keys().copied()
     }
 
-    pub fn copy(&mut self, cx: &mut Context, keeper: NodeId, run: &Run) {
+    pub fn copy(&mut self, cx: &mut Context, (keeper, incarnation): (NodeId, u64), run: &Run) {
         let batches = run.verify();
+        // A message can outlive its process, and then no promise has counted what it brings.
+        if cx.directory.listings().get(&keeper).is_none_or(|it| it.card.incarnation != incarnation)
+            && batches.iter().any(|batch| leans_below(&batch.outline(), &cx.floor.pledge.bar))
+        {
+            return;
+        }
         if !batches.is_empty() && cx.disk.backlog() < MOST_BACKLOG && cx.has_room_for(&batches) {
             self.note_growth(cx.now, run.lane);
             self.copies.push((keeper, run.lane, range_of(&batches)));

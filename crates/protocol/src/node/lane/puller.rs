@@ -78,7 +78,10 @@ pub struct Progress {
 /// A stream without credit only asks whether the node can be heard. Its answer passes all queued data.
 fn send_probe(cx: &mut Context, to: NodeId, lane: LaneId, from: Offset) {
     let stream = cx.next_id();
-    cx.send(to, Message::Pull(Pull { stream, lane, from, upto: 0, early: Vec::new(), awaited: false }));
+    cx.send(
+        to,
+        Message::Pull(Pull { stream, lane, from, upto: 0, early: Vec::new(), awaited: false, floor: 0 }),
+    );
 }
 
 fn end_of(fresh: &[Batch], next: Offset) -> Offset {
@@ -278,6 +281,7 @@ impl Puller {
                     upto,
                     early,
                     awaited,
+                    floor: cx.floor.height,
                 }),
             );
         }

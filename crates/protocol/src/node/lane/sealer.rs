@@ -82,7 +82,11 @@ impl Sealer {
             let hurried = is_own && is_small && cx.hurry.is_own(cx.now);
             let channel =
                 if hurried || (is_own && !self.lane.is_bulk()) { Channel::Prompt } else { Channel::Bulk };
-            cx.send_on(partner, channel, Message::Copy { run: Run::of(&span.batches), hurried });
+            cx.send_on(
+                partner,
+                channel,
+                Message::Copy { run: Run::of(&span.batches), hurried, incarnation: cx.incarnation },
+            );
         }
     }
 

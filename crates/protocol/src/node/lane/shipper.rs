@@ -37,6 +37,8 @@ struct Stream {
     head: Offset,
     credit: Offset,
     awaited: bool,
+    /// The height of the puller's floor.
+    floor: u64,
     renewed: Now,
     shipped: Now,
     /// The puller has asked, and has heard nothing since.
@@ -84,7 +86,7 @@ impl Stream {
 
     fn renew(&mut self, cx: &mut Context, pull: Pull) {
         (self.credit, self.awaited) = (self.credit.max(pull.upto), pull.awaited);
-        (self.renewed, self.owes_word) = (cx.now, true);
+        (self.renewed, self.owes_word, self.floor) = (cx.now, true, pull.floor);
         let Some(flight) = &mut self.flight else { return };
         flight.confirm(cx.now, cx.wan.link(self.to.site), pull.from, &pull.early);
         if flight.overdue > 0 {
@@ -147,8 +149,10 @@ impl Stream {
         }
         let sealed = keeper.map_or(0, Keeper::sealed).max(cx.cuts.known.upto(self.lane));
         let held = cx.disk.run_from(self.lane, self.at);
-        let gives_tail = self.to.site == cx.me.site && !cx.disk.doubted.contains_key(&self.lane);
-        let available = if gives_tail && keeper.is_none_or(|keeper| !keeper.is_live(cx)) {
+        let is_live = keeper.is_some_and(|keeper| keeper.is_live(cx));
+        let available = if !is_live && cx.withholds_from(self.floor) {
+            self.at
+        } else if self.to.site == cx.me.site && !is_live {
             held
         } else {
             held.min(sealed)
@@ -166,7 +170,7 @@ impl Stream {
         }
         // A keeper can serve only a stream that is at its head, or behind it in what it holds.
         let expects_more =
-            self.to != cx.me && keeper.is_some_and(|keeper| keeper.is_live(cx) && self.at >= keeper.sealed());
+            self.to != cx.me && is_live && keeper.is_some_and(|keeper| self.at >= keeper.sealed());
         // Word of the end must not overtake runs on other connections, or they would be pulled again.
         let scattered = self.flight.iter().flat_map(Flight::extra_stripes_in_use).next().is_some();
         let live = self.at < available || expects_more || scattered;
@@ -192,6 +196,7 @@ impl Shipper {
             head: pull.from,
             credit: 0,
             awaited: false,
+            floor: 0,
             renewed: Now::ZERO,
             shipped: Now::ZERO,
             owes_word: true,

@@ -77,7 +77,7 @@ impl Voter {
     pub fn new(cx: &mut Context, had_data: bool) -> Self {
         let first_ticket = cx.random() >> 1;
         Self {
-            witness: Witness { incarnation: cx.random(), admissions: 0 },
+            witness: Witness { incarnation: cx.incarnation, admissions: 0 },
             admitting: BTreeMap::new(),
             had_data,
             first_ticket,
