@@ -8,14 +8,15 @@ use plait_net::frame::{Reader, Writer};
 use plait_net::tls::{DEAD, Stream};
 use plait_protocol::Error;
 use plait_protocol::node::{ConnId, Input, Taken};
-use plait_protocol::wire::client::Reply;
+use plait_protocol::wire::client::{Reply, Request};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::time::{sleep, timeout};
 
+use crate::crowd::Place;
 use crate::metrics::{COUNTERS, Meter};
 use crate::shared::Shared;
-use crate::version;
+use crate::{sides, version};
 
 /// A connection can only be paused between bursts, and each request may bring megabytes of reply.
 const BURST: usize = 64;
@@ -28,7 +29,7 @@ pub async fn serve(
     shared: &Arc<Shared>,
     conn: ConnId,
     stream: Stream,
-    mut replies: UnboundedReceiver<Reply>,
+    (replier, mut replies): (UnboundedSender<Reply>, UnboundedReceiver<Reply>),
 ) -> io::Result<()> {
     let mut meter = Meter::new(stream.credential().terms.expires);
     let (input, output) = tokio::io::split(stream);
@@ -37,10 +38,12 @@ pub async fn serve(
         return dismiss(input, output, Error::Invalid(reason)).await;
     }
     let (mut inputs, mut paused, mut waits, mut container) = (Vec::new(), false, 0, None);
+    let mut place = Place::default();
     loop {
         tokio::select! {
             biased;
             Some(reply) = replies.recv() => {
+                place.wait_turn().await;
                 let mut next = Some(reply);
                 while let Some(reply) = next {
                     match reply {
@@ -60,17 +63,19 @@ pub async fn serve(
                     request => request?,
                 };
                 let Some(first) = first else { return Ok(()) };
+                place.follow(container.as_ref(), &first);
+                place.wait_turn().await;
                 let mut next = Some(first);
                 for count in 1.. {
                     let Some(request) = next else { break };
                     meter.request(&request);
-                    let taken = match container.as_ref().filter(|_| output.has_room()) {
-                        Some(container) => shared.take_shortcut(conn, container, request),
-                        None => Taken::Passed(Input::Request(conn, request)),
-                    };
-                    match taken {
-                        Taken::Answered(reply) => push(&mut output, &mut meter, reply)?,
-                        Taken::Passed(input) => inputs.push(input),
+                    let may_cut = output.has_room() && matches!(request, Request::Call { .. });
+                    match container.as_ref().filter(|_| may_cut).and_then(|it| Some((it, shared.at_hand()?))) {
+                        Some((container, local)) => match local.shortcut().take(&local, conn, container, request) {
+                            Taken::Answered(reply) => push(&mut output, &mut meter, reply)?,
+                            Taken::Passed(input) => inputs.extend(sides::offer(shared, local.shortcut(), input, &replier)),
+                        },
+                        None => inputs.push(Input::Request(conn, request)),
                     }
                     next = if count < BURST { input.buffered()? } else { None };
                 }

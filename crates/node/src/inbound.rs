@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use plait_model::NodeId;
 use plait_net::frame::Reader;
 use plait_net::tls::{Acceptor, Identity, Peer, Stream, is_rejection};
@@ -13,11 +14,12 @@ use plait_protocol::node::{Input, Principal};
 use plait_protocol::wire::Opening;
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use crate::metrics::{self, COUNTERS};
 use crate::shared::Shared;
-use crate::{clients, gateway, version};
+use crate::{clients, crowd, gateway, sides, version};
 
 pub async fn accept(shared: Arc<Shared>, listener: TcpListener, own: Identity) {
     loop {
@@ -46,7 +48,7 @@ async fn greet(shared: Arc<Shared>, own: Identity, tcp: TcpStream, from: SocketA
             shared.audit.refused(from, error);
         }
     };
-    let (stream, peer) = Acceptor::new(&own).accept(tcp).await.inspect_err(note)?;
+    let (stream, peer) = crowd::in_turns(Acceptor::new(&own).accept(tcp)).await.inspect_err(note)?;
     if stream.is_http() {
         return metrics::serve(&shared, &own, stream, peer).await;
     }
@@ -61,8 +63,10 @@ async fn serve(shared: Arc<Shared>, stream: Stream, peer: Peer, from: SocketAddr
         Peer::Node(node) => serve_node(&shared, node, stream).await,
         Peer::Client { principal, admin } => {
             let (credential, address) = (stream.credential().clone(), from.to_string());
-            let (conn, replies) = shared.connect(Principal { name: principal, admin, credential, address });
-            let result = clients::serve(&shared, conn, stream, replies).await;
+            let (replier, replies) = mpsc::unbounded_channel();
+            let conn =
+                shared.connect(Principal { name: principal, admin, credential, address }, replier.clone());
+            let result = clients::serve(&shared, conn, stream, (replier, replies)).await;
             shared.disconnect(conn);
             result
         }
@@ -102,6 +106,11 @@ pub async fn serve_node(shared: &Arc<Shared>, node: NodeId, mut stream: Stream) 
         Some(Opening::Spare) => {
             drop((input, back));
             shared.router.spares.keep(node, stream);
+            Ok(())
+        }
+        Some(Opening::Side) => {
+            drop((input, back));
+            shared.threads.spawn(sides::help(shared.clone(), node, stream).map(drop));
             Ok(())
         }
         None => Ok(()),

@@ -3,6 +3,7 @@
 mod audit;
 mod clients;
 mod cpu;
+mod crowd;
 mod gateway;
 mod inbound;
 mod keys;
@@ -13,6 +14,7 @@ mod replicas;
 mod router;
 mod shared;
 mod shortcut;
+mod sides;
 mod spares;
 mod systemd;
 mod threads;

@@ -9,8 +9,8 @@ use plait_model::disk::Job;
 use plait_net::config::NodeConfig;
 use plait_net::tls::Identity;
 use plait_protocol::Now;
-use plait_protocol::node::{Clocks, ConnId, Input, Node, Output, Principal, Setup, Taken, Vitals};
-use plait_protocol::wire::client::{Reply, Request};
+use plait_protocol::node::{Clocks, ConnId, Input, Node, Output, Principal, Setup, Vitals};
+use plait_protocol::wire::client::Reply;
 use plait_store::Store;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -20,7 +20,7 @@ use crate::audit::AuditLog;
 use crate::outbound::Peers;
 use crate::replicas::{Lookup, Replicas};
 use crate::router::Router;
-use crate::shortcut::Shortcuts;
+use crate::shortcut::{AtHand, Shortcuts};
 use crate::threads::Threads;
 
 struct Core {
@@ -130,17 +130,16 @@ impl Shared {
         self.step(|core, clocks| core.node.vitals(clocks))
     }
 
-    pub fn take_shortcut(&self, conn: ConnId, container: &Container, request: Request) -> Taken {
-        self.shortcuts.take(&self.store, conn, container, request)
+    pub fn at_hand(&self) -> Option<AtHand<'_>> {
+        self.shortcuts.at_hand(&self.store)
     }
 
-    pub fn connect(self: &Arc<Self>, principal: Principal) -> (ConnId, mpsc::UnboundedReceiver<Reply>) {
-        let (replies, receiver) = mpsc::unbounded_channel();
+    pub fn connect(self: &Arc<Self>, principal: Principal, replies: mpsc::UnboundedSender<Reply>) -> ConnId {
         self.step(|core, clocks| {
             core.last_conn += 1;
             core.clients.insert(core.last_conn, replies);
             core.node.handle(clocks, Input::Connected(core.last_conn, principal));
-            (core.last_conn, receiver)
+            core.last_conn
         })
     }
 

@@ -6,9 +6,8 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use plait_model::query::{Answer, Ask};
 use plait_model::topology::Lost;
-use plait_model::{Block, Container, ShardId, View};
-use plait_protocol::node::{ConnId, Input, Local, Shortcut, Taken};
-use plait_protocol::wire::client::Request;
+use plait_model::{Block, ShardId, View};
+use plait_protocol::node::{Local, Shortcut};
 use plait_store::Store;
 
 use crate::replicas::Slot;
@@ -26,26 +25,27 @@ impl Shortcuts {
         *self.0.write() = Some(Arc::new(Latest { shortcut, slots }));
     }
 
-    pub fn take(&self, store: &Store, conn: ConnId, container: &Container, request: Request) -> Taken {
-        let latest = matches!(request, Request::Call { .. }).then(|| self.0.read().clone()).flatten();
-        match latest.as_deref() {
-            Some(Latest { shortcut, slots }) => {
-                shortcut.take(&AtHand { slots, store }, conn, container, request)
-            }
-            None => Taken::Passed(Input::Request(conn, request)),
-        }
+    /// `None` until the node has had a cut to read at.
+    pub fn at_hand<'a>(&self, store: &'a Store) -> Option<AtHand<'a>> {
+        self.0.read().clone().map(|latest| AtHand { latest, store })
     }
 }
 
-struct AtHand<'a> {
-    slots: &'a [(ShardId, Slot)],
+pub struct AtHand<'a> {
+    latest: Arc<Latest>,
     store: &'a Store,
+}
+
+impl AtHand<'_> {
+    pub fn shortcut(&self) -> &Shortcut {
+        &self.latest.shortcut
+    }
 }
 
 impl Local for AtHand<'_> {
     /// An error is left for the node to meet again, and act on.
     fn answer(&self, shard: ShardId, view: &View, lost: &[Lost], ask: &Ask) -> Option<Answer> {
-        let slot = self.slots.iter().find(|(held, _)| *held == shard)?.1.try_read()?;
+        let slot = self.latest.slots.iter().find(|(held, _)| *held == shard)?.1.try_read()?;
         let replica = slot.as_ref().filter(|replica| replica.covers(view))?;
         replica.answer_promptly(view, lost, std::slice::from_ref(ask)).ok()?.pop()
     }

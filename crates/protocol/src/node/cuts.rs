@@ -35,6 +35,11 @@ impl Cuts {
         self.named.get(&name)
     }
 
+    /// The cuts that came last, the newest first.
+    pub fn newest(&self) -> impl Iterator<Item = (CutName, Arc<Cut>)> {
+        self.arrival.iter().rev().filter_map(|name| Some((*name, self.named.get(name)?.clone())))
+    }
+
     pub fn insert(&mut self, name: CutName, cut: Arc<Cut>) {
         if descends(&cut, &self.known) {
             (self.known, self.known_name) = (cut.clone(), Some(name));

@@ -6,6 +6,7 @@ pub mod client;
 pub mod floor;
 pub mod peer;
 pub mod round;
+pub mod side;
 pub mod sweep;
 pub mod wan;
 
@@ -24,6 +25,8 @@ pub enum Opening {
     Routed(Route),
     /// For the node that answered to use when it needs one, because it cannot dial.
     Spare,
+    /// The messages of [`side`], both ways.
+    Side,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

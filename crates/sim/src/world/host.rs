@@ -1,24 +1,18 @@
 //! One node's process and disk: it feeds the real state machine and carries out its outputs.
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use plait_model::disk::{Job, Outcome};
-use plait_model::query::{Answer, Ask};
-use plait_model::topology::Lost;
-use plait_model::{Block, Cut, NodeId, ShardId, Time, View};
+use plait_model::{Cut, NodeId, Time};
 use plait_protocol::Now;
-use plait_protocol::node::{
-    Clocks, ConnId, IndexJob, IndexOutcome, Input, Local, Node, Output, Setup, Shortcut, Taken,
-};
-use plait_protocol::wire::client::Request;
+use plait_protocol::node::{Clocks, IndexJob, IndexOutcome, Input, Node, Output, Setup, Taken};
 use rand::RngExt;
 
 use super::agenda::{Chore, Event};
 use super::disk::{Disk, Fullness, range_of};
 use super::index::Indexes;
+use super::shortcuts::Shortcuts;
 use super::{Crash, World};
 use crate::ms;
 
@@ -57,9 +51,7 @@ pub struct Process {
     /// When the index will have done its queued jobs.
     index_done: Now,
     published: Option<Arc<Cut>>,
-    /// The last two, of which requests take turns at the older, the newer and none.
-    shortcuts: [Option<Arc<Shortcut>>; 2],
-    requests: usize,
+    pub(super) shortcuts: Shortcuts,
 }
 
 #[derive(Default)]
@@ -74,39 +66,14 @@ pub struct Host {
     pub lost_cuts: Vec<Arc<Cut>>,
     pub indexes: Indexes,
     pub conditions: Conditions,
-    /// What a shortcut has just asked of the index, and been told.
-    looked_up: Cell<Option<(View, Ask, Answer)>>,
 }
 
 impl Host {
-    fn take_shortcut(&mut self, conn: ConnId, request: Request) -> Taken {
-        self.process.iter_mut().for_each(|process| process.requests += 1);
-        let open = self.process.as_ref().filter(|process| !process.paused).and_then(|process| {
-            process.shortcuts.get(process.requests % 3)?.as_ref().zip(process.node.container(conn))
-        });
-        match open {
-            Some((shortcut, container)) => shortcut.take(self, conn, container, request),
-            None => Taken::Passed(Input::Request(conn, request)),
-        }
-    }
-
     fn clocks(&self, now: Now, started: Now) -> Clocks {
         Clocks {
             now: now - started,
             wall: (EPOCH + now.as_nanos() as u64).saturating_add_signed(self.conditions.skew),
         }
-    }
-}
-
-impl Local for Host {
-    fn answer(&self, shard: ShardId, view: &View, lost: &[Lost], ask: &Ask) -> Option<Answer> {
-        let answer = self.indexes.answer(shard, view, lost, ask)?;
-        self.looked_up.set(Some((view.clone(), ask.clone(), answer.clone())));
-        Some(answer)
-    }
-
-    fn stored(&self, block: &Block) -> Option<Bytes> {
-        self.disk.read_block(block.lane, block.range())
     }
 }
 
@@ -131,8 +98,7 @@ impl World {
             alarm: Now::MAX,
             index_done: now,
             published: None,
-            shortcuts: [None, None],
-            requests: 0,
+            shortcuts: Shortcuts::default(),
         });
         (host.life, host.powered) = (host.life + 1, true);
         self.schedule(me, Duration::ZERO, Chore::Upkeep);
@@ -157,16 +123,10 @@ impl World {
             self.oracle.node_was_asked(node, *conn, request);
         }
         let input = match input {
-            Input::Request(conn, request) => {
-                let taken = self.host(node).take_shortcut(conn, request);
-                if let Some((view, ask, answer)) = self.host(node).looked_up.take() {
-                    self.looked_up(node, &view, &ask, &answer);
-                }
-                match taken {
-                    Taken::Answered(reply) => return self.reply(node, conn, reply),
-                    Taken::Passed(input) => input,
-                }
-            }
+            Input::Request(conn, request) => match self.take_shortcut(node, conn, request) {
+                Taken::Answered(reply) => return self.reply(node, conn, reply),
+                Taken::Passed(input) => input,
+            },
             input => input,
         };
         if let Some(process) = &mut self.host(node).process {
@@ -253,8 +213,8 @@ impl World {
             Output::Policy(policy) => self.oracle.credentials.node_enforces(me, &policy),
             Output::Topology(_) | Output::Audit(_) => {}
             Output::Shortcut(new) => {
-                if let Some(Process { shortcuts: [older, newer], .. }) = &mut self.host(me).process {
-                    *older = newer.replace(new);
+                if let Some(process) = &mut self.host(me).process {
+                    process.shortcuts.renew(new);
                 }
             }
             Output::Halt(reason) => {

@@ -7,6 +7,7 @@ mod holdings;
 mod host;
 mod index;
 mod net;
+mod shortcuts;
 mod stranded;
 mod trace;
 pub mod traffic;

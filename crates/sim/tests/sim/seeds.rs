@@ -43,3 +43,10 @@ fn most_runs_free_data() {
     let frees = |&seed: &u64| random::run(seed, Trace::Off).checks.0.contains_key("sweeps that freed data");
     assert!((0..40).filter(frees).count() > 20);
 }
+
+#[test]
+fn runs_ask_favours() {
+    let is_helped =
+        |seed| random::run(seed, Trace::Off).checks.0.contains_key("reads that a favour finished");
+    assert!((0..40).any(is_helped));
+}

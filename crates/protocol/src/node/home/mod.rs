@@ -10,6 +10,7 @@ mod errands;
 mod fetcher;
 mod hedge;
 mod merge;
+mod neighbours;
 mod newcomers;
 mod opening;
 mod writer;
@@ -89,7 +90,8 @@ impl Home {
         self.clients.get(&conn)?.session.as_ref().map(|(_, container)| container)
     }
 
-    pub fn take_over(&mut self, cx: &mut Context, voter: &Voter, Unfinished(reading, step): Unfinished) {
+    pub fn take_over(&mut self, cx: &mut Context, voter: &Voter, read: Unfinished) {
+        let Unfinished { reading, step, .. } = read;
         match step {
             _ if !self.clients.contains_key(&reading.caller.0) => {}
             Some(step) => self.reads.run(cx, reading, step),

@@ -64,8 +64,8 @@ pub struct Reads {
     retained: Arc<Retained>,
     /// How many ways queries are split, as of a revision of the directory.
     layout: (u64, u16),
-    /// The cut and the directory's revision that the last shortcut was made from.
-    shortcut: Option<(CutName, u64)>,
+    /// The last shortcut, and the revision of the directory that it was made from.
+    shortcut: Option<(Arc<Shortcut>, u64)>,
 }
 
 impl Reads {
@@ -247,9 +247,12 @@ impl Reads {
     fn renew_shortcut(&mut self, cx: &mut Context) {
         let shards = self.shards(cx);
         let Some((name, cut)) = cx.cuts.published.as_ref().filter(|_| cx.floor.is_readable()) else { return };
-        if self.shortcut.replace((*name, cx.directory.revision)) != self.shortcut {
-            let shortcut = Shortcut { name: *name, cut: cut.clone(), shards, topology: cx.topology.clone() };
-            cx.outputs.push(Output::Shortcut(Arc::new(shortcut)));
+        let revision = cx.directory.revision;
+        let last = self.shortcut.as_ref().filter(|it| it.1 == revision).map(|it| &it.0);
+        if last.is_none_or(|last| last.name != *name) {
+            let shortcut = Arc::new(Shortcut::new(cx, (*name, cut.clone()), shards, last.map(Arc::as_ref)));
+            self.shortcut = Some((shortcut.clone(), revision));
+            cx.outputs.push(Output::Shortcut(shortcut));
         }
     }
 

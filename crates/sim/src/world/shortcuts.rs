@@ -1,0 +1,92 @@
+//! Reads that take a node's shortcut, and the favours that they ask of other nodes, which take no time here.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use plait_model::query::{Answer, Ask};
+use plait_model::topology::Lost;
+use plait_model::{Block, NodeId, ShardId, View};
+use plait_protocol::node::{ConnId, Input, Local, Shortcut, Taken};
+use plait_protocol::wire::client::Request;
+use plait_protocol::wire::side::{Favour, Help};
+
+use super::World;
+use super::host::Host;
+
+/// A process's last two, of which uses take turns at the older, the newer and none.
+#[derive(Default)]
+pub struct Shortcuts {
+    last: [Option<Arc<Shortcut>>; 2],
+    uses: usize,
+}
+
+impl Shortcuts {
+    pub fn renew(&mut self, new: Arc<Shortcut>) {
+        let [older, newer] = &mut self.last;
+        *older = newer.replace(new);
+    }
+
+    fn next(&mut self) -> Option<Arc<Shortcut>> {
+        self.uses += 1;
+        self.last.get(self.uses % 3)?.clone()
+    }
+}
+
+struct AtHand<'a> {
+    host: &'a Host,
+    /// What has been asked of the index, and its answer.
+    looked_up: Cell<Option<(View, Ask, Answer)>>,
+}
+
+impl Local for AtHand<'_> {
+    fn answer(&self, shard: ShardId, view: &View, lost: &[Lost], ask: &Ask) -> Option<Answer> {
+        let answer = self.host.indexes.answer(shard, view, lost, ask)?;
+        self.looked_up.set(Some((view.clone(), ask.clone(), answer.clone())));
+        Some(answer)
+    }
+
+    fn stored(&self, block: &Block) -> Option<Bytes> {
+        self.host.disk.read_block(block.lane, block.range())
+    }
+}
+
+impl World {
+    fn shortcut(&mut self, node: NodeId) -> Option<Arc<Shortcut>> {
+        self.hosts.get_mut(&node)?.process.as_mut().filter(|process| !process.paused)?.shortcuts.next()
+    }
+
+    /// Acts at `node` for a session of `home`.
+    fn at_hand<T>(&mut self, node: NodeId, home: NodeId, act: impl FnOnce(&AtHand) -> T) -> T {
+        let local = AtHand { host: &self.hosts[&node], looked_up: Cell::default() };
+        let result = act(&local);
+        if let Some((view, ask, answer)) = local.looked_up.into_inner() {
+            self.looked_up(home, &view, &ask, &answer);
+        }
+        result
+    }
+
+    fn ask_favour(&mut self, home: NodeId, helper: NodeId, favour: Favour) -> Option<Help> {
+        let is_reachable = !self.net.is_cut(home, helper) && !self.net.is_cut(helper, home);
+        let shortcut = self.shortcut(helper).filter(|_| is_reachable)?;
+        Some(self.at_hand(helper, home, |local| shortcut.help(local, home, favour)))
+    }
+
+    pub(super) fn take_shortcut(&mut self, home: NodeId, conn: ConnId, request: Request) -> Taken {
+        let container = self.node(home).and_then(|node| node.container(conn)).cloned();
+        let Some((shortcut, container)) = self.shortcut(home).zip(container) else {
+            return Taken::Passed(Input::Request(conn, request));
+        };
+        let mut taken = self.at_hand(home, home, |local| shortcut.take(local, conn, &container, request));
+        while let Taken::Passed(Input::Unfinished(read)) = taken {
+            let help =
+                shortcut.favour(&read).and_then(|(helper, favour)| self.ask_favour(home, helper, favour));
+            let Some(help) = help else { return Taken::Passed(Input::Unfinished(read)) };
+            taken = self.at_hand(home, home, |local| shortcut.resume(local, read, help));
+            if let Taken::Answered(_) = taken {
+                self.oracle.checks.count("reads that a favour finished");
+            }
+        }
+        taken
+    }
+}
