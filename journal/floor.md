@@ -51,8 +51,8 @@ unreadable; scripted cases showed that for renames, commits, snapshots and a des
 | **a roll call after the count** | chosen. It costs three more surveys before each floor: 15 s at the default window |
 
 The test must never hold for a disk that only restarted, whose tail may be acknowledged. Hence two numbers: a call is
-"answered" only when every node has stored it. The batches stay on the disk and the pledge lists them as given up, so the
-verdict and the new roll are one atomic save.
+"answered" only when every node has stored it. The batches stay on the disk and the pledge lists them as given up, along
+with the evidence until the verdict, so each step is one atomic save.
 
 A whole site on old disks, cut off, looks like one that lost power.
 
@@ -65,5 +65,10 @@ A whole site on old disks, cut off, looks like one that lost power.
 
 A snapshot cannot carry its bytes, so it fails. Hearing any other site is not enough, since two may have been restored.
 
-Not closed: a site that hears no other must show what its own disks have, as it must after a power loss. If those hold a
-rename that the rest of the cluster never got, nothing at the site can know that its source is gone elsewhere.
+The first fix trusted the site's cut and its running nodes. Both were wrong guesses: a wiped site gets a forgotten cut
+back from the very disk in question, and the one disk that is not old may be the one that is down. So only a cluster of one
+site trusts its cut, and certainty takes every node. A site that hears nobody must still show what its disks have, as after
+a power loss; a pull therefore states the puller's floor, and a node in doubt ships to none that knows more than it does.
+
+A copy from the socket of a dead process is the same hazard without a disk. It names its process, and a holder that lists
+another refuses it if it borrows below the bar.
