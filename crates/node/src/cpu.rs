@@ -4,18 +4,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_protocol::node::{Cpu, Input};
-use procfs::{CurrentSI, KernelStats};
+use procfs::{CpuTime, CurrentSI, KernelStats};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::shared::Shared;
 
 const PERIOD: Duration = Duration::from_millis(250);
 
-/// The machine's clock ticks so far: those in which it worked or waited for its host, and the idle ones.
-fn ticks() -> (u64, u64) {
-    let Ok(KernelStats { total: time, .. }) = KernelStats::current() else { return (0, 0) };
+/// A processor's clock ticks so far: those in which it worked or waited for its host, and the idle ones.
+fn ticks_of(time: &CpuTime) -> (u64, u64) {
     let lost: u64 = [time.irq, time.softirq, time.steal].into_iter().flatten().sum();
     (time.user + time.nice + time.system + lost, time.idle + time.iowait.unwrap_or(0))
+}
+
+/// The same for all the processors that the node may use, which under a batch system may be few.
+fn ticks() -> (u64, u64) {
+    let (Ok(stats), Ok(allowed)) = (KernelStats::current(), sched_getaffinity(None)) else { return (0, 0) };
+    let usable =
+        stats.cpu_time.iter().take(CpuSet::MAX_CPU).enumerate().filter(|&(cpu, _)| allowed.is_set(cpu));
+    usable.map(|(_, time)| ticks_of(time)).fold((0, 0), |sum, ticks| (sum.0 + ticks.0, sum.1 + ticks.1))
 }
 
 pub async fn meter(shared: Arc<Shared>, cores: usize) {

@@ -114,6 +114,12 @@ impl Client {
         self.controls.conn.get().map(|(_, node)| node)
     }
 
+    /// Whether a real node would have stopped reading from its connection.
+    pub fn is_held_back(&self) -> bool {
+        let (world, conn) = (self.sim.world(), self.controls.conn.get());
+        conn.is_some_and(|(conn, node)| world.node(node).is_some_and(|node| node.is_congested(conn)))
+    }
+
     /// Stops the process for a while, as `SIGSTOP` does.
     pub fn stop_for(&self, time: Duration) {
         self.controls.stopped_until.set(self.sim.now() + time);

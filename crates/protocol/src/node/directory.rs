@@ -15,14 +15,16 @@ pub struct Directory {
     replicas: BTreeMap<ShardId, Vec<(NodeId, bool)>>,
     /// The duties that have been moved at this site.
     moved: BTreeMap<Duty, NodeId>,
+    /// The homes that the cutter has given to this site's shards.
+    pinned: BTreeMap<ShardId, Vec<NodeId>>,
     /// Rises with every change.
     pub revision: u64,
 }
 
 impl Directory {
     pub fn new(site: SiteId) -> Self {
-        let (listings, contacts, holders, replicas, moved) = Default::default();
-        Self { site, listings, contacts, holders, replicas, moved, revision: 1 }
+        let (listings, contacts, holders, replicas, moved, pinned) = Default::default();
+        Self { site, listings, contacts, holders, replicas, moved, pinned, revision: 1 }
     }
 
     pub fn update(&mut self, topology: &Topology, listings: impl IntoIterator<Item = (NodeId, Listing)>) {
@@ -31,8 +33,12 @@ impl Directory {
         self.holders.clear();
         self.replicas.clear();
         self.moved.clear();
-        for (&node, Listing { card, presence, duties }) in &self.listings {
+        self.pinned.clear();
+        for (&node, Listing { card, presence, duties, pinned, .. }) in &self.listings {
             card.holdings.keys().for_each(|&lane| self.holders.entry(lane).or_default().push(node));
+            if node.site == self.site {
+                pinned.iter().for_each(|&shard| self.pinned.entry(shard).or_default().push(node));
+            }
             if node.site == self.site && *presence == Presence::Up {
                 self.moved.extend(duties.iter().map(|&duty| (duty, node)));
                 card.replicas
@@ -75,6 +81,18 @@ impl Directory {
 
     pub fn standing(&self, node: NodeId) -> Standing {
         self.listings.get(&node).map_or(Standing::Fit, |listing| listing.card.standing)
+    }
+
+    pub fn is_shunned(&self, node: NodeId) -> bool {
+        self.listings.get(&node).is_some_and(|listing| listing.shunned)
+    }
+
+    pub fn welcomes_writers(&self, node: NodeId) -> bool {
+        self.is_up(node) && self.standing(node) == Standing::Fit && !self.is_shunned(node)
+    }
+
+    pub fn pinned(&self, shard: ShardId) -> &[NodeId] {
+        self.pinned.get(&shard).map_or(&[], Vec::as_slice)
     }
 
     /// The live node that the duty has been moved to, if any.

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use plait_model::{LaneId, Offset, Ranges};
 
+use super::delays::Delays;
 use crate::wire::round::{Space, Standing};
 use crate::{Now, ms};
 
@@ -12,7 +13,7 @@ use crate::{Now, ms};
 /// already under way, deletes, the index and freeing.
 const RESERVE: u64 = 1 << 30;
 pub const SLOW_AFTER: std::time::Duration = ms(3000);
-/// How long a node counts as slow after it has failed to get second copies.
+/// How long a node counts as slow after it has failed to get second copies, or has paused again.
 const STALLED_FOR: std::time::Duration = ms(10_000);
 
 pub struct Ledger {
@@ -24,6 +25,9 @@ pub struct Ledger {
     space: Option<Space>,
     writing: VecDeque<(LaneId, Range<Offset>, Now)>,
     stalled_until: Now,
+    /// When the node's last pause ended.
+    resumed: Option<Now>,
+    pub delays: Delays,
 }
 
 impl Ledger {
@@ -31,7 +35,8 @@ impl Ledger {
         for (&lane, ranges) in &disowned {
             ranges.iter().for_each(|range| _ = remove(&mut held, lane, range));
         }
-        Self { held, disowned, freed: 0, space: None, writing: VecDeque::new(), stalled_until: Now::ZERO }
+        let (writing, stalled_until, resumed, delays) = Default::default();
+        Self { held, disowned, freed: 0, space: None, writing, stalled_until, resumed, delays }
     }
 
     pub fn disown(&mut self, lane: LaneId, range: Range<Offset>) {
@@ -73,6 +78,13 @@ impl Ledger {
         self.space.is_some_and(|space| space.free < RESERVE.min(space.total / 8) / parts_of_reserve)
     }
 
+    /// The node has stood still. If that keeps happening, others should not hand its work back in between.
+    pub fn note_pause(&mut self, from: Now, until: Now) {
+        if self.resumed.replace(until).is_some_and(|last| from < last + STALLED_FOR) {
+            self.note_stall(until);
+        }
+    }
+
     /// No partner takes this node's copies in time, though some are fit. Another keeper may do better.
     pub fn note_stall(&mut self, now: Now) {
         self.stalled_until = now + STALLED_FOR;
@@ -85,6 +97,11 @@ impl Ledger {
             _ if now < self.stalled_until => Standing::Slow,
             _ => Standing::Fit,
         }
+    }
+
+    /// For a tick that was due at `due`.
+    pub fn tick(&mut self, now: Now, due: Now) {
+        self.delays.tick(now - due, self.writing.front().map(|&(.., since)| now - since));
     }
 
     /// Bytes handed to the disk and not yet synced.
@@ -108,6 +125,7 @@ impl Ledger {
         if let Some(space) = &mut self.space {
             space.free = space.free.saturating_sub(bytes);
         }
+        self.delays.wrote = true;
         self.writing.push_back((lane, range, now));
     }
 

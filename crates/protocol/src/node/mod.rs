@@ -7,6 +7,7 @@ mod access;
 mod caller;
 mod context;
 mod cuts;
+mod delays;
 mod directory;
 mod dispatch;
 mod floor;
@@ -152,6 +153,9 @@ impl Node {
                 cutter.overslept(gap - TICK);
             }
         }
+        if gap > self.cx.pace.suspicion {
+            self.cx.disk.note_pause(self.cx.now, clocks.now);
+        }
         (self.cx.now, self.cx.wall) = (self.cx.now + gap, clocks.wall);
     }
 
@@ -193,6 +197,7 @@ impl Node {
         self.set_clocks(clocks);
         while self.cx.wake <= self.cx.now {
             if self.cx.now >= self.next_tick {
+                self.cx.disk.tick(self.cx.now, self.next_tick);
                 self.next_tick = self.cx.now + TICK;
                 self.tick();
             }

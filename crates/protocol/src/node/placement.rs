@@ -86,8 +86,11 @@ impl Context {
     /// The nodes that should hold replicas of a shard: two, and a stand-in while both are down or one
     /// is stuck. There is never a second stand-in, since what stops one replica may stop them all.
     pub fn homes_of(&self, shard: ShardId) -> Vec<NodeId> {
-        let ring = self.ring(2 * usize::from(shard.number));
-        let mut present = ring.filter(|&(node, _)| self.directory.presence(node) != Presence::Gone);
+        let (ring, pinned) = (self.ring(2 * usize::from(shard.number)), self.directory.pinned(shard));
+        let chosen = pinned.iter().filter(|&&node| self.is_active(node));
+        let chosen = chosen.filter_map(|&node| Some((node, self.topology.member(node)?)));
+        let candidates = chosen.chain(ring.filter(|(node, _)| !pinned.contains(node)));
+        let mut present = candidates.filter(|&(node, _)| self.directory.presence(node) != Presence::Gone);
         let Some((first, member)) = present.next() else { return Vec::new() };
         let second = present.clone().find(|(_, other)| other.machine != member.machine);
         let mut homes: Vec<_> = [first].into_iter().chain(second.map(|(node, _)| node)).collect();

@@ -202,7 +202,7 @@ pub enum Reply {
     Leave,
     /// The session can never work.
     Rejected(Error),
-    /// The addresses of nodes that have joined the site.
+    /// The addresses of nodes to try next: some that have joined the site, or a better home.
     Joined(Vec<String>),
 }
 

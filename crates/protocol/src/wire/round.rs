@@ -132,6 +132,8 @@ pub struct Report {
     pub demands: Demands,
     /// How much of its machine's processor time is taken, by anyone, in percent.
     pub busy: Option<u8>,
+    /// How long it has lately had to wait for its disk or its processor.
+    pub delay: Duration,
     pub clock: Time,
     pub topology: TopologyStamp,
 }
@@ -218,6 +220,10 @@ pub struct Listing {
     pub presence: Presence,
     /// The copies that its site's cutter has moved to it from strained nodes.
     pub duties: Vec<Duty>,
+    /// The shards that the cutter has made it a home of, ahead of the ring.
+    pub pinned: Vec<ShardId>,
+    /// It has long been much slower than the rest of its site, and sends its writers away.
+    pub shunned: bool,
 }
 
 /// Keeping one of a site's two copies of the lanes that a node writes.

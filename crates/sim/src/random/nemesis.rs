@@ -146,7 +146,7 @@ async fn strike(stage: &Stage, fault: Fault, node: NodeId) {
         sync: sim.a_while(ms(4000)),
         index: sim.a_while(ms(2000)),
         fullness: sim.pick(&[Fullness::Nearly, Fullness::Wholly]),
-        skew: 0,
+        ..Conditions::default()
     };
     let power_loss = sim.pick(&[Crash::PowerLoss, Crash::TornWrites]);
     match fault {

@@ -28,6 +28,9 @@ pub struct Conditions {
     pub sync: Duration,
     /// How long the index takes for a job.
     pub index: Duration,
+    /// What each kilobyte adds to a sync, and to an index job. These add up, as for a single core.
+    pub sync_per_kb: Duration,
+    pub index_per_kb: Duration,
     pub fullness: Fullness,
     /// How far its clock is ahead, in nanoseconds.
     pub skew: i64,
@@ -36,7 +39,8 @@ pub struct Conditions {
 impl Default for Conditions {
     fn default() -> Self {
         let (sync, index) = (Duration::from_micros(700), Duration::from_micros(200));
-        Self { step: Duration::ZERO, sync, index, fullness: Fullness::Roomy, skew: 0 }
+        let (step, sync_per_kb, index_per_kb) = Default::default();
+        Self { step, sync, index, sync_per_kb, index_per_kb, fullness: Fullness::Roomy, skew: 0 }
     }
 }
 
@@ -50,6 +54,8 @@ pub struct Process {
     alarm: Now,
     /// When the index will have done its queued jobs.
     index_done: Now,
+    /// When the disk will have written its queued batches, which it then syncs.
+    disk_done: Now,
     published: Option<Arc<Cut>>,
     pub(super) shortcuts: Shortcuts,
 }
@@ -97,6 +103,7 @@ impl World {
             busy_until: now,
             alarm: Now::MAX,
             index_done: now,
+            disk_done: now,
             published: None,
             shortcuts: Shortcuts::default(),
         });
@@ -184,8 +191,13 @@ impl World {
             Output::Reply(conn, reply) => self.reply(me, conn, reply),
             Output::Disk(Job::Write { batches }) => {
                 self.oracle.written(&batches);
+                let mut delay = self.about(conditions.sync);
+                if let Some(process) = &mut self.host(me).process {
+                    let bytes = batches.iter().map(|batch| batch.bytes.len() as u32).sum::<u32>();
+                    process.disk_done = process.disk_done.max(now) + conditions.sync_per_kb * bytes / 1000;
+                    delay += process.disk_done - now;
+                }
                 self.host(me).disk.unsynced.push_back(batches);
-                let delay = self.about(conditions.sync);
                 self.schedule(me, delay, Chore::Sync);
             }
             Output::Disk(job) => {
@@ -202,6 +214,10 @@ impl World {
             Output::Index(shard, job) => {
                 let retrying = conditions.fullness == Fullness::Wholly && matches!(job, IndexJob::Apply(_));
                 let mut delay = self.about(if retrying { ms(200) } else { conditions.index });
+                if let IndexJob::Apply(runs) = &job {
+                    let bytes = runs.iter().map(|(.., entries)| entries.len() as u32).sum::<u32>();
+                    delay += conditions.index_per_kb * bytes / 1000;
+                }
                 if let Some(process) = &mut self.host(me).process
                     && !matches!(job, IndexJob::Answer { .. })
                 {

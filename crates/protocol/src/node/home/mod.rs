@@ -17,6 +17,7 @@ mod writer;
 
 mod reading;
 mod reads;
+mod referrals;
 mod share;
 mod shortcut;
 mod writes;
@@ -31,6 +32,7 @@ use self::newcomers::Newcomers;
 use self::opening::Openings;
 use self::reading::Reading;
 use self::reads::Reads;
+use self::referrals::Referrals;
 pub use self::shortcut::{Local, Shortcut, Taken, Unfinished};
 use self::writes::Writes;
 use super::caller::{self, Caller};
@@ -61,6 +63,7 @@ pub struct Home {
     reads: Reads,
     errands: Errands,
     bereaved: Bereaved,
+    referrals: Referrals,
 }
 
 impl Home {
@@ -75,6 +78,7 @@ impl Home {
             reads,
             errands,
             bereaved,
+            referrals: Referrals::default(),
         }
     }
 
@@ -221,6 +225,9 @@ impl Home {
         let joined = self.newcomers.arrived(cx);
         if !joined.is_empty() {
             self.welcomed().for_each(|conn| cx.reply(conn, Reply::Joined(joined.clone())));
+        }
+        for conn in self.referrals.tick(cx, self.writes.light_writers(cx.now)) {
+            self.disconnected(conn);
         }
         if cx.is_draining() && self.errands.is_idle() {
             // A session that is still opening may know no other node yet.

@@ -47,15 +47,16 @@ pub struct Openings {
 
 fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, time: Time) {
     let start = cx.random() as usize;
-    let others = cx
-        .ring(start)
-        .filter(|&(node, _)| node != cx.me && cx.directory.is_up(node))
-        .map(|(_, member)| member);
+    let up = cx.ring(start).filter(|&(node, _)| node != cx.me && cx.directory.is_up(node));
+    let others = up.clone().map(|(_, member)| member);
     let beside = |member: &&Member| {
         member.machine == machine || member.address.rsplit_once(':').is_some_and(|(host, _)| host == machine)
     };
-    let nearer =
-        others.clone().find(beside).filter(|_| cx.topology.member(cx.me).is_none_or(|me| !beside(&me)));
+    let nearer = up
+        .filter(|&(node, _)| !cx.directory.is_shunned(node))
+        .map(|(_, member)| member)
+        .find(beside)
+        .filter(|_| cx.topology.member(cx.me).is_none_or(|me| !beside(&me)));
     let nodes =
         nearer.into_iter().chain(others).take(NODES_NAMED).map(|member| member.address.clone()).collect();
     let (clock, time, losses) =

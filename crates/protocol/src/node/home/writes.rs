@@ -17,11 +17,13 @@ use crate::node::lane::keeper::Keepers;
 use crate::node::pace::Every;
 use crate::node::refusal::Refusal;
 use crate::wire::client::{Op, Reply};
-use crate::{Error, ms};
+use crate::{Error, Now, ms};
 
 /// How far an operation's time may be beyond both the site's clock and its cuts. Every later write
 /// sorts after it, so one wild time would use up the room that all sessions count in.
 const MOST_AHEAD: Time = 366 * DAY;
+/// A session that writes fewer bytes a second gains too little from another node.
+const ACTIVE: f64 = 1000.0;
 
 pub struct Writes {
     /// The shared lane and the bulk lane.
@@ -72,6 +74,12 @@ impl Writes {
                 || !writer.moving.is_empty()
                 || self.authors[usize::from(writer.bulk)].is_congested()
         })
+    }
+
+    /// Those that are writing to the shared lane. A heavy writer may be what slows its node, and would slow any.
+    pub fn light_writers(&self, now: Now) -> impl Iterator<Item = ConnId> {
+        let is_light = move |writer: &Writer| !writer.bulk && writer.usage.rate(now) > ACTIVE;
+        self.writers.iter().filter(move |(_, writer)| is_light(writer)).map(|(&conn, _)| conn)
     }
 
     pub fn open_log(

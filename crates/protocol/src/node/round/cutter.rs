@@ -10,6 +10,7 @@ use std::time::Duration;
 use plait_model::status::Status;
 use plait_model::{Cut, CutName, LaneId, NodeId};
 
+use super::balance::Balancer;
 use super::census::{self};
 use super::flushes::Flushes;
 use super::gate::Gate;
@@ -18,7 +19,7 @@ use super::roster::{Attendee, Roster};
 use super::sites::Sites;
 use super::stragglers::Stragglers;
 use super::tickets::Tickets;
-use super::{balance, closure, outlook, relay, status};
+use super::{closure, outlook, relay, status};
 use crate::node::context::Context;
 use crate::node::cuts::descends;
 use crate::node::floor::{Scene, Surveyor};
@@ -69,7 +70,7 @@ pub struct Cutter {
     surveyor: Surveyor,
     flushes: Flushes,
     repairs: Every,
-    balancing: Every,
+    balancer: Balancer,
     /// The cut of the last census: by now every report has caught up with it.
     settled: Arc<Cut>,
 }
@@ -103,7 +104,7 @@ impl Cutter {
             surveyor: Surveyor::default(),
             flushes: Flushes::default(),
             repairs: Every::default(),
-            balancing: Every::default(),
+            balancer: Balancer::default(),
             settled: Arc::default(),
         }
     }
@@ -219,8 +220,8 @@ impl Cutter {
             let complete = self.is_publishing(cx) && status::is_complete(&self.roster, &cut);
             self.sites.send_digests(cx, &self.roster, self.round.term, self.quorate, &cut, complete);
         }
-        if self.quorate && self.balancing.due(cx.now, balance::EVERY) {
-            balance::step(cx, &mut self.roster);
+        if self.quorate {
+            self.balancer.tick(cx, &mut self.roster);
         }
         if self.quorate && self.repairs.due(cx.now, cx.pace.suspicion) {
             let settled = std::mem::replace(&mut self.settled, cut);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::ids::later;
-use plait_model::{CutName, LaneId, NodeId, Ranges, SiteId, Time};
+use plait_model::{CutName, LaneId, NodeId, Ranges, ShardId, SiteId, Time};
 
 use crate::Now;
 use crate::node::context::Context;
@@ -81,6 +81,20 @@ impl Roster {
             listing.duties.retain(|other| cx.topology.member(other.author).is_some());
             listing.duties.push(duty);
         });
+    }
+
+    /// Makes these two the homes of a shard.
+    pub fn pin(&mut self, cx: &Context, shard: ShardId, homes: [NodeId; 2]) {
+        for node in cx.members() {
+            self.amend(node, |listing| {
+                listing.pinned.retain(|&other| other != shard && other.of == shard.of);
+                listing.pinned.extend(homes.contains(&node).then_some(shard));
+            });
+        }
+    }
+
+    pub fn set_shunned(&mut self, node: NodeId, shunned: bool) {
+        self.amend(node, |listing| listing.shunned = shunned);
     }
 
     /// The listings that changed after step `since`, of one site or of all.

@@ -242,6 +242,7 @@ impl Voter {
             space: cx.disk.space(),
             demands: cx.wan.demands(cx.now),
             busy: cx.cpu.machine.map(|share| (100.0 * share) as u8),
+            delay: cx.disk.delays.typical(),
             clock: cx.wall,
             topology: cx.topology_stamp,
         };

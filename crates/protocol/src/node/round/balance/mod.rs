@@ -1,0 +1,64 @@
+//! Moves work from a site's strained machines to its idle ones: what is cheapest to move goes first.
+//!
+//! Machines differ in speed, in disk and in what else they run. Copies of lanes leave at once. Index
+//! replicas leave a machine that stays strained, and sessions one that stays slow.
+
+mod copies;
+mod replicas;
+mod strain;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use plait_model::NodeId;
+
+use self::replicas::Replicas;
+use super::roster::Roster;
+use crate::node::context::Context;
+use crate::node::pace::Every;
+use crate::{Now, ms};
+
+/// Long enough for the last moves to show in the nodes' reports.
+const EVERY: Duration = ms(2000);
+
+/// How long trouble must last to count as lasting. By then a node has shed its usual five copies.
+fn patience(cx: &Context) -> Duration {
+    (5 * EVERY).min(cx.repair_after)
+}
+
+/// Since when something has held for each node without a break.
+#[derive(Default)]
+struct Spells(BTreeMap<NodeId, Now>);
+
+impl Spells {
+    fn observe(&mut self, now: Now, nodes: impl Iterator<Item = NodeId>) {
+        self.0 = nodes.map(|node| (node, self.0.get(&node).copied().unwrap_or(now))).collect();
+    }
+
+    fn has_lasted(&self, now: Now, node: NodeId, time: Duration) -> bool {
+        self.0.get(&node).is_some_and(|&since| now - since >= time)
+    }
+}
+
+#[derive(Default)]
+pub struct Balancer {
+    steps: Every,
+    replicas: Replicas,
+    slow: Spells,
+}
+
+impl Balancer {
+    pub fn tick(&mut self, cx: &Context, roster: &mut Roster) {
+        if !self.steps.due(cx.now, EVERY) {
+            return;
+        }
+        let nodes = strain::ranking(cx, roster);
+        tracing::debug!(?nodes, "strains");
+        copies::step(cx, roster, &nodes);
+        self.replicas.step(cx, roster, &nodes);
+        self.slow.observe(cx.now, nodes.iter().filter(|it| it.is_slow()).map(|it| it.node));
+        for node in cx.members() {
+            roster.set_shunned(node, self.slow.has_lasted(cx.now, node, patience(cx)));
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Work leaves the machines that are strained or slow, and stays with those that are not.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use plait_model::{NodeId, SiteId};
+use plait_protocol::wire::peer::Message;
+use plait_sim::{Client, Shape, Sim, ms, node, noise};
+
+use super::{case, open, read};
+
+/// Its first four nodes start with a replica each.
+const SIX: Shape = Shape::of(6);
+
+/// Puts steadily for a time. Returns the nodes that it was at, in turn.
+async fn write_for(sim: &Sim, client: &Client, time: Duration) -> Vec<NodeId> {
+    let (end, mut homes) = (sim.now() + time, Vec::new());
+    while sim.now() < end {
+        let key = sim.random(0..1 << 60);
+        client.put(&format!("{key}"), noise(key, 500)).await.unwrap();
+        homes.extend(client.home());
+        sim.sleep(ms(100)).await;
+    }
+    homes.dedup();
+    homes
+}
+
+/// The numbers of the nodes that are fed index entries while `client` writes.
+async fn holders(sim: &Sim, client: &Client) -> Vec<u16> {
+    let fed = Rc::new(RefCell::new(BTreeSet::new()));
+    let noted = fed.clone();
+    let watching = sim.world().lose(move |_, to, message| {
+        noted.borrow_mut().extend(matches!(message, Message::Feed(_)).then_some(to.number));
+        false
+    });
+    write_for(sim, client, ms(2000)).await;
+    sim.world().heal([watching]);
+    fed.take().into_iter().collect()
+}
+
+fn report_strains(sim: &Sim, busy: [f64; 7]) {
+    (0..).zip(busy).for_each(|(number, busy)| sim.world().report_strain(node(0, number), busy));
+}
+
+#[test]
+fn a_replica_leaves_a_strained_machine_for_good() {
+    case(&[Shape::of(7)], async |sim| {
+        let client = open(sim, node(0, 6)).await;
+        client.put("early", "data").await.unwrap();
+        assert_eq!(holders(sim, &client).await, [0, 1, 2, 3]);
+        report_strains(sim, [0.4, 0.95, 0.4, 0.4, 0.5, 0.1, 0.9]);
+        write_for(sim, &client, ms(9000)).await;
+        assert_eq!(holders(sim, &client).await, [0, 2, 3, 5]);
+
+        report_strains(sim, [0.4, 0.1, 0.4, 0.4, 0.5, 0.5, 0.9]);
+        sim.world().end_process(node(0, 6), plait_sim::Crash::Kill);
+        sim.sleep(ms(1000)).await;
+        sim.world().start(node(0, 6));
+        let client = open(sim, node(0, 4)).await;
+        write_for(sim, &client, ms(9000)).await;
+        assert_eq!(holders(sim, &client).await, [0, 2, 3, 5], "a new cutter keeps it there");
+        sim.world().set_paused(node(0, 0), true);
+        assert_eq!(read(sim, node(0, 4), "early").await.as_deref(), Some("data"));
+        sim.world().set_paused(node(0, 0), false);
+    });
+}
+
+#[test]
+fn replicas_stay_when_they_strain_every_machine_alike() {
+    case(&[Shape::of(7)], async |sim| {
+        let client = open(sim, node(0, 6)).await;
+        report_strains(sim, [0.9, 0.95, 0.85, 0.9, 0.1, 0.1, 0.1]);
+        write_for(sim, &client, ms(12_000)).await;
+        assert_eq!(holders(sim, &client).await, [0, 1, 2, 3]);
+    });
+}
+
+/// Where each of four sessions that start at node 4 has been, with a session at each other node too.
+async fn journeys(sim: &Sim) -> Vec<Vec<NodeId>> {
+    let clients = join_all([4, 4, 4, 4, 0, 1, 2, 3, 5].map(|number| open(sim, node(0, number)))).await;
+    let mut journeys = join_all(clients.iter().map(|client| write_for(sim, client, ms(25_000)))).await;
+    assert!(journeys.drain(4..).all(|homes| homes.len() == 1), "a writer left a healthy node");
+    journeys
+}
+
+#[test]
+fn writers_leave_a_slow_node_once() {
+    case(&[SIX], async |sim| {
+        (0..6).for_each(|number| sim.world().report_strain(node(0, number), 1.0));
+        sim.world().change(node(0, 4), |it| it.sync = ms(80));
+        let stored = || sim.world().stored_bytes(node(0, 4));
+        let journeys = journeys(sim).await;
+        assert!(journeys.iter().all(|homes| homes.len() == 2), "{journeys:?}");
+        let (before, neighbour) = (stored(), open(sim, node(0, 3)).await);
+        write_for(sim, &neighbour, ms(1000)).await;
+        assert_eq!(stored(), before, "it still takes second copies");
+    });
+}
+
+#[test]
+fn writers_stay_with_a_node_that_is_only_busy() {
+    case(&[SIX], async |sim| {
+        sim.world().report_strain(node(0, 4), 1.0);
+        assert_eq!(journeys(sim).await, [[node(0, 4)]; 4]);
+    });
+}
+
+#[test]
+fn writers_stay_when_the_whole_site_is_slow() {
+    case(&[SIX], async |sim| {
+        let nodes = sim.world().nodes_of(SiteId(0));
+        nodes.into_iter().for_each(|node| sim.world().change(node, |it| it.sync = ms(80)));
+        assert_eq!(journeys(sim).await, [[node(0, 4)]; 4]);
+    });
+}

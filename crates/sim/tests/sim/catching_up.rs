@@ -1,0 +1,74 @@
+//! After a partition, a backlog takes only what the site's writers leave, and still drains.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use plait_client::Attrs;
+use plait_model::{NodeId, SiteId};
+use plait_protocol::Now;
+use plait_sim::{Conditions, Effect, Sim, ms, noise};
+
+use super::{THREE, case, open};
+
+const PARTITION: Duration = ms(15_000);
+/// Each node's writer puts this often.
+const GAP: Duration = ms(50);
+
+/// What each put carries.
+#[derive(Clone, Copy)]
+struct Size {
+    data: usize,
+    meta: usize,
+}
+
+/// Puts at a steady pace, and returns the longest wait for an acknowledgement.
+async fn write_until(sim: &Sim, home: NodeId, size: Size, end: Now) -> Duration {
+    let (client, mut slowest) = (open(sim, home).await, ms(0));
+    let attrs = Attrs { meta: [("note".into(), "x".repeat(size.meta))].into(), ..Attrs::default() };
+    while sim.now() < end {
+        let began = sim.now();
+        let put = async {
+            let data = Effect::Put(noise(sim.random(0..1 << 60), size.data).into());
+            let queued = client.start_with(&format!("{home}/{began:?}"), data, attrs.clone()).await;
+            queued.unwrap().acknowledged().await.unwrap();
+            assert!(!client.is_held_back(), "the index held back a writer at {began:?}");
+            sim.now() - began
+        };
+        slowest = slowest.max(join(put, sim.sleep(GAP)).await.0);
+    }
+    slowest
+}
+
+/// Cuts two sites apart under load. Requires that they catch up in as long again, and that no writer waits long.
+async fn catches_up(sim: &Sim, size: Size, machine: fn(&mut Conditions)) {
+    let nodes = sim.world().nodes();
+    nodes.iter().for_each(|&node| sim.world().change(node, machine));
+    let end = sim.now() + 2 * PARTITION;
+    let writers = join_all(nodes.iter().map(|&home| write_until(sim, home, size, end)));
+    let partition = async {
+        let cut = sim.world().isolate(SiteId(1));
+        sim.sleep(PARTITION).await;
+        sim.world().heal(cut);
+    };
+    let slowest = join(writers, partition).await.0.into_iter().max().unwrap();
+    assert!(slowest < ms(250), "a writer waited {slowest:?}");
+    for home in nodes {
+        let last = open(sim, home).await;
+        last.put("last", "word").await.unwrap();
+        last.flush(ms(1000)).await.unwrap();
+    }
+}
+
+#[test]
+fn a_backlog_leaves_the_disks_to_local_writers() {
+    // Each disk writes four lanes of 100 kB/s, and could write 1 MB/s.
+    let size = Size { data: 5000, meta: 0 };
+    case(&[THREE, THREE], async move |sim| catches_up(sim, size, |it| it.sync_per_kb = ms(1)).await);
+}
+
+#[test]
+fn a_backlog_leaves_the_index_to_local_writers() {
+    // Each site's index takes six lanes of 40 kB/s, and could take 500 kB/s.
+    let size = Size { data: 10, meta: 2000 };
+    case(&[THREE, THREE], async move |sim| catches_up(sim, size, |it| it.index_per_kb = ms(2)).await);
+}
