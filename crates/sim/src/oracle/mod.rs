@@ -72,6 +72,10 @@ impl Oracle {
         self.destroyed.insert(site);
     }
 
+    pub fn has_lost_a_disk(&self, site: SiteId) -> bool {
+        self.copies.has_lost_a_disk(site)
+    }
+
     pub fn is_destroyed(&self, site: SiteId) -> bool {
         self.destroyed.contains(&site)
     }

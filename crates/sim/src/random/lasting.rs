@@ -37,6 +37,7 @@ pub async fn run(sim: &Sim) {
         };
         sim.insist("recovery", restored).await;
     }
+    sim.comes_true(STEADY, has_caught_up_with_the_bar).await;
     let site = sim.pick(&sites);
     let victim = sim.any_node_of(site);
     let rest: Vec<_> = sim.world().nodes_of(site).into_iter().filter(|&node| node != victim).collect();
@@ -49,6 +50,15 @@ pub async fn run(sim: &Sim) {
     let began = sim.now();
     sim.hand_around(&nodes).await;
     assert!(sim.now() < began + STEADY, "progress: a hand-off took {:?} with {fault}", sim.now() - began);
+}
+
+/// A site on older disks serves no reads from when it hears of the bar until it has fetched that much.
+fn has_caught_up_with_the_bar(world: &World) -> bool {
+    let nodes = world.nodes();
+    let bars = || nodes.iter().filter_map(|&node| Some(world.node(node)?.bar()));
+    let on_other_disks = nodes.iter().filter(|node| world.oracle.has_lost_a_disk(node.site));
+    let mut cuts = on_other_disks.filter_map(|&node| world.node(node)?.published());
+    cuts.all(|cut| bars().all(|bar| cut.covers(bar)))
 }
 
 /// Removes from `sites` one that the fault cuts off.
