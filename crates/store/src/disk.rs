@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::{collections::BTreeMap, fs::File, io, time::Duration};
 
 use parking_lot::{Condvar, Mutex, RwLock};
-use plait_model::{LaneId, Offset, disk::Outcome};
+use plait_model::{LaneId, Offset, SiteId, disk::Outcome};
 use quick_cache::sync::Cache;
 
 use crate::cached::Cached;
 use crate::lane::{Extent, Lane};
 use crate::pack::{file::Reader, set::Pack};
+use crate::precedence::Precedence;
 use crate::register::{Register, Registers, Stored};
 use crate::segment::{self, Segment};
 use crate::{Options, directory::Directory, error::Fault, pool::Pool, space::Space};
@@ -24,6 +25,8 @@ const RETRY: Duration = Duration::from_millis(100);
 pub type Report = Box<dyn Fn(Outcome) + Send + Sync>;
 
 pub struct Disk {
+    pub site: SiteId,
+    pub precedence: Precedence,
     pub directory: Directory,
     pub options: Options,
     pub space: Space,
@@ -46,6 +49,7 @@ pub struct Disk {
 
 impl Disk {
     pub fn new(
+        site: SiteId,
         directory: Directory,
         options: Options,
         lanes: Vec<Lane>,
@@ -55,6 +59,8 @@ impl Disk {
         Self {
             space: Space::new(options.space_limit, lanes.iter().map(Lane::stored_bytes).sum()),
             cached: Cached::default(),
+            precedence: Precedence::default(),
+            site,
             files: Cache::new(options.open_files),
             packs: Cache::new(options.open_files),
             writers: Pool::new("disk-write", WRITERS),

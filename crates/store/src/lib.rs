@@ -12,6 +12,7 @@ mod lane;
 mod options;
 mod pack;
 mod pool;
+mod precedence;
 mod read;
 mod recover;
 mod register;
@@ -59,7 +60,7 @@ impl Store {
         let held = (lanes.iter().map(|lane| (lane.id, lane.held_anywhere())))
             .filter(|(_, held)| !held.is_empty())
             .collect();
-        let disk = Arc::new(Disk::new(directory, options, lanes, registers, Box::new(report)));
+        let disk = Arc::new(Disk::new(node.site, directory, options, lanes, registers, Box::new(report)));
         upkeep::start(&disk);
         Ok((Store { disk }, Recovered { held, ..stored }))
     }

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice};
 use std::ops::Range;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::time::Instant;
 
 use plait_model::{Offset, Ranges, batch::Batch, disk::Outcome};
 
@@ -55,9 +56,10 @@ impl Writer {
         let (lane, mut rest, mut no_room) = (self.lane.id, &batches[..], false);
         while !rest.is_empty() && !self.disk.is_broken() {
             let (extent, limit) = self.place(rest[0].header.start);
-            let (group, later) = rest.split_at(rest.partition_point(|batch| batch.header.start < limit));
-            rest = later;
-            match self.store(extent, group) {
+            let (group, stored) =
+                self.store_in_turn(extent, &rest[..rest.partition_point(|batch| batch.header.start < limit)]);
+            rest = &rest[group.len()..];
+            match stored {
                 Ok(()) => {}
                 Err(Fault::NoRoom) => no_room = true,
                 Err(Fault::Broken(reason)) => return self.disk.take_out_of_service(reason),
@@ -87,6 +89,22 @@ impl Writer {
             // The write meets the same error, and reports it.
             Ok(Presence::There) | Err(_) => place(),
         }
+    }
+
+    /// Stores all of `group` or, of another site's lane, as much as it is given room for. Says which.
+    fn store_in_turn<'a>(
+        &self,
+        extent: Option<Extent>,
+        group: &'a [Batch],
+    ) -> (&'a [Batch], Result<(), Fault>) {
+        let (precedence, began) = (&self.disk.precedence, Instant::now());
+        let sizes = group.iter().map(|batch| batch.bytes.len());
+        if self.lane.id.author().site == self.disk.site {
+            let timed = |(): &()| precedence.timed(sizes.sum(), began.elapsed(), Instant::now());
+            return (group, self.store(extent, group).inspect(timed));
+        }
+        let (_turn, count) = precedence.turn(sizes, began);
+        (&group[..count], self.store(extent, &group[..count]))
     }
 
     /// Writes batches that share a segment, and syncs them once.
