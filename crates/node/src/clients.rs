@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use plait_net::frame::{Reader, Writer};
 use plait_net::tls::{DEAD, Stream};
@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::crowd::Place;
 use crate::metrics::{COUNTERS, Meter};
+use crate::naps::Caller;
 use crate::shared::Shared;
 use crate::{sides, version};
 
@@ -39,6 +40,7 @@ pub async fn serve(
     }
     let (mut inputs, mut paused, mut waits, mut container) = (Vec::new(), false, 0, None);
     let mut place = Place::default();
+    let (naps, mut caller) = (&shared.threads.naps, Caller::default());
     loop {
         tokio::select! {
             biased;
@@ -53,6 +55,7 @@ pub async fn serve(
                     next = output.has_room().then(|| replies.try_recv().ok()).flatten();
                 }
                 output.flush().await?;
+                caller.answered(Instant::now());
                 (paused, waits) = (paused && shared.handle_from(conn, []), 0);
             }
             request = input.next(), if !paused => {
@@ -65,6 +68,10 @@ pub async fn serve(
                 let Some(first) = first else { return Ok(()) };
                 place.follow(container.as_ref(), &first);
                 place.wait_turn().await;
+                caller.asked(naps, Instant::now());
+                if matches!(first, Request::Write(_)) {
+                    naps.note_write(Instant::now());
+                }
                 let mut next = Some(first);
                 for count in 1.. {
                     let Some(request) = next else { break };
@@ -83,6 +90,7 @@ pub async fn serve(
                 container = container.or_else(|| shared.container(conn));
                 if output.pending() > 0 {
                     output.flush().await?;
+                    caller.answered(Instant::now());
                 }
             }
             () = async { sleep(PAUSE).await }, if paused => {

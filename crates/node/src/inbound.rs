@@ -4,20 +4,21 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use plait_model::NodeId;
 use plait_net::frame::Reader;
 use plait_net::tls::{Acceptor, Identity, Peer, Stream, is_rejection};
 use plait_protocol::node::{Input, Principal};
-use plait_protocol::wire::Opening;
+use plait_protocol::wire::{Opening, peer::Message};
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use crate::metrics::{self, COUNTERS};
+use crate::naps::Caller;
 use crate::shared::Shared;
 use crate::{clients, crowd, gateway, sides, version};
 
@@ -122,8 +123,16 @@ async fn take_messages(
     node: NodeId,
     mut input: Reader<impl AsyncRead + Unpin>,
 ) -> io::Result<()> {
-    let mut inputs = Vec::new();
+    let (mut inputs, mut caller) = (Vec::new(), Caller::default());
     while let Some(message) = input.next().await? {
+        // Answers go by another connection, so the time since the last question stands in.
+        if matches!(
+            message,
+            Message::Query { .. } | Message::Fetch { .. } | Message::Copy { hurried: true, .. }
+        ) {
+            caller.asked(&shared.threads.naps, Instant::now());
+            caller.answered(Instant::now());
+        }
         inputs.push(Input::Peer(node, message));
         while let Some(message) = input.buffered()? {
             inputs.push(Input::Peer(node, message));

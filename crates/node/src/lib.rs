@@ -8,6 +8,7 @@ mod gateway;
 mod inbound;
 mod keys;
 mod metrics;
+mod naps;
 mod outbound;
 mod outreach;
 mod replicas;

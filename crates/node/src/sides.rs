@@ -22,6 +22,7 @@ use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use crate::gateway;
+use crate::naps::Caller;
 use crate::shared::Shared;
 
 /// A link opens when a thread could have used it this often in a [`PERIOD`], and closes at a quarter of that.
@@ -180,9 +181,12 @@ pub async fn help(shared: Arc<Shared>, node: NodeId, stream: Stream) -> io::Resu
     let (input, output) = tokio::io::split(stream);
     let (mut input, mut output) = (Reader::new(input), Writer::new(output));
     output.push(&Help::default())?;
+    let mut caller = Caller::default();
     loop {
         output.flush().await?;
+        caller.answered(Instant::now());
         let Some(first) = input.next().await? else { return Ok(()) };
+        caller.asked(&shared.threads.naps, Instant::now());
         let (mut next, local) = (Some(first), shared.at_hand());
         while let Some(favour) = next {
             let help = local.as_ref().map(|local| local.shortcut().help(local, node, favour));

@@ -12,11 +12,14 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use plait_model::{NodeId, SiteId};
 use plait_net::tls::Peer;
 use plait_protocol::wire::peer::Channel;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::naps::Naps;
 
 /// Host names that a runtime may be in the course of resolving at once.
 const RESOLVERS: usize = 128;
@@ -52,7 +55,7 @@ impl Runtimes {
         });
     }
 
-    async fn follow_load(self: Arc<Self>) {
+    async fn follow_load(self: Arc<Self>, naps: Arc<Naps>) {
         let busy = || -> Duration {
             self.spare
                 .iter()
@@ -62,9 +65,11 @@ impl Runtimes {
         };
         let mut calm = CALM_PERIODS;
         loop {
-            let (began, before) = (Instant::now(), busy());
+            let (began, before, napped) = (Instant::now(), busy(), naps.total());
             tokio::time::sleep(PERIOD).await;
-            let is_busy = (busy() - before).div_duration_f64(began.elapsed()) > SPREAD_ABOVE;
+            // A runtime counts naps as work.
+            let worked = (busy() - before).saturating_sub(naps.total() - napped);
+            let is_busy = worked.div_duration_f64(began.elapsed()) > SPREAD_ABOVE;
             calm = if is_busy { 0 } else { CALM_PERIODS.min(calm + 1) };
             self.spread.store(calm < CALM_PERIODS, Relaxed);
         }
@@ -75,12 +80,18 @@ pub struct Threads {
     site: SiteId,
     runtimes: Arc<Runtimes>,
     seats: Arc<Semaphore>,
+    pub naps: Arc<Naps>,
 }
 
 impl Threads {
     /// The caller runs the main runtime. The spare ones, which come last, run by themselves.
     pub fn start(site: SiteId, count: usize) -> io::Result<(Self, Runtime, Vec<Runtime>)> {
-        let build = |builder: &mut Builder| builder.enable_all().max_blocking_threads(RESOLVERS).build();
+        let naps = Arc::new(Naps::new(Instant::now()));
+        let build = |builder: &mut Builder| {
+            let (naps, woke) = (naps.clone(), Mutex::new(Instant::now()));
+            builder.on_thread_park(move || naps.take(&mut woke.lock()));
+            builder.enable_all().max_blocking_threads(RESOLVERS).build()
+        };
         let main = build(&mut Builder::new_current_thread())?;
         let spare = (1..count)
             .map(|_| build(Builder::new_multi_thread().worker_threads(1).thread_name("plait-spare")));
@@ -92,9 +103,9 @@ impl Threads {
             spread: AtomicBool::new(false),
         });
         if !spare.is_empty() {
-            main.spawn(runtimes.clone().follow_load());
+            main.spawn(runtimes.clone().follow_load(naps.clone()));
         }
-        Ok((Self { site, runtimes, seats: Arc::new(Semaphore::new(SEATS)) }, main, spare))
+        Ok((Self { site, runtimes, seats: Arc::new(Semaphore::new(SEATS)), naps }, main, spare))
     }
 
     pub fn has_spare(&self) -> bool {
