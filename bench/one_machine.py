@@ -6,7 +6,6 @@ It needs 50 GB free in DIR, SeaweedFS's `weed`, and `cargo build --release --bin
 
 import argparse
 import json
-import mmap
 import os
 import subprocess
 import sys
@@ -54,13 +53,6 @@ def figures_of(*command: object) -> list[Figure]:
     return [
         json.loads(line) for line in subprocess.check_output(list(map(str, command)), text=True).splitlines()
     ]
-
-
-def warm_up() -> list[Figure]:
-    """Touches half of the memory. A new virtual machine's first use of a page costs a fault at its host."""
-    began, size = time.monotonic(), os.sysconf("SC_PHYS_PAGES") // 2 * mmap.PAGESIZE
-    mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE).close()
-    return [figure("touching half of the memory", round(time.monotonic() - began, 1), "s")]
 
 
 class Bench:
@@ -112,6 +104,11 @@ class Bench:
         self.rest()
         return report
 
+    def warm_up(self) -> list[Figure]:
+        """A new virtual machine's first use of each page of memory costs a fault at its host."""
+        report = self.hand_off("4k", self.fresh_rate)
+        return [figure("warm-up: per server CPU-s", report["writes_per_server_cpu_s"])]
+
     def search(self, size: str) -> Iterator[Figure]:
         """Bisects among the size's rates, with a new cluster for each try."""
         mean_bytes, rates = SIZES[size]
@@ -143,7 +140,7 @@ class Bench:
         elif name in ROWS:
             yield from self.row(name)
         else:
-            yield from {"warm-up": warm_up, "limit": self.limit, "seaweedfs": self.seaweedfs}[name]()
+            yield from {"warm-up": self.warm_up, "limit": self.limit, "seaweedfs": self.seaweedfs}[name]()
 
 
 def main() -> None:
