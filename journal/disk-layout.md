@@ -55,6 +55,20 @@ The last two rows are single runs, without fallocate. A sync costs about 0.1 ms 
 syncs share the disk's one queue. The store syncs as soon as it is asked, so the pace is the node's to set.
 With 4 MB writes the store reached 1.6 to 1.8 GB/s.
 
+## A sync cannot be one request
+On a one-core machine a sync is dear, so the layouts were timed again at 200 syncs a second, one run each on a quiet
+machine. Every one took three requests: the data, the inode and a flush. Each write changes the file's time, and ext4
+without a journal then stores the inode even for `fdatasync`.
+
+| CPU of the writing thread for a write and its sync, µs | 30 KB | 300 KB |
+| --- | --- | --- |
+| appended in allocated space (the store) | 167 | 312 |
+| the length set ahead | 161 | 280 |
+| over bytes already written | 153 | 256 |
+| the same three with O_DIRECT, from one aligned buffer | 155 · 153 · 145 | 220 · 203 · 237 |
+
+Direct I/O would save a third of large writes' cost, which is 2% of a node's, and send every first read to the disk.
+
 ## Cold memory
 This VM returns free memory to its host, and touching it again is slow. A run that grew the page cache
 into such memory cost 5.3 to 5.9 CPU-s/GB, and the same run straight afterwards 2.8 to 3.3. Dropping synced

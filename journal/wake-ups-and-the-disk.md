@@ -14,15 +14,36 @@ seconds behind from second 17. The five-second limit said that the disk had twic
 | for 30 s, into new blocks | 1,104 · 1,212 · 856 |
 | the slow spells within those, which lasted from 10 s to over 20 | about 520 |
 
-A spell begins after some 13 GB of new data, whether that took 5 s or 17. Overwriting 2.3 GB for 25 s (28 GB, on a
-busy machine of the same kind) never slowed, and data that had been deleted did not count. That fits a write-back cache
-in the host, which we cannot see. Plain direct writes meet it too, and the file system has no
-journal. The device took 1.13 bytes for each byte of six copies, index included, so 520 MB/s is about 19,000 writes a
-second. A higher rate is fresh only if its run meets no long spell: 24,000 fell 2 s behind in three runs of three, and 18,000 was
-fresh in two of three. On a RAM disk 50,000 a second was fresh in three of three, with p99 of 21 · 12 · 12 ms.
+No way of writing avoids a spell. Each row is one run of plain writes, a MiB at a time, in another sitting:
 
-Letting other sites' copies wait would keep acknowledgements quick for longer, but a spell outlasts the second that
-visibility allows. It was not built.
+| Nine streams | MB/s before | The spell began after, GB | MB/s in it | It lasted, s |
+| --- | --- | --- | --- | --- |
+| direct, each write synced | 2,100 | 13 | 510 | 11 |
+| the same, held to 800 MB/s | 800 | 15 | 470 | over 11 |
+| direct, never synced | 2,400 | 13 | 500 | over 18 |
+| through the page cache, synced | 2,300 | 14 | 440 | over 18 |
+| one stream, 4 MiB at a time | 1,800 | 13 | 440 | 15 |
+| after 11 GB and a rest of 12 s | 1,900 | 3 more | 490 | 4 |
+
+The first guess was the allocation of new blocks, since overwriting 2.3 GB for 25 s never slowed. But overwriting 20 GB
+did, so recycled segments would not help. Data that has been deleted, and so discarded, does not count. That fits a
+write-back cache of 13 to 15 GB in the host, which we cannot see, before a store that takes 450 to 500 MB/s. The
+device takes 1.1 bytes for each byte of six copies, so that is 17,000 to 18,500 writes a second. A run of 30 s fills the cache at about 19,000.
+
+## Acknowledgements first
+
+In a spell other sites' lanes, two thirds of all bytes, come in ever larger writes, and a sync waits for all that is
+queued before it. The store now halves their share of the queue at each slow sync of its own site's. One run a row,
+at 24,000 writes a second, each of which met a spell in its last 5 to 9 s:
+
+| The least share | Acknowledgement p99, ms | Visibility p99, s | The disk in the spell, MB/s |
+| --- | --- | --- | --- |
+| no limit | 3,113 | 2.1 | 430-490 |
+| 512 KiB (chosen) | 55 | 2.7 | 400-490 |
+| 256 KiB | 72 · 100 | 6.2 · 4.5 | 360-460 |
+
+The hope was a higher fresh rate, and that failed: a spell outlasts the second that visibility allows. It stays because
+writers no longer wait seconds for other sites' data.
 
 ## The spike every ten seconds
 
@@ -55,6 +76,24 @@ At 30,000 writes a second, nodes with one thread did 4,837 · 5,021 · 5,244 wri
 five and a fixed assignment 4,633 · 3,885 · 3,916 (30 s). Reads need the five, so connections now move with the load:
 3,882 · 5,604 · 5,007 at 24,000 a second in another sitting, and 2,925 · 4,316 · 4,477 at 18,000 in a third. The ranges overlap, so the gain is not established. What
 is left is flat: on one thread, copies 14%, task switches and wake-ups 13%, clearing new pages 8% and AES 4%.
+
+## Naps
+
+A node with 2,200 writes a second woke for nearly each, though they then waited up to 6 ms for their batch. Now a thread
+that runs out of work sleeps until a period has passed since it last did. At 20,000 writes a second, for 10 s:
+
+| Period, ms | Writes per server CPU-second | Acknowledgement p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| none | 3,909 · 3,997 | 7.2 · 7.1 | 12 · 12 |
+| 0.5 | 3,812 · 3,990 | 8.1 · 7.6 | 14 · 13 |
+| 1 (chosen) | 4,284 · 4,633 · 4,432 | 8.4 · 8.1 · 8.3 | 14 · 13 · 16 |
+| 2 | 4,632 | 10.1 | 17 |
+
+## A new machine's first run
+
+The same hand-off took 243 CPU-seconds on a new virtual machine, and 146 straight afterwards. In the first, 21% of the
+profile was the kernel's copy into the page cache, and in the second 0.8%: the host provides each page at its first use.
+Touching half of the memory beforehand took 223 s and did not cure it, so the script runs one hand-off that does not count.
 
 ## Pushing back when the index is behind
 
