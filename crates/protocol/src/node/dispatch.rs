@@ -104,6 +104,7 @@ impl Node {
             }
             Message::Suspect { lane, offset } => cx.submit(Job::Verify { lane, offset }),
             Message::Feed(feeds) => feeds.into_iter().for_each(|feed| self.shards.feed(cx, feed, false)),
+            Message::PassOn(feeds) => self.keepers.courier.take(cx, feeds),
             Message::Scan { lane, range, shard } => self.holder.scan(cx, from, lane, range, shard),
             Message::ScannedEntries(feed) => {
                 if let Some(keeper) = self.keepers.get_mut(feed.lane) {

@@ -71,6 +71,8 @@ pub enum Message {
     },
 
     Feed(Vec<Feed>),
+    /// From a keeper to its courier.
+    PassOn(Vec<Feed>),
     /// Asks a holder for the start of a sealed range: one shard's entries, or else the chunks' needs.
     Scan {
         lane: LaneId,
@@ -237,7 +239,7 @@ impl Message {
                 run.batches.iter().map(Bytes::len).sum()
             }
             Message::Fetched { blocks, .. } => blocks.iter().flatten().map(Bytes::len).sum(),
-            Message::Feed(feeds) => feeds.iter().map(|feed| feed.entries.len()).sum(),
+            Message::Feed(feeds) | Message::PassOn(feeds) => feeds.iter().map(|feed| feed.entries.len()).sum(),
             Message::ScannedEntries(feed) => feed.entries.len(),
             Message::Sweep(sweep) => sweep.weight(),
             Message::Query { asks, .. } => asks.len() * 128,

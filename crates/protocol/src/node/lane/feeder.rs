@@ -4,23 +4,11 @@ use std::collections::BTreeMap;
 
 use plait_model::batch::BatchIndex;
 use plait_model::entry::Entry;
-use plait_model::{LaneId, NodeId, Offset, ShardId, codec, entry, path};
+use plait_model::{LaneId, Offset, ShardId, codec, entry, path};
 
+use super::courier::URGENT;
 use crate::node::context::Context;
-use crate::wire::peer::{Feed, Message};
-
-/// Entries go out early once this many bytes wait.
-const URGENT: usize = 1 << 20;
-
-/// Feeds by destination.
-#[derive(Default)]
-pub struct Feeds(BTreeMap<NodeId, Vec<Feed>>);
-
-impl Feeds {
-    pub fn send(self, cx: &mut Context) {
-        self.0.into_iter().for_each(|(node, feeds)| cx.send(node, Message::Feed(feeds)));
-    }
-}
+use crate::wire::peer::Feed;
 
 struct Unsent {
     from: Offset,
@@ -93,29 +81,21 @@ impl Feeder {
         }
     }
 
-    pub fn take_all(&mut self, cx: &Context, feeds: &mut Feeds) {
+    pub fn take_all(&mut self, feeds: &mut Vec<Feed>) {
         if std::mem::take(&mut self.dirty) {
             self.bytes = 0;
             let shards: Vec<_> = self.layouts.keys().flat_map(|&of| ShardId::all(of)).collect();
-            shards.into_iter().for_each(|shard| self.take(cx, shard, Offset::MAX, feeds));
+            feeds.extend(shards.into_iter().filter_map(|shard| self.take(shard, Offset::MAX)));
         }
     }
 
     /// Takes one shard's entries, unless it has already been sent all up to `needed`.
-    pub fn take(&mut self, cx: &Context, shard: ShardId, needed: Offset, feeds: &mut Feeds) {
-        let Some(unsent) =
-            self.layouts.get_mut(&shard.of).map(|shards| &mut shards[usize::from(shard.number)])
-        else {
-            return;
-        };
-        if unsent.from < self.upto.min(needed) {
+    pub fn take(&mut self, shard: ShardId, needed: Offset) -> Option<Feed> {
+        let unsent = &mut self.layouts.get_mut(&shard.of)?[usize::from(shard.number)];
+        (unsent.from < self.upto.min(needed)).then(|| {
             let Unsent { from, entries } =
                 std::mem::replace(unsent, Unsent { from: self.upto, entries: Vec::new() });
-            let feed = Feed { shard, lane: self.lane, range: from..self.upto, entries: entries.into() };
-            cx.directory
-                .replicas(shard)
-                .iter()
-                .for_each(|&(node, _)| feeds.0.entry(node).or_default().push(feed.clone()));
-        }
+            Feed { shard, lane: self.lane, range: from..self.upto, entries: entries.into() }
+        })
     }
 }

@@ -8,7 +8,8 @@ use plait_model::batch::Batch;
 use plait_model::{LaneId, LogId, NodeId, Offset, Position, ShardId};
 
 use super::RUN_BYTES;
-use super::feeder::{Feeder, Feeds};
+use super::courier::{self, Courier};
+use super::feeder::Feeder;
 use super::intake::Intake;
 use super::puller::{Progress, Puller};
 use super::scanner::Scanner;
@@ -18,7 +19,7 @@ use super::tracker::Tracker;
 use crate::node::context::Context;
 use crate::node::io::Output;
 use crate::node::pace::{Every, Pacer};
-use crate::wire::peer::{Feed, RequestId};
+use crate::wire::peer::{Feed, Message, RequestId};
 use crate::wire::round::{Need, Offer};
 use crate::{Now, ms};
 
@@ -183,6 +184,9 @@ impl Keeper {
 pub struct Keepers {
     lanes: BTreeMap<LaneId, Keeper>,
     feeding: Pacer,
+    /// Who takes their feeds to the replicas, if not this node.
+    via: Option<NodeId>,
+    pub courier: Courier,
     revision: u64,
     review: Every,
 }
@@ -212,22 +216,23 @@ impl Keepers {
             keeper.pull(cx);
         }
         let any = |test: fn(&Feeder) -> bool| self.lanes.values().any(|keeper| test(&keeper.feeder));
-        if any(Feeder::is_urgent) || (any(Feeder::is_dirty) && cx.paced(&mut self.feeding, cx.pace.round)) {
-            let mut feeds = Feeds::default();
-            self.lanes.values_mut().for_each(|keeper| keeper.feeder.take_all(cx, &mut feeds));
-            feeds.send(cx);
+        // A courier has its own pace, so feeds that pass through one would wait twice.
+        let gap = cx.pace.round / if self.via.is_some() { 2 } else { 1 };
+        if any(Feeder::is_urgent) || (any(Feeder::is_dirty) && cx.paced(&mut self.feeding, gap)) {
+            let mut feeds = Vec::new();
+            self.lanes.values_mut().for_each(|keeper| keeper.feeder.take_all(&mut feeds));
+            match self.via {
+                Some(courier) => cx.send(courier, Message::PassOn(feeds)),
+                None => courier::deliver(cx, feeds),
+            }
         }
+        self.courier.advance(cx);
     }
 
     /// Sends a shard the entries up to a session's own positions, ahead of that session's query.
     pub fn feed_now(&mut self, cx: &mut Context, shard: ShardId, ahead: &[Position]) {
-        let mut feeds = Feeds::default();
-        for own in ahead {
-            if let Some(keeper) = self.lanes.get_mut(&own.lane) {
-                keeper.feeder.take(cx, shard, own.end, &mut feeds);
-            }
-        }
-        feeds.send(cx);
+        let feed = |own: &Position| self.lanes.get_mut(&own.lane)?.feeder.take(shard, own.end);
+        courier::deliver(cx, ahead.iter().filter_map(feed).collect());
     }
 
     pub fn offers(&mut self, cx: &mut Context) -> Vec<Offer> {
@@ -242,6 +247,7 @@ impl Keepers {
         if self.revision != cx.directory.revision || self.review.due(cx.now, ms(1000)) {
             self.revision = cx.directory.revision;
             self.reassign(cx);
+            self.via = courier::choose(cx);
         }
         for keeper in self.lanes.values_mut() {
             let backlog = keeper.intake.tick(cx.now, cx.pressure.site(cx.now));
