@@ -1,13 +1,15 @@
 //! How often things happen. Intervals grow with the site and the load, which bounds messages and syncs.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::{Now, ms};
 
 /// Below this many bytes a second to its disk a node is at ease, and at four times it batches the most.
 const EASE: f64 = 10e6;
-/// The same for the share of its machine's processors that it uses.
-const CPU_EASE: f64 = 0.06;
+/// Between these shares of its machine's processors, a node goes over to the longest gaps that leave
+/// acknowledgements within 25 ms, and other sites within a second.
+const CRAMPED: Range<f64> = 0.06..0.14;
 
 #[derive(Clone, Copy)]
 pub struct Pace {
@@ -26,13 +28,14 @@ pub struct Pace {
 impl Pace {
     /// A sync or a message costs as much CPU as tens of kilobytes, so a busy node sends fewer and larger.
     pub fn new(nodes: usize, bytes_per_s: f64, cpu_share: f64) -> Self {
-        let effort = (bytes_per_s / EASE).max(cpu_share / CPU_EASE).clamp(1.0, 4.0);
+        let effort = (bytes_per_s / EASE).clamp(1.0, 4.0);
+        let cramp = ((cpu_share - CRAMPED.start) / (CRAMPED.end - CRAMPED.start)).clamp(0.0, 1.0);
         let by_size = Duration::from_micros(750) * nodes as u32;
         let heartbeat = by_size.max(ms(80));
         Self {
-            batch: ms(2).mul_f64(effort - 1.0),
-            round: by_size.max(ms(8).mul_f64(effort.powf(1.4))),
-            ship: (by_size / 4).min(ms(40)).max(ms(5).mul_f64(effort.powf(1.4))),
+            batch: ms(2).mul_f64(effort - 1.0).max(ms(8).mul_f64(cramp)),
+            round: by_size.max(ms(8).mul_f64(effort.powf(1.4))).max(ms(120).mul_f64(cramp)),
+            ship: (by_size / 4).min(ms(40)).max(ms(5).mul_f64(effort.powf(1.4))).max(ms(100).mul_f64(cramp)),
             heartbeat,
             suspicion: heartbeat * 5,
         }
