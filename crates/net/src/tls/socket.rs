@@ -29,6 +29,8 @@ pub(super) struct Socket {
     tcp: TcpStream,
     /// The one that watches it.
     runtime: runtime::Id,
+    /// Between two nodes.
+    is_link: bool,
     read_size: usize,
     ahead: Vec<u8>,
     taken: usize,
@@ -40,7 +42,14 @@ impl Socket {
         let options = SockRef::from(&tcp);
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(DEAD / 2).with_interval(PROBE))?;
         options.set_tcp_user_timeout(Some(DEAD))?;
-        Ok(Self { tcp, runtime: Handle::current().id(), read_size: CLIENT_READ, ahead: Vec::new(), taken: 0 })
+        Ok(Self {
+            tcp,
+            runtime: Handle::current().id(),
+            is_link: false,
+            read_size: CLIENT_READ,
+            ahead: Vec::new(),
+            taken: 0,
+        })
     }
 
     /// The connection, watched by the caller's runtime: the one before would have to wake this one.
@@ -63,7 +72,7 @@ impl Socket {
 
     /// Prepares for bulk traffic.
     pub fn link_nodes(&mut self, read_size: usize) {
-        self.read_size = read_size;
+        (self.is_link, self.read_size) = (true, read_size);
         self.advise(libc::IPPROTO_TCP, TCP_RTO_MAX_MS, LONGEST_RETRANSMISSION_MS);
         // BBR takes a small first window for the path's capacity, and needs seconds to recover. Raising
         // the low-water mark grows the buffer and, unlike SO_RCVBUF, leaves it free to grow further.
@@ -85,6 +94,11 @@ impl AsyncRead for Socket {
         let this = self.get_mut();
         if this.ahead.is_empty() {
             ready!(this.here().poll_read_ready(cx))?;
+            if this.is_link {
+                // A link has no replies to carry its acknowledgements, so Linux would send one for each
+                // message. It forgets this advice whenever one falls due.
+                this.advise(libc::IPPROTO_TCP, libc::TCP_QUICKACK, 0);
+            }
             let mut ahead = Vec::with_capacity(this.read_size);
             ready!(pin!(this.tcp.read_buf(&mut ahead)).poll(cx))?;
             this.ahead = ahead;
