@@ -10,7 +10,9 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::shared::Shared;
 
-const PERIOD: Duration = Duration::from_millis(250);
+const PERIOD: Duration = Duration::from_millis(50);
+/// The machine's clock ticks are coarse, and dear to read, so they are read only once in this many periods.
+const MACHINE_EVERY: u64 = 5;
 
 /// A processor's clock ticks so far: those in which it worked or waited for its host, and the idle ones.
 fn ticks_of(time: &CpuTime) -> (u64, u64) {
@@ -28,16 +30,20 @@ fn ticks() -> (u64, u64) {
 
 pub async fn meter(shared: Arc<Shared>, cores: usize) {
     let used = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-    let (mut before, mut cpu) = ((used(), ticks()), Cpu::default());
-    loop {
+    let (mut had_used, mut had_ticks, mut cpu) = (used(), ticks(), Cpu::default());
+    for step in 1u64.. {
         tokio::time::sleep(PERIOD).await;
-        let (had_used, (was_busy, was_idle)) = std::mem::replace(&mut before, (used(), ticks()));
-        let (spent, (busy, idle)) = (before.0 - had_used, before.1);
-        let (busy, idle) = (busy.saturating_sub(was_busy), idle.saturating_sub(was_idle));
+        let before = std::mem::replace(&mut had_used, used());
+        let share = (had_used - before).div_duration_f64(PERIOD * cores as u32);
         // Batching and moving copies lower the shares, so they are smoothed to keep from chasing them.
-        cpu.node = 0.7 * cpu.node + 0.3 * spent.div_duration_f64(PERIOD * cores as u32);
-        let machine = busy as f64 / (busy + idle).max(1) as f64;
-        cpu.machine = Some(cpu.machine.map_or(machine, |old| 0.85 * old + 0.15 * machine));
+        // A node that is slow to batch more swamps its machine, so a rise by half counts sooner.
+        cpu.node += (share - cpu.node) * if share > 1.5 * cpu.node { 0.3 } else { 0.07 };
+        if step.is_multiple_of(MACHINE_EVERY) {
+            let (was_busy, was_idle) = std::mem::replace(&mut had_ticks, ticks());
+            let (busy, idle) = (had_ticks.0.saturating_sub(was_busy), had_ticks.1.saturating_sub(was_idle));
+            let machine = busy as f64 / (busy + idle).max(1) as f64;
+            cpu.machine = Some(cpu.machine.map_or(machine, |old| 0.85 * old + 0.15 * machine));
+        }
         shared.handle([Input::Cpu(cpu)]);
     }
 }
