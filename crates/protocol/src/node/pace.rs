@@ -10,6 +10,7 @@ const EASE: f64 = 10e6;
 /// Between these shares of its machine's processors, a node goes over to the longest gaps that leave
 /// acknowledgements within 25 ms, and other sites within a second.
 const CRAMPED: Range<f64> = 0.06..0.14;
+const CRAMPED_ROUND: Duration = ms(120);
 
 #[derive(Clone, Copy)]
 pub struct Pace {
@@ -34,11 +35,16 @@ impl Pace {
         let heartbeat = by_size.max(ms(80));
         Self {
             batch: ms(2).mul_f64(effort - 1.0).max(ms(8).mul_f64(cramp)),
-            round: by_size.max(ms(8).mul_f64(effort.powf(1.4))).max(ms(120).mul_f64(cramp)),
+            round: by_size.max(ms(8).mul_f64(effort.powf(1.4))).max(CRAMPED_ROUND.mul_f64(cramp)),
             ship: (by_size / 4).min(ms(40)).max(ms(5).mul_f64(effort.powf(1.4))).max(ms(100).mul_f64(cramp)),
             heartbeat,
             suspicion: heartbeat * 5,
         }
+    }
+
+    /// How long a feed may take before it counts as lost. Its keeper may have the slowest pace.
+    pub fn feed_patience(&self) -> Duration {
+        (self.round * 4).max(CRAMPED_ROUND * 2)
     }
 }
 

@@ -239,7 +239,9 @@ impl Message {
                 run.batches.iter().map(Bytes::len).sum()
             }
             Message::Fetched { blocks, .. } => blocks.iter().flatten().map(Bytes::len).sum(),
-            Message::Feed(feeds) | Message::PassOn(feeds) => feeds.iter().map(|feed| feed.entries.len()).sum(),
+            Message::Feed(feeds) | Message::PassOn(feeds) => {
+                feeds.iter().map(|feed| feed.entries.len()).sum()
+            }
             Message::ScannedEntries(feed) => feed.entries.len(),
             Message::Sweep(sweep) => sweep.weight(),
             Message::Query { asks, .. } => asks.len() * 128,

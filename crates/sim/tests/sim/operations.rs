@@ -1,8 +1,11 @@
 //! What operators do, and what repair does without them.
 
+use std::{cell::Cell, rc::Rc};
+
 use plait_client::Error;
 use plait_model::SiteId;
 use plait_model::topology::MemberState;
+use plait_protocol::wire::peer::Message;
 use plait_sim::{Crash, Shape, ms, node};
 
 use crate::*;
@@ -109,6 +112,25 @@ fn a_large_site_publishes_through_the_loss_of_group_heads_and_its_cutter() {
             publish(sim, node(0, 6), "f", data).await;
             assert_eq!(read(sim, node(0, 11), "f").await.unwrap(), data);
         }
+    });
+}
+
+#[test]
+fn a_large_site_publishes_although_its_couriers_deliver_nothing() {
+    case(&[Shape::of(30)], async |sim| {
+        let lost = Rc::new(Cell::new(0));
+        let counted = lost.clone();
+        sim.world().lose(move |_, _, message| {
+            let is_for_courier = matches!(message, Message::PassOn(_));
+            counted.set(counted.get() + u32::from(is_for_courier));
+            is_for_courier
+        });
+        for (number, data) in [(6, "1"), (7, "2"), (8, "3")] {
+            let published = sim.within(SOON, publish(sim, node(0, number), "f", data)).await;
+            assert!(published.is_some(), "progress: replicas did not pull what a courier lost");
+            assert_eq!(read(sim, node(0, 11), "f").await.unwrap(), data);
+        }
+        assert!(lost.get() >= 3, "the keepers did not use couriers");
     });
 }
 

@@ -286,7 +286,7 @@ impl Cutter {
             contacts: self.sites.contacts(cx.now),
             rations: rationing::rations(cx, self.roster.reports().map(|(_, report)| &report.demands)),
             index_wait: Pressure::of_site(self.roster.reports().filter_map(|(_, report)| report.index_wait)),
-            unindexed: self.gate.overdue(cx.now, cx.pace.round * 4),
+            unindexed: self.gate.overdue(cx.now, cx.pace.feed_patience()),
             outlook: self.outlook.clone(),
         };
         self.wanted |= poll.busy;
