@@ -70,6 +70,15 @@ pub fn is_hint(key: &[u8]) -> bool {
     key.last() == Some(&0)
 }
 
+/// Also true of the row that says how the table has been pruned.
+pub fn is_part(key: &[u8]) -> bool {
+    key.first() == Some(&0)
+}
+
+pub fn is_record(key: &[u8]) -> bool {
+    !is_part(key) && !is_hint(key)
+}
+
 /// Turns a name into what the keys of all copies of one operation start with. Newer ones sort first.
 pub fn push_order(name: &mut Vec<u8>, order: OrderKey) {
     name.extend_from_slice(&(!order.time).to_be_bytes());

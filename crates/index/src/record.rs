@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use plait_model::codec::{self, Damaged};
 use plait_model::topology::Lost;
-use plait_model::{Change, Cut, OrderKey, Piece, Position, View};
+use plait_model::{Block, Change, Cut, OrderKey, Piece, Position, View};
 
 use crate::error::Result;
 use crate::key;
@@ -64,6 +64,12 @@ impl Record {
         record.change.pieces().iter().all(is_sound).then_some(record)
     }
 
+    /// `None` also for a row of another kind.
+    pub fn in_row(key: &[u8], value: &[u8]) -> Result<Option<(Self, Position)>> {
+        let parsed = key::is_record(key).then(|| key::parse_record(key)).transpose()?;
+        Ok(parsed.and_then(|(order, position)| Some((Self::decode(order, position, value)?, position))))
+    }
+
     pub fn positions(&self) -> impl Iterator<Item = Position> {
         std::iter::once(self.position).chain(self.resent.iter().copied())
     }
@@ -76,6 +82,19 @@ impl Record {
     /// How many bytes the operation carries.
     pub fn size(&self) -> u64 {
         Piece::total_size(self.change.pieces())
+    }
+
+    /// Gives `take` each block that it names, and the bytes of the operation that come from there.
+    pub fn blocks(
+        &self,
+        table: &dyn Table,
+        name: &[u8],
+        mut take: impl FnMut(Range<u64>, Block),
+    ) -> Result<()> {
+        self.pieces(table, name, 0..self.size(), |at, piece| {
+            piece.block().into_iter().for_each(|block| take(at..at.saturating_add(piece.size()), block));
+            true
+        })
     }
 
     /// Gives `take` the pieces that make up `range` of the operation's bytes, each with its offset

@@ -1,5 +1,6 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
@@ -11,12 +12,11 @@ use plait_model::{Cut, LaneId, Offset, Path, Position, Retained, View, entry, li
 use crate::error::{Error, Result};
 use crate::history::Reader;
 use crate::recent::{Recent, Touches};
-use crate::reclaim::{Pass, Pruned};
+use crate::reclaim::{Census, Inquiry, Pruned};
 use crate::record::{self, Sight};
 use crate::summaries::Summaries;
 use crate::table::{DiskTable, Frontier, MemoryTable, Rows, Table};
 use crate::tuning::Tuning;
-use crate::verdict::Judge;
 use crate::{key, query};
 
 /// Up to this many look-ups are quicker done on the spot than handed to another thread.
@@ -30,7 +30,8 @@ pub struct Replica {
     /// The last cut that the frontier was found to cover.
     covered: RwLock<Weak<Cut>>,
     applying: Mutex<()>,
-    surveying: Mutex<()>,
+    census: Mutex<Option<Census>>,
+    dir: Option<PathBuf>,
     pruned: Pruned,
     summaries: Summaries,
     recent: Recent,
@@ -46,7 +47,7 @@ impl Replica {
 
     /// The same logic with no disk, threads or clock, for simulations.
     pub fn in_memory() -> Replica {
-        Self::in_memory_tuned(Tuning::default())
+        Self::in_memory_tuned(Tuning { dead_records: 0, ..Tuning::default() })
     }
 
     pub(crate) fn open_tuned(dir: &std::path::Path, tuning: Tuning) -> Result<Replica> {
@@ -58,7 +59,11 @@ impl Replica {
                 std::fs::remove_dir_all(dir)?;
                 Self::open_tuned(dir, tuning)
             }
-            pruned => Ok(Self { pruned: pruned?, ..Self::on(Box::new(table), frontier, tuning) }),
+            pruned => Ok(Self {
+                pruned: pruned?,
+                dir: Some(dir.into()),
+                ..Self::on(Box::new(table), frontier, tuning)
+            }),
         }
     }
 
@@ -73,7 +78,8 @@ impl Replica {
             frontier: RwLock::new(frontier),
             covered: RwLock::default(),
             applying: Mutex::new(()),
-            surveying: Mutex::new(()),
+            census: Mutex::default(),
+            dir: None,
             pruned: Pruned::default(),
             summaries: Summaries::new(tuning.summary_bytes),
             tuning,
@@ -175,8 +181,8 @@ impl Replica {
     }
 
     /// Finds the blocks that records name, apart from those that are dead by `retained`, and lists them
-    /// in the `listed` regions. If many records are dead it removes them, and says so. It reads every
-    /// record, while others apply and answer.
+    /// in the `listed` regions. It says whether many records are dead, and removes them now or in a later survey. Others apply
+    /// and answer meanwhile. The first survey reads every record.
     ///
     /// `None` if the replica lacks some of `horizon`, or has been pruned by something later.
     pub fn survey(
@@ -186,22 +192,14 @@ impl Replica {
         lost: &[Lost],
         listed: &BTreeSet<Region>,
     ) -> Result<Option<(Survey, bool)>> {
-        let _alone = self.surveying.lock();
+        let mut census = self.census.lock();
         if !self.covers(&horizon.clone().into()) || !retained.follows(&self.pruned.by()) {
             return Ok(None);
         }
         self.recent.forget_below(&retained.floor);
-        let pass = Pass::over(&*self.table, Judge::new(retained, lost), listed, self.tuning.listed_blocks)?;
-        let had_dead = pass.is_worth_pruning();
-        if had_dead {
-            self.pruned.raise(retained);
-            match pass.prune(&*self.table, retained, lost) {
-                // The survey is what makes room.
-                Ok(()) | Err(Error::NoRoom) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(Some((pass.into_survey(), had_dead)))
+        let (table, dir, tuning) = (&*self.table, self.dir.as_deref(), &self.tuning);
+        let inquiry = Inquiry { table, frontier: self.frontier(), retained, lost, listed, dir, tuning };
+        inquiry.answer(&mut census, &self.pruned).map(Some)
     }
 
     fn reader<'a>(&'a self, view: &'a View, lost: &'a [Lost]) -> Reader<'a> {

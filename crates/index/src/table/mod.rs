@@ -17,6 +17,13 @@ use crate::key;
 /// How far each lane has been applied.
 pub type Frontier = BTreeMap<LaneId, Offset>;
 
+/// A point in the life of one table, whose frontier only grows.
+pub type Progress = u128;
+
+pub fn progress(frontier: &Frontier) -> Progress {
+    frontier.values().map(|&upto| Progress::from(upto)).sum()
+}
+
 /// Above every key: a container's name is UTF-8, which never uses this byte.
 pub const END: &[u8] = &[0xff];
 /// Rows stepped over before a cursor seeks instead.
@@ -80,6 +87,16 @@ pub trait Scan {
     fn advance(&mut self) -> Result<()>;
 }
 
+/// Takes names in ascending order.
+type MayHave = dyn FnMut(&[u8]) -> Result<bool>;
+
+/// The rows written after some point, and perhaps others.
+pub struct Latest<'a> {
+    pub rows: Box<dyn Scan + 'a>,
+    /// Whether the rest of the table may have rows of a name.
+    pub elsewhere: Box<MayHave>,
+}
+
 pub trait Table: Send + Sync {
     /// Adds all of `rows` or none. With them, the table has `lane` up to `to`.
     fn write(&self, rows: &Rows, lane: LaneId, to: Offset) -> Result<()>;
@@ -88,9 +105,9 @@ pub trait Table: Send + Sync {
     /// `name` is given if all such keys have that name.
     fn scan(&self, from: &[u8], to: &[u8], name: Option<&[u8]>) -> Result<Box<dyn Scan + '_>>;
 
-    /// A scan of all rows that leaves the caches to readers.
-    fn read_through(&self) -> Result<Box<dyn Scan + '_>> {
-        self.scan(&[], END, None)
+    /// It leaves the cache to readers.
+    fn written_after(&self, _: Progress) -> Result<Latest<'_>> {
+        Ok(Latest { rows: self.scan(&[], END, None)?, elsewhere: Box::new(|_| Ok(false)) })
     }
 
     /// Passes rows through `sieve`, all at once as readers and restarts see it. It may pass over the

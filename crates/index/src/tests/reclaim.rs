@@ -1,12 +1,13 @@
 //! Surveys and pruning: what is named, what goes, and that no retained view can tell.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use plait_model::query::{Ask, Detail, Query};
 use plait_model::retained::Kept;
 use plait_model::usage::Region;
-use plait_model::{Change, Cut, LaneId, Moved, OrderKey, Ranges, Retained};
+use plait_model::{Change, Cut, LaneCut, LaneId, Moved, OrderKey, Ranges, Retained};
 use proptest::prelude::*;
 use rand::prelude::*;
 
@@ -77,6 +78,19 @@ fn overwritten_bytes_go_unless_a_rename_in_flight_may_uncover_them() {
     let moved = Moved { through: None, seen: vec![OrderKey { time: 5, session: 1 }] };
     script.write(1, 6, "f", Change::MovedAway(moved));
     assert_eq!(ids(&script, &floor), [100, 200, 300, 400]);
+}
+
+#[test]
+fn an_append_that_the_floor_passes_after_its_delete_dies_then() {
+    let mut script = Script::new(Replica::in_memory());
+    (0..20).for_each(|other| _ = script.write(2, 1, &format!("{other}"), Change::Delete));
+    let mut floor = script.cut.clone();
+    script.write(0, 2, "f", append(100, 4));
+    assert_eq!(ids(&script, &retained(&floor, &[])), [100]);
+    let delete = script.write(1, 3, "f", Change::Delete);
+    floor.lanes.insert(delete.lane, LaneCut::at(delete.end));
+    assert_eq!(ids(&script, &retained(&floor, &[])), [100]);
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [0; 0]);
 }
 
 #[test]
@@ -153,6 +167,48 @@ fn compare(seed: u64, pruned: Replica) {
     }
 }
 
+/// Surveys a random history as it grows, and compares each survey with a pass over a new replica.
+fn compare_with_a_pass(seed: u64, replica: Replica) {
+    let (mut world, mut rng, mut passed) = (World::new(seed), StdRng::seed_from_u64(seed), 0);
+    let mut snapshots = Vec::new();
+    for _ in 0..30 {
+        (0..3).for_each(|_| world.write_batch());
+        world.cut();
+        world.feed(&replica);
+        passed = rng.random_range(passed..world.cuts.len());
+        if rng.random_bool(0.1) {
+            snapshots = Vec::from_iter(snapshots.is_empty().then(|| world.cuts.last().unwrap().clone()));
+        }
+        let by = retained(&world.cuts[passed], &snapshots.iter().map(|cut| &**cut).collect::<Vec<_>>());
+        let copy = replica.checkpoint_copy();
+        assert_eq!(named(&replica, &by), named(&copy, &by));
+    }
+}
+
+#[test]
+fn a_few_deaths_among_many_files_are_found_without_reading_the_others() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Replica::open(dir.path()).unwrap();
+    let mut script = Script::new(open());
+    (1..=5000).for_each(|id| _ = script.write(0, id, &format!("{id:04}"), put(vec![data(id * 10, 4)])));
+    let Script { cut, replica } = script;
+    drop(replica);
+    let mut script = Script { replica: open(), cut };
+    assert_eq!(ids(&script, &retained(&script.cut, &[])).len(), 5000);
+
+    // A pass would meet this damage, far from the paths that follow.
+    let mut files = dir.path().read_dir().unwrap().map(|file| file.unwrap().path());
+    let run = files.find(|path| path.extension() == Some("run".as_ref())).unwrap();
+    let run = std::fs::File::options().write(true).open(run).unwrap();
+    run.write_all_at(b"scribble", run.metadata().unwrap().len() / 2).unwrap();
+    script.write(1, 6000, "0001", Change::Delete);
+    script.write(1, 6001, "0002", put(vec![data(5, 4)]));
+    let floor = script.cut.clone();
+    script.write(1, 6002, "0003", Change::Delete);
+    assert_eq!(ids(&script, &retained(&floor, &[]))[..3], [5, 30, 40]);
+    assert_eq!(ids(&script, &retained(&script.cut, &[]))[..3], [5, 40, 50]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(128))]
 
@@ -161,5 +217,12 @@ proptest! {
         let dir = tempfile::tempdir().unwrap();
         let open = || Replica::open_tuned(dir.path(), rig::tiny()).unwrap();
         compare(seed, if on_disk { open() } else { Replica::in_memory_tuned(rig::tiny()) });
+    }
+
+    #[test]
+    fn a_census_finds_just_what_a_pass_would(seed: u64, on_disk in prop::bool::weighted(0.3)) {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || Replica::open_tuned(dir.path(), Tuning { buffer_bytes: 1000, ..rig::tiny() }).unwrap();
+        compare_with_a_pass(seed, if on_disk { open() } else { Replica::in_memory_tuned(rig::tiny()) });
     }
 }

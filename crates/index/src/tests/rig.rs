@@ -29,6 +29,7 @@ pub fn tiny() -> Tuning {
         recent_bytes: 1500,
         buffer_bytes: 6000,
         file_bytes: 3000,
+        census_bytes: 100,
         ..Tuning::default()
     }
 }

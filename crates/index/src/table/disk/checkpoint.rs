@@ -10,7 +10,7 @@ use plait_model::codec;
 use super::file::FileInfo;
 use super::run::{EXTENSION, Run, Shelf};
 use crate::error::{Error, Result};
-use crate::table::Frontier;
+use crate::table::{Frontier, progress};
 
 /// The version of everything in the folder: keys, values, packs, filters and this file.
 const FORMAT: u8 = 1;
@@ -55,7 +55,8 @@ impl Checkpoint {
 
     fn open(shelf: &Shelf, bytes: &[u8]) -> Result<Self> {
         let (frontier, runs): (Frontier, Vec<Vec<FileInfo>>) = codec::unwrap(FORMAT, bytes, "checkpoint")?;
-        let runs = runs.into_iter().map(|infos| shelf.open(infos).map(Arc::new)).collect::<Result<_>>()?;
+        let open = |infos| shelf.open(infos, progress(&frontier)).map(Arc::new);
+        let runs = runs.into_iter().map(open).collect::<Result<_>>()?;
         Ok(Self { frontier, runs })
     }
 

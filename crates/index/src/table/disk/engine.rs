@@ -13,9 +13,9 @@ use super::buffer::Buffer;
 use super::checkpoint::Checkpoint;
 use super::filter::Probe;
 use super::merge::{Merge, Source};
-use super::run::{Run, Shelf};
+use super::run::{Prober, Run, Shelf};
 use crate::error::{Error, Result};
-use crate::table::{END, Frontier, Rows, Sieve};
+use crate::table::{END, Frontier, Latest, Progress, Rows, Sieve, progress};
 use crate::tuning::Tuning;
 
 /// Runs are merged when this many are within this factor in size.
@@ -91,15 +91,19 @@ impl Engine {
         Merge::new(sources, to)
     }
 
-    /// All rows, read past the cache.
-    pub fn read_through(&self) -> Result<Merge> {
+    pub fn written_after(&self, since: Progress) -> Result<Latest<'_>> {
         let layers = self.layers();
-        let runs = layers.runs.iter().map(|run| run.read_through().map(Source::Run));
-        let mut sources = runs.collect::<Result<_>>()?;
+        let (new, old): (Vec<_>, Vec<_>) = layers.runs.iter().cloned().partition(|run| run.progress > since);
+        let mut sources = new.iter().map(|run| run.read_through().map(Source::Run)).collect::<Result<_>>()?;
         for buffer in layers.sealed.iter().chain([&layers.buffer]) {
             buffer.seek(&[], END, None, &mut sources);
         }
-        Merge::new(sources, END)
+        let mut old: Vec<_> = old.into_iter().map(Prober::new).collect();
+        let elsewhere = move |name: &[u8]| {
+            let probe = Probe::new(name);
+            old.iter_mut().try_fold(false, |found, run| Ok(found || run.may_have(name, probe)?))
+        };
+        Ok(Latest { rows: Box::new(Merge::new(sources, END)?), elsewhere: Box::new(elsewhere) })
     }
 
     pub fn write(&self, rows: &Rows, lane: LaneId, to: Offset) -> Result<()> {
@@ -185,7 +189,7 @@ impl Engine {
         if let Some(sealed) = &self.layers().sealed {
             sealed.seek(&[], END, None, &mut sources);
         }
-        let run = self.shelf.write(&mut Merge::new(sources, END)?, || Ok(true))?;
+        let run = self.shelf.write(&mut Merge::new(sources, END)?, progress(&frontier), || Ok(true))?;
         self.commit(run, &[], Some(frontier))
     }
 
@@ -268,9 +272,10 @@ impl Engine {
             Ok(false)
         };
         let mut rows = Merge::new(sources, END)?;
+        let progress = runs.iter().map(|run| run.progress).max().unwrap_or(0);
         let written = match sieve {
-            Some(sieve) => self.shelf.write(&mut sieve.over(rows), go_on),
-            None => self.shelf.write(&mut rows, go_on),
+            Some(sieve) => self.shelf.write(&mut sieve.over(rows), progress, go_on),
+            None => self.shelf.write(&mut rows, progress, go_on),
         };
         match written? {
             Some(run) => self.commit(Some(run), runs, None),

@@ -19,7 +19,7 @@ use std::thread::{self, JoinHandle};
 use plait_model::{LaneId, Offset};
 
 use self::engine::Engine;
-use super::{Frontier, Rows, Scan, Sieve, Table};
+use super::{Frontier, Latest, Progress, Rows, Scan, Sieve, Table};
 use crate::error::Result;
 use crate::tuning::Tuning;
 
@@ -64,8 +64,8 @@ impl Table for DiskTable {
         Ok(Box::new(self.engine.scan(from, to, name)?))
     }
 
-    fn read_through(&self) -> Result<Box<dyn Scan + '_>> {
-        Ok(Box::new(self.engine.read_through()?))
+    fn written_after(&self, since: Progress) -> Result<Latest<'_>> {
+        self.engine.written_after(since)
     }
 
     fn prune(&self, sieve: Sieve) -> Result<()> {

@@ -5,19 +5,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::SystemTime;
 
+use lsm_tree::Slice;
 use plait_model::codec::Damaged;
 
 use super::file::{self, BLOCK_BYTES, Cache, FileInfo, Packs, RunFile};
 use super::filter::Probe;
 use super::pack::Unpacker;
 use crate::error::Result;
-use crate::table::Scan;
+use crate::table::{Progress, Scan};
 
 pub const EXTENSION: &str = "run";
 const CACHE_BYTES: usize = 32 << 20;
 
 pub struct Run {
     files: Vec<RunFile>,
+    /// The table had all of its rows by then.
+    pub progress: Progress,
 }
 
 impl Run {
@@ -36,6 +39,33 @@ impl Run {
 
     pub fn read_through(self: &Arc<Self>) -> Result<RunScan> {
         RunScan::start(self, 0, self.files.first().ok_or(Damaged("run: it has no files"))?.packs())
+    }
+}
+
+/// Asks a run's filters about many names in ascending order. It reads each page once, past the cache.
+pub struct Prober {
+    run: Arc<Run>,
+    file: usize,
+    pages: Vec<Option<Slice>>,
+}
+
+impl Prober {
+    pub fn new(run: Arc<Run>) -> Self {
+        Self { run, file: 0, pages: Vec::new() }
+    }
+
+    pub fn may_have(&mut self, name: &[u8], probe: Probe) -> Result<bool> {
+        while self.run.files.get(self.file).is_some_and(|file| *file.info.last_key < *name) {
+            self.file += 1;
+            self.pages.clear();
+        }
+        let Some(file) = self.run.files.get(self.file) else { return Ok(false) };
+        self.pages.resize(file.info.filter_pages as usize, None);
+        let number = probe.page(file.info.filter_pages);
+        Ok(probe.may_be_in(match &mut self.pages[number as usize] {
+            Some(page) => page,
+            unread => unread.insert(file.filter_page(number, None)?),
+        }))
     }
 }
 
@@ -60,12 +90,12 @@ impl Shelf {
         self.dir.join(format!("{id:016x}.{EXTENSION}"))
     }
 
-    pub fn open(&self, infos: Vec<FileInfo>) -> Result<Run> {
+    pub fn open(&self, infos: Vec<FileInfo>, progress: Progress) -> Result<Run> {
         let open = |info: FileInfo| {
             self.next_id.fetch_max(info.id + 1, Relaxed);
             RunFile::open(&self.path(info.id), info)
         };
-        Ok(Run { files: infos.into_iter().map(open).collect::<Result<_>>()? })
+        Ok(Run { files: infos.into_iter().map(open).collect::<Result<_>>()?, progress })
     }
 
     /// Deletes files. Scans that have them open go on.
@@ -83,7 +113,12 @@ impl Shelf {
 
     /// Writes and syncs what is left of `rows`. It leaves nothing behind after an error, and returns
     /// `None` if there are no rows or `go_on` says no between two files.
-    pub fn write(&self, rows: &mut impl Scan, go_on: impl Fn() -> Result<bool>) -> Result<Option<Run>> {
+    pub fn write(
+        &self,
+        rows: &mut impl Scan,
+        progress: Progress,
+        go_on: impl Fn() -> Result<bool>,
+    ) -> Result<Option<Run>> {
         let (mut ids, mut infos) = (Vec::new(), Vec::new());
         let mut write_all = || {
             while rows.row().is_some() {
@@ -94,7 +129,7 @@ impl Shelf {
                 ids.push(id);
                 infos.push(file::write(&self.path(id), id, rows, self.file_bytes)?);
             }
-            (!infos.is_empty()).then(|| self.open(std::mem::take(&mut infos))).transpose()
+            (!infos.is_empty()).then(|| self.open(std::mem::take(&mut infos), progress)).transpose()
         };
         let run = write_all();
         if !matches!(run, Ok(Some(_))) {

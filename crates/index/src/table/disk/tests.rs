@@ -1,16 +1,13 @@
-//! Sweeps and merges leave nothing in the caches that no reader can use.
+//! What scans read, and that they leave nothing in the cache.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
-use plait_model::{LaneId, Retained};
+use plait_model::LaneId;
 
 use super::DiskTable;
 use crate::key;
-use crate::reclaim::Pass;
-use crate::table::{Cursor, Rows, Table};
+use crate::table::{Cursor, END, Rows, Scan, Sieve, Table};
 use crate::tuning::Tuning;
-use crate::verdict::Judge;
 
 const ROWS: usize = 5000;
 
@@ -32,18 +29,21 @@ fn stored(dir: &Path) -> DiskTable {
     open()
 }
 
+fn count(mut scan: Box<dyn Scan + '_>) -> usize {
+    std::iter::from_fn(|| scan.row().is_some().then(|| scan.advance().unwrap())).count()
+}
+
 /// Makes a pass, and then writes the run anew.
 fn sweep(table: &DiskTable) {
-    let retained = Retained::default();
-    let pass = Pass::over(table, Judge::new(&retained, &[]), &BTreeSet::new(), 0).unwrap();
-    pass.prune(table, &retained, &[]).unwrap();
+    assert_eq!(count(table.written_after(0).unwrap().rows), ROWS);
+    table.prune(Sieve { first: (&[0, 0], &[]), keeps: &mut |_, _| Ok(true) }).unwrap();
 }
 
 #[test]
 fn listings_and_sweeps_cache_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let table = stored(dir.path());
-    assert!(table.scan(b"c", b"d", None).unwrap().row().is_some());
+    assert_eq!(count(table.scan(b"c", END, None).unwrap()), ROWS);
     assert!(table.engine.shelf.cache.is_empty());
     sweep(&table);
     assert!(table.engine.shelf.cache.is_empty());
@@ -63,11 +63,22 @@ fn a_merged_runs_pages_leave_the_cache() {
 fn a_pass_reads_on_when_a_merge_deletes_its_files() {
     let dir = tempfile::tempdir().unwrap();
     let table = stored(dir.path());
-    let (mut scan, mut rows) = (table.read_through().unwrap(), 0);
+    let scan = table.written_after(0).unwrap().rows;
     sweep(&table);
-    while scan.row().is_some() {
-        scan.advance().unwrap();
-        rows += 1;
-    }
-    assert_eq!(rows, ROWS);
+    assert_eq!(count(scan), ROWS);
+}
+
+#[test]
+fn only_the_filters_of_earlier_runs_are_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let (table, mut rows) = (stored(dir.path()), Rows::default());
+    rows.push(&[name(0), vec![1, 1]].concat(), &[]);
+    table.write(&rows, LaneId(1), 1).unwrap();
+    let mut latest = table.written_after(1).unwrap();
+    assert_eq!(count(latest.rows), 1);
+    let names: std::collections::BTreeMap<_, _> = (0..2 * ROWS).map(|at| (name(at), at < ROWS)).collect();
+    let found = names.iter().filter(|(name, _)| (latest.elsewhere)(name).unwrap());
+    let (stored, others): (Vec<_>, Vec<_>) = found.partition(|(_, is_stored)| **is_stored);
+    assert_eq!(stored.len(), ROWS);
+    assert!(others.len() < ROWS / 50);
 }

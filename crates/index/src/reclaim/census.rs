@@ -1,0 +1,194 @@
+//! What a pass has found, kept up to date by work that follows what is written and what dies.
+//!
+//! Every new record enters its blocks in the ledger. They leave it when the record's path is judged again,
+//! with all of its rows, and that happens only to suspects.
+
+use std::sync::Arc;
+
+use plait_model::topology::Lost;
+use plait_model::usage::Survey;
+use plait_model::{Block, Change, Position, Retained};
+use rustc_hash::FxHashMap;
+
+use super::Inquiry;
+use super::ledger::{Ledger, Word};
+use super::scratch::Scratch;
+use super::suspects::{self, Suspects, Trail};
+use crate::error::Result;
+use crate::key;
+use crate::record::Record;
+use crate::table::{self, Cursor, Frontier};
+use crate::tuning::Tuning;
+use crate::verdict::Judge;
+
+/// The table is written anew once one record in this many is dead. While records keep coming, twice as many must be.
+const DEAD_SHARE: usize = 8;
+/// A pass reads about this many records in the time that it takes to look one path up.
+const RECORDS_PER_LOOK_UP: usize = 16;
+/// No pass is made to save fewer look-ups, and no more wait in memory.
+const FEW_LOOK_UPS: usize = 16 << 10;
+/// A census is replaced when it takes this many bytes for each record and block, since most of that is stale.
+const MOST_BYTES_EACH: u64 = 64;
+
+/// Says whether the record with this key matters. It gives its last argument each block that is shown, and how
+/// far into the record its piece starts.
+pub type Judgement<'a> = dyn FnMut(&[u8], &Record, Position, &mut dyn FnMut(u64, Block)) -> Result<bool> + 'a;
+
+pub struct Census {
+    /// It has met the records up to here, and judged by these.
+    frontier: Frontier,
+    retained: Arc<Retained>,
+    lost: Vec<Lost>,
+    ledger: Ledger,
+    suspects: Suspects,
+    records: usize,
+    blocks: usize,
+    /// A path that is judged twice has its dead records counted twice.
+    dead: usize,
+    /// How many more paths this survey may judge before a pass would be quicker.
+    look_ups: usize,
+}
+
+impl Census {
+    /// An empty one, for a pass to fill.
+    pub fn new(inquiry: &Inquiry) -> Self {
+        let (dir, budget) = (inquiry.dir, inquiry.tuning.census_bytes);
+        Self {
+            frontier: Frontier::new(),
+            retained: inquiry.retained.clone(),
+            lost: inquiry.lost.to_vec(),
+            ledger: Ledger::new(Scratch::new(dir, budget)),
+            suspects: Suspects::new(Scratch::new(dir, budget)),
+            records: 0,
+            blocks: 0,
+            dead: 0,
+            look_ups: 0,
+        }
+    }
+
+    pub fn has_many_dead(&self) -> bool {
+        self.dead > 0 && self.dead >= self.records / DEAD_SHARE
+    }
+
+    pub fn pruned(&mut self, removed: usize) {
+        self.records = self.records.saturating_sub(removed);
+        self.dead = self.dead.saturating_sub(removed);
+    }
+
+    /// `None` if it is time for a pass.
+    pub fn update(&mut self, inquiry: &Inquiry) -> Result<Option<Survey>> {
+        let Inquiry { retained, lost, tuning, .. } = *inquiry;
+        let bytes = self.ledger.entries.bytes() + self.suspects.waiting.bytes();
+        if bytes > MOST_BYTES_EACH * (self.records + self.blocks + FEW_LOOK_UPS) as u64
+            || !retained.follows(&self.retained)
+            || retained.kept != self.retained.kept
+            || lost != self.lost
+        {
+            return Ok(None);
+        }
+        self.retained = retained.clone();
+        self.look_ups = FEW_LOOK_UPS + self.records / RECORDS_PER_LOOK_UP;
+        for batch in self.suspects.begin(&retained.floor)? {
+            self.suspects.release(batch, &retained.floor)?;
+            if !self.judge_due(inquiry, FEW_LOOK_UPS)? {
+                return Ok(None);
+            }
+        }
+        let before = self.records;
+        if !(self.take_in(inquiry, None)? && self.judge_due(inquiry, 0)?) {
+            return Ok(None);
+        }
+        let is_cluttered = self.dead > tuning.dead_records + 2 * self.records / DEAD_SHARE;
+        if self.has_many_dead() && (is_cluttered || self.records == before) {
+            return Ok(None);
+        }
+        self.ledger.survey(inquiry.listed, tuning.listed_blocks).map(Some)
+    }
+
+    /// Meets all records for the first time.
+    pub fn fill(&mut self, inquiry: &Inquiry, judge: &mut Judgement) -> Result<()> {
+        self.take_in(inquiry, Some(judge)).map(drop)
+    }
+
+    /// Enters the records beyond its frontier, with all of their blocks if there is no `judge`.
+    /// False if it has given up.
+    fn take_in(&mut self, inquiry: &Inquiry, mut judge: Option<&mut Judgement>) -> Result<bool> {
+        let mut latest = inquiry.table.written_after(table::progress(&self.frontier))?;
+        let (floor, mut trail) = (&*inquiry.retained.floor, Trail::default());
+        let beyond = |(&lane, &upto)| (lane, (self.frontier.get(&lane).copied().unwrap_or(0), upto));
+        let new: FxHashMap<_, _> = inquiry.frontier.iter().map(beyond).collect();
+        while let Some((key, value)) = latest.rows.row() {
+            if key::is_record(key) {
+                if trail.name != key::name_of(key) {
+                    self.suspects.weigh(&trail, floor, &mut latest.elsewhere)?;
+                    trail.restart(key::name_of(key));
+                    if !self.judge_due(inquiry, FEW_LOOK_UPS)? {
+                        return Ok(false);
+                    }
+                }
+                let (order, position @ Position { lane, end, .. }) = key::parse_record(key)?;
+                let is_new = new.get(&lane).is_some_and(|&(from, to)| from < end && end <= to);
+                if let Some(record) = is_new.then(|| Record::decode(order, position, value)).flatten() {
+                    let enter = &mut |at, block| {
+                        self.blocks += 1;
+                        self.ledger.note(Word::Entered, key, at, block);
+                    };
+                    match &mut judge {
+                        Some(judge) => self.dead += usize::from(!judge(key, &record, position, enter)?),
+                        None => {
+                            record.blocks(inquiry.table, &trail.name, |at, block| enter(at.start, block))?
+                        }
+                    }
+                    self.records += 1;
+                    self.suspects.meet(&mut trail, &record, position, judge.as_ref().map(|_| floor));
+                } else {
+                    trail.pass_over();
+                }
+            }
+            latest.rows.advance()?;
+        }
+        self.suspects.weigh(&trail, floor, &mut latest.elsewhere)?;
+        self.frontier.clone_from(&inquiry.frontier);
+        Ok(true)
+    }
+
+    /// Judges the paths that are due, if they are more than `most`. False if a pass would be quicker.
+    fn judge_due(&mut self, inquiry: &Inquiry, most: usize) -> Result<bool> {
+        if self.suspects.due.len() > most {
+            let Some(left) = self.look_ups.checked_sub(self.suspects.due.len()) else { return Ok(false) };
+            self.look_ups = left;
+            std::mem::take(&mut self.suspects.due)
+                .iter()
+                .try_for_each(|name| self.judge_again(inquiry, name))?;
+        }
+        Ok(true)
+    }
+
+    fn judge_again(&mut self, inquiry: &Inquiry, name: &[u8]) -> Result<()> {
+        let (mut judge, floor) = (Judge::new(inquiry.retained, inquiry.lost), &inquiry.retained.floor);
+        let mut cursor = Cursor::name(inquiry.table, name)?;
+        // A record above supersedes, and is in the floor; one above is a rename, which can uncover bytes.
+        let (mut is_covered, mut is_renamed) = (false, false);
+        while let Some((key, value)) = cursor.row() {
+            if let Some((record, position)) = Record::in_row(key, value)? {
+                let matters = judge.matters(name, &record, position);
+                record.blocks(inquiry.table, name, |bytes, block| {
+                    if !(matters && judge.shows(&record.change, bytes.clone())) {
+                        self.ledger.note(Word::Dead, key, bytes.start, block);
+                    } else if is_renamed {
+                        self.ledger.note(Word::Shown, key, bytes.start, block);
+                    }
+                })?;
+                self.dead += usize::from(!matters);
+                if floor.contains(position) {
+                    is_covered |= suspects::supersedes(&record.change);
+                } else if is_covered {
+                    self.suspects.add(name, position, floor);
+                }
+                is_renamed |= matches!(record.change, Change::MovedAway(_));
+            }
+            cursor.advance()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,69 @@
+//! Finds the blocks that are still in use, and removes the records that are dead.
+//!
+//! A pass over all records answers a survey, and leaves a census. Later surveys only bring the census up to
+//! date, and a new pass replaces it whenever it cannot tell, or a pass would be quicker.
+
+mod census;
+mod ledger;
+mod pass;
+mod pruned;
+mod scratch;
+mod suspects;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+
+use plait_model::Retained;
+use plait_model::topology::Lost;
+use plait_model::usage::{Region, Survey};
+
+pub use self::census::Census;
+use self::pass::Pass;
+pub use self::pruned::Pruned;
+use crate::error::{Error, Result};
+use crate::table::{Frontier, Table};
+use crate::tuning::Tuning;
+
+/// One survey of a table.
+pub struct Inquiry<'a> {
+    pub table: &'a dyn Table,
+    /// Covers the horizon. The table may have more.
+    pub frontier: Frontier,
+    pub retained: &'a Arc<Retained>,
+    pub lost: &'a [Lost],
+    pub listed: &'a BTreeSet<Region>,
+    /// Where a census may keep what does not fit in memory.
+    pub dir: Option<&'a Path>,
+    pub tuning: &'a Tuning,
+}
+
+impl Inquiry<'_> {
+    /// Also says whether many records were dead.
+    pub fn answer(&self, kept: &mut Option<Census>, pruned: &Pruned) -> Result<(Survey, bool)> {
+        // A census that was left half way is of no use.
+        if let Some(mut census) = kept.take() {
+            match census.update(self) {
+                Ok(Some(survey)) => {
+                    return Ok((survey, kept.insert(census).has_many_dead()));
+                }
+                Ok(None) => {}
+                Err(error) => tracing::debug!(%error, "the index takes a new census"),
+            }
+        }
+        let mut census = Census::new(self);
+        let pass = Pass::over(self, &mut census)?;
+        let had_dead = census.has_many_dead();
+        if had_dead {
+            pruned.raise(self.retained);
+            match pass.prune(self) {
+                Ok(removed) => census.pruned(removed),
+                // The survey is what makes room.
+                Err(Error::NoRoom) => census.pruned(0),
+                Err(error) => return Err(error),
+            }
+        }
+        *kept = Some(census);
+        Ok((pass.into_survey(), had_dead))
+    }
+}
