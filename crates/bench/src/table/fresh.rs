@@ -1,5 +1,7 @@
 //! The fresh rate, and hand-offs at a share of it for other rows.
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
 use plait_dev::Options;
 
@@ -37,23 +39,36 @@ pub async fn calm(rig: &Rig<'_>, load: Load) -> Result<Report> {
     disturbed(rig, &Options::default(), load, async |_| Ok(())).await
 }
 
+/// The fastest fresh run of `attempt`, which takes a rate. It halves `rates` until no more than `step` is left.
+pub async fn bisect(
+    rig: &Rig<'_>,
+    name: &str,
+    mut rates: Range<f64>,
+    step: f64,
+    attempt: impl AsyncFn(u32) -> Result<Report>,
+) -> Result<Option<Report>> {
+    let mut best = None;
+    while rates.end - rates.start > step {
+        let rate = f64::midpoint(rates.start, rates.end);
+        let report = attempt((rate as u32).max(1)).await?;
+        let verdict = report.not_fresh_because.first().map_or("fresh", String::as_str);
+        rig.say(format!("{name}: tried, {verdict}"), report.rate.into(), "/s")?;
+        match report.fresh {
+            true => (rates.start, best) = (rate, Some(report)),
+            false => rates.end = rate,
+        }
+    }
+    Ok(best)
+}
+
 /// Bisects between zero and the unpaced rate, until it knows the fresh rate to within 5% of that.
 pub async fn search(rig: &Rig<'_>, size: Size) -> Result<u32> {
     let name = size.name();
     let seconds = rig.settings.seconds.div_ceil(6);
     let unpaced = calm(rig, Load { size, seconds, ..load(rig, 0) }).await?.acked_per_s;
     rig.say(format!("{name}: unpaced acknowledgements"), unpaced, "/s")?;
-    let (mut low, mut high, mut best) = (0.0, 1.1 * unpaced, None);
-    while high - low > unpaced / 20.0 {
-        let rate = f64::midpoint(low, high);
-        let report = calm(rig, Load { size, ..load(rig, (rate as u32).max(1)) }).await?;
-        let verdict = report.not_fresh_because.first().map_or("fresh", String::as_str);
-        rig.say(format!("{name}: tried, {verdict}"), report.rate.into(), "/s")?;
-        match report.fresh {
-            true => (low, best) = (rate, Some(report)),
-            false => high = rate,
-        }
-    }
+    let attempt = async |rate| calm(rig, Load { size, ..load(rig, rate) }).await;
+    let best = bisect(rig, name, 0.0..1.1 * unpaced, unpaced / 20.0, attempt).await?;
     let rate = best.as_ref().map_or(0, |best| best.rate);
     rig.say(format!("{name}: fresh rate"), rate.into(), "/s")?;
     if let Some(best) = best {

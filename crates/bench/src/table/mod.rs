@@ -87,6 +87,10 @@ pub enum Row {
     Reclaim,
     /// The servers' CPU time for each write, with and without reclaiming
     ReclaimCost,
+    /// The same for writers that delete a file for each that they put
+    ReclaimChurn,
+    /// The fresh rate beside deletes, with and without reclaiming
+    ReclaimFresh,
     /// The slowest puts and gets during compaction and during repair
     Slowest,
 }
@@ -140,6 +144,8 @@ async fn measure(rig: &Rig<'_>, row: Row) -> Result<()> {
         Row::Gather => uneven::gather(rig).await,
         Row::Reclaim => reclaim::delay(rig).await,
         Row::ReclaimCost => reclaim::cost(rig).await,
+        Row::ReclaimChurn => reclaim::churn_cost(rig).await,
+        Row::ReclaimFresh => reclaim::fresh_rates(rig).await,
         Row::Slowest => slowest::each(rig).await,
     }
 }
