@@ -26,6 +26,8 @@ const FORMAT: u8 = 1;
 /// A frame ends with the batch that takes it to this much data, or to this much index.
 const FRAME_DATA: usize = 512 << 10;
 const FRAME_INDEX: usize = 128 << 10;
+/// A pack is synced in steps of this size, since acknowledgements queue behind whatever the disk is given.
+const SYNC_BYTES: u64 = 2 << 20;
 const LEVEL: i32 = 3;
 
 /// One checksummed part of a frame.
@@ -174,6 +176,9 @@ impl Writer {
         self.file.write_all(bytes)?;
         let part = Part { position: self.written, len: bytes.len() as u32, checksum: checksum(bytes) };
         self.written += bytes.len() as u64;
+        if self.written / SYNC_BYTES > part.position / SYNC_BYTES {
+            self.file.sync_data()?;
+        }
         Ok(part)
     }
 

@@ -1,6 +1,7 @@
 //! Frees data by writing the rest of its file to a pack. The old file is deleted only once the pack is
 //! durable, so a crash leaves the one, the other or both.
 
+use std::fs::File;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -26,6 +27,7 @@ const LEAST_GAIN: u64 = 16 << 10;
 const FILE_WORTH: u64 = 64 << 10;
 /// A pack is merged with its neighbours while this many would fit in a segment.
 const SMALL: u64 = 16;
+const MOST_OPEN: usize = 16;
 const STEP: usize = 1 << 20;
 /// While the disk has room, a rewrite rests this many times as long as it works.
 const RESTS: u32 = 2;
@@ -139,12 +141,14 @@ impl Freeing<'_> {
         chains
     }
 
-    /// A neighbour must not hold up a rewrite, by its size or by being young.
+    /// A neighbour must not hold up a rewrite, by its size or by being young. And a pack is not copied again for
+    /// each small one that follows it.
     fn joins(&self, chain: &Chain, file: &Chain) -> bool {
         let (copied, gain) = (chain.copied + file.copied, chain.gain + file.gain + FILE_WORTH);
         file.span().start <= chain.span().end
             && copied <= (self.disk.options.segment_bytes / 2).min(gain * MOST_COPIED)
             && (file.span().end <= self.unnamed.young || chain.gain == 0)
+            && (chain.pays() || chain.copied <= 2 * file.copied + FILE_WORTH)
             && !(self.is_young(file) && file.pays())
             && !(self.is_young(chain) && chain.pays())
     }
@@ -270,8 +274,14 @@ impl Freeing<'_> {
     /// Deletes the files that hold nothing beyond `packed`, apart from the packs made `since` that serial.
     fn replace(&self, chain: &Chain, packed: &Ranges, since: u64) {
         let Self { disk, lane, .. } = self;
+        let is_replaced = |pack: &Pack| pack.id < since && pack.held().without(packed).is_empty();
+        // A file's blocks are freed when it is last closed, which takes long enough to hold up the lane's writes.
+        let packs =
+            lane.packs.all().into_iter().filter(|pack| is_replaced(pack)).map(|pack| File::open(&pack.path));
+        let _open: Vec<_> =
+            packs.chain(chain.segments.iter().map(|segment| segment.open())).take(MOST_OPEN).collect();
         let _alone = lane.changing.lock();
-        keep::discard(disk, lane, |pack| pack.id < since && pack.held().without(packed).is_empty());
+        keep::discard(disk, lane, is_replaced);
         for segment in &chain.segments {
             let held = lane.held_in(segment);
             if held.without(packed).is_empty() {
