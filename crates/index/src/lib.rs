@@ -9,6 +9,7 @@ mod error;
 mod fold;
 mod history;
 mod key;
+mod priority;
 mod query;
 mod recent;
 mod reclaim;

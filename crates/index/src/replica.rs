@@ -17,10 +17,12 @@ use crate::record::{self, Sight};
 use crate::summaries::Summaries;
 use crate::table::{DiskTable, Frontier, MemoryTable, Rows, Table};
 use crate::tuning::Tuning;
-use crate::{key, query};
+use crate::{key, priority, query};
 
 /// Up to this many look-ups are quicker done on the spot than handed to another thread.
 const PROMPT_ASKS: usize = 32;
+/// And so are entries of up to this many bytes.
+const PROMPT_BYTES: usize = 2048;
 
 /// One replica of one index shard. One thread applies entries while any number answer queries.
 pub struct Replica {
@@ -153,6 +155,12 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether a thread that others wait for may apply this many bytes of entries now. All but the shortest
+    /// entries have more than 16 bytes, and make rows of less than twice their size.
+    pub fn applies_promptly(&self, bytes: usize) -> bool {
+        bytes <= PROMPT_BYTES && self.table.is_ready_for(bytes / 16, 2 * bytes)
+    }
+
     /// One answer for each ask, in order. The frontier must cover `view`, its own logs included, and
     /// `view` must cover `since`. Records in a `lost` range count as absent. It gives
     /// [`Error::Expired`] for a view that needs records which [`Self::survey`] has removed.
@@ -199,7 +207,10 @@ impl Replica {
         self.recent.forget_below(&retained.floor);
         let (table, dir, tuning) = (&*self.table, self.dir.as_deref(), &self.tuning);
         let inquiry = Inquiry { table, frontier: self.frontier(), retained, lost, listed, dir, tuning };
-        inquiry.answer(&mut census, &self.pruned).map(Some)
+        let census = &mut *census;
+        let mut answer = || inquiry.answer(census, &self.pruned).map(Some);
+        // A replica in memory has no threads.
+        if dir.is_some() { priority::in_background("index-survey", answer)? } else { answer() }
     }
 
     fn reader<'a>(&'a self, view: &'a View, lost: &'a [Lost]) -> Reader<'a> {

@@ -1,7 +1,9 @@
 //! Runs the node's index replicas: a thread for each that opens it and applies entries, in order.
+//! Waking it costs more than a few entries do, so those are applied on the spot while it has nothing to do.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -19,7 +21,26 @@ pub type Slot = Arc<RwLock<Option<Replica>>>;
 struct Worker {
     slot: Slot,
     jobs: mpsc::Sender<IndexJob>,
+    /// The jobs whose outcomes the node has yet to hear.
+    unfinished: Arc<AtomicUsize>,
     thread: JoinHandle<()>,
+}
+
+impl Worker {
+    fn can_be_spared(&self, job: &IndexJob) -> bool {
+        let IndexJob::Apply(runs) = job else { return false };
+        let bytes = runs.iter().map(|(_, _, entries)| entries.len()).sum();
+        let is_prompt = |slot: &Option<Replica>| slot.as_ref().is_some_and(|it| it.applies_promptly(bytes));
+        self.unfinished.load(SeqCst) == 0 && self.slot.try_read().is_some_and(|slot| is_prompt(&slot))
+    }
+}
+
+pub enum Submitted {
+    Queued,
+    /// The node must hear of it before it gives the next job.
+    Done(Input),
+    /// A look-up or a survey, for the caller to run.
+    Returned(Lookup),
 }
 
 pub struct Replicas {
@@ -38,14 +59,16 @@ impl Replicas {
         Self { dir, workers: BTreeMap::new() }
     }
 
-    /// Queues a job, or gives back a look-up or a survey for the caller to run.
-    pub fn submit(&mut self, shared: &Arc<Shared>, shard: ShardId, job: IndexJob) -> Option<Lookup> {
+    pub fn submit(&mut self, shared: &Arc<Shared>, shard: ShardId, job: IndexJob) -> Submitted {
         let worker = self.workers.entry(shard).or_insert_with(|| {
             let ((jobs, queue), slot) = (mpsc::channel(), Slot::default());
             let (shared, dir, theirs) = (shared.clone(), self.dir.join(shard.to_string()), slot.clone());
+            let unfinished = Arc::new(AtomicUsize::new(0));
+            let left = unfinished.clone();
             let work = move || {
                 for job in queue {
                     shared.handle(run(&theirs, &dir, job).map(|outcome| Input::Index(shard, outcome)));
+                    left.fetch_sub(1, SeqCst);
                 }
                 theirs.write().take();
             };
@@ -53,13 +76,16 @@ impl Replicas {
                 .name("plait-index".into())
                 .spawn(work)
                 .expect("a thread can be started");
-            Worker { slot, jobs, thread }
+            Worker { slot, jobs, unfinished, thread }
         });
         if matches!(job, IndexJob::Answer { .. } | IndexJob::Survey { .. }) {
-            return Some(Lookup { shard, slot: worker.slot.clone(), job });
+            return Submitted::Returned(Lookup { shard, slot: worker.slot.clone(), job });
+        } else if worker.can_be_spared(&job) {
+            return Submitted::Done(run_here(shard, &worker.slot, job));
         }
+        worker.unfinished.fetch_add(1, SeqCst);
         drop(worker.jobs.send(job));
-        None
+        Submitted::Queued
     }
 
     pub fn slots(&self) -> Vec<(ShardId, Slot)> {
@@ -87,8 +113,13 @@ impl Lookup {
     }
 
     pub fn run(self) -> Input {
-        Input::Index(self.shard, run(&self.slot, Path::new(""), self.job).unwrap_or(IndexOutcome::Failed))
+        run_here(self.shard, &self.slot, self.job)
     }
+}
+
+/// For a job that neither opens nor closes the replica.
+fn run_here(shard: ShardId, slot: &Slot, job: IndexJob) -> Input {
+    Input::Index(shard, run(slot, Path::new(""), job).unwrap_or(IndexOutcome::Failed))
 }
 
 fn run(slot: &Slot, dir: &Path, job: IndexJob) -> Option<IndexOutcome> {

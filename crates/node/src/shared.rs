@@ -18,7 +18,7 @@ use tokio::sync::{Notify, mpsc};
 
 use crate::audit::AuditLog;
 use crate::outbound::Peers;
-use crate::replicas::{Lookup, Replicas};
+use crate::replicas::{Lookup, Replicas, Submitted};
 use crate::router::Router;
 use crate::shortcut::{AtHand, Shortcuts};
 use crate::threads::Threads;
@@ -223,6 +223,23 @@ impl Shared {
         let mut guard = self.core();
         let core = &mut *guard;
         let (result, mut errands) = (act(core, clocks(self.epoch)), Vec::new());
+        while let done = self.route(core, &mut errands)
+            && !done.is_empty()
+        {
+            done.into_iter().for_each(|input| core.node.handle(clocks(self.epoch), input));
+        }
+        let early = core.node.wake_at() < core.alarm;
+        core.alarm = core.alarm.min(core.node.wake_at());
+        drop(guard);
+        if early {
+            self.due.notify_one();
+        }
+        (result, errands)
+    }
+
+    /// Returns the outcomes of the jobs that were done on the spot.
+    fn route(self: &Arc<Self>, core: &mut Core, errands: &mut Vec<Errand>) -> Vec<Input> {
+        let mut done = Vec::new();
         for output in core.node.outputs() {
             match output {
                 _ if core.stopped => {}
@@ -236,9 +253,11 @@ impl Shared {
                 }
                 Output::Disk(job @ Job::ReadBlocks { .. }) => errands.push(Errand::Read(job)),
                 Output::Disk(job) => drop(self.store.submit(job)),
-                Output::Index(shard, job) => {
-                    errands.extend(core.replicas.submit(self, shard, job).map(Errand::Lookup))
-                }
+                Output::Index(shard, job) => match core.replicas.submit(self, shard, job) {
+                    Submitted::Queued => {}
+                    Submitted::Done(input) => done.push(input),
+                    Submitted::Returned(lookup) => errands.push(Errand::Lookup(lookup)),
+                },
                 Output::Topology(topology) => core.peers.set_topology(topology),
                 Output::Policy(policy) => self.identity.enforce(policy),
                 Output::Audit(audit) => self.audit.record(audit),
@@ -249,12 +268,6 @@ impl Shared {
                 }
             }
         }
-        let early = core.node.wake_at() < core.alarm;
-        core.alarm = core.alarm.min(core.node.wake_at());
-        drop(guard);
-        if early {
-            self.due.notify_one();
-        }
-        (result, errands)
+        done
     }
 }

@@ -18,7 +18,6 @@ use crate::error::Result;
 use crate::key;
 use crate::record::Record;
 use crate::table::{self, Cursor, Frontier};
-use crate::tuning::Tuning;
 use crate::verdict::Judge;
 
 /// The table is written anew once one record in this many is dead. While records keep coming, twice as many must be.

@@ -29,6 +29,11 @@ pub const END: &[u8] = &[0xff];
 /// Rows stepped over before a cursor seeks instead.
 const STEPS: usize = 16;
 
+/// About the memory that rows take in a write buffer.
+fn weight(rows: usize, bytes: usize) -> usize {
+    bytes + 48 * rows
+}
+
 /// Keys and values back to back.
 #[derive(Default)]
 pub struct Rows {
@@ -64,9 +69,8 @@ impl Rows {
         self.starts.len()
     }
 
-    /// About the memory that they take in a write buffer.
     pub fn weight(&self) -> usize {
-        self.bytes.len() + 48 * self.len()
+        weight(self.len(), self.bytes.len())
     }
 
     pub fn get(&self, at: usize) -> Option<(&[u8], &[u8])> {
@@ -100,6 +104,11 @@ pub struct Latest<'a> {
 pub trait Table: Send + Sync {
     /// Adds all of `rows` or none. With them, the table has `lane` up to `to`.
     fn write(&self, rows: &Rows, lane: LaneId, to: Offset) -> Result<()>;
+
+    /// Whether a write of up to so many rows and bytes would neither wait nor reorder what is there.
+    fn is_ready_for(&self, _rows: usize, _bytes: usize) -> bool {
+        true
+    }
 
     /// The rows from `from` up to but not including `to`, at least those written before the call.
     /// `name` is given if all such keys have that name.

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use super::filter::Probe;
 use super::merge::Source;
 use crate::key;
-use crate::table::{MemoryTable, Rows};
+use crate::table::{MemoryTable, Rows, weight};
 
 /// The chunks in a full buffer.
 const CHUNKS: usize = 16;
@@ -40,6 +40,15 @@ impl Buffer {
     /// About the memory that it takes.
     pub fn weight(&self) -> usize {
         self.0.read().weight
+    }
+
+    /// Whether nobody is reading it, and the rows fit in the open chunk and in the map of names.
+    pub fn is_ready_for(&self, rows: usize, bytes: usize, full: usize) -> bool {
+        self.0.try_write().is_some_and(|buffer| {
+            buffer.weight < full
+                && buffer.last_weight + weight(rows, bytes) < full.div_ceil(CHUNKS)
+                && buffer.names.len() + rows <= buffer.names.capacity()
+        })
     }
 
     /// Adds rows to a buffer that weighs less than `full`. Only one thread may call it.

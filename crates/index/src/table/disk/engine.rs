@@ -106,6 +106,10 @@ impl Engine {
         Ok(Latest { rows: Box::new(Merge::new(sources, END)?), elsewhere: Box::new(elsewhere) })
     }
 
+    pub fn is_ready_for(&self, rows: usize, bytes: usize) -> bool {
+        !self.control.is_locked() && self.layers().buffer.is_ready_for(rows, bytes, self.tuning.buffer_bytes)
+    }
+
     pub fn write(&self, rows: &Rows, lane: LaneId, to: Offset) -> Result<()> {
         let mut control = self.control.lock();
         loop {

@@ -21,6 +21,7 @@ use plait_model::{LaneId, Offset};
 use self::engine::Engine;
 use super::{Frontier, Latest, Progress, Rows, Scan, Sieve, Table};
 use crate::error::Result;
+use crate::priority;
 use crate::tuning::Tuning;
 
 pub struct DiskTable {
@@ -40,7 +41,10 @@ impl DiskTable {
 
     fn start(&mut self, name: &str, work: fn(&Engine)) -> Result<()> {
         let engine = self.engine.clone();
-        self.workers.push(thread::Builder::new().name(name.into()).spawn(move || engine.guard(work))?);
+        self.workers.push(thread::Builder::new().name(name.into()).spawn(move || {
+            priority::give_way();
+            engine.guard(work);
+        })?);
         Ok(())
     }
 }
@@ -58,6 +62,10 @@ impl Drop for DiskTable {
 impl Table for DiskTable {
     fn write(&self, rows: &Rows, lane: LaneId, to: Offset) -> Result<()> {
         self.engine.write(rows, lane, to)
+    }
+
+    fn is_ready_for(&self, rows: usize, bytes: usize) -> bool {
+        self.engine.is_ready_for(rows, bytes)
     }
 
     fn scan(&self, from: &[u8], to: &[u8], name: Option<&[u8]>) -> Result<Box<dyn Scan + '_>> {
