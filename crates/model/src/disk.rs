@@ -7,6 +7,7 @@ use bytes::Bytes;
 use crate::access::Policy;
 use crate::batch::{Batch, Outline};
 use crate::retained::Pledged;
+use crate::usage::Judged;
 use crate::{Cut, LaneId, Offset, Ranges, Topology};
 
 /// Pairs a job with its outcome.
@@ -28,7 +29,7 @@ pub struct Recovered {
 #[derive(Debug)]
 pub struct Unnamed {
     pub lane: LaneId,
-    pub ranges: Ranges,
+    pub ranges: Judged,
     /// Data from here on is too young to have been judged.
     pub young: Offset,
     /// More may be about to die, so a file made less than this long ago waits unless nearly all of it is dead.

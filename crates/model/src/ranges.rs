@@ -11,9 +11,9 @@ use crate::Offset;
 pub struct Ranges(Vec<Range<Offset>>);
 
 impl Ranges {
-    /// Quicker than collecting, for many ranges in no order.
+    /// Quicker than collecting, for many ranges in no order or in a few sorted runs.
     pub fn union(mut ranges: Vec<Range<Offset>>) -> Self {
-        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.sort_by_key(|range| range.start);
         ranges.into_iter().collect()
     }
 
@@ -47,6 +47,8 @@ impl Ranges {
     pub fn insert(&mut self, mut new: Range<Offset>) {
         if new.is_empty() {
             return;
+        } else if new.start > self.end() {
+            return self.0.push(new);
         }
         let first = self.0.partition_point(|range| range.end < new.start);
         let last = self.0.partition_point(|range| range.start <= new.end);

@@ -26,7 +26,7 @@ pub async fn each(rig: &Rig<'_>) -> Result<()> {
     let mut options = Options { sites: vec!["arden".into()], ..Options::default() };
     options.settings.retention = Some(rig.window());
     let cluster = rig.cluster(&options)?;
-    let (site, small, tiny) = (cluster.site("arden")?, rig.shrunk(500_000), rig.shrunk(10_000_000));
+    let (site, small, tiny) = (cluster.site("arden")?, rig.shrunk(500_000), rig.shrunk(5_000_000));
     site.fill(Files::SMALL, 0..small, 16).await?;
     site.fill(Files::TINY, 0..tiny, 24).await?;
     sleep(rig.time()).await;
@@ -36,8 +36,8 @@ pub async fn each(rig: &Rig<'_>) -> Result<()> {
     // Every file of the lanes with 4 KiB files is rewritten, and the index is pruned in one merge.
     let (session, window_ends) = (site.connect().await?, Instant::now() + rig.window());
     let lanes = lane_bytes(&cluster)? - small * Files::SMALL.size as u64 * 9 / 10;
-    for (files, count, step) in [(Files::SMALL, small, 2), (Files::TINY, tiny, 5)] {
-        for numbers in Vec::from_iter((1..count).step_by(step)).chunks(4096) {
+    for (files, count) in [(Files::SMALL, small), (Files::TINY, tiny)] {
+        for numbers in Vec::from_iter((1..count).step_by(2)).chunks(4096) {
             churn::delete(&session, files, numbers).await?;
         }
     }

@@ -168,6 +168,7 @@ impl Census {
         let mut cursor = Cursor::name(inquiry.table, name)?;
         // A record above supersedes, and is in the floor; one above is a rename, which can uncover bytes.
         let (mut is_covered, mut is_renamed) = (false, false);
+        let mut awaited = Vec::new();
         while let Some((key, value)) = cursor.row() {
             if let Some((record, position)) = Record::in_row(key, value)? {
                 let matters = judge.matters(name, &record, position);
@@ -179,15 +180,20 @@ impl Census {
                     }
                 })?;
                 self.dead += usize::from(!matters);
+                let supersedes = suspects::supersedes(&record.change);
                 if floor.contains(position) {
-                    is_covered |= suspects::supersedes(&record.change);
-                } else if is_covered {
-                    self.suspects.add(name, position, floor);
+                    is_covered |= supersedes;
+                } else if supersedes || is_covered {
+                    awaited.push(position);
                 }
                 is_renamed |= matches!(record.change, Change::MovedAway(_));
             }
             cursor.advance()?;
         }
+        // These may have come first, when nothing made them suspects. The floor passes a log's lowest first.
+        awaited.sort_unstable_by_key(|position| (position.lane, position.log, position.end));
+        awaited.dedup_by(|higher, lowest| higher.same_log(lowest));
+        awaited.into_iter().for_each(|position| self.suspects.add(name, position, floor));
         Ok(())
     }
 }

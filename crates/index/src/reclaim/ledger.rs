@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use plait_model::usage::{Region, Survey, Usage};
+use plait_model::usage::{Listed, Region, Survey, Usage};
 use plait_model::{Block, Offset, Ranges};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -83,7 +83,7 @@ impl Ledger {
     /// Lists up to `room` blocks in the `listed` regions.
     pub fn survey(&mut self, listed: &BTreeSet<Region>, mut room: usize) -> Result<Survey> {
         self.entries.check()?;
-        let unused = |&region| (region, Usage { bytes: 0, ranges: Some(Ranges::default()) });
+        let unused = |&region| (region, Usage { bytes: 0, ranges: Some(Listed::new(&Ranges::default())) });
         let mut survey: Survey = listed.iter().map(unused).collect();
         for (&region, count) in &mut self.counts {
             let (is_listed, mut ranges) = (listed.contains(&region), None);
@@ -93,7 +93,7 @@ impl Ledger {
                     Count { bytes: blocks.iter().map(|block| block.end - block.start).sum(), revised: 0 };
                 if is_listed && blocks.len() <= room {
                     room -= blocks.len();
-                    ranges = Some(Ranges::union(blocks));
+                    ranges = Some(Listed::new(&Ranges::union(blocks)));
                 }
             }
             if count.bytes > 0 {

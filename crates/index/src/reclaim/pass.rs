@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use plait_model::usage::{Region, Survey, Usage};
+use plait_model::usage::{Listed, Region, Survey, Usage};
 use plait_model::{Block, Offset, Ranges, codec};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -89,7 +89,10 @@ impl Pass {
     }
 
     pub fn into_survey(self) -> Survey {
-        let usage = |Count { bytes, blocks }| Usage { bytes, ranges: blocks.map(Ranges::union) };
+        let usage = |Count { bytes, blocks }| Usage {
+            bytes,
+            ranges: blocks.map(|blocks| Listed::new(&Ranges::union(blocks))),
+        };
         self.regions.into_iter().map(|(region, count)| (region, usage(count))).collect()
     }
 }

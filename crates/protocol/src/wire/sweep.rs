@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use plait_model::usage::{Region, Survey, Usage};
-use plait_model::{LaneId, Ranges, Retained, ShardId};
+use plait_model::usage::{Listed, Region, Survey, Usage};
+use plait_model::{LaneId, Retained, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// The same for every shard, and repeated until each has answered.
@@ -40,12 +40,10 @@ pub enum Finding {
 impl Sweep {
     /// About how many bytes it holds in a queue.
     pub fn weight(&self) -> usize {
-        let entries = |usage: &Usage| 1 + usage.ranges.iter().flat_map(Ranges::iter).count();
-        16 * match self {
-            Sweep::Ask(_, question) => question.retained.floor.entries() + question.lanes.len(),
-            Sweep::Answer { finding: Finding::Found { survey, .. }, .. } => {
-                survey.values().map(entries).sum()
-            }
+        let bytes = |usage: &Usage| 16 + usage.ranges.as_ref().map_or(0, Listed::bytes);
+        match self {
+            Sweep::Ask(_, question) => 16 * (question.retained.floor.entries() + question.lanes.len()),
+            Sweep::Answer { finding: Finding::Found { survey, .. }, .. } => survey.values().map(bytes).sum(),
             Sweep::Answer { .. } => 0,
         }
     }

@@ -157,6 +157,7 @@ impl Disk {
 
     /// Frees every byte that it may, however few, so that a wrong verdict shows.
     fn free(&mut self, Unnamed { lane, ranges, .. }: Unnamed) {
+        let ranges = ranges.unused();
         let batches = self.batches.range_mut((lane, 0)..(lane, ranges.end()));
         for (_, batch) in batches.filter(|(place, _)| !self.rotten.contains(place)) {
             let had = batch.remains();

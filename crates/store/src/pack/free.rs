@@ -79,7 +79,7 @@ pub fn submit(disk: &Arc<Disk>, id: JobId, lanes: Vec<Unnamed>) {
         let (disk, mut put_off) = (&shared, Vec::new());
         for unnamed in &lanes {
             if let Some(lane) = &disk.lane(unnamed.lane) {
-                let left = Freeing { disk, lane, unnamed }.run();
+                let left = Freeing { disk, lane, unnamed, unused: unnamed.ranges.unused() }.run();
                 put_off.extend(left.into_iter().map(|range| (lane.id, range)));
             }
         }
@@ -93,6 +93,7 @@ struct Freeing<'a> {
     disk: &'a Arc<Disk>,
     lane: &'a Lane,
     unnamed: &'a Unnamed,
+    unused: Ranges,
 }
 
 impl Freeing<'_> {
@@ -154,7 +155,7 @@ impl Freeing<'_> {
     }
 
     fn unnamed_in(&self, range: Range<Offset>) -> u64 {
-        self.unnamed.ranges.bytes_within(range)
+        self.unused.bytes_within(range)
     }
 
     fn weigh_segment(&self, segment: Arc<Segment>) -> Chain {
@@ -242,7 +243,7 @@ impl Freeing<'_> {
         while writer.end() < end {
             let began = Instant::now();
             let outlines = self.outlines(&(writer.end()..end))?;
-            let is_dead = |outline: &Outline| self.unnamed.ranges.covers(&outline.header.data());
+            let is_dead = |outline: &Outline| self.unused.covers(&outline.header.data());
             for alike in outlines.chunk_by(|a, b| is_dead(a) == is_dead(b)) {
                 if is_dead(&alike[0]) {
                     alike.iter().try_for_each(|outline| writer.push(outline, &Remains::default()))?;
@@ -265,7 +266,7 @@ impl Freeing<'_> {
                 return Err(Stop::Interrupted);
             }
             for batch in batches {
-                writer.push(&batch.outline(), &batch.remains().without(&self.unnamed.ranges))?;
+                writer.push(&batch.outline(), &batch.remains().without(&self.unused))?;
             }
         }
         Ok(())

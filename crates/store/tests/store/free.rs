@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use plait_model::batch::Batch;
 use plait_model::disk::{Job, Outcome, Unnamed};
+use plait_model::usage::Judged;
 use plait_model::{Offset, Ranges};
 use plait_store::Options;
 use rand::prelude::*;
@@ -20,7 +21,12 @@ const BLOCK: usize = 4000;
 const SEGMENT: u64 = 1 << 20;
 
 fn unnamed(ranges: Ranges, young: Offset) -> Unnamed {
-    Unnamed { lane: LANE, ranges, young, patience: Duration::ZERO }
+    Unnamed {
+        lane: LANE,
+        ranges: Judged(ranges.iter().map(|range| (range, Vec::new())).collect()),
+        young,
+        patience: Duration::ZERO,
+    }
 }
 
 impl Rig {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::disk::{Job, JobId, Unnamed};
-use plait_model::usage::{Region, Survey};
-use plait_model::{LaneId, NodeId, Offset, Ranges, Retained, ShardId};
+use plait_model::usage::{Judged, Listed, Region, Survey};
+use plait_model::{LaneId, NodeId, Offset, Retained, ShardId};
 
 use super::{differ, interval};
 use crate::node::context::Context;
@@ -42,7 +42,7 @@ struct Tally {
     held: u64,
     used: u64,
     /// `None` if a shard has blocks that it did not list.
-    blocks: Option<Vec<Range<Offset>>>,
+    blocks: Option<Vec<Listed>>,
 }
 
 struct Asking {
@@ -154,10 +154,9 @@ impl Sweeper {
             };
             self.settled.insert(region, Settled { held, used, at: cx.now });
             let (lane, young) = (region.lane, question.retained.floor.upto(region.lane));
-            let new = || Unnamed { lane, ranges: Ranges::default(), young, patience };
+            let new = || Unnamed { lane, ranges: Judged::default(), young, patience };
             let mut unnamed = lanes.pop_if(|last| last.lane == lane).unwrap_or_else(new);
-            let gaps = Ranges::union(blocks).gaps(region.range().start..region.range().end.min(young));
-            gaps.iter().for_each(|range| unnamed.ranges.insert(range));
+            unnamed.ranges.0.push((region.range().start..region.range().end.min(young), blocks));
             lanes.push(unnamed);
         }
         if !lanes.is_empty() {
@@ -185,7 +184,7 @@ impl Asking {
             let Some(tally) = self.tallies.get_mut(&region) else { continue };
             tally.used += usage.bytes;
             match (&mut tally.blocks, usage.ranges) {
-                (Some(blocks), Some(ranges)) => blocks.extend(ranges.iter()),
+                (Some(blocks), Some(ranges)) => blocks.push(ranges),
                 (blocks, _) => *blocks = None,
             }
         }
