@@ -5,16 +5,20 @@
 
 use std::ops::Range;
 
+use plait_model::retained::Kept;
 use plait_model::topology::Lost;
-use plait_model::{Change, Cut, Offset, OrderKey, Position, Ranges, Retained};
+use plait_model::{Change, Cut, LaneId, Offset, OrderKey, Position, Ranges, Retained};
+use rustc_hash::FxHashMap;
 
 use crate::fold::{self, Mask};
 use crate::key;
 use crate::record::{self, Record};
 
+const MOST_PUT_OFF: usize = 16;
+
 /// One path as one cut shows it, on the way down its records.
-struct Descent<'a> {
-    cut: &'a Cut,
+#[derive(Default)]
+struct Descent {
     /// Nothing at or below this key applies, apart from copies of the `last` record.
     base: Option<OrderKey>,
     mask: Mask,
@@ -24,11 +28,7 @@ struct Descent<'a> {
     decided: Ranges,
 }
 
-impl<'a> Descent<'a> {
-    fn new(cut: &'a Cut) -> Self {
-        Self { cut, base: None, mask: Mask::default(), last: None, decided: Ranges::default() }
-    }
-
+impl Descent {
     fn applies(&mut self, record @ Record { key, change, .. }: &Record) -> bool {
         match self.last.take() {
             Some(last @ (copy, applies, _)) if copy == *key => {
@@ -57,15 +57,36 @@ impl<'a> Descent<'a> {
     }
 }
 
+/// The kept cuts, and how far each takes the lanes that have been asked about.
+struct Snapshots<'a> {
+    kept: &'a [Kept],
+    /// Every log is in the cut up to the first offset, and none beyond the second.
+    reaches: FxHashMap<LaneId, Vec<(Offset, Offset)>>,
+}
+
+impl Snapshots<'_> {
+    /// Tells, by its number, whether a kept cut has `position`.
+    fn having(&mut self, position @ Position { lane, end, .. }: Position) -> impl Fn(usize) -> bool {
+        let kept = self.kept;
+        let reach = |kept: &Kept| kept.cut.lanes.get(&lane).map_or((0, 0), |it| (it.lowest(), it.upto));
+        let reaches = self.reaches.entry(lane).or_insert_with(|| kept.iter().map(reach).collect());
+        move |at| end <= reaches[at].0 || (end <= reaches[at].1 && kept[at].cut.contains(position))
+    }
+}
+
 /// Judges records against what a cluster retains.
 pub struct Judge<'a> {
-    retained: &'a Retained,
+    floor: &'a Cut,
+    snapshots: Snapshots<'a>,
     lost: &'a [Lost],
     name: Vec<u8>,
-    /// The floor, and then the cuts that are kept of the path's container.
-    descents: Vec<Descent<'a>>,
-    /// The descents in which the record judged last applies.
-    applying: Vec<usize>,
+    at_floor: Descent,
+    /// By the numbers of the cuts that are kept of the path's container, once the floor has left some doubt.
+    at_kept: Option<Vec<(usize, Descent)>>,
+    /// The path's records until then.
+    put_off: Vec<(Record, Position)>,
+    /// Whether the record judged last applies at the floor, and the places in `at_kept` where it does.
+    applying: (bool, Vec<usize>),
     /// That record is above the floor, so views to come may show any of it.
     is_open: bool,
     /// A rename above the floor may carry off an overwrite, and leave behind the write under it.
@@ -74,32 +95,64 @@ pub struct Judge<'a> {
 
 impl<'a> Judge<'a> {
     pub fn new(retained: &'a Retained, lost: &'a [Lost]) -> Self {
-        let (name, descents, applying) = Default::default();
-        Self { retained, lost, name, descents, applying, is_open: true, may_uncover: false }
+        let (name, at_floor, at_kept, put_off, applying) = Default::default();
+        let (floor, snapshots) =
+            (&*retained.floor, Snapshots { kept: &retained.kept, reaches: FxHashMap::default() });
+        Self {
+            floor,
+            snapshots,
+            lost,
+            name,
+            at_floor,
+            at_kept,
+            put_off,
+            applying,
+            is_open: true,
+            may_uncover: false,
+        }
     }
 
     /// Whether the next record, which is a copy of `record` at `position`, still matters.
     pub fn matters(&mut self, name: &[u8], record: &Record, position: Position) -> bool {
         if self.name != name {
             name.clone_into(&mut self.name);
-            let Retained { floor, kept, .. } = self.retained;
-            let kept =
-                kept.iter().filter(|kept| kept.container.as_str().as_bytes() == key::container_of(name));
-            self.descents.clear();
-            self.descents
-                .extend([floor].into_iter().chain(kept.map(|kept| &kept.cut)).map(|cut| Descent::new(cut)));
-            self.may_uncover = false;
+            (self.at_floor, self.at_kept, self.may_uncover) = Default::default();
+            self.put_off.clear();
         }
         let is_lost = record::is_lost(self.lost, position);
-        self.is_open = is_lost || !self.retained.floor.contains(position);
+        self.is_open = is_lost || !self.floor.contains(position);
         self.may_uncover |= self.is_open && matches!(record.change, Change::MovedAway(_));
-        self.applying.clear();
-        for (at, descent) in self.descents.iter_mut().enumerate() {
-            if !is_lost && descent.cut.contains(position) && descent.applies(record) {
-                self.applying.push(at);
-            }
+        self.applying.0 = !self.is_open && self.at_floor.applies(record);
+        self.applying.1.clear();
+        if !is_lost && !self.snapshots.kept.is_empty() {
+            self.consult_snapshots(name, record, position);
         }
-        self.is_open || !self.applying.is_empty()
+        self.is_open || self.applying.0 || !self.applying.1.is_empty()
+    }
+
+    /// Most paths never need them, because all of each record is shown at the floor or is above it.
+    fn consult_snapshots(&mut self, name: &[u8], record: &Record, position: Position) {
+        let is_shown = self.is_open || (self.applying.0 && self.at_floor.decided.is_empty());
+        if is_shown && self.at_kept.is_none() && self.put_off.len() < MOST_PUT_OFF {
+            return self.put_off.push((record.clone(), position));
+        }
+        let container = key::container_of(name);
+        let ours = (0..)
+            .zip(self.snapshots.kept)
+            .filter(|(_, kept)| kept.container.as_str().as_bytes() == container);
+        let descents =
+            self.at_kept.get_or_insert_with(|| ours.map(|(at, _)| (at, Descent::default())).collect());
+        for (record, position) in
+            self.put_off.iter().map(|(record, at)| (record, *at)).chain([(record, position)])
+        {
+            let has = self.snapshots.having(position);
+            let applies = |(place, (at, descent)): (_, &mut (_, Descent))| {
+                (has(*at) && descent.applies(record)).then_some(place)
+            };
+            self.applying.1.clear();
+            self.applying.1.extend(descents.iter_mut().enumerate().filter_map(applies));
+        }
+        self.put_off.clear();
     }
 
     /// Whether some view may show any of these bytes of the operation that was judged last.
@@ -111,8 +164,8 @@ impl<'a> Judge<'a> {
             // A record that arrives late can move an append anywhere.
             _ => 0..u64::MAX,
         };
-        self.is_open
-            || self.may_uncover
-            || self.applying.iter().any(|&at| !self.descents[at].decided.covers(&in_file))
+        let kept = self.at_kept.iter().flat_map(|descents| self.applying.1.iter().map(|&at| &descents[at].1));
+        let mut applying = self.applying.0.then_some(&self.at_floor).into_iter().chain(kept);
+        self.is_open || self.may_uncover || applying.any(|descent| !descent.decided.covers(&in_file))
     }
 }

@@ -156,15 +156,16 @@ impl Census {
         if self.suspects.due.len() > most {
             let Some(left) = self.look_ups.checked_sub(self.suspects.due.len()) else { return Ok(false) };
             self.look_ups = left;
+            let mut judge = Judge::new(inquiry.retained, inquiry.lost);
             std::mem::take(&mut self.suspects.due)
                 .iter()
-                .try_for_each(|name| self.judge_again(inquiry, name))?;
+                .try_for_each(|name| self.judge_again(inquiry, &mut judge, name))?;
         }
         Ok(true)
     }
 
-    fn judge_again(&mut self, inquiry: &Inquiry, name: &[u8]) -> Result<()> {
-        let (mut judge, floor) = (Judge::new(inquiry.retained, inquiry.lost), &inquiry.retained.floor);
+    fn judge_again(&mut self, inquiry: &Inquiry, judge: &mut Judge, name: &[u8]) -> Result<()> {
+        let floor = &inquiry.retained.floor;
         let mut cursor = Cursor::name(inquiry.table, name)?;
         // A record above supersedes, and is in the floor; one above is a rename, which can uncover bytes.
         let (mut is_covered, mut is_renamed) = (false, false);
