@@ -8,7 +8,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 use crate::path::NameError;
 use crate::query::Stat;
 use crate::retained::Kept;
-use crate::{Attrs, Change, Container, Cut, OrderKey, Path, View, limits};
+use crate::{Attrs, Change, Container, Cut, Meta, OrderKey, Path, View, limits};
 
 const CUT: &str = "cut";
 const LONGEST_NAME: usize = 128;
@@ -55,6 +55,11 @@ impl Snapshot {
         Ok(Change::Put { attrs: Attrs { meta, ..Attrs::default() }, pieces: Vec::new() })
     }
 
+    /// The cut that a record with this metadata names.
+    pub fn cut_in(meta: &Meta) -> Option<Arc<Cut>> {
+        Some(meta.get(CUT)?.parse::<View>().ok()?.cut)
+    }
+
     /// The snapshots that these records name, oldest first.
     pub fn of_records(records: impl IntoIterator<Item = Stat>) -> Vec<Snapshot> {
         let mut all: Vec<_> = records.into_iter().filter_map(Self::of_record).collect();
@@ -74,7 +79,7 @@ impl Snapshot {
             container: container.try_into().ok()?,
             name: rest.split_once('/')?.0.into(),
             created: stat.last?,
-            cut: stat.meta.get(CUT)?.parse::<View>().ok()?.cut,
+            cut: Self::cut_in(&stat.meta)?,
             record: stat.path,
         })
     }

@@ -12,6 +12,7 @@ use std::ops::Range;
 use plait_model::batch::Outline;
 use plait_model::disk::{Job, JobId};
 use plait_model::retained::Evidence;
+use plait_model::snapshot::Snapshot;
 use plait_model::{Change, Container, Cut, LaneId, Offset, Piece, Ranges, codec};
 
 use crate::node::context::Context;
@@ -165,16 +166,18 @@ fn disown(cx: &mut Context, lane: LaneId, bounds: Range<Offset>) {
     suspects.remove(bounds);
 }
 
-/// Whether the batch has a snapshot, or a record that names data below `bar`.
+/// Whether the batch has a record that names data below `bar`, or a snapshot that lacks some of that.
 pub fn leans_below(outline: &Outline, bar: &Cut) -> bool {
     let Ok(index) = outline.decode() else { return true };
     let snapshots = Container::snapshots();
     let mut records = index.chunks.iter().flat_map(|chunk| chunk.records.iter().map(move |it| (chunk, it)));
     records.any(|(chunk, record)| match codec::decode(record.change, "change") {
-        Ok(Change::Delete) => false,
-        Ok(change) if chunk.container != snapshots.as_str() => {
+        Ok(Change::Put { attrs, .. }) if chunk.container == snapshots.as_str() => {
+            Snapshot::cut_in(&attrs.meta).is_some_and(|cut| !cut.covers(bar))
+        }
+        Ok(change) => {
             change.pieces().iter().filter_map(Piece::block).any(|block| block.offset < bar.upto(block.lane))
         }
-        _ => true,
+        Err(_) => true,
     })
 }
