@@ -7,6 +7,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
+use crate::layered::Layered;
+use crate::patched::Patched;
 use crate::{LaneId, LogId, Offset, Position, Time};
 
 /// How far a cut takes the logs of one lane: to `upto`, but for those held back at a lower offset.
@@ -65,9 +67,9 @@ pub struct CutName {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
     /// A lane that is absent is at offset zero, unless it is retired.
-    pub lanes: BTreeMap<LaneId, LaneCut>,
+    pub lanes: Layered<LaneId, LaneCut>,
     /// The last round of each term that this cut covers.
-    pub terms: BTreeMap<u64, u64>,
+    pub terms: Layered<u64, u64>,
     /// No record in the cut has a later time.
     pub time: Time,
     /// In a cut that a session holds, a hash of the lanes that are left out because they are no further
@@ -100,7 +102,8 @@ impl Cut {
     /// Whether every record of `other` is in this cut.
     pub fn covers(&self, other: &Cut) -> bool {
         let nothing = LaneCut::default();
-        other.lanes.iter().all(|(lane, theirs)| self.lanes.get(lane).unwrap_or(&nothing).covers(theirs))
+        let mut differing = other.lanes.differing(&self.lanes);
+        differing.all(|(lane, theirs)| self.lanes.get(lane).unwrap_or(&nothing).covers(theirs))
     }
 
     pub fn satisfies(&self, deps: &Deps) -> bool {
@@ -109,10 +112,11 @@ impl Cut {
     }
 
     pub fn join(&mut self, other: &Cut) {
-        for (&lane, theirs) in &other.lanes {
+        let change = other.change_from(self);
+        for (&lane, theirs) in &change.lanes {
             self.lanes.entry(lane).or_default().join(theirs);
         }
-        for (&term, &round) in &other.terms {
+        for (&term, &round) in &change.terms {
             let ours = self.terms.entry(term).or_default();
             *ours = round.max(*ours);
         }
@@ -122,35 +126,46 @@ impl Cut {
 
     /// Keeps only the records that `other` has too.
     pub fn meet(&mut self, other: &Cut) {
-        self.lanes.retain(|lane, ours| other.lanes.get(lane).map(|theirs| ours.meet(theirs)).is_some());
-        self.terms
-            .retain(|term, ours| other.terms.get(term).map(|&theirs| *ours = theirs.min(*ours)).is_some());
+        let change = self.change_from(other);
+        for &lane in change.lanes.keys() {
+            match other.lanes.get(&lane) {
+                Some(theirs) => self.lanes.entry(lane).or_default().meet(theirs),
+                None => self.lanes.remove(&lane),
+            }
+        }
+        for (&term, &ours) in &change.terms {
+            match other.terms.get(&term) {
+                Some(&theirs) => self.terms.insert(term, theirs.min(ours)),
+                None => self.terms.remove(&term),
+            }
+        }
         self.time = self.time.min(other.time);
         self.retired = self.retired.min(other.retired);
     }
 
     /// Whether it takes every lane as far as `other` does, whatever logs either holds back.
     pub fn reaches(&self, other: &Cut) -> bool {
-        other.lanes.iter().all(|(&lane, theirs)| self.upto(lane) >= theirs.upto)
+        other.lanes.differing(&self.lanes).all(|(&lane, theirs)| self.upto(lane) >= theirs.upto)
     }
 
-    /// The entries that differ from `base`, which this cut covers. They are not a closed cut alone:
-    /// joined with `base`, and only with it, they give this cut back.
+    /// The entries that differ from `base`. They are not a closed cut alone. If this cut covers
+    /// `base`, then joined with that, and only with it, they give this cut back.
     pub fn change_from(&self, base: &Cut) -> Cut {
-        fn differing<K: Ord + Copy, V: PartialEq + Clone>(
-            new: &BTreeMap<K, V>,
-            old: &BTreeMap<K, V>,
-        ) -> BTreeMap<K, V> {
-            new.iter()
-                .filter(|(key, value)| old.get(key) != Some(value))
-                .map(|(k, v)| (*k, v.clone()))
-                .collect()
-        }
         Cut {
-            lanes: differing(&self.lanes, &base.lanes),
-            terms: differing(&self.terms, &base.terms),
+            lanes: self.lanes.differing(&base.lanes).map(|(&lane, cut)| (lane, cut.clone())).collect(),
+            terms: self.terms.differing(&base.terms).map(|(&term, &round)| (term, round)).collect(),
             ..*self
         }
+    }
+
+    /// The same cut, in a form that others can share.
+    pub fn shared(&self) -> Cut {
+        Cut { lanes: self.lanes.shared(), terms: self.terms.shared(), ..*self }
+    }
+
+    /// The same cut, holding only what differs from `shared`.
+    pub fn resting_on(&self, shared: &Cut) -> Cut {
+        Patched::new(self.clone(), shared).open(shared)
     }
 }
 

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
+use crate::layered::Layered;
 use crate::{Container, Cut, LaneCut, LaneId, Offset, Ranges, View, codec};
 
 /// A cut of one container that a snapshot names.
@@ -73,21 +74,23 @@ impl Pledge {
     /// Every node's bar covers every floor. So for as long as the cut covers a node's bar, those lanes are
     /// the same there, and that node can restore them.
     pub fn abridge(&self, cut: &Cut) -> Cut {
-        let floor = Some(&self.retained.floor.lanes).filter(|_| cut.covers(&self.bar));
-        let is_retired =
-            |(lane, reach): &(LaneId, LaneCut)| floor.is_some_and(|it| it.get(lane) == Some(reach));
-        let (retired, lanes) = cut.lanes.clone().into_iter().partition(is_retired);
+        if !cut.covers(&self.bar) {
+            return Cut { retired: 0, ..cut.clone() };
+        }
+        let moved = cut.lanes.differing(&self.retained.floor.lanes);
+        let lanes: Layered<_, _> = moved.map(|(&lane, reach)| (lane, reach.clone())).collect();
+        let mut retired = cut.lanes.clone();
+        lanes.keys().for_each(|lane| retired.remove(lane));
         Cut { lanes, terms: cut.terms.clone(), time: cut.time, retired: hash(&retired) }
     }
 
     /// The inverse of [`Self::abridge`]; `None` if the bar has passed the cut.
     pub fn restore(&self, cut: &Cut) -> Option<Cut> {
-        let mut retired = self.bar.lanes.clone();
-        retired.retain(|lane, _| !cut.lanes.contains_key(lane));
-        (hash(&retired) == cut.retired).then(|| {
-            let mut whole = Cut { retired: 0, ..cut.clone() };
-            whole.lanes.append(&mut retired);
-            whole
+        let mut lanes = self.bar.lanes.clone();
+        cut.lanes.keys().for_each(|lane| lanes.remove(lane));
+        (hash(&lanes) == cut.retired).then(|| {
+            cut.lanes.iter().for_each(|(&lane, reach)| lanes.insert(lane, reach.clone()));
+            Cut { lanes, terms: cut.terms.clone(), time: cut.time, retired: 0 }
         })
     }
 }
@@ -118,7 +121,7 @@ pub struct Pledged {
     pub evidence: Option<Evidence>,
 }
 
-fn hash(lanes: &BTreeMap<LaneId, LaneCut>) -> u64 {
+fn hash(lanes: &Layered<LaneId, LaneCut>) -> u64 {
     if lanes.is_empty() { 0 } else { xxhash_rust::xxh3::xxh3_64(&codec::encode(lanes)) | 1 }
 }
 
@@ -156,8 +159,10 @@ impl Claim {
     /// Lowers `floor` as far as it takes to be allowed.
     pub fn lower(&self, floor: &mut Cut) {
         self.cut.iter().for_each(|cut| floor.meet(cut));
-        for (lane, &upto) in &self.staged {
-            floor.lanes.get_mut(lane).into_iter().for_each(|it| it.meet(&LaneCut::at(upto)));
+        for (&lane, &upto) in &self.staged {
+            if floor.lanes.contains_key(&lane) {
+                floor.lanes.entry(lane).or_default().meet(&LaneCut::at(upto));
+            }
         }
     }
 }

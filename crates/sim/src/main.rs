@@ -5,7 +5,7 @@ use std::panic;
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::{Parser, value_parser};
 use plait_sim::{Record, Tally, Trace, random, scale};
@@ -43,6 +43,12 @@ enum Command {
         /// Simulated seconds to measure
         #[arg(long, default_value_t = 3, value_parser = value_parser!(u64).range(1..600))]
         seconds: u64,
+        /// Restarts of nodes that the cluster has been through
+        #[arg(long, default_value_t = 0)]
+        restarts: u32,
+        /// The retention window, in seconds
+        #[arg(long, default_value_t = 600, value_parser = value_parser!(u64).range(1..))]
+        retention: u64,
     },
 }
 
@@ -99,8 +105,9 @@ fn main() -> ExitCode {
             return run_seeds(from..from.saturating_add(count), threads, most_failures);
         }
         Command::Replay { seed } => drop(random::run(seed, Trace::Print)),
-        Command::Scale { nodes, shards, rate, seconds } => {
-            let plan = scale::Plan { nodes, shards, writes_per_s: rate, seconds };
+        Command::Scale { nodes, shards, rate, seconds, restarts, retention } => {
+            let retention = Duration::from_secs(retention);
+            let plan = scale::Plan { nodes, shards, writes_per_s: rate, seconds, restarts, retention };
             print!("{}", scale::run(plan));
         }
     }

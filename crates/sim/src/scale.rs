@@ -21,14 +21,23 @@ pub struct Plan {
     pub writes_per_s: u32,
     /// How long to measure, after the cluster has started up.
     pub seconds: u64,
+    /// That the cluster has been through.
+    pub restarts: u32,
+    pub retention: Duration,
 }
 
 /// Gives a table of each node's load, in Markdown.
 pub fn run(plan: Plan) -> String {
-    let shapes = [2, 1, 0].map(|extra| Shape { shards: plan.shards, ..Shape::of((plan.nodes + extra) / 3) });
+    let (shards, retention) = (plan.shards, plan.retention);
+    let shapes = [2, 1, 0].map(|extra| Shape { shards, retention, ..Shape::of((plan.nodes + extra) / 3) });
     let table = Rc::new(Cell::new(String::new()));
     let result = table.clone();
     Sim::run(0, &shapes, Trace::Off, async move |sim| {
+        if plan.restarts > 0 {
+            sim.world().age(plan.restarts as usize);
+            // The index has yet to read those lanes.
+            sim.sleep(ms(3000 + u64::from(plan.restarts) / 2)).await;
+        }
         let nodes = sim.world().nodes();
         let open = async |&node| {
             sim.insist("a session", async || sim.open(node).await.map_err(|e| e.to_string())).await

@@ -1,6 +1,8 @@
 //! One value, replaced atomically: two preallocated slot files, overwritten in turn.
 //!
 //! A slot holds a little-endian `u32` length, then `codec::wrap` of a sequence number and the value.
+//! After a large value may come a second such record, which stands for a later value: it gives that one's
+//! cuts as their differences from the first cut before it, so that a save need not repeat all finished lanes.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -9,6 +11,7 @@ use std::{os::unix::fs::FileExt, path::Path, sync::Arc};
 use parking_lot::Mutex;
 use plait_model::access::Policy;
 use plait_model::disk::{Outcome, Recovered};
+use plait_model::patched::{HasCuts, Patched};
 use plait_model::{Cut, Topology, codec, retained::Pledged};
 use rustix::fs::{Advice, fadvise};
 use serde::{Serialize, de::DeserializeOwned};
@@ -19,9 +22,13 @@ use crate::pool::Inbox;
 
 const FIRST_SIZE: usize = 256 << 10;
 const PAGE: usize = 4096;
+/// A smaller value is always written whole.
+const PATCH_FROM: usize = 4 * PAGE;
+/// And a larger one once its patches have come to this many times its size, since they only grow.
+const PATCHES_PER_WHOLE: usize = 16;
 
 /// What a register can hold.
-pub trait Stored: Serialize + DeserializeOwned {
+pub trait Stored: Serialize + DeserializeOwned + HasCuts + Clone {
     const VERSION: u8;
 
     /// Reads a slot of an earlier version.
@@ -99,6 +106,45 @@ struct Slots {
 struct Slot {
     file: File,
     size: usize,
+    whole: Option<Whole>,
+}
+
+/// A slot's first record, if this process wrote it and it is worth patching.
+struct Whole {
+    sequence: u64,
+    cut: Cut,
+    len: usize,
+    /// The bytes of its patches so far.
+    patched: usize,
+}
+
+fn first_cut(value: &(impl HasCuts + Clone)) -> Option<Cut> {
+    let mut first = None;
+    value.clone().each_cut(&mut |cut| _ = first.get_or_insert_with(|| cut.clone()));
+    first
+}
+
+fn record<T: Stored>(contents: &impl Serialize) -> Vec<u8> {
+    let body = codec::wrap(T::VERSION, contents);
+    [&(body.len() as u32).to_le_bytes(), &body[..]].concat()
+}
+
+/// The body of the record at the front of `bytes`, and what follows it.
+fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (len, rest) = bytes.split_first_chunk()?;
+    rest.split_at_checked(u32::from_le_bytes(*len) as usize)
+}
+
+/// A slot's newest value, with its sequence number.
+fn parse<T: Stored>(bytes: &[u8]) -> Option<(u64, T)> {
+    let (first, rest) = split_record(bytes)?;
+    let (sequence, value): (u64, T) =
+        codec::unwrap(T::VERSION, first, "slot").ok().or_else(|| T::from_older(first))?;
+    let later = split_record(rest).and_then(|(second, _)| {
+        let (later, of, patched): (u64, u64, Patched<T>) = codec::unwrap(T::VERSION, second, "patch").ok()?;
+        Some((later, patched.open(&first_cut(&value).filter(|_| of == sequence)?)))
+    });
+    later.or(Some((sequence, value)))
 }
 
 impl<T: Stored> Register<T> {
@@ -118,13 +164,22 @@ impl<T: Stored> Register<T> {
     pub fn store(&self, value: &T) -> Result<(), Fault> {
         let mut slots = self.slots.lock();
         slots.sequence += 1;
-        let body = codec::wrap(T::VERSION, &(slots.sequence, value));
-        let record = [&(body.len() as u32).to_le_bytes(), &body[..]].concat();
-        let slot = &mut slots.pair[0];
-        slot.make_room(record.len()).map_err(Fault::of_write)?;
-        slot.file.write_all_at(&record, 0).map_err(Fault::of_write)?;
-        slot.size = slot.size.max(record.len());
-        slot.file.sync_data().map_err(Fault::of_sync)?;
+        let (sequence, slot) = (slots.sequence, &mut slots.pair[0]);
+        let patch = slot.whole.take().and_then(|whole| {
+            let patch = record::<T>(&(sequence, whole.sequence, Patched::new(value.clone(), &whole.cut)));
+            let patched = whole.patched + patch.len().max(PAGE);
+            (patch.len() < whole.len / 2 && patched < whole.len * PATCHES_PER_WHOLE)
+                .then_some((patch, Whole { patched, ..whole }))
+        });
+        slot.whole = if let Some((patch, whole)) = patch {
+            slot.write(&patch, whole.len)?;
+            Some(whole)
+        } else {
+            let record = record::<T>(&(sequence, value));
+            slot.write(&record, 0)?;
+            let cut = Some(value).filter(|_| record.len() >= PATCH_FROM).and_then(first_cut);
+            cut.map(|cut| Whole { sequence, cut, len: record.len(), patched: 0 })
+        };
         slots.pair.reverse();
         Ok(())
     }
@@ -138,14 +193,18 @@ impl Slot {
         fadvise(&file, 0, None, Advice::DontNeed)?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
-        let stored = bytes.split_first_chunk().and_then(|(len, rest)| {
-            let slot = rest.get(..u32::from_le_bytes(*len) as usize)?;
-            codec::unwrap(T::VERSION, slot, "slot").ok().or_else(|| T::from_older(slot))
-        });
-        let mut slot = Self { file, size: bytes.len() };
+        let stored = parse(&bytes);
+        let mut slot = Self { file, size: bytes.len(), whole: None };
         slot.make_room(0)?;
         slot.file.sync_data().map_err(failed_sync)?;
         Ok((slot, stored))
+    }
+
+    fn write(&mut self, record: &[u8], at: usize) -> Result<(), Fault> {
+        self.make_room(at.max(record.len())).map_err(Fault::of_write)?;
+        self.file.write_all_at(record, at as u64).map_err(Fault::of_write)?;
+        self.size = self.size.max(at + record.len());
+        self.file.sync_data().map_err(Fault::of_sync)
     }
 
     /// Grows the file well ahead of its value while there is space, so that it need not on a full disk.

@@ -3,8 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use plait_model::cut::keep_highest;
+use plait_model::patched::Patched;
 use plait_model::retained::Pledge;
-use plait_model::{Cut, CutName, Deps, Position, Retained};
+use plait_model::{Cut, CutName, Deps, LaneCut, LaneId, Position, Retained, codec};
 use proptest::prelude::*;
 
 use crate::values::{all_positions, cut, deps, position, view};
@@ -37,6 +38,30 @@ proptest! {
         prop_assert_eq!(join(&join(&a, &b), &c), join(&a, &join(&b, &c)));
         prop_assert_eq!(&join(&a, &a), &a);
         prop_assert_eq!(&join(&Cut::default(), &a), &a);
+    }
+
+    #[test]
+    fn a_shared_base_never_shows(a in cut(), b in cut(), base in cut(), more in cut()) {
+        // With enough in common, the cuts do rest on the base.
+        let common = Cut { lanes: (100..108).map(|lane| (LaneId(lane), LaneCut::at(1))).collect(), ..Cut::default() };
+        let [a, b, base] = [a, b, join(&base, &more)].map(|cut| join(&cut, &common));
+        let base = base.shared();
+        let (x, y) = (a.resting_on(&base), b.resting_on(&base));
+        prop_assert!(x.lanes.shares_base_with(&y.lanes));
+        let meet = |a: &Cut, b: &Cut| {
+            let mut met = a.clone();
+            met.meet(b);
+            met
+        };
+        let results = |a: &Cut, b: &Cut| {
+            let cuts = [a.clone(), join(a, b), meet(a, b), join(&meet(a, b), b), a.change_from(b)];
+            (codec::encode(&cuts), a == b, a.covers(b), a.reaches(b), a.entries())
+        };
+        for (ours, theirs) in [(&x, &y), (&x, &b), (&a, &y)] {
+            prop_assert_eq!(results(ours, theirs), results(&a, &b));
+        }
+        let sent: Patched<Cut> = codec::decode(&codec::encode(&Patched::new(x, &y)), "patch").unwrap();
+        prop_assert_eq!(sent.open(&b), a);
     }
 
     #[test]

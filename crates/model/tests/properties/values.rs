@@ -27,8 +27,9 @@ pub fn cut() -> impl Strategy<Value = Cut> {
         LaneCut { upto, held }
     });
     let lanes = btree_map((0..LANES).prop_map(LaneId), lane, 0..3);
-    (lanes, btree_map(0..3u64, 0..4u64, 0..3), any::<u64>(), 0..3u64)
-        .prop_map(|(lanes, terms, time, retired)| Cut { lanes, terms, time, retired })
+    (lanes, btree_map(0..3u64, 0..4u64, 0..3), any::<u64>(), 0..3u64).prop_map(
+        |(lanes, terms, time, retired)| Cut { lanes: lanes.into(), terms: terms.into(), time, retired },
+    )
 }
 
 pub fn deps() -> impl Strategy<Value = Deps> {

@@ -3,6 +3,7 @@
 mod agenda;
 mod disk;
 mod faults;
+mod history;
 mod holdings;
 mod host;
 mod index;

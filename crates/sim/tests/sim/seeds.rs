@@ -1,6 +1,6 @@
 use std::panic::catch_unwind;
 
-use plait_sim::{Trace, random, scale};
+use plait_sim::{Trace, ms, random, scale};
 
 fn pass(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
@@ -34,7 +34,14 @@ fn a_seed_gives_the_same_trace_twice() {
 
 #[test]
 fn the_scale_mode_counts_messages_by_kind() {
-    let table = scale::run(scale::Plan { nodes: 9, shards: 2, writes_per_s: 5, seconds: 1 });
+    let table = scale::run(scale::Plan {
+        nodes: 9,
+        shards: 2,
+        writes_per_s: 5,
+        seconds: 1,
+        restarts: 0,
+        retention: ms(1000),
+    });
     assert!(table.contains("| ToCutter Report |") && table.contains("| Shipped |"), "{table}");
 }
 

@@ -37,6 +37,37 @@ fn the_last_cut_comes_back_whatever_its_size() {
 }
 
 #[test]
+fn a_large_cut_is_saved_as_a_patch_that_a_torn_save_cannot_spoil() {
+    let dir = tempdir().unwrap();
+    let path = dir.path().join("cut.0");
+    let moved = |upto| {
+        let mut moved = cut(5000, 10);
+        moved.lanes.insert(LaneId(7), LaneCut::at(upto));
+        moved
+    };
+    let mut rig = Rig::open(dir.path(), Options::default());
+    let slots = [1, 2, 3, 4, 5].map(|id| {
+        rig.send(Job::SaveCut { id, cut: Arc::new(moved(id * 1000)) });
+        rig.wait(|outcome| matches!(outcome, Outcome::CutSaved { .. }).then_some(()));
+        fs::read(&path).unwrap()
+    });
+    drop(rig);
+    assert_eq!(saved(dir.path()), Some(moved(5000)));
+    // The whole cut stays as the first save wrote it, and a few bytes after it change.
+    let changed: Vec<_> = (0..slots[4].len()).filter(|&at| slots[0][at] != slots[4][at]).collect();
+    assert!(changed[0] > 40_000 && changed.len() < 64, "{changed:?}");
+    let (before, after) = (&slots[2], &slots[4]);
+    for written in (0..after.len()).filter(|&at| before[at] != after[at]) {
+        fs::write(&path, [&after[..written], &before[written..]].concat()).unwrap();
+        assert_eq!(saved(dir.path()), Some(moved(4000)), "torn at {written}");
+    }
+    // A patch that is left over does not apply to the next whole cut.
+    fs::write(&path, before).unwrap();
+    save(dir.path(), &[moved(6000)]);
+    assert_eq!(saved(dir.path()), Some(moved(6000)));
+}
+
+#[test]
 fn a_save_torn_at_any_byte_leaves_the_cut_before_it() {
     let dir = tempdir().unwrap();
     let slots = || ["cut.0", "cut.1"].map(|name| fs::read(dir.path().join(name)).unwrap());

@@ -1,0 +1,90 @@
+//! Sends or stores a value's cuts as their differences from one that the reader has.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::access::Policy;
+use crate::layered::Patch;
+use crate::retained::{Pledge, Pledged};
+use crate::{Cut, LaneCut, LaneId, Retained, Topology};
+
+pub type Visit<'a> = dyn FnMut(&mut Cut) + 'a;
+
+/// A value that may have cuts in it.
+pub trait HasCuts {
+    /// Always in the same order.
+    fn each_cut(&mut self, _visit: &mut Visit<'_>) {}
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Patched<T> {
+    /// Its cuts have no lanes and no terms.
+    rest: T,
+    patches: Vec<(Patch<LaneId, LaneCut>, Patch<u64, u64>)>,
+}
+
+impl<T: HasCuts> Patched<T> {
+    pub fn new(mut value: T, base: &Cut) -> Self {
+        let mut patches = Vec::new();
+        value.each_cut(&mut |cut| {
+            let (lanes, terms) = (std::mem::take(&mut cut.lanes), std::mem::take(&mut cut.terms));
+            patches.push((lanes.patch_from(&base.lanes), terms.patch_from(&base.terms)));
+        });
+        Self { rest: value, patches }
+    }
+
+    /// The value again, given the same `base`. Its cuts share what they can with that.
+    pub fn open(self, base: &Cut) -> T {
+        let (mut value, mut patches) = (self.rest, self.patches.into_iter());
+        value.each_cut(&mut |cut| {
+            if let Some((lanes, terms)) = patches.next() {
+                (cut.lanes, cut.terms) = (base.lanes.patched(lanes), base.terms.patched(terms));
+            }
+        });
+        value
+    }
+}
+
+impl HasCuts for Policy {}
+
+impl HasCuts for Topology {}
+
+impl HasCuts for Cut {
+    fn each_cut(&mut self, visit: &mut Visit<'_>) {
+        visit(self)
+    }
+}
+
+impl<T: HasCuts + Clone> HasCuts for Arc<T> {
+    fn each_cut(&mut self, visit: &mut Visit<'_>) {
+        Arc::make_mut(self).each_cut(visit)
+    }
+}
+
+impl<T: HasCuts> HasCuts for Option<T> {
+    fn each_cut(&mut self, visit: &mut Visit<'_>) {
+        self.iter_mut().for_each(|value| value.each_cut(visit))
+    }
+}
+
+impl HasCuts for Retained {
+    fn each_cut(&mut self, visit: &mut Visit<'_>) {
+        let kept = Arc::make_mut(&mut self.kept).iter_mut().map(|kept| &mut kept.cut);
+        [&mut self.floor, &mut self.horizon].into_iter().chain(kept).for_each(|cut| cut.each_cut(visit))
+    }
+}
+
+impl HasCuts for Pledge {
+    fn each_cut(&mut self, visit: &mut Visit<'_>) {
+        self.bar.each_cut(visit);
+        self.retained.each_cut(visit)
+    }
+}
+
+impl HasCuts for Pledged {
+    fn each_cut(&mut self, visit: &mut Visit<'_>) {
+        self.pledge.each_cut(visit);
+        self.evidence.iter_mut().for_each(|evidence| evidence.bar.each_cut(visit))
+    }
+}
