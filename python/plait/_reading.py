@@ -8,7 +8,7 @@ from typing import Self
 
 from . import _args, _native
 from ._args import Path
-from ._records import Stat, decode, stat_of
+from ._records import Stat, decode
 from ._streams import Batched
 from .errors import ClosedError, InvalidError, _from_errno
 
@@ -44,15 +44,14 @@ class Reading(ABC):
         With `follow_symlinks` it describes what the path leads to, whose own path is in the result.
         """
         name = _args.path(path)
-        fields = self._reader().resolve(name) if follow_symlinks else self._reader().stat_many([name])[0]
-        if fields is None:
+        stat = self._reader().resolve(name) if follow_symlinks else self._reader().stat_many([name])[0]
+        if stat is None:
             raise _from_errno(errno.ENOENT, decode(name))
-        return stat_of(fields)
+        return stat
 
     def stat_many(self, paths: Iterable[Path]) -> builtins.list[Stat | None]:
         """Like `stat` for each path, with None for one that is missing."""
-        found = self._reader().stat_many(_args.paths(paths))
-        return [stat_of(fields) if fields else None for fields in found]
+        return self._reader().stat_many(_args.paths(paths))
 
     def exists(self, path: Path) -> bool:
         return self.stat_many([path])[0] is not None
@@ -68,12 +67,8 @@ class Reading(ABC):
         directories that were made explicitly.
         """
         listing = self._reader().list(_args.path(prefix), bool(recursive))
-
-        def page() -> builtins.list[Stat]:
-            return [stat_of(fields) for fields in listing.next_page()]
-
         # The first page fixes the cut, so it is read now.
-        return Batched(page, page())
+        return Batched(listing.next_page, listing.next_page())
 
 
 class View(Reading):

@@ -1,12 +1,9 @@
-"""What reads return."""
+"""What reads return. The native module fills in each field of `Stat` and `Event` by name."""
 
 from dataclasses import dataclass
 from typing import Literal, TypeAlias
 
 Kind: TypeAlias = Literal["file", "directory", "symlink", "fifo"]
-Fields: TypeAlias = tuple[bytes, int, int, int, int, dict[str, str]]
-
-_KINDS: tuple[Kind, ...] = ("file", "directory", "symlink", "fifo")
 
 
 @dataclass(slots=True)
@@ -60,12 +57,3 @@ class Snapshot:
 
 def decode(path: bytes) -> str:
     return path.decode("utf-8", "surrogateescape")
-
-
-def stat_of(fields: Fields) -> Stat:
-    path, kind, size, mtime_ns, mode, meta = fields
-    return Stat(decode(path), _KINDS[kind], size, mtime_ns, mode, meta)
-
-
-def event_of(path: bytes, fields: Fields | None) -> Event:
-    return Event(decode(path), "write", stat_of(fields)) if fields else Event(decode(path), "delete", None)

@@ -11,7 +11,7 @@ from . import _args, _native
 from ._args import Data, Path
 from ._link import Link
 from ._reading import Reading, View
-from ._records import Event, Snapshot, event_of
+from ._records import Event, Snapshot
 from ._streams import Batched, Follower, Writer
 from .errors import ConfigError, Error
 
@@ -206,7 +206,7 @@ class Session(Reading):
         quiet = _args.seconds(timeout)
         start = None if since is None else self.view(since)._reader()
         watch = self._link.connection().watch(_args.path(prefix), start)
-        return Batched(lambda: [event_of(*event) for event in watch.next_batch(quiet)])
+        return Batched(lambda: watch.next_batch(quiet))
 
     def follow(self, path: Path, timeout: float | None = None) -> Follower:
         """A file from its start, then each append exactly once. It ends after `timeout` quiet seconds.

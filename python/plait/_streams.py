@@ -22,6 +22,12 @@ class Batched(Iterator[T]):
         self._lock = threading.RLock()
 
     def __next__(self) -> T:
+        try:
+            return self._ready.popleft()
+        except IndexError:
+            return self._refill()
+
+    def _refill(self) -> T:
         with self._lock:
             if not self._ready and self._fetch:
                 self._ready.extend(self._fetch())

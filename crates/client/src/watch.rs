@@ -15,7 +15,7 @@ use plait_protocol::wire::client::{At, Read, Value};
 use plait_protocol::{Error, Now};
 
 use crate::early::read_call;
-use crate::port::unexpected;
+use crate::port::{Calling, unexpected};
 use crate::{Download, EarlyCut, Reader, Result, Session};
 
 /// A node holds a request this long while nothing changes.
@@ -23,6 +23,11 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// A view, and in an early session the cut that it is the published part of.
 type Seen = (View, Option<EarlyCut>);
+
+async fn finish(calling: Calling) -> Result<(Value, Seen)> {
+    let response = calling.await?;
+    Ok((response.value, (response.view.ok_or_else(unexpected)?, response.early)))
+}
 
 /// Steps from cut to cut. `C` is a place within a difference that takes several replies.
 struct Stepper<C> {
@@ -52,12 +57,13 @@ impl<C: Clone> Stepper<C> {
         self.partway.is_none() && self.session.port().now() >= deadline
     }
 
-    async fn request(
+    fn start(
         &self,
+        partway: Option<(Seen, C)>,
         deadline: Now,
         read: impl FnOnce(Option<Arc<Cut>>, Option<C>, Duration) -> Read,
-    ) -> Result<(Value, Seen)> {
-        let (at, pinned, cursor, wait) = match self.partway.clone() {
+    ) -> Calling {
+        let (at, pinned, cursor, wait) = match partway {
             Some(((view, early), cursor)) => (At::Pinned(view), early, Some(cursor), Duration::ZERO),
             None => {
                 let wait = deadline.saturating_sub(self.session.port().now()).min(LONGEST_WAIT);
@@ -65,8 +71,7 @@ impl<C: Clone> Stepper<C> {
             }
         };
         let call = read_call(at, read(self.since.clone(), cursor, wait), pinned, self.since_early.clone());
-        let response = self.session.port().call(call, self.session.0.timeout.saturating_add(wait)).await?;
-        Ok((response.value, (response.view.ok_or_else(unexpected)?, response.early)))
+        self.session.port().call(call, self.session.0.timeout.saturating_add(wait))
     }
 
     fn advance(&mut self, (view, early): Seen, next: Option<C>) {
@@ -88,18 +93,20 @@ pub struct Watch {
     dir: Path,
     share: Option<Share>,
     ready: VecDeque<Event>,
+    /// The request for the next page of a long difference, which the shards work on while this one is used.
+    ahead: Option<Calling>,
 }
 
 impl Watch {
     /// Reports only this share of the paths, so that several consumers can split the work.
     pub fn share(self, share: Share) -> Self {
-        Self { share: Some(share), ..self }
+        Self { share: Some(share), ahead: None, ..self }
     }
 
     /// Reports only what changes after `view`, rather than first what exists.
     pub fn since(mut self, view: &View) -> Self {
         self.stepper.advance((view.clone(), None), None);
-        self
+        Self { ahead: None, ..self }
     }
 
     /// The last cut all of whose changes have been reported, unless it is an early one.
@@ -124,16 +131,26 @@ impl Watch {
         Ok(self.ready.pop_front())
     }
 
+    fn ask(&self, partway: Option<(Seen, Path)>, deadline: Now) -> Calling {
+        let (dir, share) = (self.dir.clone(), self.share);
+        self.stepper.start(partway, deadline, |since, after, wait| Read::Changes {
+            dir,
+            share,
+            since,
+            after,
+            wait,
+        })
+    }
+
     async fn fill(&mut self, quiet: Option<Duration>) -> Result<()> {
         let deadline = self.stepper.deadline(quiet);
         while self.ready.is_empty() {
-            let (dir, share) = (self.dir.clone(), self.share);
-            let read = |since, after, wait| Read::Changes { dir, share, since, after, wait };
-            let (Value::Changes(pages), view) = self.stepper.request(deadline, read).await? else {
-                return Err(unexpected());
-            };
+            let calling =
+                self.ahead.take().unwrap_or_else(|| self.ask(self.stepper.partway.clone(), deadline));
+            let (Value::Changes(pages), view) = finish(calling).await? else { return Err(unexpected()) };
+            let ahead = pages.until().map(|until| self.ask(Some((view.clone(), until.clone())), deadline));
             let page = pages.merge().map_err(|_| unexpected())?;
-            self.ready = page.items.into();
+            (self.ready, self.ahead) = (page.items.into(), ahead);
             self.stepper.advance(view, page.until);
             if self.stepper.is_over(deadline) {
                 break;
@@ -172,7 +189,7 @@ impl Follow {
                 None => {
                     let read =
                         |since, from, wait| Read::Growth { path: self.path.clone(), since, from, wait };
-                    match self.stepper.request(deadline, read).await? {
+                    match finish(self.stepper.start(self.stepper.partway.clone(), deadline, read)).await? {
                         (Value::Grew { data, next }, view) => {
                             self.stepper.advance(view, next);
                             data
@@ -221,7 +238,13 @@ impl Follow {
 
 impl Session {
     pub fn watch(&self, dir: impl AsRef<[u8]>) -> Result<Watch> {
-        Ok(Watch { stepper: Stepper::new(self)?, dir: Path::dir(dir)?, share: None, ready: VecDeque::new() })
+        Ok(Watch {
+            stepper: Stepper::new(self)?,
+            dir: Path::dir(dir)?,
+            share: None,
+            ready: VecDeque::new(),
+            ahead: None,
+        })
     }
 
     /// Waits for a missing file, and starts over when it is replaced, as `tail -F` does.

@@ -5,6 +5,7 @@ mod blocking;
 mod connection;
 mod errors;
 mod reader;
+mod records;
 mod streams;
 
 use std::ffi::OsString;

@@ -2,21 +2,15 @@
 
 use std::path::PathBuf;
 
-use plait_client::{Content, Error, Kind, Meta, Path, Session, Stat, View};
+use plait_client::{Content, Error, Kind, Path, Session, View};
 use plait_transfer::Progress;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
 use crate::blocking::{Owned, block};
 use crate::errors::Raise;
+use crate::records::{self, Record};
 use crate::streams::{Chunks, Listing};
-
-/// Path, kind, size, mtime, mode and metadata.
-pub type Fields<'py> = (Bound<'py, PyBytes>, u8, u64, i64, u16, Meta);
-
-pub fn fields(py: Python<'_>, stat: Stat) -> Fields<'_> {
-    (PyBytes::new(py, stat.path.as_bytes()), stat.kind as u8, stat.size, stat.mtime, stat.mode, stat.meta)
-}
 
 pub fn slices<'a>(paths: &'a [Bound<'_, PyBytes>]) -> Vec<&'a [u8]> {
     paths.iter().map(|path| path.as_bytes()).collect()
@@ -126,16 +120,16 @@ impl Reader {
         &self,
         py: Python<'py>,
         paths: Vec<Bound<'py, PyBytes>>,
-    ) -> PyResult<Vec<Option<Fields<'py>>>> {
+    ) -> PyResult<Vec<Option<Record<'py>>>> {
         let stats = block(py, self.0.get(py)?.reader.stat_many(slices(&paths)))?;
-        Ok(stats.into_iter().map(|stat| stat.map(|stat| fields(py, stat))).collect())
+        stats.into_iter().map(|stat| stat.map(|stat| records::stat(py, stat)).transpose()).collect()
     }
 
-    fn resolve<'py>(&self, py: Python<'py>, path: &[u8]) -> PyResult<Option<Fields<'py>>> {
+    fn resolve<'py>(&self, py: Python<'py>, path: &[u8]) -> PyResult<Option<Record<'py>>> {
         let source = self.0.get(py)?;
         let stat =
             block(py, async { plait_transfer::resolve(&source.fixed().await?, &Path::dir(path)?).await })?;
-        Ok(stat.map(|stat| fields(py, stat)))
+        stat.map(|stat| records::stat(py, stat)).transpose()
     }
 
     fn list(&self, py: Python<'_>, prefix: &[u8], recursive: bool) -> PyResult<Listing> {

@@ -8,7 +8,7 @@ use pyo3::types::PyBytes;
 use tokio::sync::Mutex;
 
 use crate::blocking::{Owned, block, duration};
-use crate::reader::{Fields, fields};
+use crate::records::{self, Record};
 
 type Shared<T> = Owned<Mutex<T>>;
 
@@ -28,10 +28,10 @@ impl Listing {
 #[pymethods]
 impl Listing {
     /// Empty at the end.
-    fn next_page<'py>(&self, py: Python<'py>) -> PyResult<Vec<Fields<'py>>> {
+    fn next_page<'py>(&self, py: Python<'py>) -> PyResult<Vec<Record<'py>>> {
         let listing = self.0.get(py)?;
         let page = block(py, async { listing.lock().await.next_page().await })?;
-        Ok(page.into_iter().map(|stat| fields(py, stat)).collect())
+        page.into_iter().map(|stat| records::stat(py, stat)).collect()
     }
 }
 
@@ -44,18 +44,14 @@ impl Watch {
     }
 }
 
-type Event<'py> = (Bound<'py, PyBytes>, Option<Fields<'py>>);
-
 #[pymethods]
 impl Watch {
     /// Empty if nothing changed for `quiet` seconds.
-    fn next_batch<'py>(&self, py: Python<'py>, quiet: Option<f64>) -> PyResult<Vec<Event<'py>>> {
+    fn next_batch<'py>(&self, py: Python<'py>, quiet: Option<f64>) -> PyResult<Vec<Record<'py>>> {
         let watch = self.0.get(py)?;
         let events =
             block(py, async { watch.lock().await.next_batch(quiet.map(duration)).await })?.into_iter();
-        Ok(events
-            .map(|it| (PyBytes::new(py, it.path.as_bytes()), it.stat.map(|stat| fields(py, stat))))
-            .collect())
+        events.map(|event| records::event(py, event)).collect()
     }
 }
 
