@@ -87,6 +87,11 @@ impl Directory {
         self.listings.get(&node).is_some_and(|listing| listing.shunned)
     }
 
+    /// Whether another node with the same data would probably answer sooner.
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.standing(node) == Standing::Slow || self.is_shunned(node)
+    }
+
     pub fn welcomes_writers(&self, node: NodeId) -> bool {
         self.is_up(node) && self.standing(node) == Standing::Fit && !self.is_shunned(node)
     }

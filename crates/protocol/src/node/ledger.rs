@@ -13,7 +13,7 @@ use crate::{Now, ms};
 /// already under way, deletes, the index and freeing.
 const RESERVE: u64 = 1 << 30;
 pub const SLOW_AFTER: std::time::Duration = ms(3000);
-/// How long a node counts as slow after it has failed to get second copies, or has paused again.
+/// How long a node counts as slow after it has failed to get second copies.
 const STALLED_FOR: std::time::Duration = ms(10_000);
 
 pub struct Ledger {
@@ -25,8 +25,6 @@ pub struct Ledger {
     space: Option<Space>,
     writing: VecDeque<(LaneId, Range<Offset>, Now)>,
     stalled_until: Now,
-    /// When the node's last pause ended.
-    resumed: Option<Now>,
     pub delays: Delays,
 }
 
@@ -35,8 +33,8 @@ impl Ledger {
         for (&lane, ranges) in &disowned {
             ranges.iter().for_each(|range| _ = remove(&mut held, lane, range));
         }
-        let (writing, stalled_until, resumed, delays) = Default::default();
-        Self { held, disowned, freed: 0, space: None, writing, stalled_until, resumed, delays }
+        let (writing, stalled_until, delays) = Default::default();
+        Self { held, disowned, freed: 0, space: None, writing, stalled_until, delays }
     }
 
     pub fn disown(&mut self, lane: LaneId, range: Range<Offset>) {
@@ -78,11 +76,9 @@ impl Ledger {
         self.space.is_some_and(|space| space.free < RESERVE.min(space.total / 8) / parts_of_reserve)
     }
 
-    /// The node has stood still. If that keeps happening, others should not hand its work back in between.
-    pub fn note_pause(&mut self, from: Now, until: Now) {
-        if self.resumed.replace(until).is_some_and(|last| from < last + STALLED_FOR) {
-            self.note_stall(until);
-        }
+    /// The node has stood still until now. Others should not hand its work back before it has run for a while.
+    pub fn note_pause(&mut self, now: Now) {
+        self.stalled_until = self.stalled_until.max(now + SLOW_AFTER);
     }
 
     /// No partner takes this node's copies in time, though some are fit. Another keeper may do better.

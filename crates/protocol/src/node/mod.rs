@@ -154,7 +154,7 @@ impl Node {
             }
         }
         if gap > self.cx.pace.suspicion {
-            self.cx.disk.note_pause(self.cx.now, clocks.now);
+            self.cx.disk.note_pause(clocks.now);
         }
         (self.cx.now, self.cx.wall) = (self.cx.now + gap, clocks.wall);
     }

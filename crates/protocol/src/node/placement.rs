@@ -136,8 +136,9 @@ impl Context {
         nodes.retain(|&node| node != self.me);
         nodes.sort_by_key(|&node| {
             let (far, author) = (node.site != self.me.site, node == lane.author());
+            let is_slow = self.directory.is_slow(node);
             // Readers on different nodes start with different holders.
-            (!self.directory.is_up(node), far, far && !author, (node.number ^ self.me.number) & 1)
+            (!self.directory.is_up(node), far, far && !author, is_slow, (node.number ^ self.me.number) & 1)
         });
         if self.disk.run_from(lane, offset) > offset {
             nodes.insert(0, self.me);

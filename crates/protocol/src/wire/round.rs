@@ -200,7 +200,7 @@ pub struct Card {
 pub enum Standing {
     #[default]
     Fit,
-    /// Its disk, or its way to its partners, takes seconds.
+    /// Its disk, or its way to its partners, takes seconds, or it has only just ended a pause.
     Slow,
     Full,
 }

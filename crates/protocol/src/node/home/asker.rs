@@ -64,7 +64,8 @@ impl Question {
         // Other readers of a shard start with its other replica.
         let spread = |node: NodeId| (node.number ^ cx.me.number) & 1;
         replicas.sort_by_key(|&(node, ready)| {
-            (Some(node) == self.last_asked, !ready, shunned.has(cx.now, node), node != cx.me, spread(node))
+            let is_slow = shunned.has(cx.now, node) || (node != cx.me && cx.directory.is_slow(node));
+            (Some(node) == self.last_asked, !ready, is_slow, node != cx.me, spread(node))
         });
         self.retry_at = cx.now + backoff(HEDGE_AFTER, self.attempts);
         self.attempts += 1;
