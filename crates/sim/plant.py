@@ -54,18 +54,17 @@ def main() -> int:
         }
         if failed := failures(copy):
             sys.exit(f"the tests fail with no bug planted: {failed}")
-        print("| planted bug | scripted cases that fail | random seeds fail | rules broken |")
-        print("| --- | ---: | --- | --- |")
+        print("| planted bug | scripted cases catch it | random seeds catch it | rules broken |")
+        print("| --- | --- | --- | --- |")
         for name in names:
             original = files[name].read_text()
             files[name].write_text(sources[name])
             failed = failures(copy)
             files[name].write_text(original)
-            scripted = sum(not test.startswith("seeds::") for test, _ in failed)
+            kinds = {test.startswith("seeds::") for test, _ in failed}
+            scripted, random = ("yes" if kind in kinds else "no" for kind in (False, True))
             rules = ", ".join(sorted({rule for _, rule in failed} - {"", "assertion failed"}))
-            print(
-                f"| {name} | {scripted} | {'yes' if len(failed) > scripted else 'no'} | {rules} |", flush=True
-            )
+            print(f"| {name} | {scripted} | {random} | {rules} |", flush=True)
             missed += not failed
     print(f"\n{len(names) - missed} of {len(names)} caught")
     return 1 if missed else 0

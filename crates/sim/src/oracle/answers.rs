@@ -58,12 +58,6 @@ impl Oracle {
                 let lacking = lacking.map(|op| self.history.ops[op].key);
                 assert!(lacking.is_none(), "{rule}: session {number} lacks {lacking:?} in {sight:?}");
             }
-            let published = if view.ahead.is_empty() && sight.early.is_none() {
-                shown.clone()
-            } else {
-                self.shown(&view.cut.clone().into())
-            };
-            self.freshness.published.entry(session.site).or_default().extend(published.iter());
             self.sessions[number].viewed.extend(shown.iter());
         }
         let seen = self.check_value(&read, reached, &response.value, &shown);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use plait_model::batch::Batch;
 use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, SiteId, Topology};
 use plait_protocol::Now;
-use plait_protocol::wire::client::Reply;
+use plait_protocol::wire::client::{Reply, Response};
 use plait_protocol::wire::peer::Message;
 
 use super::Oracle;
@@ -119,7 +119,9 @@ impl Oracle {
     }
 
     pub fn replied(&mut self, node: NodeId, reply: &Reply) {
-        if let Reply::Acked { position, .. } = *reply {
+        if let Reply::Done { result: Ok(Response { mark: Some(name), .. }), .. } = *reply {
+            self.note_published(node.site, name);
+        } else if let Reply::Acked { position, .. } = *reply {
             self.checks.count("acknowledgements");
             let sealed = self.is_sealed(node.site, position.lane, position.end);
             assert!(sealed, "two machines: {node} acknowledged {position:?} before it was synced on two");

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::{Cut, SiteId};
+use plait_model::{Cut, CutName, SiteId};
 use plait_protocol::Now;
 use plait_protocol::wire::round::ToVoter;
 
@@ -37,6 +37,12 @@ impl Oracle {
         for due in sessions.chain(self.freshness.published.get_mut(&site)) {
             due.retain(|op| !is_forgotten(op));
         }
+    }
+
+    /// Taken as it leaves the node, since it may arrive after the site has lost its disks.
+    pub(super) fn note_published(&mut self, site: SiteId, name: CutName) {
+        let shown = self.within(&self.cuts[&name].clone().into());
+        self.freshness.published.entry(site).or_default().extend(shown.iter());
     }
 
     /// An older disk has taken the place of one that had `cut`.

@@ -40,12 +40,24 @@ fn shapes(seed: u64) -> Vec<Shape> {
     (0..sites).map(shape).collect()
 }
 
+/// Busy nodes slow their pace.
+fn load_nodes(sim: &Sim) {
+    let (odds, nodes) = (sim.pick(&[1, 2]), sim.world().nodes());
+    for node in nodes.into_iter().filter(|_| sim.one_in(odds)) {
+        let load = sim.random(0.1..0.3);
+        sim.world().report_load(node, load);
+    }
+}
+
 /// # Panics
 /// When a promise is broken.
 pub fn run(seed: u64, trace: Trace) -> Record {
     let shapes = shapes(seed);
     Sim::run(seed, &shapes.clone(), trace, async move |sim| {
         sim.world().note(format_args!("seed {seed}: {shapes:?}"));
+        if seed % 7 == 3 {
+            load_nodes(&sim);
+        }
         let stage = Rc::new(Stage::new(&sim, seed % 4 == 1));
         let actors = (0..sim.random(3..=7)).map(|_| workload::act(stage.clone()));
         join4(join_all(actors), nemesis::run(&stage), backlog::run(&stage), policy::run(&stage)).await;

@@ -72,6 +72,7 @@ pub struct Host {
     pub lost_cuts: Vec<Arc<Cut>>,
     pub indexes: Indexes,
     pub conditions: Conditions,
+    pub load: f64,
 }
 
 impl Host {
@@ -108,7 +109,11 @@ impl World {
             shortcuts: Shortcuts::default(),
         });
         (host.life, host.powered) = (host.life + 1, true);
+        let load = host.load;
         self.schedule(me, Duration::ZERO, Chore::Upkeep);
+        if load > 0.0 {
+            self.report_load(me, load);
+        }
     }
 
     pub fn is_running(&self, node: NodeId) -> bool {
