@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use plait_model::usage::{Listed, Region, Survey, Usage};
-use plait_model::{LaneId, Retained, ShardId};
+use plait_model::{Cut, LaneId, Retained, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// The same for every shard, and repeated until each has answered.
@@ -12,12 +12,26 @@ use serde::{Deserialize, Serialize};
 pub struct Question {
     /// Never used for another question, even after a restart.
     pub id: u64,
-    pub retained: Arc<Retained>,
+    /// Those of what the holder retains. The snapshots' cuts can be many, and the replica has them too.
+    pub floor: Arc<Cut>,
+    pub horizon: Arc<Cut>,
     pub lanes: BTreeSet<LaneId>,
     /// The regions whose blocks should be listed, and not only counted.
     pub listed: BTreeSet<Region>,
     /// The holder is running out of room.
     pub urgent: bool,
+}
+
+impl Question {
+    /// Whether a pass by `retained` finds every block that the holder needs to hear of.
+    pub fn follows(&self, retained: &Retained) -> bool {
+        self.floor.covers(&retained.floor) && self.horizon.covers(&retained.horizon)
+    }
+
+    /// Whether it finds no others. The horizon decides which snapshots there are.
+    pub fn goes_by(&self, retained: &Retained) -> bool {
+        self.floor.lanes == retained.floor.lanes && self.horizon.lanes == retained.horizon.lanes
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,7 +56,7 @@ impl Sweep {
     pub fn weight(&self) -> usize {
         let bytes = |usage: &Usage| 16 + usage.ranges.as_ref().map_or(0, Listed::bytes);
         match self {
-            Sweep::Ask(_, question) => 16 * (question.retained.floor.entries() + question.lanes.len()),
+            Sweep::Ask(_, question) => 16 * (2 * question.floor.entries() + question.lanes.len()),
             Sweep::Answer { finding: Finding::Found { survey, .. }, .. } => survey.values().map(bytes).sum(),
             Sweep::Answer { .. } => 0,
         }

@@ -1,7 +1,7 @@
 //! A replica's side of sweeps: one pass over its records answers all the holders that have asked, and
 //! prunes it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ const LONG_REST: Duration = ms(40_000);
 const LEAST_RESTS: u32 = 4;
 /// A replica that nobody asks makes a pass of its own after this many sweeps' time.
 const UNASKED: u32 = 3;
+const MOST_RECALLED: usize = 16;
 
 type Questions = BTreeMap<NodeId, Arc<Question>>;
 
@@ -36,6 +37,8 @@ pub struct Surveyor {
     running: Option<Pass>,
     /// What the last pass went by. The replica may have been pruned by it.
     retained: Arc<Retained>,
+    /// What the node has retained since, oldest first, for questions that are a little behind it.
+    recalled: VecDeque<Arc<Retained>>,
     /// Another pass by that would find nothing to prune.
     is_pruned: bool,
     /// When the next pass may begin: for a holder that is running out of room, and for any other.
@@ -46,7 +49,15 @@ impl Surveyor {
     pub fn new(cx: &Context, shard: ShardId) -> Self {
         let (waiting, retained) = (Questions::new(), cx.retained().clone());
         let is_pruned = retained.floor.lanes.is_empty();
-        Self { shard, waiting, running: None, retained, is_pruned, rested: [cx.now; 2] }
+        Self {
+            shard,
+            waiting,
+            running: None,
+            retained,
+            recalled: VecDeque::new(),
+            is_pruned,
+            rested: [cx.now; 2],
+        }
     }
 
     fn answer(&self, cx: &mut Context, to: NodeId, question: &Question, finding: Finding) {
@@ -65,6 +76,10 @@ impl Surveyor {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        if self.recalled.back().is_none_or(|last| !Arc::ptr_eq(last, cx.retained())) {
+            self.recalled.push_back(cx.retained().clone());
+            self.thin_out();
+        }
         let [soonest, usual] = self.rested;
         let urgent = self.waiting.values().any(|question| question.urgent);
         if self.running.is_some() || cx.now < if urgent { soonest } else { usual } {
@@ -77,17 +92,34 @@ impl Surveyor {
         }
     }
 
+    /// The latest that `question` follows.
+    fn basis_of(&self, question: &Question) -> Option<&Arc<Retained>> {
+        self.recalled.iter().rev().chain([&self.retained]).find(|retained| question.follows(retained))
+    }
+
+    /// Forgets the oldest that no waiting question rests on.
+    fn thin_out(&mut self) {
+        if self.recalled.len() > MOST_RECALLED {
+            let bases: Vec<_> =
+                self.waiting.values().filter_map(|question| self.basis_of(question)).collect();
+            let is_spare = |retained| !bases.iter().any(|basis| Arc::ptr_eq(basis, retained));
+            self.recalled.remove(self.recalled.iter().position(is_spare).unwrap_or(0));
+        }
+    }
+
     /// A pass by the lowest floor of all finds every block that a pass by a higher one would.
     fn begin(&mut self, cx: &mut Context) {
-        let asked = self.waiting.values().map(|question| &question.retained).chain([cx.retained()]);
+        let asked =
+            self.waiting.values().filter_map(|question| self.basis_of(question)).chain([cx.retained()]);
         let lowest = asked
             .filter(|retained| retained.follows(&self.retained))
             .reduce(|lowest, other| if lowest.follows(other) { other } else { lowest });
         self.retained = lowest.unwrap_or(&self.retained).clone();
+        self.recalled.retain(|retained| retained.follows(&self.retained));
         let (mut questions, mut horizon) = (Questions::new(), Cut::clone(&self.retained.horizon));
         for (from, question) in std::mem::take(&mut self.waiting) {
-            if question.retained.follows(&self.retained) {
-                horizon.join(&question.retained.horizon);
+            if question.follows(&self.retained) {
+                horizon.join(&question.horizon);
                 questions.insert(from, question);
             } else {
                 self.answer(cx, from, &question, Finding::Unable);
@@ -108,7 +140,7 @@ impl Surveyor {
         self.rested = [cx.now + least, cx.now + (took * RESTS).min(LONG_REST).max(least)];
         self.is_pruned = found.as_ref().is_some_and(|&(_, had_dead)| !had_dead);
         for (to, question) in questions {
-            let exact = !differ(&question.retained, &self.retained);
+            let exact = question.goes_by(&self.retained);
             let finding = |(survey, _): &_| Finding::Found { survey: part_for(&question, survey), exact };
             self.answer(cx, to, &question, found.as_ref().map_or(Finding::Unable, finding));
         }

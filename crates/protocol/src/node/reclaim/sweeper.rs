@@ -47,6 +47,7 @@ struct Tally {
 
 struct Asking {
     question: Arc<Question>,
+    retained: Arc<Retained>,
     /// The shards that have yet to answer, whom to ask, and the reminders since it was last heard.
     awaited: BTreeMap<ShardId, (NodeId, u32)>,
     tallies: BTreeMap<Region, Tally>,
@@ -115,8 +116,9 @@ impl Sweeper {
         let awaited = ShardId::all(layout).map(choose).collect::<Option<_>>()?;
         let (lanes, listed) = (tallies.keys().map(|region| region.lane).collect(), BTreeSet::from_iter(due));
         let urgent = cx.disk.space().free < cx.disk.space().total / SCARCE;
-        let question = Arc::new(Question { id: cx.next_id(), retained, lanes, listed, urgent });
-        Some(Asking { question, awaited, tallies, exact: true })
+        let (floor, horizon) = (retained.floor.clone(), retained.horizon.clone());
+        let question = Arc::new(Question { id: cx.next_id(), floor, horizon, lanes, listed, urgent });
+        Some(Asking { question, retained, awaited, tallies, exact: true })
     }
 
     pub fn answered(&mut self, cx: &mut Context, id: u64, shard: ShardId, finding: Finding) {
@@ -136,9 +138,9 @@ impl Sweeper {
         }
     }
 
-    fn conclude(&mut self, cx: &mut Context, Asking { question, tallies, exact, .. }: Asking) {
+    fn conclude(&mut self, cx: &mut Context, Asking { question, retained, tallies, exact, .. }: Asking) {
         if exact {
-            self.retained = question.retained.clone();
+            self.retained = retained;
         }
         let patience =
             if question.urgent { Duration::ZERO } else { MOST_PATIENCE.min(cx.floor.retention * 4) };
@@ -153,7 +155,7 @@ impl Sweeper {
                 continue;
             };
             self.settled.insert(region, Settled { held, used, at: cx.now });
-            let (lane, young) = (region.lane, question.retained.floor.upto(region.lane));
+            let (lane, young) = (region.lane, question.floor.upto(region.lane));
             let new = || Unnamed { lane, ranges: Judged::default(), young, patience };
             let mut unnamed = lanes.pop_if(|last| last.lane == lane).unwrap_or_else(new);
             unnamed.ranges.0.push((region.range().start..region.range().end.min(young), blocks));
