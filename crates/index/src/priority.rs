@@ -2,9 +2,9 @@
 
 use std::thread;
 
-/// Beside one busy thread, one that gives way still gets a tenth of the core. If that is too little for
+/// Beside one busy thread, one that gives way still gets a quarter of the core. If that is too little for
 /// flushes, writes wait and so leave it more.
-const NICENESS: i32 = 10;
+const NICENESS: i32 = 5;
 
 /// Lowers the calling thread's priority, for good.
 pub fn give_way() {
