@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Parser;
 use plait_index::Replica;
 use plait_model::query::{Detail, Found, Growth, Query, Share};
-use plait_model::{Change, Path};
+use plait_model::{Change, Path, Retained};
 
 use self::load::{Load, Timings, WRITERS, cpu, piece, put, scatter};
 
@@ -28,6 +28,8 @@ struct Options {
 enum Job {
     /// Inserts in nested folders, look-ups of present and absent paths, and watches.
     Files { count: u64 },
+    /// Surveys the blocks in use, as files are written and deleted.
+    Sweeps { count: u64 },
     /// Lists one folder.
     Folder { count: u64 },
     /// Reads one file of many appends.
@@ -46,6 +48,7 @@ fn main() -> Result<()> {
     let mut load = Load::new(Replica::open(dir.path())?);
     match options.job {
         Job::Files { count } => files(&mut load, count)?,
+        Job::Sweeps { count } => sweeps(&mut load, count)?,
         Job::Folder { count } => folder(&mut load, count)?,
         Job::Appends { count, writers } => appends(&mut load, count, writers)?,
         Job::Pieces { count } => {
@@ -72,11 +75,36 @@ fn insert(load: &mut Load, count: u64, path: impl Fn(u64) -> String) -> Result<(
     Ok(())
 }
 
-fn files(load: &mut Load, count: u64) -> Result<()> {
-    let path = |number: u64| {
-        let folder = scatter(number) % 100_000;
-        format!("run{:02}/sample{:05}/part-{number:09}.vcf", folder % 10, folder / 10)
+fn path(number: u64) -> String {
+    let folder = scatter(number) % 100_000;
+    format!("run{:02}/sample{:05}/part-{number:09}.vcf", folder % 10, folder / 10)
+}
+
+fn sweeps(load: &mut Load, count: u64) -> Result<()> {
+    insert(load, count, path)?;
+    let survey = |load: &mut Load| {
+        let (floor, start) = (load.view()?.cut, cpu());
+        let retained = Retained { floor: floor.clone(), horizon: floor.clone(), ..Retained::default() };
+        ensure!(load.replica.survey(&retained.into(), &floor, &[], &Default::default())?.is_some());
+        Ok(cpu() - start)
     };
+    println!("the first survey: {:.1?} of CPU", survey(load)?);
+    let mut times = Vec::new();
+    for first in (count..).step_by(10_000).take(9) {
+        for number in first..first + 10_000 {
+            load.write(number % WRITERS, &path(number), &put(number), 0)?;
+            if number % 10 == 0 {
+                load.write(number % WRITERS, &path(scatter(number) % count), &Change::Delete, 0)?;
+            }
+        }
+        times.push(survey(load)?);
+    }
+    times.sort();
+    println!("after 10,000 puts and 1,000 deletes: {:.1?} of CPU", times[times.len() / 2]);
+    Ok(())
+}
+
+fn files(load: &mut Load, count: u64) -> Result<()> {
     insert(load, count, path)?;
     let mut view = load.view()?;
     for (label, first) in [("present", 0), ("absent", count)] {
