@@ -32,14 +32,16 @@ pub fn greet(client: &ClientConfig, node: NodeId, address: &str) -> Result<()> {
     ask(async { Ok(Dialer::new(&client.identity).to_node(address, node).await.map(drop)?) })
 }
 
-/// Succeeds if the site answers a read and, when `linked`, hears every other site.
+/// Succeeds if the site answers a read and, when `linked`, hears every other site and can make snapshots.
 pub fn serves(client: &ClientConfig, linked: bool) -> Result<()> {
     ask(async {
         let session = Session::connect(client, CONTAINER).await?;
         session.latest().stat_many(["probe"]).await?;
-        for link in session.status().await?.links {
+        let status = session.status().await?;
+        for link in status.links {
             ensure!(link.reachable || !linked, "it does not hear {}", link.site);
         }
+        ensure!(status.floor.sure || !linked, "it has yet to hear from every node");
         Ok(())
     })
 }

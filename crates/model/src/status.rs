@@ -95,6 +95,8 @@ pub struct FloorStatus {
     /// Bytes that are older than the window, and that the floor has yet to pass.
     pub overdue_bytes: u64,
     pub held_by: Vec<FloorHold>,
+    /// False from a restart of the whole site until it has heard what was freed meanwhile.
+    pub sure: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

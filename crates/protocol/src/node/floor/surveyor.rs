@@ -14,7 +14,7 @@ use crate::Now;
 use crate::node::context::Context;
 use crate::node::pace::Every;
 use crate::node::round::{roster::Roster, sites::Sites, status};
-use crate::wire::floor::{Account, Consent, Survey};
+use crate::wire::floor::{Account, Certainty, Consent, Survey};
 use crate::wire::peer::Errand;
 use crate::wire::round::TopologyStamp;
 
@@ -142,6 +142,7 @@ impl Surveyor {
             in_window_bytes: status::lead(scene.cut, goal.unwrap_or(&nothing)),
             overdue_bytes: status::lead(goal.unwrap_or(&nothing), &retained.floor),
             held_by,
+            sure: cx.floor.certainty == Certainty::Sure,
         }
     }
 }
