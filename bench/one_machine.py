@@ -21,8 +21,8 @@ RELEASE = Path(__file__).parents[1] / "target/release"
 COPIES = 6
 # Each size's mean bytes, and the rates among which its fresh rate is sought.
 SIZES = {
-    "4k": (4096, [16_000, 18_000, 20_000, 23_000, 27_000, 32_000, 40_000]),
-    "mixed": (22_160, [3_000, 3_400, 3_800, 4_500, 5_300, 6_500, 8_000]),
+    "4k": (4096, [16_000, 18_000, 19_000, 20_000, 21_000, 22_000, 24_000]),
+    "mixed": (22_160, [3_000, 3_400, 3_600, 3_800, 4_000, 4_300, 4_600]),
 }
 
 # The `--seconds` of each row of `plait bench table`.

@@ -25,6 +25,20 @@ Bytes were the wrong signal on one-core machines: their median CPU use was 76% i
 light checker run (which included a restart). The pace now also follows the share of the machine's processors that the node uses. It was not
 enough to bring acknowledgement p99 under 25 ms there.
 
+## How long the gaps may grow
+
+With [naps](wake-ups-and-the-disk.md#naps), at 20,000 writes a second for 10 s on the same kind of machine:
+
+| Gaps for batches, rounds and shipping, ms | Writes per server CPU-second | Acknowledgement p99, ms | Visibility p99, ms |
+| --- | --- | --- | --- |
+| 6, 56, 35 | 4,590 · 4,778 · 4,707 | 14 | 336 · 228 · 225 |
+| 10, 56, 35 | 4,939 · 5,143 · 4,904 | 17-18 | 222 · 217 · 230 |
+| 8, 80, 60 | 5,303 | 16 | 266 |
+| 8, 120, 100 | 5,365 · 5,395 · 5,433 | 15-16 | 360 · 367 · 367 |
+
+Little is gained beyond the third row, so bytes alone take the gaps to 8, 76 and 48 ms. Fat link-time optimization gave
+4,753 · 4,879 · 4,792 in the first row's place, for a build of five minutes, and was left out.
+
 ## The first load after a start was seen 7 s late
 
 This happened in three of three fresh clusters on separate machines, and not in a second run on the same one.
