@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use super::changes;
 use super::stage::Stage;
-use crate::{Conditions, Crash, Fullness, World, ms};
+use crate::{Conditions, Crash, Disk, Fullness, World, ms};
 
 const HOUR: i64 = 3_600_000_000_000;
 
@@ -176,19 +176,13 @@ async fn strike(stage: &Stage, fault: Fault, node: NodeId) {
         EmptyDisk | OlderDisk => {
             let older = (fault == OlderDisk).then(|| sim.world().back_up(node));
             sim.sleep(older.as_ref().map_or(ms(0), |_| sim.a_while(ms(2000)))).await;
-            sim.world().end_process(node, Crash::PowerLoss);
-            if sim.world().can_lose_disk(node) {
-                sim.world().replace_disk(node, older);
-            }
+            swap_disk(&mut sim.world(), node, older);
             crash(&[node], Crash::PowerLoss).await
         }
         DiskReturns => {
             let taken_out = sim.world().back_up(node);
             for (disk, stays) in [(None, ms(sim.random(1500..5000))), (Some(taken_out), ms(0))] {
-                sim.world().end_process(node, Crash::PowerLoss);
-                if sim.world().can_lose_disk(node) {
-                    sim.world().replace_disk(node, disk);
-                }
+                swap_disk(&mut sim.world(), node, disk);
                 sim.world().start(node);
                 sim.sleep(stays).await;
             }
@@ -235,13 +229,25 @@ async fn strike(stage: &Stage, fault: Fault, node: NodeId) {
     }
 }
 
+/// Stops the node, and gives it an older or an empty disk if the fault model allows.
+fn swap_disk(world: &mut World, node: NodeId, older: Option<Disk>) {
+    world.end_process(node, Crash::PowerLoss);
+    if world.can_lose_disk(node) && older.as_ref().is_none_or(|disk| world.can_put_back(node, disk)) {
+        world.replace_disk(node, older);
+    }
+}
+
 /// Gives all of a site's nodes the disks that they had some seconds before, and keeps it cut off for a while.
 async fn restore_site(stage: &Stage, site: SiteId, lasting: Duration) {
     let sim = &stage.sim;
     let nodes = sim.world().nodes_of(site);
     let disks: Vec<_> = nodes.iter().map(|&node| sim.world().back_up(node)).collect();
     sim.sleep(ms(sim.random(500..4000))).await;
-    let can_lose = |world: &World| world.nodes_of(site) == nodes && world.has_shipped_all(site);
+    let can_lose = |world: &World| {
+        world.nodes_of(site) == nodes
+            && world.has_shipped_all(site)
+            && !disks.iter().any(|disk| world.would_revive(disk))
+    };
     if sim.comes_true(ms(1000), can_lose).await {
         let apart = sim.world().isolate(site);
         nodes.iter().zip(disks).for_each(|(&node, disk)| sim.world().replace_disk(node, Some(disk)));

@@ -51,6 +51,8 @@ pub struct Disk {
     topology: Option<Arc<Topology>>,
     pledge: Option<(u64, Arc<Pledged>)>,
     pub(super) policy: Policy,
+    /// It is an older one, and its node has yet to decide which batches to give up.
+    pub(super) on_trial: bool,
 }
 
 pub fn range_of(batches: &[Batch]) -> (LaneId, Range<Offset>) {
@@ -206,6 +208,7 @@ impl Disk {
             }
             Job::SavePledge { id, pledge } => {
                 if self.pledge.as_ref().is_none_or(|&(newest, _)| newest < id) {
+                    self.on_trial &= pledge.evidence.is_some();
                     self.pledge = Some((id, pledge));
                 }
                 Some(Outcome::PledgeSaved { id })

@@ -107,7 +107,9 @@ impl World {
         }
         let host = self.host(node);
         host.lost_cuts.extend(host.disk.cut());
+        let on_trial = older.is_some();
         (host.disk, host.indexes) = (older.unwrap_or_default(), Indexes::default());
+        host.disk.on_trial = on_trial;
         let (members, mut lost, mut left) = (self.nodes_of(node.site), Vec::new(), Vec::new());
         for (other, host) in self.hosts.iter().filter(|(other, _)| other.site == node.site) {
             lost.extend(host.lost_cuts.iter().cloned());
@@ -133,7 +135,7 @@ impl World {
     pub fn damage_a_batch(&mut self, node: NodeId) -> bool {
         let others: Vec<_> = self.nodes().into_iter().filter(|&other| other != node).collect();
         let place = self.hosts[&node].disk.sound().choose(&mut self.rng);
-        let Some(place) = place.filter(|&place| self.holders(&others, place).next().is_some()) else {
+        let Some(place) = place.filter(|&place| self.is_kept_by(&others, place)) else {
             return false;
         };
         self.note(format_args!("{node} has flipped bits at {place:?}"));

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use plait_model::access::Subject;
 use plait_model::{LaneId, NodeId, Offset, Ranges, SiteId};
 
-use super::World;
+use super::{Disk, World};
 
 impl World {
     /// The bytes of lanes on the node's disk.
@@ -13,8 +13,26 @@ impl World {
         self.hosts[&node].disk.held().values().map(Ranges::bytes).sum()
     }
 
-    pub(super) fn holders(&self, among: &[NodeId], place: (LaneId, Offset)) -> impl Iterator<Item = NodeId> {
+    fn holders(&self, among: &[NodeId], place: (LaneId, Offset)) -> impl Iterator<Item = NodeId> {
         among.iter().copied().filter(move |node| self.hosts[node].disk.has_sound(place))
+    }
+
+    /// Whether one of `nodes` has a sound copy that it will not give up as part of an old disk.
+    pub(super) fn is_kept_by(&self, nodes: &[NodeId], place: (LaneId, Offset)) -> bool {
+        self.holders(nodes, place).any(|node| !self.hosts[&node].disk.on_trial)
+    }
+
+    /// Whether `disk` has a batch that is gone from all present disks.
+    pub(crate) fn would_revive(&self, disk: &Disk) -> bool {
+        let nodes = self.nodes();
+        disk.sound().any(|place| !self.is_kept_by(&nodes, place))
+    }
+
+    /// Whether the node can have this older disk: it revives nothing, or its site has a disk to judge it by.
+    pub(crate) fn can_put_back(&self, node: NodeId, older: &Disk) -> bool {
+        let others = self.nodes_of(node.site).into_iter().filter(|&other| other != node);
+        let mut disks = others.map(|other| &self.hosts[&other].disk);
+        disks.any(|disk| !disk.on_trial && disk.cut().is_some()) || !self.would_revive(older)
     }
 
     /// The clients that the policy on some node's disk has revoked.
@@ -52,7 +70,7 @@ impl World {
         let sites: BTreeSet<_> = others.iter().map(|node| node.site).collect();
         let needed = |&(lane, start): &_| sites.iter().any(|&site| self.oracle.is_stored(site, lane, start));
         let mut batches = nodes.iter().flat_map(|node| self.hosts[node].disk.sound()).filter(needed);
-        batches.all(|place| self.holders(&others, place).next().is_some())
+        batches.all(|place| self.is_kept_by(&others, place))
     }
 
     /// Whether there are other sites, and they have a sound copy of every sealed batch that this one holds.
@@ -63,7 +81,7 @@ impl World {
         let mut sealed = held.filter(|&(lane, start)| self.oracle.is_stored(site, lane, start));
         !elsewhere.is_empty()
             && self.can_spare(&here)
-            && sealed.all(|place| self.holders(&elsewhere, place).next().is_some())
+            && sealed.all(|place| self.is_kept_by(&elsewhere, place))
     }
 
     /// Whether the node's site has two machines without it, and others have all its data.
