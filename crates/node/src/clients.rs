@@ -17,12 +17,15 @@ use crate::crowd::Place;
 use crate::metrics::{COUNTERS, Meter};
 use crate::naps::Caller;
 use crate::shared::Shared;
+use crate::threads::Seat;
 use crate::{sides, version};
 
 /// A connection can only be paused between bursts, and each request may bring megabytes of reply.
 const BURST: usize = 64;
 /// How often a paused connection looks whether it may go on.
 const PAUSE: Duration = Duration::from_millis(2);
+/// A client gives up its seat after this many calls without a write.
+const ONLY_READS: u64 = 256;
 const LINGER: Duration = Duration::from_secs(2);
 
 /// It reads no request while a reply is stuck, so a client that stops reading holds little memory.
@@ -31,6 +34,7 @@ pub async fn serve(
     conn: ConnId,
     stream: Stream,
     (replier, mut replies): (UnboundedSender<Reply>, UnboundedReceiver<Reply>),
+    mut seat: Option<Seat>,
 ) -> io::Result<()> {
     let mut meter = Meter::new(stream.credential().terms.expires);
     let (input, output) = tokio::io::split(stream);
@@ -39,7 +43,7 @@ pub async fn serve(
         return dismiss(input, output, Error::Invalid(reason)).await;
     }
     let (mut inputs, mut paused, mut waits, mut container) = (Vec::new(), false, 0, None);
-    let mut place = Place::default();
+    let (mut place, mut calls) = (Place::default(), 0u64);
     let (naps, mut caller) = (&shared.threads.naps, Caller::default());
     loop {
         tokio::select! {
@@ -71,6 +75,11 @@ pub async fn serve(
                 caller.asked(naps, Instant::now());
                 if matches!(first, Request::Write(_)) {
                     naps.note_write(Instant::now());
+                    calls = 0;
+                } else if matches!(first, Request::Call { .. }) {
+                    shared.threads.vigil.note_read();
+                    calls += 1;
+                    seat.take_if(|_| calls > ONLY_READS);
                 }
                 let mut next = Some(first);
                 for count in 1.. {

@@ -20,24 +20,26 @@ use tokio::time::sleep;
 use crate::metrics::{self, COUNTERS};
 use crate::naps::Caller;
 use crate::shared::Shared;
+use crate::threads::{Kind, Seat};
 use crate::{clients, crowd, gateway, sides, version};
 
 pub async fn accept(shared: Arc<Shared>, listener: TcpListener, own: Identity) {
     loop {
         match listener.accept().await {
             Ok((tcp, from)) => {
-                let serving = greet(shared.clone(), own.clone(), tcp, from);
-                shared.threads.spawn(async move {
-                    if let Err(error) = serving.await {
-                        tracing::debug!(%from, %error, "a connection failed");
-                    }
-                });
+                shared.threads.spawn(noting_failure(from, greet(shared.clone(), own.clone(), tcp, from)));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept connections");
                 sleep(Duration::from_millis(200)).await;
             }
         }
+    }
+}
+
+async fn noting_failure(from: SocketAddr, serving: impl Future<Output = io::Result<()>>) {
+    if let Err(error) = serving.await {
+        tracing::debug!(%from, %error, "a connection failed");
     }
 }
 
@@ -53,13 +55,18 @@ async fn greet(shared: Arc<Shared>, own: Identity, tcp: TcpStream, from: SocketA
     if stream.is_http() {
         return metrics::serve(&shared, &own, stream, peer).await;
     }
-    let Some((main, _seat)) = shared.threads.main_for(&peer) else {
-        return serve(shared, stream, peer, from).await;
-    };
-    main.spawn(serve(shared.clone(), stream, peer, from)).await?
+    let serving = |seat| noting_failure(from, serve(shared.clone(), stream, peer.clone(), from, seat));
+    shared.threads.spawn_for(&peer, serving);
+    Ok(())
 }
 
-async fn serve(shared: Arc<Shared>, stream: Stream, peer: Peer, from: SocketAddr) -> io::Result<()> {
+async fn serve(
+    shared: Arc<Shared>,
+    stream: Stream,
+    peer: Peer,
+    from: SocketAddr,
+    seat: Option<Seat>,
+) -> io::Result<()> {
     match peer {
         Peer::Node(node) => serve_node(&shared, node, stream).await,
         Peer::Client { principal, admin } => {
@@ -67,7 +74,7 @@ async fn serve(shared: Arc<Shared>, stream: Stream, peer: Peer, from: SocketAddr
             let (replier, replies) = mpsc::unbounded_channel();
             let conn =
                 shared.connect(Principal { name: principal, admin, credential, address }, replier.clone());
-            let result = clients::serve(&shared, conn, stream, (replier, replies)).await;
+            let result = clients::serve(&shared, conn, stream, (replier, replies), seat).await;
             shared.disconnect(conn);
             result
         }
@@ -111,7 +118,7 @@ pub async fn serve_node(shared: &Arc<Shared>, node: NodeId, mut stream: Stream) 
         }
         Some(Opening::Side) => {
             drop((input, back));
-            shared.threads.spawn(sides::help(shared.clone(), node, stream).map(drop));
+            shared.threads.spawn_as(Kind::Helper, sides::help(shared.clone(), node, stream).map(drop));
             Ok(())
         }
         None => Ok(()),

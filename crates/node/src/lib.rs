@@ -20,6 +20,7 @@ mod spares;
 mod systemd;
 mod threads;
 mod version;
+mod vigil;
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;

@@ -165,6 +165,7 @@ async fn let_others_run() {
 }
 
 fn resume(shared: &Arc<Shared>, Waiting { read, replier }: Waiting, help: Help) {
+    shared.threads.vigil.note_read();
     let Some(local) = shared.at_hand() else { return shared.handle([Input::Unfinished(read)]) };
     match local.shortcut().resume(&local, read, help) {
         Taken::Answered(reply) => drop(replier.send(reply)),
@@ -187,6 +188,7 @@ pub async fn help(shared: Arc<Shared>, node: NodeId, stream: Stream) -> io::Resu
         caller.answered(Instant::now());
         let Some(first) = input.next().await? else { return Ok(()) };
         caller.asked(&shared.threads.naps, Instant::now());
+        shared.threads.vigil.note_read();
         let (mut next, local) = (Some(first), shared.at_hand());
         while let Some(favour) = next {
             let help = local.as_ref().map(|local| local.shortcut().help(local, node, favour));

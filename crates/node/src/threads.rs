@@ -1,14 +1,15 @@
 //! The threads that serve connections, each with a runtime of its own.
 //!
 //! Waking a thread costs as much as a small write's whole work, so the main thread does everything until
-//! it is busy. Connections then move to spare threads, and come back when the load falls. What an
-//! acknowledgement passes through never moves: the timer, the site's prompt links and the first few clients.
+//! it is busy. Connections then move to as few spare threads as will do, and come back when the load falls. What an
+//! acknowledgement passes through never moves: the timer, the site's prompt links and the first few
+//! clients, unless they only read.
 
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -20,42 +21,89 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::naps::Naps;
+use crate::vigil::Vigil;
 
 /// Host names that a runtime may be in the course of resolving at once.
 const RESOLVERS: usize = 128;
 /// Clients that stay on the main thread.
 const SEATS: usize = 4;
 const PERIOD: Duration = Duration::from_millis(100);
-/// Connections spread out when all threads together have been busy for this share of a period.
+/// Connections leave the main thread when it has been busy for this share of a period.
 const SPREAD_ABOVE: f64 = 0.7;
-/// They gather again after this many periods in a row below that.
+/// They take one more spare thread when those that they have were this busy, and give one up when the rest would
+/// have been below [`SPREAD_ABOVE`].
+const WIDEN_ABOVE: f64 = 0.9;
+/// A thread is given up after this many such periods in a row.
 const CALM_PERIODS: u32 = 10;
+
+/// How many spare threads are in use. One alone would only add wake-ups, so there are two at first.
+#[derive(Default)]
+struct Width {
+    spare: usize,
+    calm: u32,
+}
+
+impl Width {
+    /// `busy` is how many threads' worth of work the last period had.
+    fn adjust(&mut self, busy: f64, most: usize) {
+        let (fewer, more) =
+            (if self.spare > 2 { self.spare - 1 } else { 0 }, (self.spare + 1).max(2).min(most));
+        let full = if self.spare == 0 { SPREAD_ABOVE } else { WIDEN_ABOVE * self.spare as f64 };
+        self.calm = if busy < SPREAD_ABOVE * fewer.max(1) as f64 { self.calm + 1 } else { 0 };
+        if busy > full {
+            self.spare = more;
+        } else if self.calm == CALM_PERIODS {
+            *self = Self { spare: fewer, calm: 0 };
+        }
+    }
+}
+
+/// Keeps a client's connection on the main thread, for as long as that holds it.
+pub type Seat = Arc<OwnedSemaphorePermit>;
+
+/// Each kind of task is dealt out to the threads on its own, since they differ in weight.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Client,
+    Helper,
+    Other,
+}
 
 struct Runtimes {
     main: Handle,
     spare: Vec<Handle>,
-    turn: AtomicUsize,
-    spread: AtomicBool,
+    turns: [AtomicUsize; 3],
+    width: AtomicUsize,
 }
 
 impl Runtimes {
     /// Runs `task` on the thread where it belongs for now, and moves it when it wakes after that has changed.
-    fn place(self: Arc<Self>, mut task: Pin<Box<dyn Future<Output = ()> + Send>>) {
-        let spread = self.spread.load(Relaxed);
-        let here =
-            if spread { &self.spare[self.turn.fetch_add(1, Relaxed) % self.spare.len()] } else { &self.main };
-        here.clone().spawn(async move {
-            let moves = poll_fn(|cx| match self.spread.load(Relaxed) == spread {
+    fn place(
+        self: Arc<Self>,
+        kind: Kind,
+        mut task: Pin<Box<dyn Future<Output = ()> + Send>>,
+        seat: Weak<OwnedSemaphorePermit>,
+    ) {
+        let width = self.width_for(&seat);
+        let turn = self.turns[kind as usize].fetch_add(1, Relaxed).checked_rem(width);
+        turn.map_or(&self.main, |turn| &self.spare[turn]).clone().spawn(async move {
+            let moves = poll_fn(|cx| match self.width_for(&seat) == width {
                 true => task.as_mut().poll(cx).map(|()| false),
                 false => Poll::Ready(true),
             });
             if moves.await {
-                self.place(task);
+                self.place(kind, task, seat);
             }
         });
     }
 
-    async fn follow_load(self: Arc<Self>, naps: Arc<Naps>) {
+    fn width_for(&self, seat: &Weak<OwnedSemaphorePermit>) -> usize {
+        if seat.strong_count() > 0 { 0 } else { self.width.load(Relaxed) }
+    }
+
+    async fn follow_load(self: Arc<Self>, naps: Arc<Naps>, vigil: Arc<Vigil>) {
+        // A runtime counts naps and polling as work.
+        let (mut width, idle) = (Width::default(), || naps.total() + vigil.total());
         let busy = || -> Duration {
             self.spare
                 .iter()
@@ -63,15 +111,12 @@ impl Runtimes {
                 .map(|each| each.metrics().worker_total_busy_duration(0))
                 .sum()
         };
-        let mut calm = CALM_PERIODS;
         loop {
-            let (began, before, napped) = (Instant::now(), busy(), naps.total());
+            let (began, before, idled) = (Instant::now(), busy(), idle());
             tokio::time::sleep(PERIOD).await;
-            // A runtime counts naps as work.
-            let worked = (busy() - before).saturating_sub(naps.total() - napped);
-            let is_busy = worked.div_duration_f64(began.elapsed()) > SPREAD_ABOVE;
-            calm = if is_busy { 0 } else { CALM_PERIODS.min(calm + 1) };
-            self.spread.store(calm < CALM_PERIODS, Relaxed);
+            let worked = (busy() - before).saturating_sub(idle() - idled);
+            width.adjust(worked.div_duration_f64(began.elapsed()), self.spare.len());
+            self.width.store(width.spare, Relaxed);
         }
     }
 }
@@ -81,6 +126,7 @@ pub struct Threads {
     runtimes: Arc<Runtimes>,
     seats: Arc<Semaphore>,
     pub naps: Arc<Naps>,
+    pub vigil: Arc<Vigil>,
 }
 
 impl Threads {
@@ -99,13 +145,14 @@ impl Threads {
         let runtimes = Arc::new(Runtimes {
             main: main.handle().clone(),
             spare: spare.iter().map(|runtime| runtime.handle().clone()).collect(),
-            turn: AtomicUsize::new(0),
-            spread: AtomicBool::new(false),
+            turns: Default::default(),
+            width: AtomicUsize::new(0),
         });
+        let vigil = Arc::<Vigil>::default();
         if !spare.is_empty() {
-            main.spawn(runtimes.clone().follow_load(naps.clone()));
+            main.spawn(runtimes.clone().follow_load(naps.clone(), vigil.clone()));
         }
-        Ok((Self { site, runtimes, seats: Arc::new(Semaphore::new(SEATS)), naps }, main, spare))
+        Ok((Self { site, runtimes, seats: Arc::new(Semaphore::new(SEATS)), naps, vigil }, main, spare))
     }
 
     pub fn has_spare(&self) -> bool {
@@ -114,7 +161,11 @@ impl Threads {
 
     /// Starts a task that moves between threads with the load.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtimes.clone().place(Box::pin(task));
+        self.spawn_as(Kind::Other, task);
+    }
+
+    pub fn spawn_as(&self, kind: Kind, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtimes.clone().place(kind, Box::pin(task), Weak::new());
     }
 
     pub fn spawn_link(&self, to: NodeId, channel: Channel, task: impl Future<Output = ()> + Send + 'static) {
@@ -124,13 +175,19 @@ impl Threads {
         }
     }
 
-    /// The main thread, if an accepted connection should stay there. A client holds its seat meanwhile.
-    pub fn main_for(&self, peer: &Peer) -> Option<(&Handle, Option<OwnedSemaphorePermit>)> {
-        let main = &self.runtimes.main;
+    /// Starts the task of an accepted connection. A client's gets a seat, if one is free.
+    pub fn spawn_for<F>(&self, peer: &Peer, task: impl FnOnce(Option<Seat>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
         match peer {
-            _ if !self.has_spare() => None,
-            Peer::Node(node) => (node.site == self.site).then_some((main, None)),
-            Peer::Client { .. } => Some((main, Some(self.seats.clone().try_acquire_owned().ok()?))),
+            Peer::Node(node) if node.site == self.site => drop(self.runtimes.main.spawn(task(None))),
+            Peer::Node(_) => self.spawn(task(None)),
+            Peer::Client { .. } => {
+                let seat = self.seats.clone().try_acquire_owned().ok().map(Arc::new);
+                let held = seat.as_ref().map_or_else(Weak::new, Arc::downgrade);
+                self.runtimes.clone().place(Kind::Client, Box::pin(task(seat)), held);
+            }
         }
     }
 }
@@ -140,6 +197,20 @@ mod tests {
     use std::thread;
 
     use super::*;
+
+    #[test]
+    fn threads_are_taken_as_the_others_fill_and_given_up_slowly() {
+        let mut width = Width::default();
+        let mut after = |busy, periods| {
+            (0..periods).for_each(|_| width.adjust(busy, 4));
+            width.spare
+        };
+        assert_eq!(
+            [after(0.6, 50), after(1.0, 1), after(1.7, 50), after(2.5, 50), after(9.0, 50)],
+            [0, 2, 2, 3, 4]
+        );
+        assert_eq!([after(1.5, 9), after(1.5, 50), after(0.8, 50), after(0.1, 10)], [4, 3, 2, 0]);
+    }
 
     #[test]
     fn a_busy_task_moves_to_a_spare_thread_and_back_when_it_calms_down() {
