@@ -63,6 +63,9 @@ pub async fn serve(
                 (paused, waits) = (paused && shared.handle_from(conn, []), 0);
             }
             request = input.next(), if !paused => {
+                request.iter().flatten().for_each(|request| place.follow(container.as_ref(), request));
+                // A crowd leaves in turns too.
+                place.wait_turn().await;
                 let first = match request {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         return dismiss(input, output, Error::Invalid(error.to_string())).await;
@@ -70,8 +73,6 @@ pub async fn serve(
                     request => request?,
                 };
                 let Some(first) = first else { return Ok(()) };
-                place.follow(container.as_ref(), &first);
-                place.wait_turn().await;
                 caller.asked(naps, Instant::now());
                 if matches!(first, Request::Write(_)) {
                     naps.note_write(Instant::now());
