@@ -61,6 +61,8 @@ fn execute(program: Program, args: impl IntoIterator<Item = OsString>) -> anyhow
     // Every session is a socket, and the usual soft limit is 1,024.
     let most = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+    // Once a process has threads, Linux stalls the one that outgrows its table of descriptors for tens of milliseconds.
+    drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), most.unwrap_or(u64::MAX).min(1 << 14) as i32 - 1));
     let code = cli.command.run(&Context { program, config: cli.config })?;
     io::stdout().flush()?;
     Ok(code)
