@@ -102,6 +102,16 @@ fn parts_in_separate_processes_merge_into_one_report() {
     let (code, partial) = report(merge("0.out 1.out 2.out"));
     assert_eq!((code, &partial["fresh"]), (Some(1), &false.into()));
     assert_eq!(finish(merge("0.out 0.out")), (Some(1), String::new()));
+
+    // At this rate it asks only for each writer's first few files, which are sent however slow the run.
+    let probe = |size: &str| {
+        let plan =
+            "--run r --sites arden=2,brisk=1,corvel=1 --processes 2 --writers 12 --rate 50 --seconds 1";
+        finish(start(dir.path(), &format!("bench probe --config brisk.toml {plan} --size {size}")))
+    };
+    let (code, text) = probe("mixed");
+    assert!(code == Some(0) && text.contains("connect and first get p99"), "{text}");
+    assert_eq!(probe("4k"), (Some(1), String::new()));
 }
 
 #[test]

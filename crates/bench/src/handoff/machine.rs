@@ -32,7 +32,7 @@ impl Assignment {
     /// `plait bench process` the others.
     pub async fn perform_in(mut self, processes: u32, program: &Program) -> Result<Outcome> {
         self.plan.site_of(self.part)?;
-        self.plan.sites.iter_mut().for_each(|site| site.parts *= processes);
+        self.plan.divide(processes);
         self.part *= processes;
         let scratch = tempfile::tempdir()?;
         let start = |process: u32| {

@@ -7,6 +7,7 @@ mod machine;
 mod outcome;
 mod part;
 mod plan;
+mod probe;
 mod reader;
 mod reckon;
 mod report;
@@ -24,6 +25,7 @@ pub use outcome::Outcome;
 use part::Part;
 use plait_dev::Cluster;
 pub use plan::{Load, Plan, SiteParts, Size};
+pub use probe::probe;
 pub use report::{Moment, Report};
 
 use crate::Pool;

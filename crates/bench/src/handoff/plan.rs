@@ -138,6 +138,11 @@ impl Plan {
         Duration::from_secs(self.load.patience.into())
     }
 
+    /// Makes this many parts of each.
+    pub fn divide(&mut self, processes: u32) {
+        self.sites.iter_mut().for_each(|site| site.parts *= processes);
+    }
+
     pub fn parts(&self) -> u32 {
         self.sites.iter().map(|site| site.parts).sum()
     }

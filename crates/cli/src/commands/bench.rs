@@ -44,6 +44,13 @@ pub enum Command {
         #[command(flatten)]
         output: Output,
     },
+    /// Time single gets, and new sessions' first ones, in what a hand-off on many machines has written
+    Probe {
+        #[command(flatten)]
+        whole: Run,
+        #[command(flatten)]
+        output: Output,
+    },
     /// Measure the bare limit of a disk or, with --listen, of a machine in a ring
     Limit(Limit),
     /// Measure rows of the one-machine table, each on temporary clusters
@@ -86,13 +93,24 @@ pub struct Output {
 }
 
 #[derive(Args)]
-pub struct Part {
+pub struct Run {
     /// Names the run; the same on every machine, and new each time
     #[arg(long, value_name = "ID")]
     run: String,
     /// How many machines take part at each site, such as arden=10,brisk=10,corvel=10
     #[arg(long, value_delimiter = ',', value_name = "SITE=N,...", required = true)]
     sites: Vec<SiteParts>,
+    /// Divide each machine's writers among this many processes
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..=256))]
+    processes: u32,
+    #[command(flatten)]
+    load: Load,
+}
+
+#[derive(Args)]
+pub struct Part {
+    #[command(flatten)]
+    whole: Run,
     /// This machine's number, counting from 0 through the sites in their order
     #[arg(long, value_name = "K")]
     part: u32,
@@ -102,14 +120,9 @@ pub struct Part {
     /// Where to write the result
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// Divide each machine's writers among this many processes
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..=256))]
-    processes: u32,
     /// Report the CPU time and memory of these local nodes
     #[arg(long, value_delimiter = ',', value_name = "PID,...")]
     server_pid: Vec<u32>,
-    #[command(flatten)]
-    load: Load,
     #[command(flatten)]
     threads: Threads,
 }
@@ -148,6 +161,12 @@ impl Command {
                 output.report(&runtime()?.block_on(handoff::on_dev(&cluster, &pool, run, load))?)
             }
             Self::Part(part) => part.run(context).map(|()| 0),
+            Self::Probe { whole: Run { run, sites, processes, load }, output } => {
+                let (mut plan, config) = (Plan { run, load, sites }, context.client_config()?);
+                plan.divide(processes);
+                let figures = runtime()?.block_on(handoff::probe(&plan, &config))?;
+                figures.iter().try_for_each(|figure| output.print(figure)).map(|()| 0)
+            }
             Self::Limit(Limit { dir, seconds, streams, listen, to, output }) => {
                 let time = Duration::from_secs(seconds);
                 let figures = match listen.zip(to) {
@@ -196,14 +215,15 @@ impl Part {
         // Fail now rather than after the run.
         context.client_config()?;
         File::create(&self.out).with_context(|| format!("cannot write {}", self.out.display()))?;
+        let Run { run, sites, processes, load } = self.whole;
         let assignment = Assignment {
-            plan: Plan { run: self.run, load: self.load, sites: self.sites },
+            plan: Plan { run, load, sites },
             part: self.part,
             client_file: context.config.clone().unwrap_or_default(),
             start: SystemTime::UNIX_EPOCH + Duration::from_secs(self.start.into()),
             threads: self.threads.threads,
             servers: self.server_pid,
         };
-        runtime()?.block_on(assignment.perform_in(self.processes, &context.program))?.save(&self.out)
+        runtime()?.block_on(assignment.perform_in(processes, &context.program))?.save(&self.out)
     }
 }
