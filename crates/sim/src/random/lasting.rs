@@ -36,6 +36,9 @@ pub async fn run(sim: &Sim) {
             status => Err(format!("{status:?}")),
         };
         sim.insist("recovery", restored).await;
+        if sim.world().oracle.has_lost_a_disk(site) {
+            readmit(sim, site).await;
+        }
     }
     sim.comes_true(STEADY, has_caught_up_with_the_bar).await;
     let site = sim.pick(&sites);
@@ -50,6 +53,15 @@ pub async fn run(sim: &Sim) {
     let began = sim.now();
     sim.hand_around(&nodes).await;
     assert!(sim.now() < began + STEADY, "progress: a hand-off took {:?} with {fault}", sim.now() - began);
+}
+
+/// A node with an empty disk counts towards no majority until a round has served it.
+async fn readmit(sim: &Sim, site: SiteId) {
+    let nodes = sim.world().nodes_of(site);
+    for node in nodes {
+        let view = async || sim.open(node).await?.session.view().await;
+        sim.insist("recovery", async || view().await.map_err(|error| error.to_string())).await;
+    }
 }
 
 /// A site on older disks serves no reads from when it hears of the bar until it has fetched that much.

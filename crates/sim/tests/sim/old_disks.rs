@@ -202,8 +202,12 @@ fn a_rename_of_old_data_that_was_acknowledged_just_before_a_power_loss_shows() {
             publish(sim, node(0, 1), "other", "data").await;
             sim.sleep(ms(600 + 70 * turn)).await;
             let (from, to) = (turn.to_string(), (turn + 1).to_string());
+            // The other site must not be able to give it back.
+            let unshipped = stop_shipping(sim, |_| true);
             open(sim, HOME).await.rename(&from, &to).await.unwrap();
             cut_power(sim, &site);
+            sim.sleep(SOON).await;
+            sim.world().heal([unshipped]);
             sees(sim, &open(sim, HOME).await, &to, "bytes").await;
         }
     });
