@@ -47,10 +47,35 @@ that a read which had asked an index layout just before it closed waited until i
 - A runtime for each thread with connections pinned to it, large pages, and the system allocator saved no CPU
   (on a loaded machine).
 - More threads. With 1, 2, 4, 6 and 8 on each node there were 69, 100, 151, 159 and 139 thousand gets a second
-  over 125,000 files, at 43, 57, 67, 82 and 95 µs of server CPU. The default stays at four.
+  over 125,000 files, at 43, 57, 67, 82 and 95 µs of server CPU.
+
+## Hops and wake-ups
+Five gets in nine need another node. Each such hop took both nodes' locks and woke up to four threads, so we expected
+hops to be the cost. They were not: the number of threads was. These runs have nine nodes at three sites, 125,000 files
+and 3 s of gets (`gets --shrink 8 --seconds 9`). Only rows of one sitting compare.
+
+| Sitting | Build | Threads | Thousand gets a second | Server CPU, µs |
+| --- | --- | --- | --- | --- |
+| 1 | before (5fa78d4) | 5, the default | 128 · 132 · 138 | 129 · 128 · 125 |
+| 1 | | 3 | 157 | 106 |
+| 1 | side links | 5 | 131 · 133 · 134 | 133 · 135 · 138 |
+| 1 | | 3 | 186 | 96 |
+| 1 | | 2 | 183 | 71 |
+| 1 | | 1 | 180 | 50 |
+| 2 | before | 5 | 127 · 97 · 117 | 134 · 154 · 135 |
+| 2 | side links, and only the threads that are needed | up to 5 | 175 · 154 · 164 | 105 · 115 · 106 |
+| 2 | **and polling** (kept) | up to 5 | 197 · 174 · 197 | 104 · 113 · 102 |
+| 2 | the same, with four readers left on the main thread | up to 5 | 138 | 135 |
+
+- **Side links** gave nothing at five threads, and 19% at three (one run each). They take reads off the main thread, which
+  acknowledgements need. A thread opens one only to a node that it needs 200 times a second, so a large site has few.
+  One connection for each pair of nodes would bring back the wake-ups between threads.
+- **Fewer threads.** Waking a sleeping thread took 40% of the generator's CPU, in a virtual machine. A thread that is
+  always busy needs no waking, and does a get in 50 µs.
+- **Polling** adds 12 to 20% at the same CPU for each get, since it replaces sleeping.
+- **A Unix socket** for clients on the node's machine gave 126,000 against 131,000 at five threads, and 204,000 against
+  192,000 at three (one run each). It would need a fallback to TCP, since any local user can take its name. It was not kept.
 
 ## Why the aim is missed
-A get costs about 70 µs of server CPU and 36 µs in the client, and each costs more as more cores take part. On
-the same kind of VM under other load, a bare TCP exchange of these sizes took 15 µs at each end, and five gets in
-nine also need a hop between nodes. The profile is flat: 40% is the kernel, 11% the index, 10% copying and
-allocating, and no other function has over 3%.
+Wake-ups are still 20% of the generator's CPU. Its eight threads are full at 38 µs a get, and eleven gave 176,000 a second.
+The nodes' profile is otherwise flat. One run over a million files gave 157,000, on a host that was short of CPU.
