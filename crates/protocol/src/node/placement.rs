@@ -109,8 +109,18 @@ impl Context {
 
     /// Whether a shard has ready replicas on two machines that should hold it.
     pub fn is_settled(&self, shard: ShardId) -> bool {
-        let ready = |home: &NodeId| self.directory.replicas(shard).contains(&(*home, true));
-        let mut machines = self.homes_of(shard).into_iter().filter(ready).map(|node| self.machine(node));
+        self.is_ready_twice(shard, self.homes_of(shard).into_iter())
+    }
+
+    /// The same, but a replica that the cutter is moving counts until the new one is ready.
+    pub fn is_safe(&self, shard: ShardId) -> bool {
+        let is_moved = !self.directory.pinned(shard).is_empty();
+        self.is_settled(shard) || (is_moved && self.is_ready_twice(shard, self.ring(0).map(|(node, _)| node)))
+    }
+
+    fn is_ready_twice(&self, shard: ShardId, among: impl Iterator<Item = NodeId>) -> bool {
+        let ready = |node: &NodeId| self.directory.replicas(shard).contains(&(*node, true));
+        let mut machines = among.filter(ready).map(|node| self.machine(node));
         machines.next().is_some_and(|first| machines.any(|machine| machine != first))
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use plait_model::{NodeId, SiteId};
 use plait_protocol::wire::peer::Message;
-use plait_sim::{Client, Shape, Sim, ms, node, noise};
+use plait_sim::{Client, Conditions, Crash, Shape, Sim, ms, node, noise};
 
 use super::{case, open, read};
 
@@ -52,11 +52,16 @@ fn a_replica_leaves_a_strained_machine_for_good() {
         client.put("early", "data").await.unwrap();
         assert_eq!(holders(sim, &client).await, [0, 1, 2, 3]);
         report_strains(sim, [0.4, 0.95, 0.4, 0.4, 0.5, 0.1, 0.9]);
-        write_for(sim, &client, ms(9000)).await;
+        sim.world().change(node(0, 5), |it| it.index = ms(300));
+        for _ in 0..45 {
+            write_for(sim, &client, ms(200)).await;
+            assert!(client.session.status().await.unwrap().index_complete, "a move is no cause for alarm");
+        }
+        sim.world().change(node(0, 5), |it| *it = Conditions::default());
         assert_eq!(holders(sim, &client).await, [0, 2, 3, 5]);
 
         report_strains(sim, [0.4, 0.1, 0.4, 0.4, 0.5, 0.5, 0.9]);
-        sim.world().end_process(node(0, 6), plait_sim::Crash::Kill);
+        sim.world().end_process(node(0, 6), Crash::Kill);
         sim.sleep(ms(1000)).await;
         sim.world().start(node(0, 6));
         let client = open(sim, node(0, 4)).await;

@@ -92,7 +92,7 @@ pub(super) fn describe(
             .map(|shortage| shortage.range.end - shortage.range.start)
             .sum(),
         missing,
-        index_complete: ShardId::all(cx.site().shards).all(|shard| cx.is_settled(shard)),
+        index_complete: ShardId::all(cx.site().shards).all(|shard| cx.is_safe(shard)),
         links,
         held_back,
         floor: FloorStatus::default(),
