@@ -1,4 +1,4 @@
-# The cutter moves copies off strained machines
+# The cutter moves work off strained machines
 
 ## The problem
 
@@ -21,6 +21,26 @@ Second copies go first, since they move without a pause in the lane.
 There is no run with and without it on the same machines. On 30 machines at 1,000 writes a second each, the busiest
 machine wrote 12 MB/s and the idlest 28 MB/s, where the ring gives all the same. Acknowledgement p99 was 98 ms and its
 median 11 ms; an earlier build on 24 other machines had 174 ms and 26 ms. The target of 25 ms is still missed.
+
+## Replicas and writers
+
+With its copies gone, a weak machine still had its replica and its own writers. Both cost more to move, so both wait 10 s.
+
+- **A replica** is pinned to a new home in the directory, and built as a stand-in would be. Comparing its machine with idle ones
+  would move it for ever when replicas are simply heavy, so it is compared with the other holders.
+- **Writers** could have judged for themselves, but a session sees only one node and cannot tell a slow node from a slow site.
+  The cutter can. They are not called back, because an emptied node always looks healthy.
+
+The rig stopped one node of six for 60 ms in every 100. Acknowledgement p99 was 70 ms, and each wrong signal showed in one run.
+
+| Signal | Result | Why |
+| --- | --- | --- |
+| the wait of the node's own writes | 70 ms | a stall seldom began while a write was under way |
+| also the lateness of its timer; strain is the greater of load and slowness | 61 ms | other work kept every core at 99%, which hid the slowness, so its second copies stayed |
+| strain is their sum | 16 ms | copies, replica and writers had all left after 20 s |
+
+A node that was paused for 1.9 s of every 2 got its lanes back at each waking, and cost the others 4.3 to 5.5 times their visibility
+p99. Counting it as slow for 3 s after a pause left 1.9 to 2.8 times (three runs each), probably the cost of the first pause.
 
 ## What else was tried on one core
 

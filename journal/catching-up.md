@@ -33,5 +33,8 @@ a load average near 100. One run a row; the worst second's acknowledgement p99 w
 | the credit follows what has passed, too | 0.36 s | 7 s |
 | the rate rises slowly once it has met a limit | 0.59 s | 14 s |
 
-The last step halved the typical second's p99 during the drain, from 0.29 to 0.16 s. The simulation found two more floods:
+On 30 one-core machines at 300 writes a second each, a partition of 40 s had left four machines with a p99 of 5 to 10 s
+during a drain of 17 s. With pacing the worst second's p99 was 115 ms, and the drain took 22 s (one run each).
+
+The last step in the table halved the typical second's p99 during the drain, from 0.29 to 0.16 s. The simulation found two more floods:
 a backlog's last megabyte counted as fresh and passed at once, and the search for a rate began too high for a slow disk.

@@ -25,3 +25,13 @@ full, so the cutter rations the lower classes as if its present use, plus a tent
 
 The first two never showed in the simulation or the emulated WAN, which have no slow start. `bench/wire.py` exists because
 this kernel has no netem. The present figures are in docs/wan.md.
+
+## A link that seemed only 81% full
+
+On 30 machines the files' bytes, averaged over the sites, filled 81% of capped links until the last was visible. Probing and
+the tail of the drain were suspected. The cause was the average: the load had one writer of ten times the usual rate, whose site so wrote 10% more
+than the mean, and its links set the time. By calculation those carried 89% in files' bytes, and about 4% more in records. Counting
+the bytes of the busiest link on one machine gave 91% and 94%, so nothing was changed.
+
+Six hogs could be made to cost less by sending every large write to the bulk lane. A light writer's one large file would then wait
+behind the hogs, with all that it wrote later, so that was not built.
