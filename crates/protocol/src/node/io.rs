@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use plait_model::access::{Credential, Policy};
+use plait_model::access::{Credential, Policy, Right};
 use plait_model::disk::{self, Recovered};
 use plait_model::query::{Answer, Ask};
 use plait_model::usage::{Region, Survey};
-use plait_model::{Cut, LaneId, NodeId, Offset, Retained, ShardId, Time, Topology, View};
+use plait_model::{Container, Cut, LaneId, NodeId, Offset, Retained, ShardId, Time, Topology, View};
+use serde::Serialize;
 
-use super::access::Audit;
 use super::home::{Shortcut, Unfinished};
 use crate::Now;
 use crate::wire::client::{Reply, Request};
@@ -91,6 +91,42 @@ pub enum Output {
     Shortcut(Arc<Shortcut>),
     /// The node must stop, for this reason.
     Halt(String),
+}
+
+/// For the audit log.
+#[derive(Debug)]
+pub struct Audit {
+    pub who: Arc<Principal>,
+    pub container: Option<Container>,
+    pub event: AuditEvent,
+}
+
+#[derive(Debug, Serialize)]
+#[serde(tag = "event", rename_all = "lowercase")]
+pub enum AuditEvent {
+    /// A session came to this node, new or from another. `session` is the id in its order keys.
+    Open {
+        session: String,
+        right: Option<Right>,
+    },
+    /// `writes` counts the operations that were let through.
+    Close {
+        session: String,
+        writes: u64,
+    },
+    Deny {
+        reason: String,
+    },
+    /// The session asked to create or delete the snapshot with this record.
+    Snapshot {
+        create: bool,
+        record: String,
+    },
+    /// An administrative act, and why it failed if it did.
+    Admin {
+        act: String,
+        error: Option<String>,
+    },
 }
 
 /// `Open`, `Apply` and `Close` of one shard run in order. `Answer` and `Survey` may run at any time.

@@ -7,7 +7,7 @@ use plait_model::status::FloorHold;
 use plait_model::{Cut, LaneId, Offset};
 use serde::{Deserialize, Serialize};
 
-use super::round::TopologyStamp;
+use super::TopologyStamp;
 
 /// Gives every node the pledge to make, and asks how much further the bar could go.
 #[derive(Clone, Debug, Serialize, Deserialize)]

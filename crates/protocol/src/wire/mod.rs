@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 /// The version of the wire format.
 pub const VERSION: u32 = 3;
 
+/// A topology's version, and a checksum that orders different ones of one version.
+pub type TopologyStamp = (u64, u32);
+
 /// What a connection between two nodes is for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Opening {

@@ -7,14 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::early::EarlyCut;
 
+use super::TopologyStamp;
 use super::wan::{Demands, Ration};
 
 use super::floor::{Consent, Survey};
 
 /// A node's request for a round that begins later. The numbers of one process rise from a random start.
 pub type Ticket = u64;
-/// A topology's version, and a checksum that orders different ones of one version.
-pub type TopologyStamp = (u64, u32);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToVoter {

@@ -1,48 +1,8 @@
-//! What a node reports for its audit log.
+//! Administrative acts in words, for the audit log.
 
-use std::sync::Arc;
+use plait_model::access::{Policy, Subject};
 
-use plait_model::Container;
-use plait_model::access::{Policy, Right, Subject};
-use serde::Serialize;
-
-use crate::node::io::Principal;
 use crate::wire::client::Call;
-
-#[derive(Debug)]
-pub struct Audit {
-    pub who: Arc<Principal>,
-    pub container: Option<Container>,
-    pub event: AuditEvent,
-}
-
-#[derive(Debug, Serialize)]
-#[serde(tag = "event", rename_all = "lowercase")]
-pub enum AuditEvent {
-    /// A session came to this node, new or from another. `session` is the id in its order keys.
-    Open {
-        session: String,
-        right: Option<Right>,
-    },
-    /// `writes` counts the operations that were let through.
-    Close {
-        session: String,
-        writes: u64,
-    },
-    Deny {
-        reason: String,
-    },
-    /// The session asked to create or delete the snapshot with this record.
-    Snapshot {
-        create: bool,
-        record: String,
-    },
-    /// An administrative act, and why it failed if it did.
-    Admin {
-        act: String,
-        error: Option<String>,
-    },
-}
 
 /// What the call does, if it is an administrative act. `policy` is the one in force.
 pub fn act_of(call: &Call, policy: &Policy) -> Option<String> {

@@ -7,13 +7,12 @@ use plait_model::access::{ANY_CONTAINER, Policy, Subject};
 use plait_model::status::{HoldCause, Status};
 use plait_model::{Change, Container, SessionId, Time};
 
-use super::audit::{Audit, AuditEvent};
 use super::needs::{self, Need};
 use super::quota::Spender;
 use super::vouchers;
 use crate::Error;
 use crate::node::context::Context;
-use crate::node::io::{Output, Principal};
+use crate::node::io::{Audit, AuditEvent, Output, Principal};
 use crate::wire::client::{Hello, Op, Request};
 
 /// A connection's refusals, or an operation's snapshots, put no more lines than this in the audit log.

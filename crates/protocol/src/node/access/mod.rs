@@ -22,7 +22,6 @@ use plait_model::query::Answer;
 use plait_model::{NodeId, Time};
 use rustc_hash::FxHashMap;
 
-pub use self::audit::{Audit, AuditEvent};
 use self::calls::Calls;
 use self::ceiling::Ceiling;
 use self::client::Client;
@@ -33,7 +32,7 @@ use self::quota::Accounts;
 use super::caller::{self, Caller};
 use super::context::Context;
 use super::home::Home;
-use super::io::{ConnId, Principal};
+use super::io::{AuditEvent, ConnId, Principal};
 use super::pace::Every;
 use super::round::voter::Voter;
 use crate::ms;

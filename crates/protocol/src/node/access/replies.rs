@@ -1,11 +1,10 @@
 //! What the guard does with replies: it adds vouchers, settles quotas, redacts, and records outcomes.
 
-use super::audit::AuditEvent;
 use super::vouchers::Signer;
 use super::{Guard, Sequel};
 use crate::Error;
 use crate::node::context::Context;
-use crate::node::io::{ConnId, Output};
+use crate::node::io::{AuditEvent, ConnId, Output};
 use crate::wire::client::{Reply, Response, Value};
 
 impl Guard {

@@ -1,13 +1,13 @@
 //! What the guard does with a client's requests: it passes each on, holds it or refuses it.
 
-use super::audit::{self, AuditEvent};
+use super::audit;
 use super::needs::{self, Need};
 use super::quota::Decision;
 use super::{Guard, Sequel};
 use crate::Error;
 use crate::node::context::Context;
 use crate::node::home::Home;
-use crate::node::io::ConnId;
+use crate::node::io::{AuditEvent, ConnId};
 use crate::node::refusal::Refusal;
 use crate::node::round::voter::Voter;
 use crate::wire::client::{Op, Reply, Request};

@@ -6,34 +6,18 @@
 //!
 //! The evidence is saved with each new pledge until the inquest ends, so a crash only starts it again.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use plait_model::batch::Outline;
 use plait_model::disk::{Job, JobId};
-use plait_model::retained::Evidence;
 use plait_model::snapshot::Snapshot;
-use plait_model::{Change, Container, Cut, LaneId, Offset, Piece, Ranges, codec};
+use plait_model::{Change, Container, Cut, LaneId, Offset, Piece, codec};
 
 use crate::node::context::Context;
+use crate::node::pledges::Doubt;
 use crate::wire::floor::Certainty;
 
 const READ_BYTES: usize = 256 << 10;
-
-/// What is open about a node's disk.
-pub struct Doubt {
-    pub(super) evidence: Evidence,
-    /// What it held at the start, and what it has had since from nodes that know no more than it does.
-    suspects: BTreeMap<LaneId, Ranges>,
-    /// The height of the floor by which it last looked through them.
-    examined: Option<u64>,
-}
-
-impl Doubt {
-    pub fn new(evidence: Evidence, held: &BTreeMap<LaneId, Ranges>) -> Self {
-        Self { evidence, suspects: held.clone(), examined: None }
-    }
-}
 
 impl Context {
     /// Every node stores a roll call before it counts as answered, and a bar before it becomes the floor.

@@ -7,7 +7,7 @@ use plait_model::retained::{Pledge, Roll};
 use plait_model::status::{FloorHold, HoldCause};
 use plait_model::{Cut, LaneCut, LaneId, NodeId, Retained};
 
-use super::Scene;
+use super::scene::Scene;
 use crate::Now;
 use crate::node::context::Context;
 use crate::node::pace::Every;

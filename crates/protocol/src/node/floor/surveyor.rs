@@ -6,36 +6,18 @@ use std::sync::Arc;
 use plait_model::retained::Pledge;
 use plait_model::status::{FloorHold, FloorStatus, HoldCause};
 use plait_model::topology::Site;
-use plait_model::{Cut, LaneCut, LaneId, NodeId, Offset, Retained, SiteId};
+use plait_model::{Cut, LaneCut, NodeId, Retained, SiteId};
 
 use super::catalog::CatalogRead;
+use super::scene::Scene;
 use super::site::SiteSurvey;
 use crate::Now;
 use crate::node::context::Context;
 use crate::node::pace::Every;
-use crate::node::round::{roster::Roster, sites::Sites, status};
+use crate::node::round::status;
+use crate::wire::TopologyStamp;
 use crate::wire::floor::{Account, Certainty, Consent, Survey};
 use crate::wire::peer::Errand;
-use crate::wire::round::TopologyStamp;
-
-/// What the cutter knows.
-pub struct Scene<'a> {
-    pub roster: &'a Roster,
-    pub sites: &'a Sites,
-    /// Its last published cut.
-    pub cut: &'a Cut,
-    pub round: u64,
-}
-
-impl Scene<'_> {
-    pub(super) fn written(&self) -> BTreeMap<LaneId, Offset> {
-        status::written(self.roster, self.cut)
-    }
-
-    fn cut_of(&self, site: &Site) -> Option<&Cut> {
-        self.sites.others.get(&site.id).map(|other| &*other.cut)
-    }
-}
 
 /// A floor that all sites have promised, and that waits for them to have its horizon.
 struct Candidate {

@@ -11,9 +11,9 @@ use crate::node::caller::{self, Caller};
 use crate::node::context::{Context, stamp};
 use crate::node::io::{ConnId, Principal};
 use crate::node::round::voter::Voter;
+use crate::wire::TopologyStamp;
 use crate::wire::client::Value;
 use crate::wire::peer::{Errand, RequestId};
-use crate::wire::round::TopologyStamp;
 use crate::{Error, Now, ms};
 
 const ASK_EVERY: std::time::Duration = ms(400);

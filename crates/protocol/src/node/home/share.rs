@@ -5,7 +5,7 @@
 
 use crate::Now;
 use crate::node::context::Context;
-use crate::node::wan::rationing;
+use crate::node::round::rationing;
 use crate::wire::wan::Class;
 
 /// Nobody who writes fewer bytes a second than this is heavy.

@@ -1,19 +1,18 @@
 //! Rounds: how a site agrees on nothing, and still gives every session a closed, published cut.
 
-mod balance;
+pub mod balance;
 mod catch_up;
-mod census;
-mod closure;
-pub mod cutter;
-pub mod election;
-mod flushes;
-mod gate;
-mod outlook;
-mod quorum;
+pub mod census;
+pub mod closure;
+pub mod flushes;
+pub mod gate;
+pub mod outlook;
+pub mod quorum;
+pub mod rationing;
 pub mod relay;
 pub mod roster;
 pub mod sites;
 pub mod status;
-mod stragglers;
-mod tickets;
+pub mod stragglers;
+pub mod tickets;
 pub mod voter;

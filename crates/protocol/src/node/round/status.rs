@@ -51,7 +51,7 @@ pub fn is_complete(roster: &Roster, cut: &Cut) -> bool {
 }
 
 /// `cut` is the last one published.
-pub(super) fn describe(
+pub fn describe(
     cx: &Context,
     roster: &Roster,
     sites: &Sites,

@@ -9,6 +9,7 @@ use plait_model::{Cut, CutName, LaneId, NodeId, Offset, Time};
 
 use crate::Now;
 use crate::node::context::Context;
+use crate::wire::TopologyStamp;
 use crate::wire::peer::Message;
 use crate::wire::round::*;
 

@@ -6,11 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plait_model::{LaneId, NodeId, Position};
+use plait_model::{LaneId, NodeId};
 
-use crate::node::context::Context;
 use crate::node::pace::Every;
-use crate::wire::peer::Message;
 use crate::{Now, ms};
 
 const AWAITED_FOR: Duration = ms(5000);
@@ -31,33 +29,22 @@ impl Awaited {
         self.until.contains_key(&lane.author())
     }
 
+    pub fn note(&mut self, now: Now, lane: LaneId) {
+        self.until.insert(lane.author(), now + AWAITED_FOR);
+    }
+
+    pub fn may_tell(&self, lane: LaneId) -> bool {
+        self.told.len() < MOST_TOLD && !self.told.contains(&lane)
+    }
+
+    pub fn tell(&mut self, lane: LaneId) {
+        self.told.push(lane);
+    }
+
     pub fn expire(&mut self, now: Now) {
         self.until.retain(|_, until| now < *until);
         if self.period.due(now, PERIOD) {
             self.told.clear();
-        }
-    }
-}
-
-impl Context {
-    /// Something that this node sends or pulls is waiting for the lane.
-    pub fn note_awaited(&mut self, lane: LaneId) {
-        self.wan.awaited.until.insert(lane.author(), self.now + AWAITED_FOR);
-    }
-
-    /// A reader at this node wants more from where these came.
-    pub fn await_lanes(&mut self, positions: &[Position]) {
-        for &Position { lane, .. } in positions {
-            let told = &self.wan.awaited.told;
-            if lane.is_bulk()
-                && lane.author().site != self.me.site
-                && told.len() < MOST_TOLD
-                && !told.contains(&lane)
-                && let Some(keeper) = self.keeper_of(lane)
-            {
-                self.wan.awaited.told.push(lane);
-                self.send(keeper, Message::Awaited(lane));
-            }
         }
     }
 }

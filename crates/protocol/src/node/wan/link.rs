@@ -118,26 +118,26 @@ impl Link {
         (short > 0.0).then(|| now + Duration::from_secs_f64((short / rate).clamp(0.001, 1.0)))
     }
 
-    pub(super) fn charge(&mut self, now: Now, class: Class, bytes: u64) {
+    pub fn charge(&mut self, now: Now, class: Class, bytes: u64) {
         let account = &mut self.accounts[class as usize];
         account.settle(now);
         account.meter.count(bytes);
         account.balance -= bytes as f64;
     }
 
-    pub(super) fn enqueue(&mut self, now: Now, to: NodeId, message: Message, bytes: u64) {
+    pub fn enqueue(&mut self, now: Now, to: NodeId, message: Message, bytes: u64) {
         if self.urgent_bytes < URGENT_BYTES {
             self.urgent_bytes += bytes;
             self.urgent.push_back((now, to, message, bytes));
         }
     }
 
-    pub(super) fn next_release(&mut self, now: Now) -> Option<Now> {
+    pub fn next_release(&mut self, now: Now) -> Option<Now> {
         self.urgent.front()?;
         self.blocked_until(now, Class::Urgent)
     }
 
-    pub(super) fn dequeue(&mut self, now: Now) -> Option<(NodeId, Message)> {
+    pub fn dequeue(&mut self, now: Now) -> Option<(NodeId, Message)> {
         while self.next_release(now).is_none() {
             let (since, to, message, bytes) = self.urgent.pop_front()?;
             self.urgent_bytes -= bytes;
@@ -149,7 +149,7 @@ impl Link {
         None
     }
 
-    pub(super) fn demands(&mut self, now: Now) -> [Demand; 4] {
+    pub fn demands(&mut self, now: Now) -> [Demand; 4] {
         self.needs[Class::Urgent as usize].rationed = self.urgent_bytes;
         self.needs[Class::Urgent as usize].late = if now < self.late_reads.1 { self.late_reads.0 } else { 0 };
         Class::ALL.map(|class| {
@@ -166,7 +166,7 @@ impl Link {
     }
 
     /// The favoured classes may run a moment of `even_share` ahead, so they seldom wait for a round.
-    pub(super) fn set_rations<'a>(
+    pub fn set_rations<'a>(
         &mut self,
         now: Now,
         rations: impl Iterator<Item = &'a Ration> + Clone,

@@ -4,18 +4,31 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::disk::{Job, JobId};
+use plait_model::disk::JobId;
 use plait_model::retained::{Claim, Evidence, Pledge, Pledged, Roll};
 use plait_model::{Cut, LaneId, Ranges, Retained, codec};
 
-use super::inquest::Doubt;
-use crate::node::context::Context;
 use crate::node::refusal::Refusal;
 use crate::wire::floor::Certainty;
 use crate::{Error, Now, ms};
 
 /// How many of its past cuts a node remembers, spread over the retention window.
 const SAMPLES: u32 = 64;
+
+/// What is open about a node's disk.
+pub struct Doubt {
+    pub(super) evidence: Evidence,
+    /// What it held at the start, and what it has had since from nodes that know no more than it does.
+    pub(super) suspects: BTreeMap<LaneId, Ranges>,
+    /// The height of the floor by which it last looked through them.
+    pub(super) examined: Option<u64>,
+}
+
+impl Doubt {
+    pub fn new(evidence: Evidence, held: &BTreeMap<LaneId, Ranges>) -> Self {
+        Self { evidence, suspects: held.clone(), examined: None }
+    }
+}
 
 pub struct Floor {
     pub retention: Duration,
@@ -29,8 +42,8 @@ pub struct Floor {
     /// The checksums of the pledge's kept cuts, and of all of it.
     pub(super) kept: u32,
     pub(super) checksum: u32,
-    on_disk: Arc<Retained>,
-    saving: VecDeque<(JobId, Arc<Retained>)>,
+    pub(super) on_disk: Arc<Retained>,
+    pub(super) saving: VecDeque<(JobId, Arc<Retained>)>,
     /// The last bar that the published cut was found to cover.
     reached: Arc<Cut>,
     readable: bool,
@@ -42,11 +55,11 @@ pub(super) fn kept_checksum(retained: &Retained) -> u32 {
     codec::checksum(&codec::encode(&retained.kept))
 }
 
-fn checksum(Pledge { bar, retained }: &Pledge, kept: u32) -> u32 {
+pub(super) fn checksum(Pledge { bar, retained }: &Pledge, kept: u32) -> u32 {
     codec::checksum(&codec::encode(&(bar, &retained.floor, &retained.horizon, kept)))
 }
 
-fn height(pledge: &Pledge) -> u64 {
+pub(super) fn height(pledge: &Pledge) -> u64 {
     pledge.retained.floor.lanes.values().map(|lane| lane.upto).fold(0, u64::saturating_add)
 }
 
@@ -172,54 +185,5 @@ impl Floor {
             "{what} is older than the retention window ({:?}), and no lease or snapshot has kept it",
             self.retention
         ))
-    }
-}
-
-impl Context {
-    /// What must be kept. The rest may be reclaimed: this is on the node's disk.
-    pub fn retained(&self) -> &Arc<Retained> {
-        &self.floor.on_disk
-    }
-
-    pub fn raise_bar(&mut self, bar: Option<Arc<Cut>>) {
-        bar.into_iter().for_each(|bar| self.pledge(&Pledge { bar, ..Pledge::default() }));
-    }
-
-    /// Pledges whatever is new in `pledge`.
-    pub(super) fn pledge(&mut self, pledge: &Pledge) {
-        self.pledge_with(pledge, Roll::default());
-    }
-
-    pub(super) fn note_roll(&mut self, roll: Roll) {
-        self.pledge_with(&Pledge::default(), roll);
-    }
-
-    /// Takes in both with one save.
-    pub(super) fn pledge_with(&mut self, pledge: &Pledge, Roll { called, answered }: Roll) {
-        let (kept, old) = (self.floor.pledge.retained.kept.clone(), self.floor.roll);
-        self.floor.roll = Roll { called: called.max(old.called), answered: answered.max(old.answered) };
-        if self.floor.pledge.merge(pledge) || self.floor.roll != old {
-            let floor = &mut self.floor;
-            if !Arc::ptr_eq(&kept, &floor.pledge.retained.kept) {
-                floor.kept = kept_checksum(&floor.pledge.retained);
-            }
-            (floor.checksum, floor.height) = (checksum(&floor.pledge, floor.kept), height(&floor.pledge));
-            floor.note_published(self.cuts.published.as_ref().map(|(_, cut)| cut));
-            self.save_pledge();
-        }
-    }
-
-    pub fn save_pledge(&mut self) {
-        let (id, pledge, roll) = (self.next_id(), self.floor.pledge.clone(), self.floor.roll);
-        self.floor.saving.push_back((id, pledge.retained.clone()));
-        let evidence = self.floor.doubt.as_ref().map(|doubt| doubt.evidence.clone());
-        let pledge = Arc::new(Pledged { pledge, roll, disowned: self.disk.disowned.clone(), evidence });
-        self.submit(Job::SavePledge { id, pledge });
-        self.wake_now();
-    }
-
-    /// The time between surveys. Each carries a few whole cuts, so a large site has fewer.
-    pub(super) fn survey_period(&self) -> Duration {
-        (self.floor.retention / 16).min(ms(5000)).max(ms(80)).max(ms(6) * self.site().nodes.len() as u32)
     }
 }

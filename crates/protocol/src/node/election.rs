@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use plait_model::NodeId;
 
+use super::context::Context;
 use super::cutter::Cutter;
-use crate::node::context::Context;
 use crate::wire::round::Poll;
 use crate::{Now, ms};
 
