@@ -105,7 +105,7 @@ impl Sim {
     }
 
     /// Sends revocations or quotas to one node. Whether it confirmed them in time.
-    pub(crate) async fn amend(&self, node: NodeId, amendment: &Policy) -> bool {
+    pub async fn amend(&self, node: NodeId, amendment: &Policy) -> bool {
         let Ok((conn, replies)) = self.world().dial(node, node, users::admin()) else { return false };
         let (key, container) = (SessionKey(self.random(0..=u64::MAX)), users::container());
         let hello = Request::Hello(Hello { key, container, machine: String::new(), opening: false });

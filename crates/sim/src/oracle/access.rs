@@ -62,10 +62,12 @@ impl Oracle {
     }
 
     /// A node with another disk must learn its revocations again from whichever nodes it reaches, so it is
-    /// held to those that all `others` have on theirs.
-    pub fn policy_lost(&mut self, node: NodeId, others: &[&Policy]) {
-        self.credentials.confirmed.retain(|(other, subject)| {
-            *other != node || others.iter().all(|policy| policy.revoked_before.contains_key(subject))
+    /// held to those that all other `disks` have.
+    pub fn policy_lost(&mut self, disks: &BTreeMap<NodeId, &Policy>) {
+        self.credentials.confirmed.retain(|(node, subject)| {
+            let lacking = disks.iter().filter(|(_, policy)| !policy.revoked_before.contains_key(subject));
+            let lacking: Vec<_> = lacking.map(|(node, _)| node).collect();
+            lacking.len() == 1 || !lacking.contains(&node)
         });
     }
 }

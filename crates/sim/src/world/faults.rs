@@ -99,9 +99,6 @@ impl World {
         self.end_process(node, Crash::PowerLoss);
         self.note(format_args!("{node} gets another disk, an older one: {}", older.is_some()));
         self.oracle.disk_replaced(node, older.as_ref().map(Disk::held));
-        let others = self.nodes().into_iter().filter(|&other| other != node);
-        let policies: Vec<_> = others.map(|other| &self.hosts[&other].disk.policy).collect();
-        self.oracle.policy_lost(node, &policies);
         if let (Some(_), Some(cut)) = (&older, self.hosts[&node].disk.cut()) {
             self.oracle.cut_went_back(node.site, cut);
         }
@@ -110,6 +107,8 @@ impl World {
         let on_trial = older.is_some();
         (host.disk, host.indexes) = (older.unwrap_or_default(), Indexes::default());
         host.disk.on_trial = on_trial;
+        let policies = self.nodes().into_iter().map(|node| (node, &self.hosts[&node].disk.policy)).collect();
+        self.oracle.policy_lost(&policies);
         let (members, mut lost, mut left) = (self.nodes_of(node.site), Vec::new(), Vec::new());
         for (other, host) in self.hosts.iter().filter(|(other, _)| other.site == node.site) {
             lost.extend(host.lost_cuts.iter().cloned());

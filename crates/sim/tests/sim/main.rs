@@ -1,5 +1,6 @@
 //! Scripted cases and a few hundred random seeds. The oracle checks every promise throughout each.
 
+mod access;
 mod balancing;
 mod catching_up;
 mod early;

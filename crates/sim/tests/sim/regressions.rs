@@ -6,7 +6,7 @@ use futures::future::join;
 use plait_model::{SiteId, codec::encode, topology::MemberState};
 use plait_protocol::wire::peer::{Channel, Message};
 use plait_protocol::wire::round::ToVoter;
-use plait_sim::{Crash, Effect, Fullness, Shape, ms, node, users};
+use plait_sim::{Crash, Effect, Fullness, Shape, ms, node};
 
 use crate::*;
 
@@ -294,30 +294,10 @@ fn the_bytes_of_a_rename_that_outlives_its_site_are_listed_as_missing() {
         assert_eq!(client.home(), Some(node(0, 2)));
         sim.sleep(ms(500)).await;
         sim.world().destroy_site(SiteId(0));
+        // Until it has been forgotten, that site's last cut names the bytes too.
+        sim.retire(SiteId(0)).await;
+        sim.sleep(SOON).await;
         sim.settle().await;
         assert!(matches!(open(sim, node(1, 0)).await.get("g").await, Err(plait_client::Error::Lost(_))));
-    });
-}
-
-#[test]
-fn limited_credentials_write_on_after_the_sites_clock_steps_back() {
-    case(&[THREE], async |sim| {
-        let client = sim.open_as(node(0, 0), users::limited("kim".into()), None, false).await.unwrap();
-        set_clocks(sim, 0, -2);
-        sim.sleep(SOON).await;
-        client.put("f", "data").await.unwrap();
-    });
-}
-
-#[test]
-fn limited_credentials_write_after_an_early_read_from_a_site_whose_clock_is_ahead() {
-    case(&[THREE, THREE], async |sim| {
-        set_clocks(sim, 0, 2);
-        stop_shipping(sim, |_| true);
-        sim.sleep(ms(500)).await;
-        publish(sim, node(0, 0), "input", "1").await;
-        let client = sim.open_as(node(1, 0), users::limited("kim".into()), None, true).await.unwrap();
-        sees(sim, &client, "input", "1").await;
-        client.put("output", "2").await.unwrap();
     });
 }
