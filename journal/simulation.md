@@ -63,4 +63,18 @@ Four seeds failed, none of them among the first 30,000.
 | 76311 | A second flush of one position shared the first one's entry at the other site, and was confirmed from the last report of a node whose disk had gone in between. | Each flush has its own id. |
 | 87030 | A session learned of other nodes only when it connected, and outlived all of them in a rolling replacement. | A home node tells its sessions of nodes that join. |
 | 38826 | After one rename was declared lost, the model expected a put to come back that a second rename had also taken. | The model was wrong. A separate review found the first correction too broad, and confirmed the second with three planted bugs. |
-| 47632 | A read failed at a site that was cut off after both its copies of the batch had rotted. No system could have answered. | The rule is wrong here and stays. An excuse for that state was tried, and a separate review showed that it also covered calls that could have been answered. |
+| 47632 | A read failed at a site that was cut off after both its copies of the batch had rotted. No system could have answered. | The rule was wrong. A first excuse also covered calls that could have been answered; the one for stranded reads does not. |
+
+## The second
+
+| Seed | Cause | Chosen | Rejected |
+| --- | --- | --- | --- |
+| 77292 | At its first start a site heard another, got none of its data, and served no reads. | A site with no past gives up after 3 s without data. | The same for a wiped site, which would show less than it once had. A fixed wait, which would cut short a new site that is catching up. |
+| 98310 | A rename followed from its source only through a record that was declared lost. It showed, and no status listed its bytes. | The home node makes a record depend on the bytes that it names in other lanes. | Listing what a read has failed to fetch: the operator would learn of the loss only from that read. |
+
+## One older disk
+
+The oracle used to waive freshness for a whole site after one older disk. The product never needed that much: a node that
+starts does not count, and the cutter waits 3 s for all nodes before it takes such a node's word. What remains cannot be
+mended. With three nodes, let A and B store a cut, B die, and A go back to before it. C then sees exactly what it would if
+both had crashed before that cut and A had restarted, and there it must go on. The excuse is now that case alone.
