@@ -37,11 +37,18 @@ impl Nemesis<'_> {
         Ok(self.admin(site).await?.status().await?)
     }
 
+    /// A site that is catching up can report all its copies, and yet serve no read.
+    async fn status_after_a_read(&self, site: &str) -> Result<Status> {
+        let session = self.admin(site).await?;
+        session.latest().stat_many(["probe"]).await?;
+        Ok(session.status().await?)
+    }
+
     pub async fn cutter(&self, site: &str) -> Result<String> {
         Ok(self.status(site).await?.cutter)
     }
 
-    /// Waits until every site has all its nodes, copies and index replicas.
+    /// Waits until every site serves reads, and has all its nodes, copies and index replicas.
     pub async fn recover(&self) -> Result<()> {
         self.await_sites(|_| true).await
     }
@@ -79,7 +86,7 @@ impl Nemesis<'_> {
                     bail!("{node} exited by itself; see {}", self.cluster.log_file(&node).display());
                 }
             }
-            match self.status(site).await {
+            match self.status_after_a_read(site).await {
                 Ok(status) if is_ready(&status) => confirmations += 1,
                 _ if Instant::now() < deadline => {}
                 Ok(status) => bail!(
