@@ -13,7 +13,7 @@ These were compared on paper; only the last was built.
 | Shards send holders a notice for each record that dies | A holder that was down, or is refilled, has missed notices that the index has since dropped. Shared blocks need counts, and a count is wrong after one repeated message. |
 | A reverse index from block to record | A second row for every write, on the path that sets the fresh rate. |
 | Look up each record as the floor passes it | A look-up takes 10 to 30 µs (docs/index.md), for every write, whether or not anything died. |
-| **A holder asks all shards what is still named** | Chosen. Its pass reads every record, but sequentially and at a bounded share of one core. |
+| **A holder asks all shards what is still named** | Chosen. A replica answers from a pass over its records, which a [census](census.md) keeps up to date. |
 
 Its safety is one sentence: a byte goes only if one replica of every shard, having the whole horizon, has answered one
 question without naming it. Abandoned uploads, deleted snapshots, resent copies and rebuilt replicas need no code.
@@ -42,8 +42,18 @@ census, in flush and in status. As it is, none of those changed.
   earlier one. So overwrites count only where no rename above the floor is among the file's records.
 - **Random seeds do not notice a replica that answers short of the horizon.** It must lag by more than the window while
   it still counts as ready. A scripted case starves one of its feeds, and then live bytes are freed.
-- **Memory rose through the soak, from 173 to 414 MiB.** A sampling heap profile found no leak. The passes had filled both
-  block caches (135 MiB), although nobody read, and the names kept for watches were still filling their 96 MiB. Passes now
-  read past the cache, and a merged run's filters are dropped. Between 4x and 7x of a soak on 1 GiB disks, the largest node
-  had 446 to 455 MiB before and 256 to 280 after. Turning off huge pages saved about 35 MiB more in a run's first two
-  minutes; they stay on, since the cost in speed was not measured.
+- **Memory rose through the soak, from 186 to 322 MiB,** without a leak. Names kept for watches filled their 96 MiB although
+  the floor had passed them, and now go with it. A counting allocator then showed a heap of 20 to 55 MiB under 120 to 250 resident.
+  Huge pages are about 55 MiB of that. They stay on: without them the level is lower but no flatter, for 4% more CPU. Letting the
+  allocator split them (`MIMALLOC_ALLOW_THP=1`) gained nothing.
+- **Freeing stalled every request for up to 0.7 s.** The holder decoded, sorted and inverted lists of millions of blocks under the
+  node's lock. Lists now stay encoded from the replica's thread to the disk's. With that, and with packs synced in steps, the
+  slowest get during a compaction went from 256 and 606 ms to 43, 11 and 12.
+- **Each question carried every snapshot's cut,** 5 MB with 513 of them, and every record was held against each. A question now
+  names only the floor and the horizon, and snapshots are consulted only where the floor does not show all of a record.
+- **A window of 1 MiB for repairs inside a site** did not shorten the slowest requests, in the one run that finished on an
+  overloaded machine, and was left out. A repair probably has to leave the node's thread idle, not only queue less.
+
+## Power loss
+The store's tests replace `fsync` and `fdatasync`, and reopen every state that a power loss could leave: each file with its synced
+bytes, under any name that it has had since its directory was synced. The test fails if either of a pack's two syncs is removed.

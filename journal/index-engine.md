@@ -23,7 +23,7 @@ it needs libclang and 37 CPU-minutes. Packs of 0.5 to 2 KiB, blocks of 2 or 4 Ki
 160 MiB were all within the noise.
 
 ## The choice
-- lsm-tree supplies the table files, block index, checksums and block cache. We use types hidden from its
+- lsm-tree supplies the table files, block index and checksums. We use types hidden from its
   docs, so its version is pinned.
 - Rows never change, so any runs can be merged in any order, with no sequence numbers or tombstones. Four
   runs of a size become one. Filters make the extra runs cheap for look-ups.
@@ -34,6 +34,17 @@ it needs libclang and 37 CPU-minutes. Packs of 0.5 to 2 KiB, blocks of 2 or 4 Ki
 - A change with many pieces is stored in parts, so a range of it costs the same at any size.
 - Summaries of long histories are kept only in memory, because each holds only for some views. A late record
   does not remove one: it is noted, and rules the summary out for the views that have it.
+
+## Caching and sharing a core
+lsm-tree's reader caches every block that it meets, so listing 1, 3 and 10 million files grew a node by 32, 93 and 126 MiB. We read
+its blocks ourselves, and cache only filters and block indexes, in 32 MiB instead of 160. A listing now adds nothing. A look-up at a
+million files went from 5.6 to 6.7 µs in one pair of runs, and at 10 million it stayed within the noise. A site's look-up p99 at 100
+million files against 10 million went from 1.6-2.8x to 0.94-1.10x. The old runs were on a disk and not profiled, so the cache may not
+be the whole cause.
+
+Feeds of up to 2 KiB are applied without waking the replica's thread. With that, the hand-off at 3,000 writes a second took 1,392 to 1,431 µs of
+server CPU for each, against 1,472 to 1,594. Background threads first had a niceness of 10. On a machine with four busy threads
+to a core, a flush then held up writes for 8 s, so it is 5.
 
 ## What failed
 - One merge at a time stalled `apply` for 28 s on the way to 100 million files, as small runs piled up behind
