@@ -16,6 +16,7 @@ use super::floor::{Scene, Surveyor};
 use super::pace::{Every, Pacer, backoff};
 use super::pressure::Pressure;
 use super::round::balance::Balancer;
+use super::round::briefings::{self, Briefings};
 use super::round::census::{self};
 use super::round::flushes::Flushes;
 use super::round::gate::Gate;
@@ -63,6 +64,7 @@ pub struct Cutter {
     tickets: Tickets,
     roster: Roster,
     announced_step: u64,
+    briefings: Briefings,
     gate: Gate,
     sites: Sites,
     stragglers: Stragglers,
@@ -97,6 +99,7 @@ impl Cutter {
             tickets: Tickets::default(),
             roster: Roster::new(cx, silent),
             announced_step: 0,
+            briefings: Briefings::default(),
             gate: Gate::default(),
             sites: Sites::new(cx),
             stragglers: Stragglers::default(),
@@ -153,9 +156,10 @@ impl Cutter {
                     tell(cx, ToVoter::Publish { name, tickets: Arc::default() });
                 }
             }
-            ToCutter::LacksDirectory => {
-                tell(cx, ToVoter::Directory { term: self.round.term, news: self.roster.news(0, None) })
+            ToCutter::LacksDirectory { term, step } if term == self.round.term => {
+                self.briefings.ask(from, step)
             }
+            ToCutter::LacksDirectory { .. } => {}
         }
         cx.wake_now();
     }
@@ -234,6 +238,9 @@ impl Cutter {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        while let Some((node, news)) = self.briefings.next(cx.now, |step| self.roster.news(step, None)) {
+            cx.send(node, Message::ToVoter(ToVoter::Directory { term: self.round.term, news }));
+        }
         if matches!(self.phase, Phase::Polling) {
             self.try_to_cut(cx);
         }
@@ -273,6 +280,7 @@ impl Cutter {
             // The heads of groups may be what is failing.
             self.roster.attendees.values_mut().for_each(|attendee| attendee.prompt = false);
         }
+        let announced = std::mem::replace(&mut self.announced_step, self.roster.step);
         let poll = Poll {
             round: self.round,
             quorate: self.quorate,
@@ -282,7 +290,7 @@ impl Cutter {
             recalled_all: self.has_recalled_all(cx),
             clock: self.roster.clock(cx),
             topology: cx.topology_stamp,
-            news: self.roster.news(std::mem::replace(&mut self.announced_step, self.roster.step), None),
+            news: briefings::for_all(self.roster.news(announced, None)),
             contacts: self.sites.contacts(cx.now),
             rations: rationing::rations(cx, self.roster.reports().map(|(_, report)| &report.demands)),
             index_wait: Pressure::of_site(self.roster.reports().filter_map(|(_, report)| report.index_wait)),

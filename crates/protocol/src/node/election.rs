@@ -12,6 +12,10 @@ use crate::{Now, ms};
 
 /// How long a cutter may try to hear from a majority before it gives way, or others try too.
 const TRIAL: Duration = ms(1000);
+/// Rivals load a large site until yet more nodes think the cutter gone. So all waits stretch by this many
+/// changes of cutter, as counted over about that time, up to once for so many nodes.
+const UNREST: (f64, Duration) = (4.0, ms(10_000));
+const NODES_PER_STRETCH: usize = 10;
 
 pub struct Election {
     heard_any: Now,
@@ -21,6 +25,8 @@ pub struct Election {
     dozed: Duration,
     /// It stood still for so long that others have taken it for dead, and until then it gives way to any.
     humble_until: Now,
+    /// How often polls have lately come from another node than the last, and when that was counted.
+    unrest: (f64, Now),
 }
 
 impl Election {
@@ -31,6 +37,7 @@ impl Election {
             last_cutter: None,
             dozed: Duration::ZERO,
             humble_until: now,
+            unrest: (0.0, now),
         }
     }
 
@@ -41,6 +48,10 @@ impl Election {
         self.dozed += by;
     }
 
+    fn unrest(&self, now: Now) -> f64 {
+        self.unrest.0 / (1.0 + (now - self.unrest.1).div_duration_f64(UNREST.1))
+    }
+
     fn note_doze(&mut self, cx: &Context) {
         if std::mem::take(&mut self.dozed) > cx.pace.suspicion {
             self.humble_until = cx.now + cx.pace.suspicion;
@@ -48,7 +59,8 @@ impl Election {
     }
 
     pub fn polled(&mut self, cx: &Context, from: NodeId, poll: &Poll, cutter: &mut Option<Cutter>) {
-        (self.heard_any, self.last_cutter) = (cx.now, Some(from));
+        let changed = self.last_cutter.replace(from).is_some_and(|last| last != from);
+        (self.heard_any, self.unrest) = (cx.now, (self.unrest(cx.now) + f64::from(changed), cx.now));
         if poll.quorate {
             self.heard_quorate = cx.now;
         }
@@ -74,8 +86,11 @@ impl Election {
         let goes_first =
             |&node: &NodeId| node > cx.me && cx.directory.is_up(node) && Some(node) != self.last_cutter;
         let rank = cx.members().filter(goes_first).count() as u32;
-        let silent = cx.now > self.heard_any + cx.pace.suspicion + cx.pace.heartbeat * rank;
-        if silent || cx.now > self.heard_quorate + TRIAL * (2 + rank) {
+        let most = cx.members().count() / NODES_PER_STRETCH;
+        let stretch = (self.unrest(cx.now) / UNREST.0).min(most as f64).max(1.0);
+        let silent =
+            cx.now > self.heard_any + (cx.pace.suspicion + cx.pace.heartbeat * rank).mul_f64(stretch);
+        if silent || cx.now > self.heard_quorate + (TRIAL * (2 + rank)).mul_f64(stretch) {
             tracing::info!("now the cutter");
             *cutter = Some(Cutter::new(cx, self.last_cutter.filter(|_| silent)));
         }

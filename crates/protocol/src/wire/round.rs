@@ -50,7 +50,11 @@ pub enum ToCutter {
     /// The node has news, or with a ticket, needs a round.
     Nudge(Option<Want>),
     LacksCut,
-    LacksDirectory,
+    /// The node has the directory of this term up to this step.
+    LacksDirectory {
+        term: u64,
+        step: u64,
+    },
 }
 
 /// Opens a round. It is repeated as a heartbeat for as long as the round lasts.

@@ -1,6 +1,7 @@
 //! Rounds: how a site agrees on nothing, and still gives every session a closed, published cut.
 
 pub mod balance;
+pub mod briefings;
 mod catch_up;
 pub mod census;
 pub mod closure;

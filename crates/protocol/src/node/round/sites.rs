@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use plait_model::{Cut, NodeId, SiteId};
 
+use super::briefings::Underway;
 use super::catch_up::{self, CatchUp};
 use super::roster::Roster;
 use crate::node::context::Context;
@@ -31,6 +32,7 @@ pub struct OtherSite {
     received: (u64, u64),
     /// The step up to which it has ours.
     acknowledged: u64,
+    underway: Underway,
     pub cut: Arc<Cut>,
     catch_up: Option<CatchUp>,
     /// Its cuts that ours does not cover yet, with when each arrived.
@@ -181,7 +183,7 @@ impl Sites {
                 let told = cx.pick(&gateways).unwrap_or(to);
                 cx.send(told, Message::Topology(topology.clone()));
             }
-            let news = roster.news(other.acknowledged, Some(here));
+            let news = other.underway.pass(cx.now, roster.news(other.acknowledged, Some(here)));
             let digest = Digest {
                 term,
                 quorate,

@@ -201,7 +201,8 @@ impl Voter {
         cx.directory.set_contacts(&poll.contacts);
         cx.lookout.polled(cx.now, poll.outlook.clone());
         if !self.learn(cx, poll.round.term, &poll.news) {
-            route.direct().send(cx, ToCutter::LacksDirectory);
+            let step = self.followed.as_ref().map_or(0, |followed| followed.step);
+            route.direct().send(cx, ToCutter::LacksDirectory { term: poll.round.term, step });
         }
     }
 

@@ -31,10 +31,10 @@ fn duties(cx: &Context) -> BTreeMap<NodeId, Vec<(Duty, Option<NodeId>)>> {
     duties
 }
 
-/// Moves one duty from each strained node.
-pub fn step(cx: &Context, roster: &mut Roster, nodes: &[Strain]) {
+/// Moves one duty from each strained node, or only from those in trouble. Returns how many it moved.
+pub fn step(cx: &Context, roster: &mut Roster, nodes: &[Strain], sparingly: bool) -> usize {
     if nodes.first().zip(nodes.last()).is_none_or(|(from, to)| !from.is_well_above(to)) {
-        return;
+        return 0;
     }
     let duties = duties(cx);
     let of = |node| duties.get(&node).map_or(&[][..], Vec::as_slice);
@@ -43,7 +43,7 @@ pub fn step(cx: &Context, roster: &mut Roster, nodes: &[Strain]) {
     let mut takers: Vec<_> = nodes.iter().filter(|it| of(it.node).len() < most).collect();
     // Only one copy of a lane moves at a time, or both might land on one machine.
     let mut moving = Vec::new();
-    for from in nodes {
+    for from in nodes.iter().filter(|from| !sparingly || from.is_in_trouble()) {
         let Some(to) = takers.last().filter(|to| from.is_well_above(to)).map(|to| to.node) else { break };
         let fits = |(duty, other): &&(Duty, Option<NodeId>)| {
             !moving.contains(&duty.author) && other.is_none_or(|other| cx.machine(other) != cx.machine(to))
@@ -54,4 +54,5 @@ pub fn step(cx: &Context, roster: &mut Roster, nodes: &[Strain]) {
             takers.pop();
         }
     }
+    moving.len()
 }

@@ -20,6 +20,9 @@ use crate::{Now, ms};
 
 /// Long enough for the last moves to show in the nodes' reports.
 const EVERY: Duration = ms(2000);
+/// Each move of a copy leaves a range in the directory for good. So a site makes this many for each node,
+/// and then one more for each in this time. A node that is slow or short of space can always shed.
+const MOVES: (f64, Duration) = (3.0, ms(600_000));
 
 /// How long trouble must last to count as lasting. By then a node has shed its usual five copies.
 fn patience(cx: &Context) -> Duration {
@@ -45,6 +48,8 @@ pub struct Balancer {
     steps: Every,
     replicas: Replicas,
     slow: Spells,
+    /// The moves of copies that are not yet forgotten.
+    moves: f64,
 }
 
 impl Balancer {
@@ -54,7 +59,9 @@ impl Balancer {
         }
         let nodes = strain::ranking(cx, roster);
         tracing::debug!(?nodes, "strains");
-        copies::step(cx, roster, &nodes);
+        let (burst, lasting) = (MOVES.0 * nodes.len().max(10) as f64, MOVES.1);
+        self.moves = (self.moves - nodes.len() as f64 * EVERY.div_duration_f64(lasting)).max(0.0);
+        self.moves += copies::step(cx, roster, &nodes, self.moves >= burst) as f64;
         self.replicas.step(cx, roster, &nodes);
         self.slow.observe(cx.now, nodes.iter().filter(|it| it.is_slow()).map(|it| it.node));
         for node in cx.members() {

@@ -25,11 +25,17 @@ pub struct Strain {
     pub percent: u8,
     /// The percentage of its delay that is beyond the usual.
     slowness: u8,
+    /// The percentage by which its free space falls short of the usual.
+    shortage: u8,
 }
 
 impl Strain {
     pub fn is_well_above(&self, other: &Self) -> bool {
         self.percent >= STRAINED && self.percent >= other.percent.saturating_add(GAP)
+    }
+
+    pub fn is_in_trouble(&self) -> bool {
+        self.is_slow() || self.shortage >= STRAINED
     }
 
     /// A busy machine may serve its writers well, and only this says that it does not.
@@ -59,9 +65,8 @@ pub fn ranking(cx: &Context, roster: &Roster) -> Vec<Strain> {
         // Of two, the better is the usual.
         let (usual_free, usual_delay) = (free[free.len() / 2], delays[(delays.len() - 1) / 2]);
         let slowness = shortfall((usual_delay + NEGLIGIBLE).as_nanos(), report.delay.as_nanos());
-        let percent =
-            report.busy.unwrap_or(0).max(shortfall(report.space.free.into(), usual_free.into())) + slowness;
-        Strain { node, percent, slowness }
+        let shortage = shortfall(report.space.free.into(), usual_free.into());
+        Strain { node, percent: report.busy.unwrap_or(0).max(shortage) + slowness, slowness, shortage }
     });
     let mut strains: Vec<_> = strains.collect();
     strains.sort_by_key(|strain| Reverse(strain.percent));
