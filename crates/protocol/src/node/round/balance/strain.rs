@@ -20,12 +20,13 @@ const NEGLIGIBLE: Duration = ms(5);
 #[derive(Clone, Copy, Debug)]
 pub struct Strain {
     pub node: NodeId,
-    /// How busy its machine is, or how far its free space falls short of the usual. Its slowness comes on
-    /// top, since at a compute site every machine may be fully busy.
+    /// How busy its machine is, or its shortage. Its slowness comes on top, since at a compute site every
+    /// machine may be fully busy.
     pub percent: u8,
     /// The percentage of its delay that is beyond the usual.
     slowness: u8,
-    /// The percentage by which its free space falls short of the usual.
+    /// One and a half times the percentage by which its free space falls short of the usual. So an idle
+    /// machine that has taken much work sheds it to busy ones before its disk is full.
     shortage: u8,
 }
 
@@ -65,7 +66,8 @@ pub fn ranking(cx: &Context, roster: &Roster) -> Vec<Strain> {
         // Of two, the better is the usual.
         let (usual_free, usual_delay) = (free[free.len() / 2], delays[(delays.len() - 1) / 2]);
         let slowness = shortfall((usual_delay + NEGLIGIBLE).as_nanos(), report.delay.as_nanos());
-        let shortage = shortfall(report.space.free.into(), usual_free.into());
+        let short = shortfall(report.space.free.into(), usual_free.into());
+        let shortage = short + short / 2;
         Strain { node, percent: report.busy.unwrap_or(0).max(shortage) + slowness, slowness, shortage }
     });
     let mut strains: Vec<_> = strains.collect();
