@@ -116,6 +116,10 @@ impl Ledger {
             .any(|(other, run, _)| *other == lane && run.start <= range.start && range.end <= run.end)
     }
 
+    pub fn is_writing_any_of(&self, lane: LaneId, range: &Range<Offset>) -> bool {
+        self.writing.iter().any(|(other, run, _)| *other == lane && overlap(run, range))
+    }
+
     /// Thinned batches take fewer `bytes` than their range.
     pub fn begin(&mut self, lane: LaneId, range: Range<Offset>, bytes: u64, now: Now) {
         if let Some(space) = &mut self.space {
@@ -125,10 +129,14 @@ impl Ledger {
         self.writing.push_back((lane, range, now));
     }
 
+    /// What was disowned while the disk was writing it stays so.
     pub fn synced(&mut self, lane: LaneId, range: Range<Offset>) {
-        let held = self.held.entry(lane).or_default();
-        held.insert(range);
-        self.writing.retain(|(other, range, _)| *other != lane || !held.covers(range));
+        let (held, none) = (self.held.entry(lane).or_default(), Ranges::default());
+        let disowned = self.disowned.get(&lane).unwrap_or(&none);
+        held.insert(range.clone());
+        disowned.within(range).for_each(|range| held.remove(range));
+        let is_done = |run: &Range<Offset>| held.gaps(run.clone()).iter().all(|gap| disowned.covers(&gap));
+        self.writing.retain(|(other, run, _)| *other != lane || !is_done(run));
     }
 
     pub fn no_room(&mut self, lane: LaneId) {
@@ -137,10 +145,13 @@ impl Ledger {
     }
 
     pub fn damaged(&mut self, lane: LaneId, range: Range<Offset>) {
-        self.writing
-            .retain(|(other, run, _)| *other != lane || run.end <= range.start || range.end <= run.start);
+        self.writing.retain(|(other, run, _)| *other != lane || !overlap(run, &range));
         remove(&mut self.held, lane, range);
     }
+}
+
+fn overlap(a: &Range<Offset>, b: &Range<Offset>) -> bool {
+    a.start < b.end && b.start < a.end
 }
 
 /// Whether any of the range was there.
@@ -153,4 +164,19 @@ fn remove(lanes: &mut BTreeMap<LaneId, Ranges>, lane: LaneId, range: Range<Offse
         lanes.remove(&lane);
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_that_is_disowned_while_it_is_written_is_not_held() {
+        let (mut ledger, lane) = (Ledger::new(BTreeMap::new(), BTreeMap::new()), LaneId(1));
+        ledger.begin(lane, 0..30, 30, Now::ZERO);
+        ledger.disown(lane, 10..30);
+        ledger.synced(lane, 0..20);
+        ledger.synced(lane, 20..30);
+        assert_eq!((ledger.held[&lane].bytes(), ledger.run_from(lane, 0), ledger.backlog()), (10, 10, 0));
+    }
 }

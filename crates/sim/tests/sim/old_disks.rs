@@ -384,3 +384,20 @@ fn so_is_one_that_it_gets_back_with_all_its_disks_while_it_is_cut_off() {
         the_rename_is_lost(sim).await;
     });
 }
+
+#[test]
+fn and_one_that_repair_is_writing_to_another_disk_when_the_site_hears_the_others() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let (mut disks, emptied) = (disks_from_before_a_wipe(sim).await, node(1, 1));
+        disks.retain(|&(node, _)| node != emptied);
+        let apart = sim.world().isolate(SiteId(1));
+        restart_with(sim, emptied, None);
+        sim.world().change(emptied, |it| it.sync_per_kb = ms(15_000));
+        restore(sim, disks);
+        sim.sleep(SOON).await;
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        sim.world().change(emptied, |it| it.sync_per_kb = ms(0));
+        the_rename_is_lost(sim).await;
+    });
+}

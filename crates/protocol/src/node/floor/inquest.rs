@@ -80,13 +80,17 @@ impl Inquest {
                 (counted < run.end).then(|| (lane, run.clone(), Some(counted).filter(|&at| at > run.start)))
             });
             self.0 = Some(Pass { height, is_last: is_sure, left: left.collect(), reading: None });
-            self.read_on(cx);
         }
+        self.read_on(cx);
     }
 
     fn read_on(&mut self, cx: &mut Context) {
-        let Some(pass) = &mut self.0 else { return };
+        let Some(pass) = self.0.as_mut().filter(|pass| pass.reading.is_none()) else { return };
         if let Some((lane, run, guess)) = pass.left.last() {
+            // A suspect that is not on the disk yet would pass for a gap.
+            if cx.disk.is_writing_any_of(*lane, run) {
+                return;
+            }
             let (id, range) = (*pass.reading.insert(cx.next_id()), guess.unwrap_or(run.start)..run.end);
             return cx.submit(Job::ReadOutlines { id, lane: *lane, range, budget: READ_BYTES });
         }
@@ -98,6 +102,7 @@ impl Inquest {
 
     pub fn outlines_read(&mut self, cx: &mut Context, job: JobId, outlines: &[Outline]) {
         let Some(pass) = self.0.as_mut().filter(|pass| pass.reading == Some(job)) else { return };
+        pass.reading = None;
         let Some((lane, run, guess)) = pass.left.pop() else { return };
         let next = match outlines.last() {
             None if guess.is_some() => run.start,
