@@ -1,6 +1,8 @@
 //! Limited credentials, through wrong clocks and old disks.
 
+use futures::future::join;
 use plait_client::{Error, Result};
+use plait_model::SiteId;
 use plait_model::access::{Policy, Subject};
 use plait_sim::{node, users};
 
@@ -10,19 +12,59 @@ async fn open_limited(sim: &Sim, home: NodeId, early: bool) -> Result<Client> {
     sim.open_as(home, users::limited("kim".into()), None, early).await
 }
 
+async fn revoke_everywhere(sim: &Sim) {
+    let revocation =
+        Policy { revoked_before: [(Subject::Client("kim".into()), 1)].into(), ..Policy::default() };
+    let nodes = sim.world().nodes();
+    for node in nodes {
+        assert!(sim.amend(node, &revocation).await);
+    }
+}
+
+async fn is_denied(sim: &Sim, home: NodeId) -> bool {
+    matches!(open_limited(sim, home, false).await, Err(Error::Denied(_)))
+}
+
 #[test]
 fn a_disk_from_before_a_revocation_lets_nobody_back_in() {
     case(&[THREE], async |sim| {
         let older = sim.world().back_up(node(0, 0));
-        let revocation =
-            Policy { revoked_before: [(Subject::Client("kim".into()), 1)].into(), ..Policy::default() };
-        for number in 0..3 {
-            assert!(sim.amend(node(0, number), &revocation).await);
-        }
+        revoke_everywhere(sim).await;
         let late = sim.world().lose(|_, to, _| to == node(0, 0));
         restart_with(sim, node(0, 0), Some(older));
-        assert!(matches!(open_limited(sim, node(0, 0), false).await, Err(Error::Denied(_))));
+        assert!(is_denied(sim, node(0, 0)).await);
         sim.world().heal([late]);
+    });
+}
+
+#[test]
+fn nor_does_a_whole_site_of_such_disks_that_hears_another() {
+    case(&[THREE, THREE], async |sim| {
+        let disks = back_up(sim, 1);
+        revoke_everywhere(sim).await;
+        let apart = sim.world().isolate(SiteId(1));
+        restore(sim, disks);
+        let heal = async {
+            sim.sleep(ms(2000)).await;
+            sim.world().heal(apart);
+        };
+        assert!(join(is_denied(sim, node(1, 0)), heal).await.0);
+    });
+}
+
+/// Until then nothing tells it from a site that has lost power in a partition, which must take writes.
+#[test]
+fn one_that_is_cut_off_for_longer_ends_the_session_when_it_hears_another() {
+    case(&[THREE, THREE], async |sim| {
+        let disks = back_up(sim, 1);
+        revoke_everywhere(sim).await;
+        let apart = sim.world().isolate(SiteId(1));
+        restore(sim, disks);
+        let client = open_limited(sim, node(1, 0), false).await.unwrap();
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        assert!(matches!(client.get("f").await, Err(Error::Denied(_))));
+        assert!(is_denied(sim, node(1, 1)).await);
     });
 }
 

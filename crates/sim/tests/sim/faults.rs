@@ -23,6 +23,15 @@ pub fn restart_with(sim: &Sim, node: NodeId, disk: Option<Disk>) {
     sim.world().start(node);
 }
 
+pub fn back_up(sim: &Sim, site: u8) -> Vec<(NodeId, Disk)> {
+    let nodes = sim.world().nodes_of(SiteId(site));
+    nodes.into_iter().map(|node| (node, sim.world().back_up(node))).collect()
+}
+
+pub fn restore(sim: &Sim, disks: Vec<(NodeId, Disk)>) {
+    disks.into_iter().for_each(|(node, disk)| restart_with(sim, node, Some(disk)));
+}
+
 pub fn wipe(sim: &Sim, site: u8) {
     let nodes = sim.world().nodes_of(SiteId(site));
     nodes.iter().for_each(|&node| sim.world().replace_disk(node, None));

@@ -15,15 +15,6 @@ use crate::*;
 
 const HOME: NodeId = node(0, 0);
 
-fn back_up(sim: &Sim, site: u8) -> Vec<(NodeId, Disk)> {
-    let nodes = sim.world().nodes_of(SiteId(site));
-    nodes.into_iter().map(|node| (node, sim.world().back_up(node))).collect()
-}
-
-fn restore(sim: &Sim, disks: Vec<(NodeId, Disk)>) {
-    disks.into_iter().for_each(|(node, disk)| restart_with(sim, node, Some(disk)));
-}
-
 fn cut_power(sim: &Sim, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| sim.world().end_process(node, Crash::PowerLoss));
     nodes.iter().for_each(|&node| sim.world().start(node));
