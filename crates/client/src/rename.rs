@@ -27,7 +27,8 @@ impl Plan {
             _ => 0,
         };
         let size = path.as_bytes().len() + meta + 32 * (1 + change.pieces().len());
-        if size > self.room {
+        // It stays with the put before it, so that no loss of a batch takes a file from both of its paths.
+        if size > self.room && !matches!(change, Change::MovedAway(_)) {
             self.drafts.push(Draft::default());
             self.room = DRAFT_BYTES;
         }
@@ -107,5 +108,25 @@ impl Session {
         let pending = self.queue_now(drafts, timeout);
         drop(gate);
         pending.await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use plait_model::Attrs;
+    use plait_model::change::Moved;
+
+    use super::*;
+
+    #[test]
+    fn a_file_leaves_its_old_path_in_the_operation_that_gives_it_the_new_one() {
+        let mut plan = Plan::default();
+        for number in 0..100_000 {
+            let path = |dir| Path::file(format!("{dir}/{number}")).unwrap();
+            plan.push(path("to"), Change::Put { attrs: Attrs::default(), pieces: Vec::new() }).unwrap();
+            plan.push(path("from"), Change::MovedAway(Moved::default())).unwrap();
+        }
+        assert!(plan.drafts.len() > 20);
+        assert!(plan.drafts.iter().all(|draft| draft.edits.len() % 2 == 0));
     }
 }
