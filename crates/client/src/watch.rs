@@ -109,14 +109,18 @@ impl Watch {
         Self { ahead: None, ..self }
     }
 
-    /// The last cut all of whose changes have been reported, unless it is an early one.
+    /// The cut that the events so far add up to, unless it is an early one. `None` between two cuts.
     pub fn reached(&self) -> Option<&Arc<Cut>> {
-        self.stepper.since.as_ref().filter(|_| self.ready.is_empty() && self.stepper.since_early.is_none())
+        self.stepper.since.as_ref().filter(|_| self.is_at_a_cut() && self.stepper.since_early.is_none())
     }
 
     /// What [`Self::reached`] is to an ordinary session.
     pub fn reached_early(&self) -> Option<&EarlyCut> {
-        self.stepper.since_early.as_ref().filter(|_| self.ready.is_empty())
+        self.stepper.since_early.as_ref().filter(|_| self.is_at_a_cut())
+    }
+
+    fn is_at_a_cut(&self) -> bool {
+        self.ready.is_empty() && self.stepper.partway.is_none()
     }
 
     /// The next events; none if nothing changed for `quiet`.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use plait_client::{Followed, View, Watch};
+use plait_client::{Followed, View};
 use rand::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,21 +24,17 @@ impl Actor {
         let mut state = BTreeMap::new();
         while self.goes_on(until) {
             let quiet = if self.rng.random() { QUIET } else { Duration::ZERO };
-            let reached = |watch: &Watch| (watch.reached().cloned(), watch.reached_early().cloned());
-            let before = reached(&watch);
             if let Ok(events) = self.call("watch", watch.next_batch(Some(quiet))).await? {
-                // Otherwise the batch may have ended part of the way to the next cut.
-                let is_at_cut = events.is_empty() || (quiet.is_zero() && reached(&watch) != before);
                 for event in events {
                     match event.stat {
                         Some(stat) => state.insert(event.path, stat),
                         None => state.remove(&event.path),
                     };
                 }
-                if let Some(cut) = watch.reached_early().filter(|_| is_at_cut) {
+                if let Some(cut) = watch.reached_early() {
                     let via = Via::Watch { cut: xxh3_64(format!("{cut:?}").as_bytes()) };
                     self.log_answer(via, scope.clone(), decode_stats(self.round, state.values()))?;
-                } else if let Some(cut) = watch.reached().filter(|_| is_at_cut) {
+                } else if let Some(cut) = watch.reached() {
                     let view = View::from(cut.clone());
                     let answer = decode_stats(self.round, state.values());
                     self.log_answer(Via::Watch { cut: cut_name(&view) }, scope.clone(), answer)?;

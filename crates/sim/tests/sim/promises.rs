@@ -234,3 +234,20 @@ fn a_watch_reports_a_delete() {
         assert!(watcher.known.is_empty());
     });
 }
+
+#[test]
+fn a_watch_is_at_no_cut_between_the_pages_of_a_long_difference() {
+    case(&[THREE], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        let mut watcher = client.watch("");
+        assert_eq!(watcher.step(ms(10)).await, Ok(0));
+        for dir in 0..16 {
+            fill_large_dir(&client, &dir.to_string()).await;
+        }
+        client.session.publish().await.unwrap();
+        assert!(watcher.step(SOON).await.unwrap() < 16 * 9, "the difference fits one page");
+        while watcher.known.len() < 16 * 9 {
+            assert_ne!(watcher.step(SOON).await, Ok(0));
+        }
+    });
+}
