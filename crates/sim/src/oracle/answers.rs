@@ -75,7 +75,7 @@ impl Oracle {
     }
 
     fn summary_at(&self, path: &Path, shown: &OpSet) -> Option<Summary> {
-        self.files.state(path, |op| shown.has(op)).stat()
+        self.files.state_at(path, shown).stat()
     }
 
     fn files_at(&self, dir: &Path, shown: &OpSet) -> BTreeMap<Path, Summary> {
@@ -106,7 +106,7 @@ impl Oracle {
             (Read::Get { paths, offset, len }, Value::Contents(contents)) => {
                 for (path, content) in paths.iter().zip(contents) {
                     compare(path, content.as_ref().map(|content| &content.stat));
-                    let bytes = self.files.state(path, |op| shown.has(op)).bytes();
+                    let bytes = self.files.state_at(path, shown).bytes();
                     let range = bytes.get(*offset as usize..).unwrap_or_default();
                     let data = content.as_ref().map_or(&[][..], |content| &content.data);
                     assert!(
@@ -144,7 +144,7 @@ impl Oracle {
             {
                 let (before, state) = (
                     self.shown_in(&Sight { view: since.clone().into(), early }),
-                    self.files.state(path, |op| shown.has(op)),
+                    self.files.state_at(path, shown),
                 );
                 seen.extend(state.writers().filter(|&op| !before.has(op)));
             }
@@ -166,7 +166,7 @@ impl Oracle {
         self.checks.count("follow steps");
         let shown =
             self.shown_in(self.sessions[session].followed.as_ref().expect("the follower had an answer"));
-        let bytes = self.files.state(path, |op| shown.has(op)).bytes();
+        let bytes = self.files.state_at(path, &shown).bytes();
         assert_eq!(sorted_words(given), sorted_words(&bytes), "follow: the appends of {path:?}");
     }
 

@@ -76,10 +76,11 @@ impl Files {
     /// Adds a rename of a file or a directory, as `view` shows it.
     pub fn add_rename(&mut self, from: &Path, to: &Path, view: &OpSet, key: OrderKey, op: OpId) {
         for path in self.at_or_below(from).cloned().collect::<Vec<_>>() {
-            let state = self.state(&path, |op| view.has(op));
+            let state = self.state_at(&path, view);
             if state.stat().is_some() {
                 // The last put counts even if an earlier rename took it, which shows if that one is declared lost.
-                let shown: Vec<_> = self.entries(&path).filter(|&(_, op, _)| view.has(op)).collect();
+                let shown: Vec<_> =
+                    self.entries(&path).filter(|&(_, op, _)| view.has_at(op, &path)).collect();
                 let through = shown.iter().filter_map(|&(key, _, entry)| match entry {
                     Entry::Effect(Effect::Put(_) | Effect::Delete) => Some(key),
                     Entry::Effect(_) => None,
@@ -108,6 +109,10 @@ impl Files {
         self.0.get(path).into_iter().flatten().map(|(&key, (op, entry))| (key, *op, entry))
     }
 
+    pub fn state_at(&self, path: &Path, view: &OpSet) -> State<'_> {
+        self.state(path, |op| view.has_at(op, path))
+    }
+
     pub fn state(&self, path: &Path, shows: impl Fn(OpId) -> bool) -> State<'_> {
         let entries: Vec<_> = self.entries(path).filter(|&(_, op, _)| shows(op)).collect();
         let is_moved = |key| {
@@ -134,9 +139,9 @@ impl Files {
 
     /// The operations that a reader of the path can tell from what it gets.
     pub fn evident(&self, path: &Path, view: &OpSet) -> Vec<OpId> {
-        let state = self.state(path, |op| view.has(op));
+        let state = self.state_at(path, view);
         let matters = |&(_, rename, entry): &(_, OpId, &Entry)| {
-            let without = || self.state(path, |op| view.has(op) && op != rename);
+            let without = || self.state(path, |op| view.has_at(op, path) && op != rename);
             matches!(entry, Entry::MovedAway(..))
                 && view.has(rename)
                 && !without().writers().eq(state.writers())

@@ -1,11 +1,11 @@
 //! Every operation that a session has sent: what came before it, and where it was stored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use plait_model::batch::{Batch, Part};
 use plait_model::topology::Lost;
-use plait_model::{Change, LaneId, Offset, OrderKey, Piece, Position, codec};
+use plait_model::{Change, LaneId, Offset, OrderKey, Path, Piece, Position, codec};
 use plait_protocol::Now;
 use plait_protocol::wire::client::Seq;
 
@@ -15,24 +15,41 @@ use super::SessionNumber;
 pub type OpId = usize;
 
 #[derive(Clone, Default)]
-pub struct OpSet(Vec<bool>);
+pub struct OpSet {
+    ops: Vec<bool>,
+    /// For each large rename that is partly lost, the paths of its records that are left.
+    remnants: BTreeMap<OpId, BTreeSet<Path>>,
+}
 
 impl OpSet {
     pub fn has(&self, op: OpId) -> bool {
-        self.0.get(op).is_some_and(|&has| has)
+        self.ops.get(op).is_some_and(|&has| has)
+    }
+
+    /// Whether it has what `op` does to `path`.
+    pub fn has_at(&self, op: OpId, path: &Path) -> bool {
+        self.has(op) && self.remnants.get(&op).is_none_or(|left| left.contains(path))
     }
 
     pub fn insert(&mut self, op: OpId) {
-        self.0.resize(self.0.len().max(op + 1), false);
-        self.0[op] = true;
+        self.ops.resize(self.ops.len().max(op + 1), false);
+        self.ops[op] = true;
+    }
+
+    /// Adds only what `op` does to `paths`, if there are any.
+    pub fn insert_remnant(&mut self, op: OpId, paths: BTreeSet<Path>) {
+        if !paths.is_empty() {
+            self.insert(op);
+            self.remnants.insert(op, paths);
+        }
     }
 
     pub fn retain(&mut self, keep: impl Fn(OpId) -> bool) {
-        self.0.iter_mut().enumerate().for_each(|(op, has)| *has = *has && keep(op));
+        self.ops.iter_mut().enumerate().for_each(|(op, has)| *has = *has && keep(op));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = OpId> {
-        (0..self.0.len()).filter(|&op| self.0[op])
+        (0..self.ops.len()).filter(|&op| self.ops[op])
     }
 }
 
@@ -42,12 +59,21 @@ impl Extend<OpId> for OpSet {
     }
 }
 
+/// A record of an attempt.
+pub struct Record {
+    pub path: Path,
+    pub at: Position,
+    pub lost: bool,
+}
+
 /// An operation in one log. A resent one has several, and a large rename spans several chunks.
 pub struct Attempt {
     pub first: Position,
     pub last: Position,
     pub complete: bool,
+    /// Whether any of its records is.
     pub lost: bool,
+    pub records: Vec<Record>,
     /// Its batches and the blocks that it names.
     pub bytes: Vec<(LaneId, Range<Offset>)>,
 }
@@ -93,12 +119,14 @@ impl History {
                 let op = &mut self.ops[self.by_key[&OrderKey { time: record.time, session: chunk.session }]];
                 assert!(!op.void, "refusal: {:?} was stored, though its caller was told otherwise", op.key);
                 if op.attempts.iter().all(|attempt| !attempt.first.same_log(&position)) {
-                    let (first, last, bytes) = (position, position, Vec::new());
-                    op.attempts.push(Attempt { first, last, complete: false, lost: false, bytes });
+                    let (first, last, records, bytes) = (position, position, Vec::new(), Vec::new());
+                    op.attempts.push(Attempt { first, last, complete: false, lost: false, records, bytes });
                 }
                 let attempt = op.attempts.iter_mut().find(|attempt| attempt.first.same_log(&position));
                 let attempt = attempt.expect("it was just added");
                 (attempt.last, attempt.complete) = (position, chunk.part != Part::More);
+                let path = Path::file(record.path).expect("a stored path is valid");
+                attempt.records.push(Record { path, at: position, lost: false });
                 attempt.bytes.push((lane, batch.header.start..end));
                 let mut change: Change = codec::decode(record.change, "change").expect("a change decodes");
                 for piece in change.pieces_mut().into_iter().flatten() {
@@ -114,7 +142,10 @@ impl History {
 
     pub fn give_up(&mut self, lost: &Lost) {
         for attempt in self.ops.iter_mut().flat_map(|op| &mut op.attempts) {
-            attempt.lost |= attempt.last.lane == lost.lane && lost.range.contains(&(attempt.last.end - 1));
+            for record in &mut attempt.records {
+                record.lost |= record.at.lane == lost.lane && lost.range.contains(&(record.at.end - 1));
+                attempt.lost |= record.lost;
+            }
         }
     }
 

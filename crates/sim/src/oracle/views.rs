@@ -1,5 +1,6 @@
 //! Promise 2: every cut and view is prefix-closed, causally closed and takes operations whole.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use plait_model::{Cut, CutName, NodeId, SiteId, View};
@@ -27,15 +28,21 @@ impl Oracle {
         let view = &Sight { view: self.unabridged(&view.view), early: view.early.clone() };
         let (mut shown, mut settled) = (OpSet::default(), Vec::<bool>::with_capacity(self.history.ops.len()));
         for (id, op) in self.history.ops.iter().enumerate() {
-            let mut passed = false;
+            let (mut passed, mut remnant) = (false, BTreeSet::new());
             for attempt in op.attempts.iter().filter(|attempt| view.contains(attempt.first)) {
                 let whole = attempt.complete && view.contains(attempt.last);
-                let released = self.sessions[op.session].released;
-                assert!(whole || released, "atomic: {view:?} has only a part of {:?}", op.key);
+                let mut left = attempt.records.iter().filter(|it| !it.lost && view.contains(it.at));
                 passed = true;
-                if !attempt.lost {
+                if !whole {
+                    assert!(left.next().is_none(), "atomic: {view:?} has only a part of {:?}", op.key);
+                } else if attempt.lost {
+                    remnant.extend(left.map(|record| record.path.clone()));
+                } else {
                     shown.insert(id);
                 }
+            }
+            if !shown.has(id) {
+                shown.insert_remnant(id, remnant);
             }
             let lacking =
                 || op.causes.iter().find(|&&cause| !settled[cause]).map(|&it| &self.history.ops[it]);

@@ -1,10 +1,11 @@
 //! What operators do, and what repair does without them.
 
-use std::{cell::Cell, rc::Rc};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
 use plait_client::Error;
 use plait_model::SiteId;
-use plait_model::topology::MemberState;
+use plait_model::topology::{Lost, MemberState};
 use plait_protocol::wire::peer::Message;
 use plait_sim::{Crash, Shape, ms, node};
 
@@ -102,6 +103,54 @@ fn reads_of_bytes_that_were_declared_lost_fail_and_others_go_on() {
         assert!(matches!(client.get("g").await, Err(Error::Lost(_))));
         assert_eq!(text(&client, "h").await.unwrap(), "kept");
     });
+}
+
+/// Renames nine files from "from" to "to" beside the first node, and gives the three batches of that.
+async fn rename_in_three_batches(sim: &Sim) -> [Lost; 3] {
+    let (client, batches) = (open(sim, node(0, 0)).await, Rc::new(RefCell::new(Vec::new())));
+    fill_large_dir(&client, "from").await;
+    sim.sleep(ms(2000)).await;
+    let noted = batches.clone();
+    let listening = sim.world().lose(move |_, _, message| {
+        if let Message::Copy { run, .. } = message {
+            let end = run.start + run.batches.iter().map(|batch| batch.len() as u64).sum::<u64>();
+            noted.borrow_mut().push(Lost { lane: run.lane, range: run.start..end });
+        }
+        false
+    });
+    client.rename("from", "to").await.unwrap();
+    sim.world().heal([listening]);
+    client.session.close().await.unwrap();
+    batches.take().try_into().unwrap()
+}
+
+async fn files_in(client: &Client, dir: &str) -> usize {
+    client.session.latest().list(dir, true).unwrap().collect().await.unwrap().len()
+}
+
+#[test]
+fn a_large_rename_does_not_show_when_its_start_is_lost_and_the_rest_never_comes() {
+    case(&[THREE, THREE], async |sim| {
+        stop_shipping(sim, |lane| lane.is_bulk());
+        let [first, ..] = rename_in_three_batches(sim).await;
+        sim.world().destroy_site(SiteId(0));
+        sim.reconfigure(|topology| topology.lost.push(Lost { range: 0..first.range.end, ..first })).await;
+        sim.sleep(SOON).await;
+        assert_eq!(files_in(&open(sim, node(1, 0)).await, "to").await, 0);
+    });
+}
+
+#[test]
+fn the_files_in_a_lost_part_of_a_published_rename_go_back() {
+    for part in 0..3 {
+        case(&[THREE], async move |sim| {
+            let lost = rename_in_three_batches(sim).await[part].clone();
+            sim.reconfigure(|topology| topology.lost.push(lost)).await;
+            sim.sleep(ms(500)).await;
+            let reader = open(sim, node(0, 1)).await;
+            assert_eq!((files_in(&reader, "from").await, files_in(&reader, "to").await), (3, 6));
+        });
+    }
 }
 
 #[test]
