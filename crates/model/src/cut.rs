@@ -148,6 +148,11 @@ impl Cut {
         other.lanes.differing(&self.lanes).all(|(&lane, theirs)| self.upto(lane) >= theirs.upto)
     }
 
+    /// Whether it takes no lane beyond its `limit`.
+    pub fn is_within(&self, limit: impl Fn(LaneId) -> Offset) -> bool {
+        self.lanes.iter().all(|(&lane, cut)| cut.upto <= limit(lane))
+    }
+
     /// The entries that differ from `base`. They are not a closed cut alone. If this cut covers
     /// `base`, then joined with that, and only with it, they give this cut back.
     pub fn change_from(&self, base: &Cut) -> Cut {

@@ -15,6 +15,7 @@ use super::cuts::descends;
 use super::floor::{Scene, Surveyor};
 use super::pace::{Every, Pacer, backoff};
 use super::pressure::Pressure;
+use super::round::adoption::Adoption;
 use super::round::balance::Balancer;
 use super::round::briefings::{self, Briefings};
 use super::round::census::{self};
@@ -66,6 +67,7 @@ pub struct Cutter {
     announced_step: u64,
     briefings: Briefings,
     gate: Gate,
+    adoption: Adoption,
     sites: Sites,
     stragglers: Stragglers,
     outlook: Option<Arc<Outlook>>,
@@ -101,6 +103,7 @@ impl Cutter {
             announced_step: 0,
             briefings: Briefings::default(),
             gate: Gate::default(),
+            adoption: Adoption::new(cx),
             sites: Sites::new(cx),
             stragglers: Stragglers::default(),
             outlook: None,
@@ -295,6 +298,7 @@ impl Cutter {
             rations: rationing::rations(cx, self.roster.reports().map(|(_, report)| &report.demands)),
             index_wait: Pressure::of_site(self.roster.reports().filter_map(|(_, report)| report.index_wait)),
             unindexed: self.gate.overdue(cx.now, cx.pace.feed_patience()),
+            adopting: self.adoption.is_waiting,
             outlook: self.outlook.clone(),
         };
         self.wanted |= poll.busy;
@@ -331,7 +335,7 @@ impl Cutter {
         self.sites.recall(&mut self.base);
         self.wanted |= self.flushes.answer(cx, &self.roster, round.round, &self.base);
         let is_empty = self.roster.reports_to(round).all(|(_, report)| !report.has_data);
-        if is_empty && !self.sites.is_caught_up(cx, &self.base) {
+        if is_empty && (self.adoption.is_waiting || !self.sites.is_caught_up(cx, &self.base)) {
             self.tickets.put_off();
         }
         self.progressed = self.published.as_ref().is_none_or(|(_, cut)| *cut != self.base);
@@ -360,10 +364,15 @@ impl Cutter {
             *best = if offer.upto > best.upto { offer } else { best };
         }
         let allowed = |offer: &Offer| offer.upto.min(indexed(offer.lane));
-        let offers: Vec<_> = offers.into_values().map(|offer| (offer, allowed(offer))).collect();
+        let ready = |lane| offers.get(&lane).map_or(0, |offer| allowed(offer)).max(self.base.upto(lane));
+        let offers: Vec<_> = offers.values().map(|&offer| (offer, allowed(offer))).collect();
         self.gate.note_held(cx.now, &offers);
         self.wanted |= limits.will_rise && self.gate.is_holding();
-        self.base = Arc::new(closure::extend(&self.base, &offers, &cx.topology.lost));
+        let mut base = Cut::clone(&self.base);
+        self.adoption.adopt(cx, &self.sites, &mut base, ready);
+        let cut = closure::extend(&base, &offers, &cx.topology.lost);
+        self.adoption.review(cx, &self.sites, &cut, ready);
+        self.base = Arc::new(cut);
     }
 
     fn publish(&mut self, cx: &mut Context) {

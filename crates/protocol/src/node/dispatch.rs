@@ -177,7 +177,7 @@ impl Node {
                 self.election.polled(cx, route.cutter, &poll, &mut self.cutter);
                 self.voter.polled(cx, route, &poll);
                 self.shards.want(cx, &poll.unindexed);
-                let progress = self.progress();
+                let progress = self.progress(poll.adopting);
                 self.voter.report(&mut self.cx, route, poll.round, progress);
             }
             ToVoter::Survey(survey) => self.warden.surveyed(cx, route, survey),
@@ -192,9 +192,9 @@ impl Node {
         }
     }
 
-    fn progress(&mut self) -> Progress {
+    fn progress(&mut self, adopting: bool) -> Progress {
         let cx = &mut self.cx;
-        let offers = self.keepers.offers(cx);
+        let offers = self.keepers.offers(cx, adopting);
         let (mut holdings, mut tails) = (cx.disk.held.clone(), Vec::new());
         holdings.retain(|_, ranges| !ranges.is_empty());
         // A growing lane is advertised without an end, so that the card stays the same while it grows.

@@ -87,7 +87,7 @@ impl World {
     }
 
     /// Writes the topology into the nodes' configuration, and starts the nodes that it adds.
-    pub(crate) fn configure(&mut self, topology: Topology) {
+    pub fn configure(&mut self, topology: Topology) {
         self.oracle.configured(&topology);
         self.topology = topology;
         self.review_isolation();

@@ -1,6 +1,7 @@
 //! Scripted cases and a few hundred random seeds. The oracle checks every promise throughout each.
 
 mod access;
+mod adoption;
 mod balancing;
 mod catching_up;
 mod early;

@@ -235,10 +235,11 @@ impl Keepers {
         courier::deliver(cx, ahead.iter().filter_map(feed).collect());
     }
 
-    pub fn offers(&mut self, cx: &mut Context) -> Vec<Offer> {
+    /// While the cutter is `adopting`, a crowded lane withholds its needs, unless this node is writing it.
+    pub fn offers(&mut self, cx: &mut Context, adopting: bool) -> Vec<Offer> {
         let offer = |keeper: &mut Keeper| {
             keeper.seal(cx);
-            keeper.tracker.offer(&cx.cuts.known)
+            keeper.tracker.offer(&cx.cuts.known, adopting && keeper.puller.is_some())
         };
         self.lanes.values_mut().filter_map(offer).collect()
     }

@@ -17,6 +17,8 @@ const MOST_PER_LOG: usize = 128;
 const STUCK_AFTER: u32 = 8;
 /// A need with more dependencies is not sent in every round: it waits here until a cut satisfies them.
 const MOST_OFFERED: usize = 4096;
+/// A lane in which more logs wait is crowded.
+const FEW_LOGS: usize = 32;
 
 /// The needs of a batch's chunks that `cut` does not satisfy.
 pub fn needs_of(
@@ -59,17 +61,26 @@ impl Queue {
         }
     }
 
+    fn is_stuck(&self) -> bool {
+        self.offers_without_progress > STUCK_AFTER
+    }
+
+    /// Drops what `cut` satisfies. A log that is stuck pays only for its first need.
     fn prune(&mut self, cut: &Cut, reach: Offset) {
-        let first = self.needs.front().map(|need| need.from);
-        self.needs.retain_mut(|need| {
+        let is_open = |need: &mut Need| {
             need.deps.prune(cut);
             if need.kind == NeedKind::Unknown {
                 need.from = need.from.max(reach);
             }
             need.end > reach && !(need.kind == NeedKind::Plain && need.deps.is_empty())
-        });
-        let stuck = first == self.needs.front().map(|need| need.from);
-        self.offers_without_progress = if stuck { self.offers_without_progress.saturating_add(1) } else { 0 };
+        };
+        let first = self.needs.front().map(|need| need.from);
+        while self.needs.pop_front_if(|need| !is_open(need)).is_some() {}
+        let stood = first == self.needs.front().map(|need| need.from);
+        self.offers_without_progress = if stood { self.offers_without_progress.saturating_add(1) } else { 0 };
+        if !self.is_stuck() {
+            self.needs.retain_mut(is_open);
+        }
     }
 
     /// The unknown stretch that the log will reach soon.
@@ -84,11 +95,13 @@ pub struct Tracker {
     upto: Offset,
     time: Time,
     logs: BTreeMap<LogId, Queue>,
+    /// The last offer left out the needs.
+    withheld: bool,
 }
 
 impl Tracker {
     pub fn new(lane: LaneId) -> Self {
-        Self { lane, upto: 0, time: 0, logs: BTreeMap::new() }
+        Self { lane, upto: 0, time: 0, logs: BTreeMap::new(), withheld: false }
     }
 
     /// Takes in the next sealed batch.
@@ -110,6 +123,9 @@ impl Tracker {
 
     /// The lowest range whose needs should be read again.
     pub fn wanted_scan(&self) -> Option<Range<Offset>> {
+        if self.withheld {
+            return None;
+        }
         let unknown = self.logs.values().filter_map(Queue::next_unknown);
         unknown.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
     }
@@ -135,18 +151,25 @@ impl Tracker {
     }
 
     /// What the lane has beyond `cut`, which the cutter must join before it uses the offer.
-    pub fn offer(&mut self, cut: &Cut) -> Option<Offer> {
+    pub fn offer(&mut self, cut: &Cut, may_withhold: bool) -> Option<Offer> {
+        self.withheld = may_withhold && self.logs.len() > FEW_LOGS;
+        let needs = if self.withheld { Vec::new() } else { self.open_needs(cut) };
+        let lowest = cut.lanes.get(&self.lane).map_or(0, |lane| lane.lowest());
+        let Self { lane, upto, time, withheld, .. } = *self;
+        (upto > lowest).then_some(Offer { lane, upto, time, needs, withheld })
+    }
+
+    fn open_needs(&mut self, cut: &Cut) -> Vec<(LogId, Need)> {
         let mut needs = Vec::new();
         self.logs.retain(|&log, queue| {
             queue.prune(cut, cut.reach(self.lane, log));
-            let shown = if queue.offers_without_progress > STUCK_AFTER { 1 } else { MOST_PER_LOG + 1 };
+            let shown = if queue.is_stuck() { 1 } else { MOST_PER_LOG + 1 };
             let small = |need: &&Need| need.deps.entries() <= MOST_OFFERED;
             let shown = queue.needs.iter().take(shown).take_while(small).count();
             needs.extend(queue.needs.iter().take(shown).map(|need| (log, need.clone())));
             needs.extend(queue.needs.get(shown).map(|next| (log, unknown(next.from..self.upto))));
             !queue.needs.is_empty()
         });
-        let lowest = cut.lanes.get(&self.lane).map_or(0, |lane| lane.lowest());
-        (self.upto > lowest).then_some(Offer { lane: self.lane, upto: self.upto, time: self.time, needs })
+        needs
     }
 }

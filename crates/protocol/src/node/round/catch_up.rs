@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::Cut;
+use plait_model::{Cut, LaneId, Offset};
 
 use crate::node::context::Context;
 use crate::{Now, ms};
@@ -14,26 +14,31 @@ use crate::{Now, ms};
 /// How long it waits for the first word from the other site, and a new site for more of its data.
 pub const GRACE: Duration = ms(3000);
 
-pub struct CatchUp {
-    /// The other site's cut when the cutter first heard from it.
-    goal: Arc<Cut>,
+/// Another site's cut, whose data is on its way.
+pub struct Approach {
+    pub goal: Arc<Cut>,
     /// How much of that has come, and since when no more has.
     progress: Option<(u64, Now)>,
 }
 
-impl CatchUp {
+impl Approach {
     pub fn to(goal: Arc<Cut>) -> Self {
         Self { goal, progress: None }
     }
 
-    /// `is_remembered` says that the other site knows cuts of this one that it has forgotten.
-    pub fn goes_on(&mut self, cx: &Context, cut: &Cut, is_remembered: bool) -> bool {
-        let mut lanes = self.goal.lanes.iter().map(|(&lane, goal)| (lane, goal.upto, cut.upto(lane)));
-        let arrived = lanes.clone().map(|(_, goal, reached)| reached.min(goal)).sum();
+    /// When more of the goal last came, given how far each lane has now.
+    pub fn last_step(&mut self, now: Now, reached: impl Fn(LaneId) -> Offset) -> Now {
+        let arrived = self.goal.lanes.iter().map(|(&lane, goal)| reached(lane).min(goal.upto)).sum();
         self.progress.take_if(|&mut (before, _)| arrived > before);
-        let (_, since) = *self.progress.get_or_insert((arrived, cx.now));
-        let has_a_past = is_remembered
-            || lanes.any(|(lane, goal, reached)| lane.author().site == cx.me.site && reached < goal);
+        self.progress.get_or_insert((arrived, now)).1
+    }
+
+    /// Whether an empty site that has got to `cut` waits on. `is_remembered` says that the other site knows
+    /// cuts of this one that it has forgotten.
+    pub fn goes_on(&mut self, cx: &Context, cut: &Cut, is_remembered: bool) -> bool {
+        let since = self.last_step(cx.now, |lane| cut.upto(lane));
+        let mut own = self.goal.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me.site);
+        let has_a_past = is_remembered || own.any(|(&lane, goal)| cut.upto(lane) < goal.upto);
         !cut.covers(&self.goal) && (has_a_past || cx.now <= since + GRACE)
     }
 }

@@ -47,7 +47,9 @@ fn is_cut_short(
 pub fn extend(base: &Cut, offers: &[(&Offer, Offset)], lost: &[Lost]) -> Cut {
     let mut cut = base.clone();
     for &(offer, upto) in offers.iter().filter(|&&(_, upto)| upto > 0) {
-        cut.lanes.entry(offer.lane).or_default().join(&LaneCut { upto, ..LaneCut::default() });
+        if !offer.withheld {
+            cut.lanes.entry(offer.lane).or_default().join(&LaneCut::at(upto));
+        }
         cut.time = cut.time.max(offer.time);
     }
     let needs =

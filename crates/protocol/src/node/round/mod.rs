@@ -1,5 +1,6 @@
 //! Rounds: how a site agrees on nothing, and still gives every session a closed, published cut.
 
+pub mod adoption;
 pub mod balance;
 pub mod briefings;
 mod catch_up;

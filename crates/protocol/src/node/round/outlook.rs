@@ -32,8 +32,7 @@ pub fn survey(
     let (mut ready, mut goals, mut current) = (Cut::default(), BTreeMap::new(), true);
     for (_, other) in sites.others.iter().filter(|&(&site, _)| sites.is_reachable(cx.now, site)) {
         let cuts = &other.uncovered;
-        let is_indexed = |cut: &Cut| cut.lanes.iter().all(|(&lane, cut)| cut.upto <= indexed(lane));
-        let newest_ready = cuts.iter().rposition(|(_, cut)| is_indexed(cut));
+        let newest_ready = other.newest_within(&indexed);
         if let Some(at) = newest_ready {
             ready.join(&cuts[at].1);
         }

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::{Cut, NodeId, SiteId};
+use plait_model::{Cut, LaneId, NodeId, Offset, SiteId};
 
 use super::briefings::Underway;
-use super::catch_up::{self, CatchUp};
+use super::catch_up::{self, Approach};
 use super::roster::Roster;
 use crate::node::context::Context;
 use crate::node::cuts::descends;
 use crate::node::pace::Every;
+use crate::wire::TopologyStamp;
 use crate::wire::peer::{Errand, Message};
 use crate::wire::round::{Contact, Digest};
 use crate::{Now, ms};
@@ -34,7 +35,10 @@ pub struct OtherSite {
     acknowledged: u64,
     underway: Underway,
     pub cut: Arc<Cut>,
-    catch_up: Option<CatchUp>,
+    /// The way to the first of its cuts that this cutter heard of.
+    catch_up: Option<Approach>,
+    /// The newest that any of its digests had.
+    pub topology: TopologyStamp,
     /// Its cuts that ours does not cover yet, with when each arrived.
     pub uncovered: VecDeque<(Now, Arc<Cut>)>,
     /// When the newest that ours covers arrived.
@@ -44,6 +48,13 @@ pub struct OtherSite {
     has_forgotten: bool,
     /// What it remembers of this site's cuts, and this site did not.
     reminder: Option<Arc<Cut>>,
+}
+
+impl OtherSite {
+    /// Which of the uncovered cuts is the last that takes no lane beyond its `limit`.
+    pub fn newest_within(&self, limit: impl Fn(LaneId) -> Offset) -> Option<usize> {
+        self.uncovered.iter().rposition(|(_, cut)| cut.is_within(&limit))
+    }
 }
 
 pub struct Sites {
@@ -91,7 +102,7 @@ impl Sites {
             return;
         }
         (other.cutter, other.heard, other.quorate) = (Some(from), Some(cx.now), digest.quorate);
-        other.complete = digest.complete;
+        (other.complete, other.topology) = (digest.complete, digest.topology.max(other.topology));
         (other.has_forgotten, other.reminder) = (!descends(&digest.cut, &other.covered), digest.forgotten);
         other.acknowledged = if digest.received.0 == term { digest.received.1 } else { 0 };
         let step = if other.received.0 == digest.term { other.received.1 } else { 0 };
@@ -108,7 +119,7 @@ impl Sites {
             });
         }
         other.uncovered.push_back((cx.now, digest.cut.clone()));
-        other.catch_up.get_or_insert_with(|| CatchUp::to(digest.cut.clone()));
+        other.catch_up.get_or_insert_with(|| Approach::to(digest.cut.clone()));
         Arc::make_mut(&mut other.cut).join(&digest.cut);
     }
 
