@@ -24,7 +24,7 @@ def unpack(version, folder):
     return json.loads((folder / "expected.json").read_text())
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 def test_a_deployment_of_a_release_opens_whole_and_goes_on(version, tmp_path):
     expected = unpack(version, tmp_path)
     with Deployment(tmp_path) as deployment:
@@ -43,8 +43,9 @@ def test_a_deployment_of_a_release_opens_whole_and_goes_on(version, tmp_path):
         assert lines == [f"line {turn}" for turn in range(5)]
 
 
-def test_snapshots_rights_revocations_and_quotas_of_0_2_stay_in_force(tmp_path):
-    unpack("0.2.0", tmp_path)
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
+def test_snapshots_rights_revocations_and_quotas_stay_in_force(version, tmp_path):
+    unpack(version, tmp_path)
     with Deployment(tmp_path) as deployment:
         deployment.start(*deployment.nodes())
         deployment.settle(*SITES)
