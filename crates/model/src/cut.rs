@@ -8,7 +8,6 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::layered::Layered;
-use crate::patched::Patched;
 use crate::{LaneId, LogId, Offset, Position, Time};
 
 /// How far a cut takes the logs of one lane: to `upto`, but for those held back at a lower offset.
@@ -166,11 +165,6 @@ impl Cut {
     /// The same cut, in a form that others can share.
     pub fn shared(&self) -> Cut {
         Cut { lanes: self.lanes.shared(), terms: self.terms.shared(), ..*self }
-    }
-
-    /// The same cut, holding only what differs from `shared`.
-    pub fn resting_on(&self, shared: &Cut) -> Cut {
-        Patched::new(self.clone(), shared).open(shared)
     }
 }
 

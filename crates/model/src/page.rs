@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Path;
 use crate::codec::{self, Damaged};
-use crate::query::{Event, File};
 
 pub trait Item: Serialize + DeserializeOwned {
     fn path(&self) -> &Path;
@@ -23,27 +22,6 @@ pub trait Item: Serialize + DeserializeOwned {
     /// Whether it makes a later item with its path needless.
     fn suffices(&self) -> bool {
         false
-    }
-}
-
-impl Item for Event {
-    fn path(&self) -> &Path {
-        &self.path
-    }
-}
-
-/// Several shards may know of a directory. One that was made explicitly sorts first, and stays.
-impl Item for File {
-    fn path(&self) -> &Path {
-        &self.stat.path
-    }
-
-    fn rank(&self) -> u8 {
-        u8::from(self.stat.is_dir()) + u8::from(self.stat.last.is_none())
-    }
-
-    fn suffices(&self) -> bool {
-        self.stat.is_dir()
     }
 }
 
@@ -126,7 +104,7 @@ fn compare<T: Item>(a: &T, b: &T) -> Ordering {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::query::Stat;
+    use crate::query::{File, Stat};
     use crate::{Kind, OrderKey};
 
     fn item(path: &str, kind: Kind, made: bool) -> File {

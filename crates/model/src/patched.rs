@@ -46,6 +46,13 @@ impl<T: HasCuts> Patched<T> {
     }
 }
 
+impl Cut {
+    /// The same cut, holding only what differs from `shared`.
+    pub fn resting_on(&self, shared: &Cut) -> Cut {
+        Patched::new(self.clone(), shared).open(shared)
+    }
+}
+
 impl HasCuts for Policy {}
 
 impl HasCuts for Topology {}

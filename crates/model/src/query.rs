@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Usage, Voucher};
-use crate::page::Packed;
+use crate::page::{Item, Packed};
 use crate::{Attrs, Container, Kind, Meta, Moved, OrderKey, Path, Piece, Position};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -189,4 +189,25 @@ pub struct Answer {
     pub found: Found,
     /// The positions that decided it, the highest of each log, with deletes that hid something.
     pub decided_by: Vec<Position>,
+}
+
+impl Item for Event {
+    fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+/// Several shards may know of a directory. One that was made explicitly sorts first, and stays.
+impl Item for File {
+    fn path(&self) -> &Path {
+        &self.stat.path
+    }
+
+    fn rank(&self) -> u8 {
+        u8::from(self.stat.is_dir()) + u8::from(self.stat.last.is_none())
+    }
+
+    fn suffices(&self) -> bool {
+        self.stat.is_dir()
+    }
 }

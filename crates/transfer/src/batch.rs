@@ -60,6 +60,11 @@ pub async fn fetch(view: &Reader, batch: Vec<Stat>) -> Result<Vec<(Stat, Bytes)>
     batch.into_iter().map(pair).collect()
 }
 
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let outcome = tokio::task::spawn_blocking(work).await;
+    outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use futures::{TryFutureExt, TryStreamExt};
 use plait_client::{Kind, Reader, Stat};
 
-use crate::batch::{self, AT_ONCE, Work};
+use crate::batch::{self, AT_ONCE, Work, blocking};
 use crate::destination::Destination;
-use crate::{Error, Progress, Result, blocking};
+use crate::{Error, Progress, Result};
 
 /// Copies `top`, as `view` shows it, to the local path `to`. Nothing outside `to` is written, whatever
 /// links the container or the destination holds.

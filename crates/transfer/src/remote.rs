@@ -4,8 +4,8 @@ use futures::TryStreamExt;
 use plait_client::{Attrs, Bytes, Path, Prepared, Reader, Session, Stat, Write};
 use plait_model::Change;
 
-use crate::batch::{self, AT_ONCE, Work};
-use crate::{Progress, Result, blocking};
+use crate::batch::{self, AT_ONCE, Work, blocking};
+use crate::{Progress, Result};
 
 /// Copies `top`, as `view` shows it, to `to` in the session's container.
 pub async fn copy_between(

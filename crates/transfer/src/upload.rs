@@ -11,9 +11,9 @@ use plait_client::{Attrs, Bytes, Kind, Path, Session, Upload, Write};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use walkdir::WalkDir;
 
-use crate::batch::{self, AT_ONCE, Work};
+use crate::batch::{self, AT_ONCE, Work, blocking};
 use crate::remote::put_batch;
-use crate::{Error, Progress, Result, blocking};
+use crate::{Error, Progress, Result};
 
 /// How many entries the walk finds at a time.
 const STRIDE: usize = 1024;
