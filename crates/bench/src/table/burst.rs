@@ -6,14 +6,13 @@ use anyhow::{Context, Result, ensure};
 use futures::channel::mpsc;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
-use plait_client::{Options, Session, Write};
-use tokio::time::sleep_until;
+use plait_client::{Options, Session};
 
 use super::rig::Rig;
-use super::site::{CONTAINER, Site};
+use super::site::{CONTAINER, PATIENCE, Site};
+use super::thin::{LINK_BYTES, LINK_MBIT};
 use crate::{Latency, noise};
 
-const LINK_BYTES: f64 = 5e6;
 const PERCENTS: [u64; 3] = [1, 10, 100];
 
 /// Numbered files that are written at an even pace.
@@ -50,15 +49,9 @@ impl Output {
     }
 
     async fn write(self, site: &Site, writers: &[Session]) -> Result<()> {
-        let step = writers.len();
-        let write = |session: Session, first| async move {
-            for number in (first..self.count).step_by(step) {
-                sleep_until(self.due(number).into()).await;
-                drop(session.start(self.path(number), Write::put(), self.data(number)).await?);
-            }
-            Ok(session.close().await?)
-        };
-        site.with_each(writers, write).await.map(drop)
+        let file = move |number| (self.path(number), self.data(number));
+        site.put_paced(writers, self.count, move |number| self.due(number), file).await?;
+        site.with_each(writers, |session, _| async move { Ok(session.close().await?) }).await.map(drop)
     }
 
     /// Watches for every name and verifies a share of the files. Gives the lags of names and of bytes.
@@ -103,10 +96,10 @@ impl Output {
 
 /// One burst from Arden to Brisk, with a reader for each of `percents`, beside a light ordinary pair.
 async fn measure(rig: &Rig<'_>, what: &str, writers: u64, early: bool, percents: &[u64]) -> Result<()> {
-    let cluster = rig.two_sites(vec![150.0], Some(LINK_BYTES * 8.0 / 1e6))?;
-    let (arden, brisk, time) = (cluster.site("arden")?, cluster.site("brisk")?, rig.time() * 3);
+    let cluster = rig.two_sites(vec![150.0], Some(LINK_MBIT.into()))?;
+    let (arden, brisk, time) = (cluster.site("arden")?, cluster.site("brisk")?, rig.window());
     let open = |early| {
-        let options = Options { timeout: Duration::from_secs(600), early, ..Options::default() };
+        let options = Options { timeout: PATIENCE, early, ..Options::default() };
         Session::connect_with(&brisk.config, CONTAINER, options)
     };
     let (readers, bystander) =

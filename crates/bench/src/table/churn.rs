@@ -1,8 +1,6 @@
 //! A load that keeps a fixed number of 4 KiB files at every site: for each that it writes, it deletes
 //! one at random.
 
-use std::fs::Metadata;
-use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -10,13 +8,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use plait_client::{Error, Session};
-use plait_dev::Cluster;
-use plait_model::Change;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
-use walkdir::WalkDir;
 
 use super::site::{Files, Site, any_below, count};
-use crate::Pool;
 
 pub const FILES: Files = Files::SMALL;
 /// Files that a writer puts at once.
@@ -41,35 +35,6 @@ pub struct Progress {
     pub sessions: AtomicU64,
     /// Steps that found the site full, and were tried again.
     pub refused: AtomicU64,
-}
-
-pub fn sites(cluster: &Cluster, pool: &Pool) -> Result<Vec<Site>> {
-    let site = |name: String| Ok(Site { config: cluster.client_config(&name)?, pool: pool.clone() });
-    cluster.sites()?.into_iter().map(site).collect()
-}
-
-pub async fn delete(session: &Session, files: Files, numbers: &[u64]) -> Result<(), Error> {
-    let mut pending = Vec::new();
-    for &number in numbers {
-        pending.push(session.start_change(files.path(number), Change::Delete).await?);
-    }
-    try_join_all(pending).await.map(drop)
-}
-
-/// Adds up a measure of all files `below` the nodes' data folders, where they come and go meanwhile.
-fn measure(cluster: &Cluster, below: &str, bytes: fn(Metadata) -> u64) -> Result<u64> {
-    let dirs = cluster.nodes()?.into_iter().map(|node| cluster.data_dir(&node).join(below));
-    Ok(dirs.flat_map(WalkDir::new).filter_map(|entry| entry.ok()?.path().metadata().ok()).map(bytes).sum())
-}
-
-/// What `du` says.
-pub fn disk_use(cluster: &Cluster, below: &str) -> Result<u64> {
-    measure(cluster, below, |file| file.blocks() * 512)
-}
-
-/// What `du` says of the lanes, without the blocks that are set aside ahead of a growing file.
-pub fn lane_bytes(cluster: &Cluster) -> Result<u64> {
-    measure(cluster, "lanes", |file| file.len().min(file.blocks() * 512))
 }
 
 impl Churn {
@@ -133,7 +98,7 @@ impl Churn {
     }
 
     async fn step(session: &Session, doomed: &[u64], first: u64) -> Result<(), Error> {
-        delete(session, FILES, doomed).await?;
+        FILES.delete(session, doomed).await?;
         session.put_many((first..first + STEP).map(|number| (FILES.path(number), FILES.data(number)))).await
     }
 }

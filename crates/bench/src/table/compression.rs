@@ -1,12 +1,10 @@
 //! The row that shows what compression at the writer costs and saves.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 
 use super::rig::Rig;
-use super::site::timed;
+use super::site::{PATIENCE, timed};
 use crate::{genomics, noise};
 
 const MBIT: f64 = 400.0;
@@ -46,7 +44,7 @@ async fn measure(rig: &Rig<'_>, name: &str, files: &[Bytes]) -> Result<()> {
 
     let before = cluster.cpu_s()?;
     let ((), put_s) = timed(session.put_many(paths.clone().zip(files.iter().cloned()))).await?;
-    let ((), flush_s) = timed(session.flush(Duration::from_secs(600))).await?;
+    let ((), flush_s) = timed(session.flush(PATIENCE)).await?;
     let written = cluster.cpu_s()?;
     let shipped: u64 = cluster.traffic()?.iter().map(|way| way.bytes).sum();
     let read = session.latest().get_many(paths).await?;

@@ -5,6 +5,7 @@ mod burst;
 mod bystanders;
 mod churn;
 mod compression;
+mod footprint;
 mod fresh;
 mod growth;
 mod operations;

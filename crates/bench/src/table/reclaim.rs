@@ -8,10 +8,11 @@ use plait_dev::Options;
 use plait_model::Change;
 use tokio::time::{interval, sleep};
 
-use super::churn::{self, Churn, FILES, lane_bytes};
+use super::churn::{Churn, FILES};
+use super::footprint::lane_bytes;
 use super::fresh;
 use super::rig::{Rig, Scratch};
-use super::site::count;
+use super::site::{Site, count};
 use crate::limit::COPIES;
 
 const WINDOW: Duration = Duration::from_secs(5);
@@ -33,7 +34,7 @@ async fn stock(rig: &Rig<'_>, cluster: &Scratch, files: u64) -> Result<Session> 
     let arden = cluster.site("arden")?;
     arden.fill(FILES, 0..files, 16).await?;
     let began = Instant::now();
-    for site in churn::sites(cluster, &rig.pool)? {
+    for site in Site::all_of(cluster, &rig.pool)? {
         let session = site.connect().await?;
         while count(&session, FILES.dir, true).await? < files {
             ensure!(began.elapsed() < GIVE_UP, "the files did not reach every site");
@@ -51,7 +52,7 @@ pub async fn delay(rig: &Rig<'_>) -> Result<()> {
         let doomed: Vec<_> = live.extract_if(.., |_| rand::random_bool(share)).collect();
         let goal = lane_bytes(&cluster)? as f64 - 0.9 * stored(doomed.len() as u64);
         for numbers in doomed.chunks(4096) {
-            churn::delete(&session, FILES, numbers).await?;
+            FILES.delete(&session, numbers).await?;
         }
         let window_ends = Instant::now() + WINDOW;
         while lane_bytes(&cluster)? as f64 > goal {
@@ -84,7 +85,7 @@ pub async fn churn_cost(rig: &Rig<'_>) -> Result<()> {
     let churned = async |window| {
         let cluster = rig.cluster(&retaining(window))?;
         let before = cluster.cpu_s()?.0;
-        churn.run(&churn::sites(&cluster, &rig.pool)?, &Default::default()).await?;
+        churn.run(&Site::all_of(&cluster, &rig.pool)?, &Default::default()).await?;
         let each = (cluster.cpu_s()?.0 - before) * 1e6 / files as f64;
         let kept = lane_bytes(&cluster)? as f64 / ((files * FILES.size as u64) as f64 * COPIES);
         rig.say(format!("  on disk at the end, with a window of {} s", window.as_secs()), 100.0 * kept, "%")?;

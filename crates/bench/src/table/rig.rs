@@ -12,6 +12,7 @@ use clap::value_parser;
 use plait_dev::{Cluster, Options, Program};
 use tempfile::TempDir;
 
+use super::footprint::largest_node_bytes;
 use super::site::Site;
 use crate::{Figure, Pool, usage};
 
@@ -128,7 +129,7 @@ impl Deref for Scratch {
 
 impl Scratch {
     pub fn site(&self, name: &str) -> Result<Site> {
-        Ok(Site { config: self.client_config(name)?, pool: self.pool.clone() })
+        Site::of(self, name, &self.pool)
     }
 
     /// The CPU seconds so far of all nodes, and of this process.
@@ -141,9 +142,4 @@ impl Scratch {
     pub fn node_mib(&self) -> Result<f64> {
         Ok((largest_node_bytes(self)? >> 20) as f64)
     }
-}
-
-pub fn largest_node_bytes(cluster: &Cluster) -> Result<u64> {
-    let samples = cluster.pids()?.into_iter().filter_map(|(_, pid)| usage::sample(pid));
-    Ok(samples.map(|(_, rss)| rss).max().unwrap_or(0))
 }

@@ -4,8 +4,12 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use plait_client::{ClientConfig, Session};
+use plait_client::{ClientConfig, Error, Session, Write};
+use plait_dev::Cluster;
+use plait_model::Change;
+use tokio::time::sleep_until;
 
 use crate::{Latency, Pool, noise};
 
@@ -38,6 +42,14 @@ impl Files {
         Ok(session.put_many(numbers.map(move |number| (self.path(number), self.data(number)))).await?)
     }
 
+    pub async fn delete(self, session: &Session, numbers: &[u64]) -> Result<(), Error> {
+        let mut pending = Vec::new();
+        for &number in numbers {
+            pending.push(session.start_change(self.path(number), Change::Delete).await?);
+        }
+        try_join_all(pending).await.map(drop)
+    }
+
     pub async fn get_verified(self, session: Session, number: u64) -> Result<()> {
         ensure!(session.get(self.path(number)).await? == self.data(number), "file {number} has wrong bytes");
         Ok(())
@@ -51,6 +63,14 @@ pub struct Site {
 }
 
 impl Site {
+    pub fn of(cluster: &Cluster, name: &str, pool: &Pool) -> Result<Self> {
+        Ok(Self { config: cluster.client_config(name)?, pool: pool.clone() })
+    }
+
+    pub fn all_of(cluster: &Cluster, pool: &Pool) -> Result<Vec<Self>> {
+        cluster.sites()?.iter().map(|name| Self::of(cluster, name, pool)).collect()
+    }
+
     /// Opens a session on the caller's thread.
     pub async fn connect(&self) -> Result<Session> {
         Ok(Session::connect(&self.config, CONTAINER).await?)
@@ -86,6 +106,27 @@ impl Site {
             }
         };
         self.with_each(&self.sessions(writers).await?, write).await.map(drop)
+    }
+
+    /// Has the sessions take turns at `count` puts, each sent when it is `due`, however many are under way.
+    /// Returns when all are acknowledged.
+    pub async fn put_paced(
+        &self,
+        sessions: &[Session],
+        count: u64,
+        due: impl Fn(u64) -> Instant + Copy + Send + 'static,
+        file: impl Fn(u64) -> (String, Vec<u8>) + Copy + Send + 'static,
+    ) -> Result<()> {
+        let step = sessions.len();
+        let write = |session: Session, first| async move {
+            for number in (first..count).step_by(step) {
+                sleep_until(due(number).into()).await;
+                let (path, data) = file(number);
+                drop(session.start(path, Write::put(), data).await?);
+            }
+            Ok(session.sync().await?)
+        };
+        self.with_each(sessions, write).await.map(drop)
     }
 
     /// Has `count` sessions each repeat `call` for `time`.

@@ -10,16 +10,15 @@ use plait_dev::Options;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, interval, sleep, sleep_until};
 
-use super::churn::{self, disk_use, lane_bytes};
+use super::footprint::{disk_use, lane_bytes};
 use super::rig::Rig;
-use super::site::{Files, Site, any_below};
+use super::site::{Files, PATIENCE, Site, any_below};
 use crate::Latency;
 
 const VICTIM: &str = "arden-1";
 /// Half of them put and half get, each at this pace.
 const SESSIONS: u64 = 12;
 const PACE: Duration = Duration::from_millis(20);
-const GIVE_UP: Duration = Duration::from_secs(600);
 const PROBES: Files = Files { dir: "probes", ..Files::SMALL };
 
 pub async fn each(rig: &Rig<'_>) -> Result<()> {
@@ -38,7 +37,7 @@ pub async fn each(rig: &Rig<'_>) -> Result<()> {
     let lanes = lane_bytes(&cluster)? - small * Files::SMALL.size as u64 * 9 / 10;
     for (files, count) in [(Files::SMALL, small), (Files::TINY, tiny)] {
         for numbers in Vec::from_iter((1..count).step_by(2)).chunks(4096) {
-            churn::delete(&session, files, numbers).await?;
+            files.delete(&session, numbers).await?;
         }
     }
     let index = disk_use(&cluster, "index")?;
@@ -83,7 +82,7 @@ async fn probe(
     };
     let watch = async {
         while !is_over().await? {
-            ensure!(began.elapsed() < GIVE_UP, "the time {what} did not end");
+            ensure!(began.elapsed() < PATIENCE, "the time {what} did not end");
             sleep(Duration::from_millis(250)).await;
         }
         stop.store(true, Relaxed);

@@ -11,8 +11,8 @@ use plait_dev::{Cluster, Options, Program};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
-use super::churn::{self, Churn, FILES, Progress, disk_use};
-use super::rig::largest_node_bytes;
+use super::churn::{Churn, FILES, Progress};
+use super::footprint::{disk_use, largest_node_bytes};
 use super::site::Site;
 use crate::limit::COPIES;
 use crate::{Figure, Pool};
@@ -89,7 +89,7 @@ impl Soak {
         let capacity =
             (((nodes.len() as u64 * self.disk_mib) << 20) as f64 / COPIES) as u64 / FILES.size as u64;
         let churn = Churn { writers: 24, rate: self.rate, files: self.times * capacity, live: capacity / 8 };
-        let run = Run { sites: churn::sites(&cluster, &pool)?, cluster, progress: Arc::default(), print };
+        let run = Run { sites: Site::all_of(&cluster, &pool)?, cluster, progress: Arc::default(), print };
         run.say("the cluster's capacity", (capacity * FILES.size as u64) as f64 / MIB, "MiB")?;
         let disturb = async {
             for (time, node) in (1..self.times).zip(nodes.iter().cycle().step_by(4)) {

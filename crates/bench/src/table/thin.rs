@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use plait_client::{Session, Write};
+use plait_client::Session;
 use plait_dev::Options;
 use tokio::time::{interval, sleep, sleep_until, timeout};
 
@@ -14,8 +14,8 @@ use super::site::{Files, PATIENCE, Site, count, timed};
 use crate::handoff::Size;
 use crate::{Latency, noise};
 
-const LINK_MBIT: u32 = 40;
-const LINK_BYTES: f64 = LINK_MBIT as f64 * 125e3;
+pub const LINK_MBIT: u32 = 40;
+pub const LINK_BYTES: f64 = LINK_MBIT as f64 * 125e3;
 const HOG_WRITE: usize = 256 << 10;
 const LIGHT_WRITERS: u64 = 30;
 const LIGHT_PACE: Duration = Duration::from_millis(500);
@@ -47,14 +47,8 @@ async fn burst(
 ) -> Result<(Vec<Session>, f64)> {
     let (sessions, gap) = (site.sessions(writers).await?, Duration::from_secs_f64(size as f64 / rate));
     let (began, files) = (Instant::now(), time.div_duration_f64(gap) as u64);
-    let write = |session: Session, first| async move {
-        for number in (first..files).step_by(writers as usize) {
-            sleep_until((began + gap * number as u32).into()).await;
-            drop(session.start(format!("burst/{number}"), Write::put(), noise::make(number, size)).await?);
-        }
-        Ok(session.sync().await?)
-    };
-    site.with_each(&sessions, write).await?;
+    let file = move |number| (format!("burst/{number}"), noise::make(number, size));
+    site.put_paced(&sessions, files, move |number| began + gap * number as u32, file).await?;
     Ok((sessions, (files * size as u64) as f64))
 }
 
