@@ -12,5 +12,8 @@ use crate::metrics::COUNTERS;
 pub async fn foreign(input: &mut Reader<impl AsyncRead + Unpin>) -> io::Result<Option<String>> {
     let version = input.next::<u32>().await?.filter(|&version| version != wire::VERSION);
     COUNTERS.foreign_versions.inc_by(version.is_some().into());
-    Ok(version.map(|version| format!("this node speaks wire version {}, not {version}", wire::VERSION)))
+    let ours = wire::VERSION;
+    Ok(version.map(|theirs| {
+        format!("this node speaks wire version {ours}, not {theirs}: the two run different releases of Plait")
+    }))
 }

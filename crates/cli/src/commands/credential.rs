@@ -52,7 +52,11 @@ impl Credential {
     pub fn issue(self) -> Result<()> {
         let Self { dir, site, name, read, write, admin, expires, output } = self;
         let path = output.unwrap_or_else(|| deploy::client_file(&dir, &format!("{site}.{name}")));
-        ensure!(!path.exists(), "{} exists already", path.display());
+        ensure!(
+            !path.exists(),
+            "{} exists already; move it away, or name another file with --output",
+            path.display()
+        );
         let grants = [(read, Right::Read), (write, Right::Write)]
             .into_iter()
             .flat_map(|(containers, right)| containers.into_iter().map(move |container| (container, right)));

@@ -130,7 +130,9 @@ impl Command {
                          {usual:?}; to change that, edit `data` in their node.toml"
                     );
                 }
-                describe(&dir, &deployment, &added)
+                describe(&dir, &deployment, &added)?;
+                eprintln!("Then tell the running cluster: plait admin apply {}", dir.display());
+                Ok(())
             }
             Self::Credential(credential) => credential.issue(),
             Self::Prometheus { dir, site, output } => {
