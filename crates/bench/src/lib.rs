@@ -4,7 +4,6 @@ mod clock;
 mod figure;
 mod genomics;
 pub mod handoff;
-mod interrupt;
 mod latency;
 pub mod limit;
 pub mod noise;
@@ -13,7 +12,6 @@ pub mod table;
 pub mod usage;
 
 pub use figure::Figure;
-pub use interrupt::interruptible;
 pub use latency::Latency;
 pub use pool::Pool;
 

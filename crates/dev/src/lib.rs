@@ -2,6 +2,7 @@
 
 mod cluster;
 mod daemon;
+mod interrupt;
 mod options;
 pub mod ports;
 mod program;
@@ -9,6 +10,7 @@ mod ready;
 pub mod wan;
 
 pub use cluster::Cluster;
+pub use interrupt::{interruptible, interruption};
 pub use options::Options;
 pub use plait_net::deploy::Settings;
 pub use program::Program;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use plait_bench::interruptible;
+use plait_dev::interruptible;
 
 use crate::deployment::Deployment;
 

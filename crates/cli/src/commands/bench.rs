@@ -11,8 +11,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context as _, Result};
 use clap::{Args, value_parser};
 use plait_bench::handoff::{self, Assignment, Load, Outcome, Plan, Report, SiteParts};
-use plait_bench::{Pool, fresh_name, interruptible, limit, table};
-use plait_dev::{Cluster, Options};
+use plait_bench::{Pool, fresh_name, limit, table};
+use plait_dev::{Cluster, Options, interruptible};
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
