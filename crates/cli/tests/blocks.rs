@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use plait_client::{Error, Session};
+use plait_client::{Error, Session, Write};
 use plait_dev::{Cluster, Options, Program};
 use plait_model::change::Payload;
 use plait_model::compression::Codec;
@@ -62,6 +62,18 @@ async fn compressed_and_plain_blocks_keep_their_order_in_one_file() {
         let part = session.latest().read("mixed", 1_300_001, Some(300_000)).await.unwrap().data;
         assert!(part == data[1_300_001..1_600_001]);
         assert_eq!(address_of(cluster, &data[..64]), None);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_stream_is_written_whole_wherever_it_ends_in_a_block() {
+    with_session(async |_, session| {
+        for len in [0, limits::BLOCK - 1, limits::BLOCK, 2 * limits::BLOCK + 1] {
+            let data = plait_bench::noise::make(len as u64, len);
+            assert_eq!(session.write_from("streamed", Write::put(), &data[..]).await.unwrap(), len as u64);
+            assert!(session.get("streamed").await.unwrap() == data);
+        }
     })
     .await;
 }

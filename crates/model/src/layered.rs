@@ -98,11 +98,6 @@ impl<K: Ord + Copy, V: Clone + PartialEq> Layered<K, V> {
         *self = Self::default();
     }
 
-    /// How many entries it keeps apart from its base.
-    pub fn unshared(&self) -> usize {
-        self.top.len() + self.hidden.len()
-    }
-
     pub fn shares_base_with(&self, other: &Self) -> bool {
         self.base.as_ref().zip(other.base.as_ref()).is_some_and(|(ours, theirs)| Arc::ptr_eq(ours, theirs))
     }
