@@ -239,6 +239,11 @@ impl Client {
         result.map(Some)
     }
 
+    /// Whether its reads may need another site: it is early, or only others may have its past.
+    pub fn may_need_other_sites(&self) -> bool {
+        self.session.is_early() || self.sim.world().oracle.predates_a_restore(self.number)
+    }
+
     /// Whether it is early, and its writes wait for data that it has seen and its site has yet to publish.
     pub fn awaits_a_backlog(&self) -> bool {
         self.lacks_a_cause(false)

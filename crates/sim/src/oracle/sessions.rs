@@ -33,6 +33,8 @@ pub struct Session {
     /// Data of its site was declared lost, so its operations may show without their causes.
     pub released: bool,
     pub early: bool,
+    /// It or an ancestor was open when all of its site got older disks.
+    predates_a_restore: bool,
     /// Its last operation, and what it has seen since.
     pub causes: Vec<OpId>,
     /// What was published when it opened.
@@ -67,6 +69,7 @@ impl Oracle {
             opened: self.now,
             released: false,
             early: false,
+            predates_a_restore: parent.is_some_and(|parent| self.predates_a_restore(parent)),
             causes,
             fresh,
             above: 0,
@@ -91,6 +94,15 @@ impl Oracle {
         let mut viewed = viewed.clone();
         viewed.extend(own.iter());
         (past.collect(), viewed)
+    }
+
+    /// All nodes of the site get older disks.
+    pub fn site_restored(&mut self, site: SiteId) {
+        self.sessions.iter_mut().filter(|it| it.site == site).for_each(|it| it.predates_a_restore = true);
+    }
+
+    pub fn predates_a_restore(&self, session: SessionNumber) -> bool {
+        self.sessions[session].predates_a_restore
     }
 
     pub fn opened(&mut self, session: SessionNumber) {

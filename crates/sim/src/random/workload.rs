@@ -69,9 +69,9 @@ impl Actor {
                 // The oracle has checked that the node lacks the secret behind its vouchers.
                 Err(Error::Denied(why)) if why.contains("names bytes") => break,
                 Err(Error::OverQuota(_)) if stage.guarded => {}
-                // Its reads may need another site. A backlog alone is no excuse.
+                // A backlog alone is no excuse.
                 Err(Error::Unavailable(_))
-                    if client.session.is_early() && !stage.was_calm_everywhere(began) => {}
+                    if client.may_need_other_sites() && !stage.was_calm_everywhere(began) => {}
                 Err(error @ (Error::Unavailable(_) | Error::NoSpace(_))) => {
                     assert!(!stage.was_calm(site, began), "available: a call at {site:?} failed: {error}");
                 }
