@@ -545,6 +545,28 @@ fn a_new_site_whose_source_is_destroyed_lists_what_it_lacks_of_the_bar() {
 }
 
 #[test]
+fn it_lists_what_it_lacks_of_the_horizon_too_and_the_floor_then_moves() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 0), "f", "bytes").await;
+        let (leased, below) =
+            (open(sim, node(0, 0)).await.session.view().await, published(sim, node(0, 0)).await);
+        // The horizon takes a finished lane whole.
+        publish(sim, node(0, 1), "g", "bytes").await;
+        sim.world().end_process(node(0, 1), Crash::Kill);
+        sim.world().start(node(0, 1));
+        assert!(sim.comes_true(AGES, |world| has_passed(world, &below)).await);
+        stop_pulling(sim, |_| true);
+        sim.add_site(BRIEF).await;
+        sim.sleep(ms(1000)).await;
+        sim.world().destroy_site(SiteId(0));
+        drop(leased);
+        sim.settle().await;
+        publish(sim, node(1, 0), "later", "bytes").await;
+        floor_passes(sim, node(1, 0)).await;
+    });
+}
+
+#[test]
 fn a_wiped_sites_rename_that_found_no_room_does_not_show_after_its_source_is_freed() {
     case(&[Shape { remote_copies: 1, ..BRIEF }, BRIEF], async |sim| {
         let client = unaware_of_a_delete(sim).await;

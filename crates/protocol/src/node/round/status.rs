@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use plait_model::retained::Pledge;
 use plait_model::status::*;
 use plait_model::topology::{Lost, Member, Site};
 use plait_model::{Cut, LaneId, LogId, Offset, Ranges, ShardId};
@@ -202,8 +203,9 @@ fn missing(
     held: &[HeldBack],
     needs: &Needs<'_>,
 ) -> Vec<Missing> {
-    // The bar may come from a site that is gone, and a site that is below it serves no reads.
-    let cuts = sites.others.values().map(|other| &other.cut).chain([&cx.floor.pledge.bar]);
+    // The pledge may come from a site that is gone. Reads wait for its bar, and the floor for its horizon.
+    let Pledge { bar, retained } = &cx.floor.pledge;
+    let cuts = sites.others.values().map(|other| &other.cut).chain([bar, &retained.horizon]);
     let elsewhere = cuts.flat_map(|cut| &cut.lanes).map(|(&lane, cut)| (lane, cut.upto));
     let awaited =
         held.iter().flat_map(|log| &log.waits_for).filter_map(|it| Some((it.lane.parse().ok()?, it.offset)));
