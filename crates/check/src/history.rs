@@ -268,6 +268,19 @@ pub enum Event {
         since: Micros,
         certain: Range<Micros>,
     },
+    /// The run waited from `since` until now.
+    Took {
+        wait: Wait,
+        since: Micros,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Wait {
+    /// From the start of a lasting fault until the sites had worked around it.
+    HandOff,
+    /// From the end of a fault until every site was whole.
+    Recovery,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -65,7 +65,7 @@ impl Nemesis<'_> {
             Fault::EmptyDisk => {
                 cluster.wipe(&node)?;
                 self.damaged.remove(site);
-                self.hold().await;
+                self.endure().await?;
             }
             _ => {
                 self.damaged.insert(site.into(), node.clone());

@@ -73,7 +73,7 @@ impl Nemesis<'_> {
             Fault::PauseNode => {
                 self.announce(fault, &node)?;
                 cluster.pause(&node)?;
-                self.hold().await;
+                self.endure().await?;
                 cluster.resume(&node)?;
             }
             Fault::SlowNode => {
@@ -98,7 +98,8 @@ impl Nemesis<'_> {
             Fault::FullDisk => self.fill_disks(site, node).await?,
             Fault::IsolateSite | Fault::CutLink | Fault::OneWay | Fault::ThinLinks => {
                 self.partition(fault, site)?;
-                sleep(self.duration().max(Duration::from_millis(4500))).await;
+                let duration = self.duration().max(Duration::from_millis(4500));
+                self.endure_for(duration).await?;
             }
             Fault::SplitSite => self.split(site, &node).await?,
             Fault::PauseWriter | Fault::KillWriter => self.harm_writer(fault).await?,
@@ -117,7 +118,10 @@ impl Nemesis<'_> {
     async fn crash(&mut self, fault: Fault, nodes: &[String]) -> Result<()> {
         self.announce(fault, &nodes.join(" "))?;
         self.cluster.kill_all(nodes)?;
-        self.hold().await;
+        match fault {
+            Fault::KillSite => self.hold().await,
+            _ => self.endure().await?,
+        }
         self.cluster.start_all(nodes)
     }
 
@@ -156,8 +160,7 @@ impl Nemesis<'_> {
                 _ => self.cluster.partition(node, Some(other))?,
             }
         }
-        self.hold().await;
-        Ok(())
+        self.endure().await
     }
 
     async fn harm_writer(&mut self, fault: Fault) -> Result<()> {
@@ -166,7 +169,7 @@ impl Nemesis<'_> {
         // Half of the kills come after a pause, which leaves time for its unread answers to pile up.
         if fault == Fault::PauseWriter || self.rng.random() {
             self.recorders[number].signal(Signal::STOP)?;
-            self.hold().await;
+            self.endure().await?;
         }
         let recorder = &mut self.recorders[number];
         if fault == Fault::PauseWriter {

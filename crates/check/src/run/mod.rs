@@ -4,6 +4,7 @@ mod access;
 mod clocks;
 mod disks;
 mod faults;
+mod handoff;
 mod health;
 mod members;
 mod nemesis;

@@ -14,7 +14,7 @@ use super::recorders::Recorder;
 use super::revoked::Revoked;
 use super::{Fault, Options, access, clocks};
 use crate::Rule;
-use crate::history::{Event, Micros, seconds};
+use crate::history::{Event, Micros, Wait, seconds};
 use crate::log::{self, Log};
 
 /// Ample time for a recorder to start, and to open its first sessions.
@@ -35,6 +35,8 @@ pub struct Nemesis<'a> {
     /// For each site, the node whose disk may hold damage that nothing has noticed yet.
     pub damaged: HashMap<String, String>,
     pub revoked: Revoked,
+    /// The sites that need only work on their own, as the WAN is now.
+    pub apart: Vec<String>,
     /// The site that is cut off from all others, and since when.
     isolated: Option<(String, Micros)>,
     log: Log,
@@ -59,6 +61,7 @@ impl<'a> Nemesis<'a> {
             recorders: Recorder::start_all(cluster, records, options, program)?,
             damaged: HashMap::new(),
             revoked,
+            apart: Vec::new(),
             isolated: None,
             log: Log::create(&records.join("faults"))?,
         })
@@ -119,11 +122,11 @@ impl<'a> Nemesis<'a> {
         let site = self.any_site();
         self.inject(fault, &site).await?;
         self.heal(fault == Fault::IsolateSite)?;
-        let healed = Instant::now();
+        let since = log::now();
         sleep(WARM_UP).await;
         self.recover().await?;
-        eprintln!("    whole again within {:.1} s", healed.elapsed().as_secs_f64());
-        Ok(())
+        eprintln!("    whole again within {:.1} s", (log::now() - since) as f64 / 1e6);
+        self.record(Event::Took { wait: Wait::Recovery, since })
     }
 
     /// Flushes return all the time, so some did just before this.
@@ -159,10 +162,12 @@ impl<'a> Nemesis<'a> {
             Fault::IsolateSite => {
                 self.cluster.partition(site, None)?;
                 self.isolated = Some((site.into(), log::now()));
+                self.apart.push(site.into());
                 self.announce(fault, site)
             }
             Fault::ThinLinks => {
                 self.cluster.set_cap(Some(THIN_MBIT))?;
+                self.apart.clone_from(&self.sites);
                 self.announce(fault, "all sites")
             }
             Fault::CutLink => {
@@ -172,6 +177,7 @@ impl<'a> Nemesis<'a> {
             _ => {
                 let other = self.rng.random::<bool>().then_some(other.as_str());
                 self.cluster.partition_one_way(site, other)?;
+                self.apart.extend(other.is_none().then(|| site.into()));
                 self.announce(fault, &format!("{site} to {}", other.unwrap_or("all")))
             }
         }
@@ -181,6 +187,7 @@ impl<'a> Nemesis<'a> {
         if let Some((site, since)) = self.isolated.take() {
             self.record(Event::Isolated { site, since, calm })?;
         }
+        self.apart.clear();
         self.cluster.set_cap(None)?;
         self.cluster.heal()
     }

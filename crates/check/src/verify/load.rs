@@ -150,6 +150,10 @@ impl Loader {
                 self.history.sessions.insert(entry.writer, session);
             }
             (Event::Fault { name, .. }, _) => report.tally("Faults", name, 1),
+            (Event::Took { wait, since }, _) => {
+                report.count(Rule::Progress);
+                report.waits.entry(*wait).or_default().push(at - since);
+            }
             (Event::ShutOut, _) => report.count(Rule::Access),
             (Event::Isolated { site, since, calm }, _) => {
                 self.history.isolations.push(Isolation {
@@ -200,6 +204,9 @@ impl Loader {
                     }
                     Event::Step(_, Step::Read(Read { via: Via::Snapshot { name, .. }, .. })) => {
                         session.snapshots.insert(name);
+                    }
+                    Event::Step(_, Step::Read(Read { via: Via::Latest, .. })) => {
+                        report.reads.entry(session.place.clone()).or_default().mark(at);
                     }
                     Event::Finished => session.is_finished = true,
                     Event::Step(_, Step::Write { .. }) => session.last_sent = at,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use crate::Rule;
-use crate::history::Micros;
+use crate::history::{Micros, Wait};
 
 const EXPLAINED_PER_RULE: usize = 5;
 /// The precision of gaps.
@@ -48,6 +48,8 @@ pub struct Report {
     /// Counts by heading and name.
     tallies: BTreeMap<(&'static str, String), u64>,
     pub(super) acks: BTreeMap<Place, Ticks>,
+    pub(super) reads: BTreeMap<Place, Ticks>,
+    pub(super) waits: BTreeMap<Wait, Vec<Micros>>,
     /// For a reading and a writing place: at each tick, when the newest write that was shown had been sent.
     sightings: BTreeMap<(Place, Place), BTreeMap<Micros, Micros>>,
 }
@@ -97,8 +99,11 @@ impl Report {
         for ((heading, name), count) in other.tallies {
             self.tally(heading, name, count);
         }
-        for (place, ticks) in other.acks {
-            self.acks.entry(place).or_default().0.extend(ticks.0);
+        for (ours, theirs) in [(&mut self.acks, other.acks), (&mut self.reads, other.reads)] {
+            theirs.into_iter().for_each(|(place, ticks)| ours.entry(place).or_default().0.extend(ticks.0));
+        }
+        for (wait, times) in other.waits {
+            self.waits.entry(wait).or_default().extend(times);
         }
         for (places, sightings) in other.sightings {
             self.sight(places, sightings);
@@ -122,6 +127,7 @@ impl Report {
     fn gaps(&self) -> BTreeMap<String, Micros> {
         let acks =
             self.acks.iter().map(|(place, ticks)| (format!("acknowledgements at {}", place.site), ticks));
+        let reads = self.reads.iter().map(|(place, ticks)| (format!("reads at {}", place.site), ticks));
         let mut news = BTreeMap::<_, Ticks>::new();
         for ((place, from), sightings) in &self.sightings {
             let (ticks, mut newest) = (news.entry((place, &from.site)).or_default(), 0);
@@ -136,7 +142,7 @@ impl Report {
             .iter()
             .map(|((place, from), ticks)| (format!("new data from {from} at {}", place.site), ticks));
         let mut gaps = BTreeMap::<_, Micros>::new();
-        for (name, ticks) in acks.chain(arrivals) {
+        for (name, ticks) in acks.chain(reads).chain(arrivals) {
             let gap = gaps.entry(name).or_default();
             *gap = ticks.longest_gap().max(*gap);
         }
@@ -156,6 +162,19 @@ impl fmt::Display for Report {
         writeln!(f, "Longest gaps")?;
         for (name, gap) in self.gaps() {
             writeln!(f, "  {name:<44}{:>10.2} s", gap as f64 / 1e6)?;
+        }
+        if !self.waits.is_empty() {
+            writeln!(f, "{:<34}{:>12}{:>12}{:>12}", "Waits", "count", "median", "worst")?;
+        }
+        for (wait, times) in &self.waits {
+            let name = match wait {
+                Wait::HandOff => "hand-off during a fault",
+                Wait::Recovery => "whole again after a fault",
+            };
+            let mut times = times.clone();
+            times.sort_unstable();
+            let [median, worst] = [times.len() / 2, times.len() - 1].map(|rank| times[rank] as f64 / 1e6);
+            writeln!(f, "  {name:<32}{:>12}{median:>10.2} s{worst:>10.2} s", times.len())?;
         }
         writeln!(f, "{:<34}{:>12}{:>12}", "Rules", "checked", "violations")?;
         for (rule, _) in Rule::ALL {
