@@ -10,6 +10,9 @@ use crate::{Crash, Fullness, Sim, World, ms};
 /// The longest that a hand-off between all sites may take, once the cluster has adapted to the fault.
 const STEADY: Duration = ms(5000);
 
+/// The choice of [`strike`] that cuts off a site.
+const CUT_OFF: u8 = 1;
+
 type NodeFault = fn(&mut World, NodeId, &[NodeId]);
 
 /// Each is given the victim and the rest of its site.
@@ -36,15 +39,17 @@ pub async fn run(sim: &Sim) {
             status => Err(format!("{status:?}")),
         };
         sim.insist("recovery", restored).await;
-        if sim.world().oracle.has_lost_a_disk(site) {
-            readmit(sim, site).await;
-        }
     }
-    sim.comes_true(STEADY, has_caught_up_with_the_bar).await;
-    let site = sim.pick(&sites);
+    let (site, choice) = (sim.pick(&sites), sim.random(0..8));
+    if choice == CUT_OFF {
+        sim.comes_true(STEADY, has_caught_up_with_the_bar).await;
+    }
+    // A node with an empty disk counts towards no majority until it has stored a cut.
+    let counts = sim.comes_true(STEADY, |world| world.has_a_cut_on_every_disk(site)).await;
+    assert!(counts, "progress: a disk of {site:?} has no cut");
     let victim = sim.any_node_of(site);
     let rest: Vec<_> = sim.world().nodes_of(site).into_iter().filter(|&node| node != victim).collect();
-    let Some(fault) = strike(sim, victim, &rest, &mut sites) else { return };
+    let Some(fault) = strike(sim, choice, victim, &rest, &mut sites) else { return };
     sim.world().faults.count(fault);
     sim.world().note(format_args!("fault at {victim}: {fault}"));
     let beside = |other| if other == site { sim.pick(&rest) } else { sim.any_node_of(other) };
@@ -53,15 +58,6 @@ pub async fn run(sim: &Sim) {
     let began = sim.now();
     sim.hand_around(&nodes).await;
     assert!(sim.now() < began + STEADY, "progress: a hand-off took {:?} with {fault}", sim.now() - began);
-}
-
-/// A node with an empty disk counts towards no majority until a round has served it.
-async fn readmit(sim: &Sim, site: SiteId) {
-    let nodes = sim.world().nodes_of(site);
-    for node in nodes {
-        let view = async || sim.open(node).await?.session.view().await;
-        sim.insist("recovery", async || view().await.map_err(|error| error.to_string())).await;
-    }
 }
 
 /// A site on older disks serves no reads from when it hears of the bar until it has fetched that much.
@@ -74,8 +70,14 @@ fn has_caught_up_with_the_bar(world: &World) -> bool {
 }
 
 /// Removes from `sites` one that the fault cuts off.
-fn strike(sim: &Sim, victim: NodeId, rest: &[NodeId], sites: &mut Vec<SiteId>) -> Option<&'static str> {
-    let (choice, (name, fault)) = (sim.random(0..8), sim.pick(&OF_A_NODE));
+fn strike(
+    sim: &Sim,
+    choice: u8,
+    victim: NodeId,
+    rest: &[NodeId],
+    sites: &mut Vec<SiteId>,
+) -> Option<&'static str> {
+    let (name, fault) = sim.pick(&OF_A_NODE);
     let (peer, channel) =
         (sim.any_node_of(sim.pick(sites)), sim.pick(&[Channel::Control, Channel::Prompt, Channel::Bulk]));
     let mut world = sim.world();
@@ -86,7 +88,7 @@ fn strike(sim: &Sim, victim: NodeId, rest: &[NodeId], sites: &mut Vec<SiteId>) -
             world.cut(&here, &there);
             Some("lasting: link between two sites down")
         }
-        1 if sites.len() > 1 => {
+        CUT_OFF if sites.len() > 1 => {
             world.isolate(victim.site);
             sites.retain(|&site| site != victim.site);
             Some("lasting: site cut off")

@@ -99,6 +99,10 @@ impl World {
         self.nodes_of(node.site).into_iter().all(has_cut) && self.can_spare(&[node])
     }
 
+    pub fn has_a_cut_on_every_disk(&self, site: SiteId) -> bool {
+        self.nodes_of(site).iter().all(|node| self.hosts[node].disk.cut().is_some())
+    }
+
     /// A batch of the site's published cut that has too few sound copies on the site's machines.
     pub fn short_of_copies(&self, site: SiteId) -> Option<(LaneId, Offset)> {
         let nodes = self.nodes_of(site);
