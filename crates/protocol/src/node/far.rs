@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use plait_model::{LaneId, NodeId, Position, codec};
+use plait_model::{LaneId, NodeId, Position, SiteId, codec};
 
 use super::context::Context;
 use super::io::Output;
 use super::round::rationing;
 use crate::ms;
 use crate::wire::peer::{Channel, Message};
+use crate::wire::round::Contact;
 use crate::wire::wan::{Class, Ration};
 
 /// Without fresh rations, a node keeps to an even share of each cap.
@@ -17,6 +18,21 @@ const RATIONS_LAST: Duration = ms(2000);
 const FRAMING: usize = 26;
 
 impl Context {
+    /// Whom to address at another site: its cutter while the way there works, and otherwise any node.
+    pub(super) fn way_to(&mut self, site: SiteId, contact: Option<Contact>) -> Option<NodeId> {
+        contact.filter(|contact| contact.straight).map(|contact| contact.cutter).or_else(|| {
+            let members: Vec<_> = self.topology.site(site)?.member_ids().collect();
+            self.pick(&members)
+        })
+    }
+
+    /// That for each other site, as far as the directory knows.
+    pub(super) fn ways_abroad(&mut self) -> Vec<NodeId> {
+        let sites: Vec<_> = self.other_sites().map(|site| site.id).collect();
+        let way = |site| self.way_to(site, self.directory.contacts().get(&site).copied());
+        sites.into_iter().filter_map(way).collect()
+    }
+
     /// Sends a message to another site, and counts it against the link's ration. Only the urgent channel
     /// waits here: the shipper asks before it sends, and the rest is too small and too vital to wait.
     pub(super) fn send_far(&mut self, to: NodeId, channel: Channel, class: Class, message: Message) {

@@ -253,6 +253,8 @@ pub struct News {
 pub struct Contact {
     pub cutter: NodeId,
     pub reachable: bool,
+    /// The two cutters hear each other. If only one does, it may be through a third node.
+    pub straight: bool,
 }
 
 /// What one site's cutter tells another's.
@@ -271,5 +273,7 @@ pub struct Digest {
     pub bar: Option<Arc<Cut>>,
     /// The term and step up to which it has the receiver's listings.
     pub received: (u64, u64),
+    /// The receiver's digests reach it.
+    pub hears: bool,
     pub topology: TopologyStamp,
 }

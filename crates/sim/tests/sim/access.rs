@@ -12,16 +12,18 @@ async fn open_limited(sim: &Sim, home: NodeId, early: bool) -> Result<Client> {
     sim.open_as(home, users::limited("kim".into()), None, early).await
 }
 
+pub fn revocation() -> Policy {
+    Policy { revoked_before: [(Subject::Client("kim".into()), 1)].into(), ..Policy::default() }
+}
+
 async fn revoke_everywhere(sim: &Sim) {
-    let revocation =
-        Policy { revoked_before: [(Subject::Client("kim".into()), 1)].into(), ..Policy::default() };
     let nodes = sim.world().nodes();
     for node in nodes {
-        assert!(sim.amend(node, &revocation).await);
+        assert!(sim.amend(node, &revocation()).await);
     }
 }
 
-async fn is_denied(sim: &Sim, home: NodeId) -> bool {
+pub async fn is_denied(sim: &Sim, home: NodeId) -> bool {
     matches!(open_limited(sim, home, false).await, Err(Error::Denied(_)))
 }
 

@@ -8,6 +8,8 @@ use plait_protocol::wire::peer::{Channel, Message};
 use plait_protocol::wire::round::ToVoter;
 use plait_sim::{Crash, Effect, Fullness, Shape, ms, node};
 
+use crate::access::{is_denied, revocation};
+use crate::floor::floor_passes;
 use crate::*;
 
 #[test]
@@ -300,4 +302,31 @@ fn the_bytes_of_a_rename_that_outlives_its_site_are_listed_as_missing() {
         sim.settle().await;
         assert!(matches!(open(sim, node(1, 0)).await.get("g").await, Err(plait_client::Error::Lost(_))));
     });
+}
+
+#[test]
+fn two_sites_carry_on_when_their_cutters_cannot_reach_each_other() {
+    for both_ways in [false, true] {
+        case(&[BRIEF, BRIEF], async move |sim| {
+            let cutters = [node(0, 2), node(1, 2)];
+            assert!(cutters.iter().all(|&it| sim.world().node(it).unwrap().is_cutter()));
+            sim.world().cut_one_way(&cutters[..1], &cutters[1..]);
+            sim.sleep(SOON).await;
+            if both_ways {
+                sim.world().cut_one_way(&cutters[1..], &cutters[..1]);
+            }
+            // Only digests tell of a restarted node's new lanes.
+            sim.world().end_process(node(0, 0), Crash::Kill);
+            sim.world().start(node(0, 0));
+            sim.sleep(SOON).await;
+            let client = open(sim, node(0, 0)).await;
+            client.put("f", "data").await.unwrap();
+            client.flush(SOON).await.unwrap();
+            client.session.close().await.unwrap();
+            floor_passes(sim, node(0, 0)).await;
+            assert!(sim.amend(node(0, 0), &revocation()).await);
+            sim.sleep(SOON).await;
+            assert!(is_denied(sim, node(1, 0)).await);
+        });
+    }
 }

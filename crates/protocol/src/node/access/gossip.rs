@@ -57,16 +57,6 @@ fn neighbours(cx: &Context) -> Vec<NodeId> {
     after.chain(before).take(NEIGHBOURS).collect()
 }
 
-/// One node of each other site: its cutter, if that is known.
-fn abroad(cx: &mut Context) -> Vec<NodeId> {
-    let sites: Vec<Vec<_>> = cx.other_sites().map(|site| site.member_ids().collect()).collect();
-    let contact = |members: Vec<NodeId>| {
-        let contact = cx.directory.contacts().get(&members.first()?.site).filter(|contact| contact.reachable);
-        contact.map(|contact| contact.cutter).or_else(|| cx.pick(&members))
-    };
-    sites.into_iter().filter_map(contact).collect()
-}
-
 impl Gossip {
     pub fn new(cx: &mut Context, stored: Policy) -> Self {
         let policy = Arc::new(stored);
@@ -111,7 +101,7 @@ impl Gossip {
         cx.submit(Job::SavePolicy { id, policy: self.policy.clone() });
         cx.outputs.push(Output::Policy(self.policy.clone()));
         let onward = match voter.cutter() {
-            Some(cutter) if cutter == cx.me => [cx.members().collect(), abroad(cx)].concat(),
+            Some(cutter) if cutter == cx.me => [cx.members().collect(), cx.ways_abroad()].concat(),
             Some(cutter) if voter.is_quorate(cx) => vec![cutter],
             _ => neighbours(cx),
         };
@@ -172,7 +162,7 @@ impl Gossip {
         let mut asked: BTreeSet<_> = voter.cutter().into_iter().collect();
         // The nodes of a large site leave the other sites to their cutter, and then hear from that.
         if leads || (self.catching.is_some() && near.len() < NEIGHBOURS) {
-            asked.extend(abroad(cx));
+            asked.extend(cx.ways_abroad());
         }
         if self.catching.is_some() {
             asked.extend(near);

@@ -71,8 +71,7 @@ impl Recalling {
             if asked.is_empty() && voter.counts() {
                 cx.floor.certainty = cx.floor.certainty.max(self.with_other_sites(cx));
             }
-            let others = cx.directory.contacts().values().filter(|contact| contact.reachable);
-            asked.extend(others.map(|contact| contact.cutter));
+            asked.extend(cx.ways_abroad());
         }
         if !asked.is_empty() && self.asking.due(cx.now, cx.pace.heartbeat / 2) {
             let ask = Recall::Ask { incarnation: voter.witness.incarnation, checksum: cx.floor.checksum };

@@ -92,7 +92,7 @@ impl Surveyor {
     fn send(&mut self, cx: &mut Context, own: Account) {
         let gap = cx.survey_period() / if own == self.sent.0 { 1 } else { 2 };
         if cx.now >= self.sent.1 + gap {
-            for to in cx.directory.contacts().values().map(|contact| contact.cutter).collect::<Vec<_>>() {
+            for to in cx.ways_abroad() {
                 cx.send_errand(to, Errand::Floor(Box::new(own.clone())));
             }
             self.sent = (own, cx.now);

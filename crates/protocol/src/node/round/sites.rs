@@ -18,7 +18,7 @@ use crate::wire::round::{Contact, Digest};
 use crate::{Now, ms};
 
 const UNREACHABLE_AFTER: Duration = ms(2000);
-/// Digests go to any node of a site whose cutter has been silent this long.
+/// A cutter that has been silent this long is sought through any node of its site.
 const SEEK_AFTER: Duration = ms(500);
 const MOST_UNCOVERED: usize = 64;
 
@@ -27,6 +27,8 @@ pub struct OtherSite {
     cutter: Option<NodeId>,
     pub heard: Option<Now>,
     quorate: bool,
+    /// It said that it does not hear this cutter.
+    is_deaf: bool,
     /// Its last cut had all that it held.
     pub complete: bool,
     /// The term and step up to which we have its listings.
@@ -55,6 +57,11 @@ impl OtherSite {
     pub fn newest_within(&self, limit: impl Fn(LaneId) -> Offset) -> Option<usize> {
         self.uncovered.iter().rposition(|(_, cut)| cut.is_within(&limit))
     }
+
+    /// By a cutter that has run `since` then.
+    fn is_heard(&self, now: Now, since: Now) -> bool {
+        now < self.heard.unwrap_or(since) + SEEK_AFTER
+    }
 }
 
 pub struct Sites {
@@ -77,6 +84,7 @@ impl Sites {
             Some(Contact {
                 cutter: other.cutter?,
                 reachable: now < other.heard.unwrap_or(self.since) + UNREACHABLE_AFTER,
+                straight: other.is_heard(now, self.since) && !other.is_deaf,
             })
         };
         self.others.iter().filter_map(|(&site, other)| Some((site, contact(other)?))).collect()
@@ -104,6 +112,7 @@ impl Sites {
         (other.cutter, other.heard, other.quorate) = (Some(from), Some(cx.now), digest.quorate);
         (other.complete, other.topology) = (digest.complete, digest.topology.max(other.topology));
         (other.has_forgotten, other.reminder) = (!descends(&digest.cut, &other.covered), digest.forgotten);
+        other.is_deaf = !digest.hears;
         other.acknowledged = if digest.received.0 == term { digest.received.1 } else { 0 };
         let step = if other.received.0 == digest.term { other.received.1 } else { 0 };
         if (digest.news.since..digest.news.upto).contains(&step) {
@@ -181,14 +190,12 @@ impl Sites {
         self.note_progress(cut);
         let topology = cx.topology.clone();
         self.others.retain(|&site, _| topology.site(site).is_some_and(|site| !site.retired));
-        let here = cx.me.site;
+        let (here, contacts) = (cx.me.site, self.contacts(cx.now));
         for site in topology.sites.iter().filter(|site| site.id != here) {
-            let members: Vec<_> = site.member_ids().collect();
-            let Some(anyone) = cx.pick(&members) else { continue };
+            let Some(to) = cx.way_to(site.id, contacts.get(&site.id).copied()) else { continue };
             let other = self.others.entry(site.id).or_default();
-            let recent = cx.now < other.heard.unwrap_or(self.since) + SEEK_AFTER;
-            let to = other.cutter.filter(|_| recent).unwrap_or(anyone);
-            if (other.heard.is_none() || !recent) && cx.random().is_multiple_of(8) {
+            let hears = other.is_heard(cx.now, self.since);
+            if (other.heard.is_none() || !hears) && cx.random().is_multiple_of(8) {
                 // A site that has not been told of this one, or of its new gateways, has no way to answer.
                 let gateways: Vec<_> = topology.gateways(site.id).map(|(node, _)| node).collect();
                 let told = cx.pick(&gateways).unwrap_or(to);
@@ -204,6 +211,7 @@ impl Sites {
                 bar: (news.since == 0).then(|| cx.floor.pledge.bar.clone()),
                 news,
                 received: other.received,
+                hears,
                 topology: cx.topology_stamp,
             };
             cx.send_errand(to, Errand::Digest(Box::new(digest)));
