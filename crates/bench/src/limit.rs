@@ -6,7 +6,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::thread;
+use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
@@ -17,6 +17,8 @@ use crate::{Figure, Latency, noise};
 const BLOCK: usize = 1 << 20;
 const PAGE: usize = 4096;
 const BURST: Duration = Duration::from_secs(3);
+/// Lets the disk get over the gigabytes that it has just taken and freed.
+const REST: Duration = Duration::from_secs(5);
 /// In a burst or a ring, a file starts over at this size.
 const LONGEST_FILE: u64 = 256 << 20;
 /// Of each write, in a default cluster.
@@ -57,6 +59,20 @@ impl Log {
     }
 }
 
+/// A MiB of noise, aligned for direct I/O.
+struct Block(Vec<u8>);
+
+impl Block {
+    fn new() -> Self {
+        Self(vec![0; BLOCK + PAGE])
+    }
+
+    fn refill(&mut self) -> &[u8] {
+        noise::fill(rand::random(), &mut self.0);
+        &self.0[self.0.as_ptr().align_offset(PAGE)..][..BLOCK]
+    }
+}
+
 /// Threads that each write and sync a file, a MiB at a time.
 #[derive(Clone, Copy)]
 struct Streams<'a> {
@@ -65,24 +81,68 @@ struct Streams<'a> {
     flags: OFlags,
 }
 
-impl Streams<'_> {
+impl<'a> Streams<'a> {
+    /// Those through the page cache or past it, whichever have the better burst, and its bytes a second.
+    fn best(dir: &'a Path, count: usize, time: Duration) -> Result<(f64, Self)> {
+        let burst = |flags| {
+            let streams = Streams { dir, count, flags };
+            streams.rates(BURST.min(time / 4), LONGEST_FILE, u64::MAX).map(|(rate, _)| (rate, streams))
+        };
+        let cached = burst(OFlags::empty())?;
+        Ok(burst(OFlags::DIRECT).ok().filter(|direct| direct.0 > cached.0).unwrap_or(cached))
+    }
+
+    /// The most that a run may write: four fifths of the free space.
+    fn room(self) -> Result<u64> {
+        let space = rustix::fs::statvfs(self.dir)?;
+        Ok(space.f_bavail * space.f_frsize / 5 * 4)
+    }
+
+    /// Offers `rate` bytes a second for `time`, in new blocks. It returns how long each write took from
+    /// when it was due, in that order.
+    fn steadily(self, rate: f64, time: Duration) -> Result<Vec<Duration>> {
+        let blocks = ((rate * time.as_secs_f64()) as u64).min(self.room()?).div_ceil(BLOCK as u64);
+        let (began, next) = (Instant::now(), AtomicU64::new(0));
+        let stream = |log: &mut Log| {
+            let (mut block, mut waits) = (Block::new(), Vec::new());
+            while let number = next.fetch_add(1, Relaxed)
+                && number < blocks
+            {
+                let data = block.refill();
+                let due = began + Duration::from_secs_f64(number as f64 * BLOCK as f64 / rate);
+                thread::sleep(due.saturating_duration_since(Instant::now()));
+                log.append(data)?;
+                waits.push((number, due.elapsed()));
+            }
+            anyhow::Ok(waits)
+        };
+        let (mut logs, mut waits) = (self.logs(u64::MAX)?, Vec::new());
+        thread::scope(|scope| {
+            let threads: Vec<_> = logs.iter_mut().map(|log| scope.spawn(|| stream(log))).collect();
+            threads.into_iter().try_for_each(|thread| outcome(thread).map(|more| waits.extend(more)))
+        })?;
+        waits.sort_unstable();
+        Ok(waits.into_iter().map(|(_, wait)| wait).collect())
+    }
+
+    fn logs(self, longest: u64) -> Result<Vec<Log>> {
+        (0..self.count).map(|_| Log::new(self.dir, self.flags, longest)).collect()
+    }
+
     /// Bytes a second, on average and in the slowest whole second, until `time` is up or `most` are written.
     /// Files start over at `longest`.
     fn rates(self, time: Duration, longest: u64, most: u64) -> Result<(f64, f64)> {
         let (began, written) = (Instant::now(), AtomicU64::new(0));
         let goes_on = || began.elapsed() < time && written.load(Relaxed) < most;
         let stream = |log: &mut Log| {
-            let mut buffer = vec![0; BLOCK + PAGE];
-            let aligned = buffer.as_ptr().align_offset(PAGE);
+            let mut block = Block::new();
             while goes_on() {
-                noise::fill(rand::random(), &mut buffer);
-                log.append(&buffer[aligned..aligned + BLOCK])?;
+                log.append(block.refill())?;
                 written.fetch_add(BLOCK as u64, Relaxed);
             }
             anyhow::Ok(began.elapsed())
         };
-        let mut logs =
-            (0..self.count).map(|_| Log::new(self.dir, self.flags, longest)).collect::<Result<Vec<_>>>()?;
+        let mut logs = self.logs(longest)?;
         thread::scope(|scope| {
             let threads: Vec<_> = logs.iter_mut().map(|log| scope.spawn(|| stream(log))).collect();
             let (mut slowest, mut took) = (f64::INFINITY, Duration::ZERO);
@@ -95,12 +155,16 @@ impl Streams<'_> {
                 }
             }
             for thread in threads {
-                took = took.max(thread.join().map_err(|_| anyhow!("a thread panicked"))??);
+                took = took.max(outcome(thread)?);
             }
             let mean = written.load(Relaxed) as f64 / took.as_secs_f64();
             Ok((mean, slowest.min(mean)))
         })
     }
+}
+
+fn outcome<T>(thread: ScopedJoinHandle<Result<T>>) -> Result<T> {
+    thread.join().map_err(|_| anyhow!("a thread panicked"))?
 }
 
 /// What a disk takes, in bytes a second.
@@ -116,15 +180,23 @@ pub struct Rates {
 /// Writes through the page cache or past it, whichever has the better burst. The sustained write ends
 /// early rather than take more than four fifths of the free space.
 pub fn disk_rates(dir: &Path, count: usize, time: Duration) -> Result<Rates> {
-    let burst = |flags| {
-        let streams = Streams { dir, count, flags };
-        streams.rates(BURST.min(time / 4), LONGEST_FILE, u64::MAX).map(|(rate, _)| (rate, streams))
-    };
-    let cached = burst(OFlags::empty())?;
-    let (burst, streams) = burst(OFlags::DIRECT).ok().filter(|direct| direct.0 > cached.0).unwrap_or(cached);
-    let space = rustix::fs::statvfs(dir)?;
-    let (sustained, slowest) = streams.rates(time, u64::MAX, space.f_bavail * space.f_frsize / 5 * 4)?;
+    let (burst, streams) = Streams::best(dir, count, time)?;
+    let (sustained, slowest) = streams.rates(time, u64::MAX, streams.room()?)?;
     Ok(Rates { burst, sustained, slowest })
+}
+
+/// How far plain writes fall behind at a steady `rate`, in bytes a second.
+pub fn steady(dir: &Path, count: usize, time: Duration, rate: f64) -> Result<Vec<Figure>> {
+    let (_, streams) = Streams::best(dir, count, time)?;
+    thread::sleep(REST.min(time / 4));
+    let (waits, mut all) = (streams.steadily(rate, time)?, Latency::default());
+    waits.iter().for_each(|&wait| all.record(wait));
+    let timely = waits.iter().take_while(|wait| wait.as_secs() < 1).count();
+    Ok(vec![
+        Figure::new(format!("plain writes at a steady {:.0} MB/s: p99", rate / 1e6), all.ms(0.99), "ms"),
+        Figure::new("  written before one was a second late", (timely * BLOCK) as f64 / 1e9, "GB"),
+        Figure::new("  written in all", (waits.len() * BLOCK) as f64 / 1e9, "GB"),
+    ])
 }
 
 /// The median time, in milliseconds, to append 4 KiB and sync.

@@ -126,6 +126,16 @@ fn rows_of_the_table_run_and_leave_nothing() {
 }
 
 #[test]
+fn steady_writes_add_up_to_the_offer_and_leave_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let (code, text) = finish(start(dir.path(), "bench limit . --seconds 1 --streams 2 --steady 3 --json"));
+    assert_eq!(code, Some(0));
+    let written: Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
+    assert_eq!(written["value"], 0.003, "{text}");
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+}
+
+#[test]
 fn the_demo_tells_its_story_and_leaves_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let (code, text) = finish(start(dir.path(), "demo"));

@@ -137,6 +137,9 @@ pub struct Limit {
     /// Files written at once
     #[arg(long, value_name = "N", default_value_t = 9, value_parser = value_parser!(u16).range(1..=256))]
     streams: u16,
+    /// Offer this many MB a second instead, and report how far the writes fall behind
+    #[arg(long, value_name = "MB", conflicts_with = "listen", value_parser = value_parser!(u32).range(1..))]
+    steady: Option<u32>,
     /// Receive here, from the machine before this one in the ring
     #[arg(long, value_name = "IP:PORT", requires = "to")]
     listen: Option<SocketAddr>,
@@ -167,11 +170,12 @@ impl Command {
                 let figures = runtime()?.block_on(handoff::probe(&plan, &config))?;
                 figures.iter().try_for_each(|figure| output.print(figure)).map(|()| 0)
             }
-            Self::Limit(Limit { dir, seconds, streams, listen, to, output }) => {
+            Self::Limit(Limit { dir, seconds, streams, steady, listen, to, output }) => {
                 let time = Duration::from_secs(seconds);
-                let figures = match listen.zip(to) {
-                    Some((listen, to)) => limit::ring(&dir, listen, &to, time),
-                    None => limit::disk(&dir, streams.into(), time),
+                let figures = match (listen.zip(to), steady) {
+                    (Some((listen, to)), _) => limit::ring(&dir, listen, &to, time),
+                    (None, Some(mb)) => limit::steady(&dir, streams.into(), time, f64::from(mb) * 1e6),
+                    (None, None) => limit::disk(&dir, streams.into(), time),
                 }?;
                 figures.iter().try_for_each(|figure| output.print(figure)).map(|()| 0)
             }
