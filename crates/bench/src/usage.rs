@@ -79,3 +79,10 @@ pub fn sample(pid: u32) -> Option<(f64, u64)> {
     let cpu_s = (field(14)? + field(15)?) as f64 / rustix::param::clock_ticks_per_second() as f64;
     Some((cpu_s, field(24)? * rustix::param::page_size() as u64))
 }
+
+/// The bytes so far that a process has had read from the disk, and written to it.
+pub fn disk_bytes(pid: u32) -> Option<[u64; 2]> {
+    let io = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    let field = |name| io.lines().find_map(|line| line.strip_prefix(name))?.parse().ok();
+    Some([field("read_bytes: ")?, field("write_bytes: ")?])
+}

@@ -1,25 +1,43 @@
 //! The rows that show what does not grow with the writers, the files or the appends.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use plait_client::{Session, Write};
+use tokio::time::sleep;
 
-use super::rig::Rig;
-use super::site::{Files, Site, any_below, count, repeat, timed};
+use super::rig::{Rig, Scratch};
+use super::site::{Files, PATIENCE, any_below, count, repeat, timed};
 
 /// Times verified gets of random files among the first `files`, and returns the p99.
-async fn look_up(rig: &Rig<'_>, site: &Site, files: u64, what: String) -> Result<f64> {
+async fn look_up(rig: &Rig<'_>, cluster: &Scratch, files: u64, what: String) -> Result<f64> {
     let get = move |session| Files::TINY.get_verified(session, any_below(files));
-    let p99 = site.hammer(8, rig.time(), get).await?.ms(0.99);
-    rig.say(format!("look-up p99: {what}"), p99, "ms").map(|()| p99)
+    let (cpu, before) = (cluster.cpu_s()?, cluster.disk_mb()?);
+    let (gets, after) = (cluster.site("arden")?.hammer(8, rig.time(), get).await?, cluster.disk_mb()?);
+    rig.say(format!("look-up p99: {what}"), gets.ms(0.99), "ms")?;
+    rig.say("  p50", gets.ms(0.5), "ms")?;
+    rig.say_cpu(cluster, cpu, gets.count())?;
+    rig.say("  read from the disk meanwhile", after[0] - before[0], "MB")?;
+    rig.say("  written to it", after[1] - before[1], "MB")?;
+    Ok(gets.ms(0.99))
+}
+
+/// Waits until the index has no merges left, when the nodes write next to nothing.
+async fn merged(cluster: &Scratch) -> Result<()> {
+    let (mut written, deadline) = (f64::NEG_INFINITY, Instant::now() + PATIENCE);
+    while std::mem::replace(&mut written, cluster.disk_mb()?[1]) + 1.0 < written {
+        ensure!(Instant::now() < deadline, "the nodes keep writing");
+        sleep(Duration::from_secs(2)).await;
+    }
+    Ok(())
 }
 
 pub async fn writers(rig: &Rig<'_>) -> Result<()> {
     let (files, mut p99s) = (rig.shrunk(1_000_000), Vec::new());
     for writers in [6, 60, 600, 6000].map(|writers| files.min(writers)) {
         let cluster = rig.one_site()?;
-        let site = cluster.site("arden")?;
-        site.fill(Files::TINY, 0..files, writers).await?;
-        p99s.push(look_up(rig, &site, files, format!("{files} files from {writers} writers")).await?);
+        cluster.site("arden")?.fill(Files::TINY, 0..files, writers).await?;
+        p99s.push(look_up(rig, &cluster, files, format!("{files} files from {writers} writers")).await?);
     }
     rig.say("  most writers against fewest", p99s[3] / p99s[0], "x")
 }
@@ -31,12 +49,15 @@ pub async fn files(rig: &Rig<'_>) -> Result<()> {
         site.fill(Files::TINY, filled..files, 24).await?;
         filled = files;
         let (p99, memory) =
-            (look_up(rig, &site, files, format!("{files} files")).await?, cluster.node_mib()?);
+            (look_up(rig, &cluster, files, format!("{files} files")).await?, cluster.node_mib()?);
         rig.say(format!("node memory: {files} files"), memory, "MiB")?;
         steps.push((p99, memory));
     }
     rig.say("  look-up p99, most files against a tenth", steps[2].0 / steps[1].0, "x")?;
-    rig.say("  node memory, most files against a tenth", steps[2].1 / steps[1].1, "x")
+    rig.say("  node memory, most files against a tenth", steps[2].1 / steps[1].1, "x")?;
+    merged(&cluster).await?;
+    look_up(rig, &cluster, filled, format!("{filled} files, once merges have ended")).await?;
+    rig.say("node memory then", cluster.node_mib()?, "MiB")
 }
 
 pub async fn appends(rig: &Rig<'_>) -> Result<()> {

@@ -138,6 +138,12 @@ impl Scratch {
         Ok((self.pids()?.into_iter().map(|(_, pid)| cpu_s(pid)).sum(), cpu_s(std::process::id())))
     }
 
+    /// The MB so far that all nodes have read from the disk, and written to it.
+    pub fn disk_mb(&self) -> Result<[f64; 2]> {
+        let nodes: Vec<_> = self.pids()?.into_iter().filter_map(|(_, pid)| usage::disk_bytes(pid)).collect();
+        Ok([0, 1].map(|way| nodes.iter().map(|bytes| bytes[way] as f64 / 1e6).sum()))
+    }
+
     /// The resident size of the largest node.
     pub fn node_mib(&self) -> Result<f64> {
         Ok((largest_node_bytes(self)? >> 20) as f64)
