@@ -17,12 +17,17 @@ from typing import Any
 
 Figure = dict[str, Any]
 
-RELEASE = Path(__file__).parents[1] / "target/release"
+ROOT = Path(__file__).resolve().parents[1]
+RELEASE = ROOT / "target/release"
+# The commit before any work on speed, and the steps that are repeated with it.
+BASELINE = "ef01e15"
+BASELINE_STEPS = ["4k", "mixed", "lone", "gets"]
 COPIES = 6
-# Each size's mean bytes, and the rates among which its fresh rate is sought.
+# Each size's mean bytes, the share of the disk's limit that it must reach, and the rates among which its
+# fresh rate is sought.
 SIZES = {
-    "4k": (4096, [16_000, 18_000, 19_000, 20_000, 21_000, 22_000, 24_000]),
-    "mixed": (22_160, [3_000, 3_400, 3_600, 3_800, 4_000, 4_300, 4_600]),
+    "4k": (4096, 0.5, [9_000, 12_000, 15_000, 18_000, 19_000, 20_000, 22_000]),
+    "mixed": (22_160, 0.6, [1_800, 2_400, 3_000, 3_400, 3_700, 4_000, 4_400]),
 }
 
 # The `--seconds` of each row of `plait bench table`.
@@ -40,9 +45,14 @@ ROWS = {
     "writers": 9,
     "folder": 6,
     "files": 15,
+    "hot-read": 9,
+    "hot-append": 9,
+    "watchers": 9,
+    "short-sessions": 9,
+    "gather": 9,
 }
 
-STEPS = ["warm-up", "limit", "seaweedfs", *SIZES, *ROWS]
+STEPS = ["warm-up", "limit", "steady", "seaweedfs", *SIZES, *ROWS, "baseline"]
 
 
 def figure(what: str, value: float, unit: str = "") -> Figure:
@@ -56,14 +66,14 @@ def figures_of(*command: object) -> list[Figure]:
 
 
 class Bench:
-    def __init__(self, args: argparse.Namespace) -> None:
-        self.args = args
+    def __init__(self, args: argparse.Namespace, plait: Path) -> None:
+        self.args, self.plait = args, plait
         self.fresh_rate: int = args.rate
         # Bytes a second, once the step `limit` has run.
         self.limits: dict[str, float] = {}
 
     def run(self, *words: object) -> list[Figure]:
-        return figures_of(self.args.plait, "bench", *words, "--json")
+        return figures_of(self.plait, "bench", *words, "--json")
 
     def rest(self) -> None:
         """Lets the disk get over the gigabytes that it has just taken and freed."""
@@ -77,30 +87,38 @@ class Bench:
         self.rest()
         return figures
 
-    def seaweedfs(self) -> list[Figure]:
-        figures = figures_of(RELEASE / "examples/seaweedfs", self.args.dir, "--weed", self.args.weed)
+    def steady(self) -> Iterator[Figure]:
+        """Plain writes at the least share of the limit that a fresh rate must reach."""
+        if not self.limits:
+            yield from self.limit()
+        rate = round(min(share for _, share, _ in SIZES.values()) * self.limits["sustained"] / 1e6)
+        yield from self.run("limit", self.args.dir, "--seconds", self.args.seconds, "--steady", rate)
         self.rest()
-        return figures
+
+    def seaweedfs(self) -> Iterator[Figure]:
+        program = RELEASE / "examples/seaweedfs"
+        for size in SIZES:
+            yield from figures_of(program, self.args.dir, "--weed", self.args.weed, "--size", size)
+            self.rest()
+
+    def baseline(self) -> Iterator[Figure]:
+        source = ROOT / "target/baseline"
+        if not source.exists():
+            archive = subprocess.check_output(["git", "archive", "--prefix=baseline/", BASELINE], cwd=ROOT)
+            subprocess.run(["tar", "-x"], input=archive, cwd=source.parent, check=True)
+        subprocess.run(["cargo", "build", "--release", "--target-dir=target"], cwd=source, check=True)
+        old = Bench(self.args, source / "target/release/plait")
+        for step in BASELINE_STEPS:
+            yield from (each | {"what": f"baseline: {each['what']}"} for each in old.step(step))
 
     def hand_off(self, size: str, rate: int) -> Figure:
-        load = [
-            "--size",
-            size,
-            "--rate",
-            rate,
-            "--writers",
-            self.args.writers,
-            "--seconds",
-            self.args.seconds,
-        ]
+        load = f"--size={size} --rate={rate} --writers={self.args.writers} --seconds={self.args.seconds}"
         with tempfile.TemporaryDirectory(prefix="plait-bench-", dir=self.args.dir) as scratch:
             cluster = Path(scratch, "cluster")
             try:
-                [report] = self.run("handoff", "--dev", cluster, *load)
+                [report] = self.run("handoff", "--dev", cluster, *load.split())
             finally:
-                subprocess.run(
-                    [self.args.plait, "dev", "down", cluster], stdout=subprocess.DEVNULL, check=True
-                )
+                subprocess.run([self.plait, "dev", "down", cluster], stdout=subprocess.DEVNULL, check=True)
         self.rest()
         return report
 
@@ -111,7 +129,7 @@ class Bench:
 
     def search(self, size: str) -> Iterator[Figure]:
         """Bisects among the size's rates, with a new cluster for each try."""
-        mean_bytes, rates = SIZES[size]
+        mean_bytes, _, rates = SIZES[size]
         rates, best = sorted(self.args.ladder or rates), 0
         while rates:
             middle = len(rates) // 2
@@ -140,7 +158,7 @@ class Bench:
         elif name in ROWS:
             yield from self.row(name)
         else:
-            yield from {"warm-up": self.warm_up, "limit": self.limit, "seaweedfs": self.seaweedfs}[name]()
+            yield from getattr(self, name.replace("-", "_"))()
 
 
 def main() -> None:
@@ -159,11 +177,11 @@ def main() -> None:
     )
     cli.add_argument("--ladder", type=int, nargs="+", metavar="RATE", help="other rates to search among")
     cli.add_argument(
-        "--rate", type=int, default=20_000, help="the fresh rate, if the step 4k has not found it"
+        "--rate", type=int, default=18_000, help="the fresh rate, if the step 4k has not found it"
     )
     cli.add_argument("--shrink", type=int, default=1, help="divide the numbers of files and appends by this")
     args = cli.parse_args()
-    bench, failures = Bench(args), []
+    bench, failures = Bench(args, args.plait), []
     for step in args.steps:
         try:
             args.dir.mkdir(parents=True, exist_ok=True)

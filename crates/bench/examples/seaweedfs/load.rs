@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use plait_bench::handoff::Size;
 use plait_bench::{Figure, Latency, noise, usage};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -22,13 +25,8 @@ const WINDOW: usize = 4096;
 const SAMPLE: u32 = 128;
 const ARRIVES_WITHIN: Duration = Duration::from_secs(60);
 
-/// The path and the bytes of a writer's file. The writer is at the site `writer % SITES`.
-fn file(writer: usize, number: u32) -> (String, Vec<u8>) {
-    let path = format!("/bench/site{}/task{writer}/part{}/{number}", writer % SITES, number / 256);
-    (path, noise::make((writer as u64) << 32 | u64::from(number), 4096))
-}
-
 struct Run {
+    size: Size,
     filers: Vec<SocketAddr>,
     end: Instant,
     window: Semaphore,
@@ -40,6 +38,13 @@ struct Run {
 }
 
 impl Run {
+    /// The path and the bytes of a writer's file. The writer is at the site `writer % SITES`.
+    fn file(&self, writer: usize, number: u32) -> (String, Vec<u8>) {
+        let path = format!("/bench/site{}/task{writer}/part{}/{number}", writer % SITES, number / 256);
+        let key = (writer as u64) << 32 | u64::from(number);
+        (path, noise::make(key, self.size.bytes(|| Xoshiro256PlusPlus::seed_from_u64(!key).random())))
+    }
+
     async fn write(self: Arc<Self>, writer: usize) -> Result<()> {
         let (mut filer, mut followers) = (Http::connect(self.filers[writer % SITES]).await?, JoinSet::new());
         while Instant::now() < self.end
@@ -47,7 +52,7 @@ impl Run {
         {
             turn?.forget();
             let number = self.files[writer].fetch_add(1, Relaxed);
-            let ((path, data), sent) = (file(writer, number), Instant::now());
+            let ((path, data), sent) = (self.file(writer, number), Instant::now());
             filer.put_and_sync(&path, data).await?;
             self.acknowledgements.lock().record(sent.elapsed());
             if self.acknowledged.fetch_add(1, Relaxed) % SAMPLE == SAMPLE - 1 {
@@ -59,7 +64,7 @@ impl Run {
     }
 
     async fn follow(self: Arc<Self>, writer: usize, number: u32) -> Result<()> {
-        let ((path, data), acknowledged) = (file(writer, number), Instant::now());
+        let ((path, data), acknowledged) = (self.file(writer, number), Instant::now());
         for hop in 1..SITES {
             let mut filer = Http::connect(self.filers[(writer + hop) % SITES]).await?;
             while filer.get(&path).await?.is_none_or(|found| found != data) {
@@ -78,7 +83,7 @@ impl Run {
             let writer = rand::random_range(0..WRITERS);
             let files = self.files[writer].load(Relaxed);
             if writer % SITES != reader % SITES && files > 0 {
-                let (path, data) = file(writer, rand::random_range(0..files));
+                let (path, data) = self.file(writer, rand::random_range(0..files));
                 let Some(found) = filer.get(&path).await? else { continue };
                 ensure!(found == data, "{path} has the wrong bytes");
                 gets += 1;
@@ -88,10 +93,11 @@ impl Run {
     }
 }
 
-pub async fn measure(deployment: &Deployment, time: Duration) -> Result<Vec<Figure>> {
+pub async fn measure(deployment: &Deployment, size: Size, time: Duration) -> Result<Vec<Figure>> {
     let cpu_s = || deployment.pids().filter_map(usage::sample).map(|(cpu_s, _)| cpu_s).sum::<f64>();
     let (cpu_before, began) = (cpu_s(), Instant::now());
     let run = Arc::new(Run {
+        size,
         filers: deployment.filers.clone(),
         end: began + time,
         window: Semaphore::new(WINDOW),
@@ -108,11 +114,12 @@ pub async fn measure(deployment: &Deployment, time: Duration) -> Result<Vec<Figu
     let (reading, began) = (time / 4, Instant::now());
     let readers: JoinSet<_> = (0..WRITERS).map(|reader| run.clone().read(reader, began + reading)).collect();
     let gets = readers.join_all().await.into_iter().sum::<Result<u32>>()?;
+    let figure = |what, value, unit| Figure::new(format!("SeaweedFS, {}: {what}", size.name()), value, unit);
     Ok(vec![
-        Figure::new("SeaweedFS: sustained 4k writes", writes / time.as_secs_f64(), "/s"),
-        Figure::new("SeaweedFS: ack p99", run.acknowledgements.lock().ms(0.99), "ms"),
-        Figure::new("SeaweedFS: visibility p99", run.visibility.lock().ms(0.99), "ms"),
-        Figure::new("SeaweedFS: per server CPU-s", writes / cpu_s, ""),
-        Figure::new("SeaweedFS: verified gets", f64::from(gets) / reading.as_secs_f64(), "/s"),
+        figure("sustained writes", writes / time.as_secs_f64(), "/s"),
+        figure("ack p99", run.acknowledgements.lock().ms(0.99), "ms"),
+        figure("visibility p99", run.visibility.lock().ms(0.99), "ms"),
+        figure("per server CPU-s", writes / cpu_s, ""),
+        figure("verified gets", f64::from(gets) / reading.as_secs_f64(), "/s"),
     ])
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
+use plait_bench::handoff::Size;
 use plait_dev::interruptible;
 
 use crate::deployment::Deployment;
@@ -22,6 +23,9 @@ struct Settings {
     /// SeaweedFS's program
     #[arg(long, default_value = "weed")]
     weed: PathBuf,
+    /// The size of each file
+    #[arg(long, value_enum, default_value = "4k")]
+    size: Size,
     /// How long to write; reading takes a quarter of that
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..=3600))]
     seconds: u64,
@@ -29,10 +33,10 @@ struct Settings {
 
 #[tokio::main(worker_threads = 8)]
 async fn main() -> Result<ExitCode> {
-    let Settings { dir, weed, seconds } = Settings::parse();
+    let Settings { dir, weed, size, seconds } = Settings::parse();
     let measuring = async {
         let deployment = Deployment::start(&weed, &dir).await?;
-        for figure in load::measure(&deployment, Duration::from_secs(seconds)).await? {
+        for figure in load::measure(&deployment, size, Duration::from_secs(seconds)).await? {
             println!("{}", serde_json::to_string(&figure)?);
         }
         Ok(())

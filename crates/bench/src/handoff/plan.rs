@@ -32,6 +32,14 @@ impl Size {
         }
     }
 
+    /// The size at a place between 0 and 1 in the distribution, which only mixed sizes draw.
+    pub fn bytes(self, place: impl FnOnce() -> f64) -> usize {
+        match self {
+            Self::Small => 4096,
+            Self::Mixed => (4096.0 * (4.0 * place()).exp2()) as usize,
+        }
+    }
+
     pub fn mean_bytes(self) -> f64 {
         match self {
             Self::Small => 4096.0,

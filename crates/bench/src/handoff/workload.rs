@@ -94,10 +94,7 @@ impl Workload {
             80..98 => Action::AppendOwn,
             _ => Action::AppendShared,
         };
-        let len = match self.size {
-            Size::Small => 4096,
-            Size::Mixed => (4096.0 * (4.0 * rng.random::<f64>()).exp2()) as usize,
-        };
+        let len = self.size.bytes(|| rng.random());
         Op { action, len, phase: rng.random(), key }
     }
 
