@@ -17,8 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use plait_client::{ClientConfig, Session};
-use plait_dev::{Cluster, Program, Settings};
-use tokio::signal::unix::{SignalKind, signal};
+use plait_dev::{Cluster, Program, Settings, interruption};
 
 pub use self::faults::Fault;
 use self::nemesis::Nemesis;
@@ -54,7 +53,7 @@ pub struct Options {
 }
 
 pub async fn run(options: &Options, program: &Program) -> Result<Report> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let interrupted = interruption()?;
     let dir = match &options.dir {
         Some(dir) => {
             ensure!(!dir.exists(), "{} exists; name a new directory", dir.display());
@@ -64,8 +63,7 @@ pub async fn run(options: &Options, program: &Program) -> Result<Report> {
     };
     let outcome = tokio::select! {
         outcome = run_in(&dir, options, program) => outcome,
-        _ = interrupt.recv() => bail!("interrupted; the records so far are in {}", dir.display()),
-        _ = terminate.recv() => bail!("terminated; the records so far are in {}", dir.display()),
+        _ = interrupted => bail!("interrupted; the records so far are in {}", dir.display()),
     };
     if options.dir.is_none() && outcome.as_ref().is_ok_and(Report::passed) {
         std::fs::remove_dir_all(&dir)?;
