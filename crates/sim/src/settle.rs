@@ -2,6 +2,7 @@
 
 use futures::future::try_join_all;
 use plait_client::Error;
+use plait_model::status::Status;
 use plait_model::{NodeId, SiteId};
 
 use crate::client::TIMEOUT;
@@ -95,12 +96,19 @@ impl Sim {
         try_join_all(read_all).await.map(drop).map_err(|error: Error| error.to_string())
     }
 
-    async fn repaired(&self, site: SiteId) -> Result<(), String> {
+    /// The status, having declared lost what it lists of a retired site. A gap in a lane that was still growing
+    /// can take 10 s to be listed.
+    pub(crate) async fn tend(&self, site: SiteId) -> Result<Status, String> {
         let status = self.status_of(site).await?;
         let has_lost_a_site = self.world().topology.sites.iter().any(|site| site.retired);
         if has_lost_a_site {
             self.declare_lost(&status).await;
         }
+        Ok(status)
+    }
+
+    async fn repaired(&self, site: SiteId) -> Result<(), String> {
+        let status = self.tend(site).await?;
         let short = self.world().short_of_copies(site);
         let sound = status.caught_up
             && status.index_complete

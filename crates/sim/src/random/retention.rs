@@ -53,7 +53,7 @@ pub fn may_expire(result: Result<()>) -> Result<()> {
 pub async fn floor_catches_up(sim: &Sim) {
     let sites = sim.world().sites();
     for site in sites {
-        let caught_up = async || match sim.status_of(site).await?.floor {
+        let caught_up = async || match sim.tend(site).await?.floor {
             floor if floor.in_window_bytes + floor.overdue_bytes == 0 && floor.held_by.is_empty() => Ok(()),
             floor => Err(format!("{floor:?}")),
         };
