@@ -51,14 +51,16 @@ impl Oracle {
         let sight = Sight { view: view.clone(), early: response.early.clone() };
         self.check_early_answer(number, &sight);
         let shown = self.shown_in(&sight);
-        if response.mark.is_some() {
+        if let Some(mark) = response.mark {
             let session = &self.sessions[number];
             for (rule, due) in [("own writes", &own), ("monotonic", &viewed), ("fresh", &session.fresh)] {
                 let lacking = due.iter().find(|&op| !shown.has(op) && !self.history.ops[op].is_lost());
                 let lacking = lacking.map(|op| self.history.ops[op].key);
                 assert!(lacking.is_none(), "{rule}: session {number} lacks {lacking:?} in {sight:?}");
             }
-            self.sessions[number].viewed.extend(shown.iter());
+            let session = &mut self.sessions[number];
+            session.viewed.extend(shown.iter());
+            session.restored_at.take_if(|at| self.freshness.terms[&mark.term] > *at);
         }
         let seen = self.check_value(&read, reached, &response.value, &shown);
         let session = &mut self.sessions[number];

@@ -22,7 +22,7 @@ pub struct Freshness {
     /// What the cuts had that older disks replaced, and the part of it that most disks then lacked.
     rolled_back: BTreeMap<SiteId, (OpSet, OpSet)>,
     /// When each term began.
-    terms: BTreeMap<u64, Now>,
+    pub terms: BTreeMap<u64, Now>,
 }
 
 impl Oracle {

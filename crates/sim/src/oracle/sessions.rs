@@ -33,8 +33,8 @@ pub struct Session {
     /// Data of its site was declared lost, so its operations may show without their causes.
     pub released: bool,
     pub early: bool,
-    /// It or an ancestor was open when all of its site got older disks.
-    predates_a_restore: bool,
+    /// When all of its site got older disks under it or an ancestor, unless it has had a view since.
+    pub restored_at: Option<Now>,
     /// Its last operation, and what it has seen since.
     pub causes: Vec<OpId>,
     /// What was published when it opened.
@@ -69,7 +69,7 @@ impl Oracle {
             opened: self.now,
             released: false,
             early: false,
-            predates_a_restore: parent.is_some_and(|parent| self.predates_a_restore(parent)),
+            restored_at: parent.and_then(|parent| self.sessions[parent].restored_at),
             causes,
             fresh,
             above: 0,
@@ -98,11 +98,11 @@ impl Oracle {
 
     /// All nodes of the site get older disks.
     pub fn site_restored(&mut self, site: SiteId) {
-        self.sessions.iter_mut().filter(|it| it.site == site).for_each(|it| it.predates_a_restore = true);
+        self.sessions.iter_mut().filter(|it| it.site == site).for_each(|it| it.restored_at = Some(self.now));
     }
 
     pub fn predates_a_restore(&self, session: SessionNumber) -> bool {
-        self.sessions[session].predates_a_restore
+        self.sessions[session].restored_at.is_some()
     }
 
     pub fn opened(&mut self, session: SessionNumber) {
