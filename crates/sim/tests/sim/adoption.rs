@@ -74,11 +74,13 @@ fn a_chain_of_sessions_that_has_waited_shows_in_a_few_rounds() {
         first.put("early", "data").await.unwrap();
         let slow = position(&first).await.lane;
         let backlog = stop_pulling(sim, move |lane| lane == slow);
-        publish(sim, node(0, 0), "f", "link").await;
+        publish(sim, node(0, 0), "e", "link").await;
         for link in 0..100 {
             let client = open(sim, node(0, 1 + link % 2)).await;
-            client.get("f").await.unwrap();
-            client.put("f", if link < 99 { "link" } else { "last" }).await.unwrap();
+            for path in ["e", "f"] {
+                client.get(path).await.unwrap();
+                client.put(path, if link < 99 { "link" } else { "last" }).await.unwrap();
+            }
             client.session.close().await.unwrap();
         }
         sim.sleep(ms(1500)).await;
@@ -119,9 +121,13 @@ fn a_new_site_serves_no_part_of_a_backlog_that_keeps_coming() {
 #[test]
 fn a_backlog_that_stops_coming_no_longer_keeps_other_lanes_out() {
     during_a_long_backlog(async |sim, rounds, chain| {
-        let [.., slow, last] = *chain else { unreachable!() };
-        stop_pulling(sim, move |lane| lane == slow.lane);
-        assert!(sim.comes_true(ms(30_000), |_| rounds.borrow().cut.upto(last.lane) == last.end).await);
+        let mut lanes: Vec<_> = rounds.borrow().cut.lanes.iter().map(|(&lane, it)| (it.upto, lane)).collect();
+        lanes.sort_unstable();
+        let [(_, slow), (_, other), ..] = lanes[..] else { panic!("the chain has three lanes") };
+        sim.world().lose(move |_, _, it| matches!(it, Message::Copy { run, .. } if run.lane == slow));
+        let end = chain.iter().rfind(|link| link.lane == other).unwrap().end;
+        assert!(sim.comes_true(ms(30_000), |_| rounds.borrow().cut.upto(other) == end).await);
+        assert!(!rounds.borrow().cut.contains(chain[chain.len() - 1]));
     });
 }
 
