@@ -103,11 +103,13 @@ pub struct Roll {
     pub answered: u64,
 }
 
-/// The last roll call and the bar that a disk had when its node started.
+/// The last roll call and the bar that a disk had when its node started, and the batches that they speak for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
     pub called: u64,
     pub bar: Arc<Cut>,
+    /// What was new on the disk at that start, and what came later from nodes that knew no more than this one.
+    pub suspects: BTreeMap<LaneId, Ranges>,
 }
 
 /// All that a node stores for the floor. It is saved as one.
@@ -117,8 +119,8 @@ pub struct Pledged {
     pub roll: Roll,
     /// Batches that are on the disk, and that the node must act as if it lacked.
     pub disowned: BTreeMap<LaneId, Ranges>,
-    /// Given until the node knows whether the disk has been away.
-    pub evidence: Option<Evidence>,
+    /// From each start since the node last knew whether the disk had been away, the earliest first.
+    pub evidence: Vec<Evidence>,
 }
 
 fn hash(lanes: &Layered<LaneId, LaneCut>) -> u64 {

@@ -17,16 +17,30 @@ const SAMPLES: u32 = 64;
 
 /// What is open about a node's disk.
 pub struct Doubt {
-    pub(super) evidence: Evidence,
-    /// What it held at the start, and what it has had since from nodes that know no more than it does.
-    pub(super) suspects: BTreeMap<LaneId, Ranges>,
-    /// The height of the floor by which it last looked through them.
-    pub(super) examined: Option<u64>,
+    /// The earliest first, and never empty.
+    pub(super) evidence: Vec<Evidence>,
+    /// What it knew when it last looked through the suspects.
+    pub(super) examined: Option<Knowledge>,
 }
 
+/// The height of the floor, and at how many starts the disk is known to have been away.
+pub(super) type Knowledge = (u64, usize);
+
 impl Doubt {
-    pub fn new(evidence: Evidence, held: &BTreeMap<LaneId, Ranges>) -> Self {
-        Self { evidence, suspects: held.clone(), examined: None }
+    /// An unfinished inquest keeps its suspects. The rest has come since, and only this start speaks for it.
+    fn new(stored: &Pledged, held: &BTreeMap<LaneId, Ranges>) -> Self {
+        let (called, Pledge { bar, retained }) = (stored.roll.called, &stored.pledge);
+        let mut evidence = stored.evidence.clone();
+        // What has been given up may come again.
+        evidence.retain(|it| !stored.disowned.is_empty() || it.suspects.values().any(|it| !it.is_empty()));
+        evidence.pop_if(|last| last.called == called && last.bar == *bar);
+        let suspects = held.iter().filter_map(|(&lane, ranges)| {
+            let earlier = evidence.iter().filter_map(|it| it.suspects.get(&lane));
+            let new = earlier.fold(ranges.clone(), |rest, earlier| rest.without(earlier));
+            (new.end() > bar.upto(lane).max(retained.horizon.upto(lane))).then_some((lane, new))
+        });
+        evidence.push(Evidence { called, bar: bar.clone(), suspects: suspects.collect() });
+        Self { evidence, examined: None }
     }
 }
 
@@ -75,8 +89,8 @@ fn alone() -> Error {
 
 impl Floor {
     pub fn new(retention: Duration, stored: Pledged, held: &BTreeMap<LaneId, Ranges>) -> Self {
-        let Pledged { pledge, roll, evidence, .. } = stored;
-        let evidence = evidence.unwrap_or(Evidence { called: roll.called, bar: pledge.bar.clone() });
+        let doubt = Some(Doubt::new(&stored, held));
+        let Pledged { pledge, roll, .. } = stored;
         let (saving, history) = (VecDeque::new(), VecDeque::new());
         let (kept, on_disk) = (kept_checksum(&pledge.retained), pledge.retained.clone());
         Self {
@@ -86,7 +100,7 @@ impl Floor {
             pledge,
             roll,
             certainty: Certainty::None,
-            doubt: Some(Doubt::new(evidence, held)),
+            doubt,
             kept,
             on_disk,
             saving,

@@ -208,7 +208,7 @@ impl Disk {
             }
             Job::SavePledge { id, pledge } => {
                 if self.pledge.as_ref().is_none_or(|&(newest, _)| newest < id) {
-                    self.on_trial &= pledge.evidence.is_some();
+                    self.on_trial &= !pledge.evidence.is_empty();
                     self.pledge = Some((id, pledge));
                 }
                 Some(Outcome::PledgeSaved { id })

@@ -392,3 +392,51 @@ fn and_one_that_repair_is_writing_to_another_disk_when_the_site_hears_the_others
         the_rename_is_lost(sim).await;
     });
 }
+
+#[test]
+fn a_wiped_site_that_restarts_while_it_catches_up_keeps_a_rename_that_it_confirmed() {
+    unsettled_case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, HOME, "f", "bytes").await;
+        floor_passes(sim, HOME).await;
+        let apart = sim.world().isolate(SiteId(1));
+        let (renamer, other) = (open(sim, HOME).await, open(sim, node(0, 1)).await);
+        renamer.rename("f", "g").await.unwrap();
+        other.put("other", "data").await.unwrap();
+        let slow = other.session.token().await.unwrap().position.unwrap().lane;
+        stop_shipping(sim, move |lane| lane == slow);
+        wipe(sim, 1);
+        sim.world().heal(apart);
+        renamer.flush(SOON).await.unwrap();
+        sim.sleep(ms(500)).await;
+        sim.world().destroy_site(SiteId(0));
+        cut_power(sim, &[0, 1, 2].map(|number| node(1, number)));
+        sim.sleep(AGES).await;
+        assert_eq!(sim.status_of(SiteId(1)).await.unwrap().missing, []);
+        assert_eq!(read(sim, node(1, 0), "g").await.unwrap(), "bytes");
+    });
+}
+
+#[test]
+fn a_restored_site_that_loses_power_during_its_inquest_keeps_a_rename_that_it_acknowledged() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let site = sim.world().nodes_of(SiteId(1));
+        publish(sim, HOME, "kept", "bytes").await;
+        let apart = restore_second_site(sim, "freed".into()).await;
+        // Each start leaves a lane that the inquest will have to read.
+        for turn in 0..90 {
+            publish(sim, site[turn % 3], "h", "data").await;
+            cut_power(sim, &site);
+        }
+        let client = open(sim, node(1, 0)).await;
+        sees(sim, &client, "kept", "bytes").await;
+        let unshipped = stop_shipping(sim, |lane| lane.author().site == SiteId(1));
+        site.iter().for_each(|&node| sim.world().change(node, |it| it.sync = ms(80)));
+        sim.world().heal(apart);
+        while !sim.status_of(SiteId(1)).await.unwrap().floor.sure {}
+        client.rename("kept", "g").await.unwrap();
+        cut_power(sim, &site);
+        sim.sleep(SOON).await;
+        sim.world().heal([unshipped]);
+        sees(sim, &open(sim, HOME).await, "g", "bytes").await;
+    });
+}

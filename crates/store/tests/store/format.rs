@@ -162,8 +162,8 @@ fn the_sample_pledges_are_read() {
     let retained = Retained { floor: cut(2, 2).into(), horizon: cut(4, 2).into(), kept: kept.into() };
     let (dir, pledge) = (tempdir().unwrap(), Pledge { bar: cut(3, 2).into(), retained: retained.into() });
     let first = Pledged { pledge, ..Pledged::default() };
-    let disowned = [(LANE, spans(&batches()))].into();
-    let evidence = Some(Evidence { called: 5, bar: cut(1, 1).into() });
+    let [disowned, suspects] = [0; 2].map(|_| [(LANE, spans(&batches()))].into());
+    let evidence = vec![Evidence { called: 5, bar: cut(1, 1).into(), suspects }];
     let second = Pledged { roll: Roll { called: 9, answered: 7 }, disowned, evidence, ..first.clone() };
     let slot = dir.path().join("pledge.0");
     let mut rig = Rig::open(dir.path(), options(200));

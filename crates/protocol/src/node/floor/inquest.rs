@@ -4,25 +4,37 @@
 //! been away may have one that no promise counted, with a record whose data has been freed since. So the node
 //! ships nothing until it knows which kind of disk it has, and gives up such records if it is the second.
 //!
-//! The evidence is saved with each new pledge until the inquest ends, so a crash only starts it again.
+//! The evidence is saved with each new pledge until the inquest ends, so a crash only starts it again. It names
+//! its suspects, because the node takes in and vouches for other batches meanwhile.
 
 use std::ops::Range;
 
 use plait_model::batch::Outline;
 use plait_model::disk::{Job, JobId};
+use plait_model::retained::Evidence;
 use plait_model::snapshot::Snapshot;
-use plait_model::{Change, Container, Cut, LaneId, Offset, Piece, codec};
+use plait_model::{Change, Container, Cut, LaneId, Offset, Piece, Ranges, codec};
 
 use crate::node::context::Context;
-use crate::node::pledges::Doubt;
+use crate::node::pledges::Knowledge;
 use crate::wire::floor::Certainty;
 
 const READ_BYTES: usize = 256 << 10;
 
 impl Context {
     /// Every node stores a roll call before it counts as answered, and a bar before it becomes the floor.
-    fn has_been_away(&self, Doubt { evidence, .. }: &Doubt) -> bool {
+    fn has_been_away(&self, evidence: &Evidence) -> bool {
         evidence.called < self.floor.roll.answered || !evidence.bar.covers(&self.floor.pledge.retained.floor)
+    }
+
+    /// The evidence of the starts at which the disk had been away. Those are the earliest.
+    fn absences(&self) -> &[Evidence] {
+        let all = self.floor.doubt.as_ref().map_or(&[][..], |doubt| &doubt.evidence);
+        &all[..all.iter().take_while(|it| self.has_been_away(it)).count()]
+    }
+
+    fn knowledge(&self) -> Knowledge {
+        (self.floor.height, self.absences().len())
     }
 
     /// Whether the node must keep the lanes of other processes from one whose floor has this height.
@@ -30,20 +42,28 @@ impl Context {
         self.floor.doubt.as_ref().is_some_and(|doubt| {
             self.floor.is_starting()
                 || height > self.floor.height
-                || (doubt.examined != Some(self.floor.height) && self.has_been_away(doubt))
+                || (doubt.examined != Some(self.knowledge()) && !self.absences().is_empty())
         })
     }
 
     /// Another node has sent these batches.
     pub fn note_arrival(&mut self, lane: LaneId, range: Range<Offset>) {
+        let is_alone = self.floor.certainty == Certainty::Alone;
+        let overlaps = |ranges: &Ranges| ranges.bytes_within(range.clone()) > 0;
+        let clears =
+            !is_alone && self.absences().iter().filter_map(|it| it.suspects.get(&lane)).any(overlaps);
         match &mut self.floor.doubt {
-            Some(doubt) if self.floor.certainty == Certainty::Alone => {
-                doubt.suspects.entry(lane).or_default().insert(range.clone())
+            Some(doubt) if is_alone => {
+                let new = self.disk.held.get(&lane).unwrap_or(&Ranges::default()).gaps(range.clone());
+                new.iter().for_each(|new| doubt.evidence[0].suspects.entry(lane).or_default().insert(new));
             }
-            Some(doubt) => doubt.suspects.get_mut(&lane).into_iter().for_each(|it| it.remove(range.clone())),
+            Some(doubt) => {
+                let suspects = doubt.evidence.iter_mut().filter_map(|it| it.suspects.get_mut(&lane));
+                suspects.for_each(|ranges| ranges.remove(range.clone()));
+            }
             None => {}
         }
-        if self.disk.acquit(lane, range) {
+        if self.disk.acquit(lane, range) || clears {
             self.save_pledge();
         }
     }
@@ -51,8 +71,8 @@ impl Context {
 
 /// One look through the suspects.
 struct Pass {
-    /// The floor's height when it began, and whether the node was sure by then.
-    height: u64,
+    /// What the node knew when it began, and whether it was sure by then.
+    knowledge: Knowledge,
     is_last: bool,
     /// Runs of batches, each with where to read on. That is the start of a batch unless it is a guess.
     left: Vec<(LaneId, Range<Offset>, Option<Offset>)>,
@@ -66,20 +86,21 @@ impl Inquest {
     /// `has_cut` says that the node knows the site's present cut.
     pub fn tick(&mut self, cx: &mut Context, has_cut: bool) {
         let Some(doubt) = cx.floor.doubt.as_ref().filter(|_| !cx.floor.is_starting()) else { return };
-        let (height, is_sure) = (cx.floor.height, cx.floor.certainty == Certainty::Sure);
-        if !cx.has_been_away(doubt) {
+        let (knowledge, is_sure) = (cx.knowledge(), cx.floor.certainty == Certainty::Sure);
+        if cx.absences().is_empty() {
             if is_sure {
                 close(cx);
             }
-        } else if self.0.is_none() && has_cut && (is_sure || doubt.examined != Some(height)) {
+        } else if self.0.is_none() && has_cut && (is_sure || doubt.examined != Some(knowledge)) {
+            let suspects = cx.absences().iter().flat_map(|evidence| &evidence.suspects);
             // The author of a lane answers for all of it.
-            let finished = doubt.suspects.iter().filter(|&(&lane, _)| !cx.directory.is_authored(lane));
+            let finished = suspects.filter(|&(&lane, _)| !cx.directory.is_authored(lane));
             let runs = finished.flat_map(|(&lane, ranges)| ranges.iter().map(move |run| (lane, run)));
             let left = runs.filter_map(|(lane, run)| {
                 let counted = counted(cx, lane);
                 (counted < run.end).then(|| (lane, run.clone(), Some(counted).filter(|&at| at > run.start)))
             });
-            self.0 = Some(Pass { height, is_last: is_sure, left: left.collect(), reading: None });
+            self.0 = Some(Pass { knowledge, is_last: is_sure, left: left.collect(), reading: None });
         }
         self.read_on(cx);
     }
@@ -94,7 +115,7 @@ impl Inquest {
             let (id, range) = (*pass.reading.insert(cx.next_id()), guess.unwrap_or(run.start)..run.end);
             return cx.submit(Job::ReadOutlines { id, lane: *lane, range, budget: READ_BYTES });
         }
-        cx.floor.doubt.iter_mut().for_each(|doubt| doubt.examined = Some(pass.height));
+        cx.floor.doubt.iter_mut().for_each(|doubt| doubt.examined = Some(pass.knowledge));
         if self.0.take().is_some_and(|pass| pass.is_last) {
             close(cx);
         }
@@ -147,12 +168,15 @@ fn judge(cx: &mut Context, outline: &Outline) {
 }
 
 fn disown(cx: &mut Context, lane: LaneId, bounds: Range<Offset>) {
-    let Some(suspects) = cx.floor.doubt.as_mut().and_then(|it| it.suspects.get_mut(&lane)) else { return };
-    for range in suspects.within(bounds.clone()) {
-        tracing::warn!(%lane, ?range, "this disk is old: giving up batches that may name freed data");
-        cx.disk.disown(lane, range);
+    let absences = cx.absences().len();
+    let evidence = cx.floor.doubt.iter_mut().flat_map(|doubt| &mut doubt.evidence).take(absences);
+    for suspects in evidence.filter_map(|it| it.suspects.get_mut(&lane)) {
+        for range in suspects.within(bounds.clone()) {
+            tracing::warn!(%lane, ?range, "this disk is old: giving up batches that may name freed data");
+            cx.disk.disown(lane, range);
+        }
+        suspects.remove(bounds.clone());
     }
-    suspects.remove(bounds);
 }
 
 /// Whether the batch has a record that names data below `bar`, or a snapshot that lacks some of that.

@@ -48,7 +48,7 @@ impl Context {
     pub fn save_pledge(&mut self) {
         let (id, pledge, roll) = (self.next_id(), self.floor.pledge.clone(), self.floor.roll);
         self.floor.saving.push_back((id, pledge.retained.clone()));
-        let evidence = self.floor.doubt.as_ref().map(|doubt| doubt.evidence.clone());
+        let evidence = self.floor.doubt.iter().flat_map(|doubt| doubt.evidence.clone()).collect();
         let pledge = Arc::new(Pledged { pledge, roll, disowned: self.disk.disowned.clone(), evidence });
         self.submit(Job::SavePledge { id, pledge });
         self.wake_now();
