@@ -74,19 +74,18 @@ fn a_chain_of_sessions_that_has_waited_shows_in_a_few_rounds() {
         first.put("early", "data").await.unwrap();
         let slow = position(&first).await.lane;
         let backlog = stop_pulling(sim, move |lane| lane == slow);
-        publish(sim, node(0, 0), "e", "link").await;
-        for link in 0..100 {
-            let client = open(sim, node(0, 1 + link % 2)).await;
-            for path in ["e", "f"] {
-                client.get(path).await.unwrap();
-                client.put(path, if link < 99 { "link" } else { "last" }).await.unwrap();
+        publish(sim, node(0, 0), "f", "0").await;
+        for first in (0..120).step_by(4) {
+            let pair = [open(sim, node(0, 1)).await, open(sim, node(0, 2)).await];
+            for (link, client) in (first..first + 4).zip(pair.iter().cycle()) {
+                sees(sim, client, "f", &link.to_string()).await;
+                client.put("f", (link + 1).to_string()).await.unwrap();
             }
-            client.session.close().await.unwrap();
         }
         sim.sleep(ms(1500)).await;
         let rounds = observe(sim, &[]);
         sim.world().heal([backlog]);
-        sees(sim, &open(sim, node(1, 0)).await, "f", "last").await;
+        sees(sim, &open(sim, node(1, 0)).await, "f", "120").await;
         assert!(rounds.borrow().steps <= 5, "it took {} cuts", rounds.borrow().steps);
     });
 }
