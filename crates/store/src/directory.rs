@@ -15,9 +15,12 @@ const EARLIER_FORMATS: [&str; 2] = ["1", "2"];
 const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.new";
 const BROKEN: &str = "BROKEN";
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
 pub struct Directory {
     pub path: PathBuf,
+    /// It is on a RAM disk.
+    pub is_in_memory: bool,
     lock: File,
 }
 
@@ -30,7 +33,8 @@ impl Directory {
             TryLockError::WouldBlock => Error::Locked(path.into()),
             TryLockError::Error(error) => failed(error),
         })?;
-        let directory = Self { path: path.into(), lock };
+        let is_in_memory = rustix::fs::fstatfs(&lock).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
+        let directory = Self { path: path.into(), is_in_memory, lock };
         match directory.read(IDENTITY)? {
             Some(identity) => directory.check(&identity, node)?,
             None => directory.claim(node)?,

@@ -152,6 +152,8 @@ pub fn read_cached(disk: &Disk, lane: LaneId, range: &Range<Offset>) -> Option<B
     let file = disk.files.get(&segment.id)?;
     let mut bytes = vec![0; (range.end - range.start) as usize];
     let position = range.start - segment.start;
-    let read = preadv2(&file, &mut [IoSliceMut::new(&mut bytes)], position, ReadWriteFlags::NOWAIT).ok()?;
+    // A RAM disk refuses the flag, and needs none.
+    let flags = if disk.directory.is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
+    let read = preadv2(&file, &mut [IoSliceMut::new(&mut bytes)], position, flags).ok()?;
     (read == bytes.len()).then(|| bytes.into())
 }

@@ -175,3 +175,11 @@ fn zeros_ahead_of_small_writes_cover_no_batch_and_are_trimmed_at_a_start() {
     let stored: Vec<u8> = segments(dir.path()).iter().flat_map(|(_, path)| fs::read(path).unwrap()).collect();
     assert!(stored == bytes_of(&batches));
 }
+
+#[test]
+fn blocks_on_a_ram_disk_are_at_hand() {
+    let (dir, batches) = (tempfile::tempdir_in("/dev/shm").unwrap(), lane(&[1000; 2]));
+    let mut rig = Rig::open(dir.path(), Options::default());
+    rig.write(&batches);
+    assert_eq!(rig.store.cached(LANE, span(&batches[1])), Some(batches[1].bytes.clone()));
+}
