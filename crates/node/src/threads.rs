@@ -35,17 +35,30 @@ const SPREAD_ABOVE: f64 = 0.7;
 const WIDEN_ABOVE: f64 = 0.9;
 /// A thread is given up after this many such periods in a row.
 const CALM_PERIODS: u32 = 10;
+/// A thread that polls takes a whole processor, and none polls once the machine is full. So after polling on a
+/// machine that is this busy, a node keeps to two spare threads for this many periods.
+const CRAMPED: (f64, u32) = (0.75, 20);
 
 /// How many spare threads are in use. One alone would only add wake-ups, so there are two at first.
 #[derive(Default)]
 struct Width {
     spare: usize,
     calm: u32,
+    /// For how many more periods.
+    cramped: u32,
 }
 
 impl Width {
+    fn note_polling(&mut self, machine: f64) {
+        if machine > CRAMPED.0 {
+            (self.spare, self.cramped) = (self.spare.min(2), CRAMPED.1);
+        }
+    }
+
     /// `busy` is how many threads' worth of work the last period had.
     fn adjust(&mut self, busy: f64, most: usize) {
+        let most = if self.cramped > 0 { most.min(2) } else { most };
+        self.cramped = self.cramped.saturating_sub(1);
         let (fewer, more) =
             (if self.spare > 2 { self.spare - 1 } else { 0 }, (self.spare + 1).max(2).min(most));
         let full = if self.spare == 0 { SPREAD_ABOVE } else { WIDEN_ABOVE * self.spare as f64 };
@@ -53,7 +66,7 @@ impl Width {
         if busy > full {
             self.spare = more;
         } else if self.calm == CALM_PERIODS {
-            *self = Self { spare: fewer, calm: 0 };
+            (self.spare, self.calm) = (fewer, 0);
         }
     }
 }
@@ -112,8 +125,11 @@ impl Runtimes {
                 .sum()
         };
         loop {
-            let (began, before, idled) = (Instant::now(), busy(), idle());
+            let (began, before, idled, polled) = (Instant::now(), busy(), idle(), vigil.total());
             tokio::time::sleep(PERIOD).await;
+            if vigil.total() > polled {
+                width.note_polling(vigil.machine());
+            }
             let worked = (busy() - before).saturating_sub(idle() - idled);
             width.adjust(worked.div_duration_f64(began.elapsed()), self.spare.len());
             self.width.store(width.spare, Relaxed);
@@ -210,6 +226,22 @@ mod tests {
             [0, 2, 2, 3, 4]
         );
         assert_eq!([after(1.5, 9), after(1.5, 50), after(0.8, 50), after(0.1, 10)], [4, 3, 2, 0]);
+    }
+
+    #[test]
+    fn a_node_that_polls_on_a_busy_machine_keeps_to_two_spare_threads_for_a_while() {
+        let mut width = Width::default();
+        let mut after = |polled_at: Option<f64>, periods| {
+            for _ in 0..periods {
+                polled_at.inspect(|&machine| width.note_polling(machine));
+                width.adjust(9.0, 4);
+            }
+            width.spare
+        };
+        assert_eq!(
+            [after(Some(0.5), 5), after(Some(0.8), 1), after(None, 10), after(None, 20)],
+            [4, 2, 2, 4]
+        );
     }
 
     #[test]

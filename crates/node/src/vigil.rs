@@ -5,13 +5,13 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// How long a thread polls after a read.
+/// How much polling a read pays for. Reads come in bursts, so a thread saves up for the gaps between them.
 const WATCH: Duration = Duration::from_micros(150);
-/// It does once it has had more reads than one in each [`WATCH`], by this many.
-const SURPLUS: u32 = 16;
+/// It starts once it has had more reads than one in each [`WATCH`] by this many, and saves at most twice that.
+const SURPLUS: u32 = 32;
 /// Nobody polls on a machine that is busier.
 const FULL: f64 = 0.92;
 
@@ -36,22 +36,32 @@ thread_local! {
     static READS: Cell<Reads> = Cell::new(Reads { last: Instant::now(), booked: Instant::now(), is_polling: false });
 }
 
-#[derive(Default)]
 pub struct Vigil {
-    is_allowed: AtomicBool,
+    /// The bits of the share of the machine's processors that is not idle.
+    machine: AtomicU64,
     polled_ns: AtomicU64,
 }
 
+impl Default for Vigil {
+    /// The machine counts as full until it has been measured.
+    fn default() -> Self {
+        Self { machine: 1f64.to_bits().into(), polled_ns: 0.into() }
+    }
+}
+
 impl Vigil {
-    /// `busy` is the share of the machine's processors that is not idle.
     pub fn note_machine(&self, busy: f64) {
-        self.is_allowed.store(busy < FULL, Relaxed);
+        self.machine.store(busy.to_bits(), Relaxed);
+    }
+
+    pub fn machine(&self) -> f64 {
+        f64::from_bits(self.machine.load(Relaxed))
     }
 
     /// For a thread that has just done a step of a small read.
     pub fn note_read(self: &Arc<Self>) {
         let mut reads = READS.get();
-        if reads.note(Instant::now()) && !reads.is_polling && self.is_allowed.load(Relaxed) {
+        if reads.note(Instant::now()) && !reads.is_polling && self.machine() < FULL {
             reads.is_polling = true;
             tokio::spawn(self.clone().poll());
         }
@@ -61,7 +71,7 @@ impl Vigil {
     /// A runtime with a task that yields polls its sockets without sleeping.
     async fn poll(self: Arc<Self>) {
         let mut began = Instant::now();
-        while began < READS.get().last + WATCH && self.is_allowed.load(Relaxed) {
+        while began < READS.get().booked && self.machine() < FULL {
             tokio::task::yield_now().await;
             let now = Instant::now();
             if READS.get().last < began {
@@ -96,6 +106,18 @@ mod tests {
         assert_eq!(worthwhile(1000, 200), 0);
         assert_eq!(worthwhile(10, 1), 0);
         assert!(worthwhile(1000, 100) > 900);
-        assert!(worthwhile(1000, 300) < 20);
+        assert!(worthwhile(1000, 300) < 40);
+    }
+
+    #[test]
+    fn reads_pay_for_the_gaps_between_their_bursts_and_for_little_more() {
+        let start = Instant::now();
+        let mut reads = Reads { last: start, booked: start, is_polling: false };
+        for burst in 0..100 {
+            let now = start + Duration::from_millis(2) * burst;
+            assert!(now <= reads.booked);
+            (0..20).for_each(|_| _ = reads.note(now));
+        }
+        assert!(reads.booked < reads.last + Duration::from_millis(10));
     }
 }
