@@ -32,4 +32,14 @@ The crowds lost nothing: `hot-append` went from 84,000 and 90,000 a second to 12
 The remaining delay is mostly in the put, while the medians are 2 to 8 ms. Each p99 is about the fifth worst of 500 calls,
 so a few stalls decide it. One source is Linux: a process with threads waits 27 to 36 ms each time its table of descriptors
 doubles, as a node's does on its main thread when a crowd arrives. `plait` now grows the table when it starts. The figures
-above are from before that, and it is not shown that this explains the last column.
+above are from before that.
+
+The 23 to 26 ms beside `hot-read` comes back whenever the host is short of processors, and then the bystander at another site
+suffers nearly as much. These six runs are from one sitting, with the same threads as the last column. Every second one polled for 3 ms.
+
+| The machine's wait for its host, in the 40 to 50 s around the run | Bystander's p99, ms | Newcomer's | At another site |
+| --- | --- | --- | --- |
+| 100 to 141 CPU-seconds | 29 · 32 · 18 · 30 | 29 · 28 · 21 · 32 | 20 · 25 · 14 · 28 |
+| 1 to 10 | 7.9 · 7.5 | 8.7 · 7.8 | 5.6 · 5.3 |
+
+So the crowd itself adds 2 to 3 ms. The host's load was not recorded for the last column above.

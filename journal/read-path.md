@@ -76,6 +76,35 @@ and 3 s of gets (`gets --shrink 8 --seconds 9`). Only rows of one sitting compar
 - **A Unix socket** for clients on the node's machine gave 126,000 against 131,000 at five threads, and 204,000 against
   192,000 at three (one run each). It would need a fallback to TCP, since any local user can take its name. It was not kept.
 
-## Why the aim is missed
-Wake-ups are still 20% of the generator's CPU. Its eight threads are full at 38 µs a get, and eleven gave 176,000 a second.
-The nodes' profile is otherwise flat. One run over a million files gave 157,000, on a host that was short of CPU.
+## Longer polling, on threads that fit
+Wake-ups were still 20% of the generator's CPU. Requests come in bursts, and a thread stopped polling 0.15 ms after each.
+Nodes also took a third spare thread, and 27 of those beside the generator's 8 fill 32 cores, which ends all polling.
+
+These runs are `gets --shrink 16 --seconds 9`, one for each cell. In two rounds the virtual machine waited for its host's
+processors for a fifth of its CPU time or more, and in the third for under 2%.
+
+| Polling | Spare threads | Generator threads | Thousand gets a second, host short of CPU | Host quiet | Then server, generator CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| 0.15 ms (before) | up to 4 | 8 | 103 · 102 | 183 | 104, 40 |
+| | up to 4 | 12 | 125 · 119 | 208 | 98, 40 |
+| 3 ms | up to 4 | 8 | 146 · 125 | 192 | 112, 37 |
+| | up to 4 | 12 | 150 · 135 | 191 | 108, 42 |
+| | **2** | 8 | 189 · 169 | 224 | 80, 35 |
+| | 1 | 8 | 123 · 118 | 168 | 56, 42 |
+| 3 ms, on a full machine too | up to 4 | 8 | 175 · 182 | 211 | 111, 35 |
+| | 2 | 8 | 177 · 124 | 223 | 80, 35 |
+| | 2 | 12 | 115 · 84 | 251 | 72, 41 |
+
+We kept the row in bold, as two rules. Each read pays for 0.15 ms of polling, and a thread may save up 10 ms: a fixed 3 ms
+would charge that to every short burst. A node that polls on a machine over 75% busy keeps to two spare threads. Writes
+alone never set that off, and nor does a machine that other work has filled.
+
+The rest was measured on a busy machine, by CPU time and shares of the profile.
+
+| Tried | Result |
+| --- | --- |
+| Reading a RAM disk without `RWF_NOWAIT`, which tmpfs refuses (kept) | 113 · 126 µs of server CPU became 49 · 50 |
+| Cubic instead of the machine's BBR on every connection | 43 to 45 µs, against 42 to 46 |
+| One read buffer for each thread, instead of one for each read | the allocator's share stayed at 9% |
+| `send` instead of `writev` | saves 1.7% of the generator and 1% of the nodes; not kept |
+| 500,000 files against 62,500 | the index is 17% of the nodes' profile against 14%, and filters 2%, so its 32 MiB cache is not the limit |
