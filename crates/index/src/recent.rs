@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use plait_model::query::Share;
 use plait_model::{Cut, LaneCut, LaneId, LogId, Offset, Position, View};
 
+use crate::key;
 use crate::table::Frontier;
 
-/// Differences kept for their next pages and for other nodes' watchers.
-const DIFFERENCES: usize = 8;
+/// So many differences are kept for their next pages and for other nodes' watchers, if they have so many names.
+const DIFFERENCES: usize = 32;
+const WORTH_KEEPING: usize = 64;
 
 /// Names back to back, each with the log and the batch that wrote it, in lane order.
 #[derive(Clone, Default)]
@@ -141,10 +144,21 @@ impl Log {
     }
 }
 
-/// The names with a record in one view and not in an earlier cut, sorted, each once.
+/// The names that a watcher may want. By default that is all of them.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct Scope {
+    pub prefix: Vec<u8>,
+    pub share: Option<Share>,
+}
+
+impl Scope {
+    fn includes(&self, name: &[u8]) -> bool {
+        name.starts_with(&self.prefix) && self.share.is_none_or(|share| share.includes(key::path_of(name)))
+    }
+}
+
+/// The names in a scope that have a record in one view and not in an earlier cut, sorted, each once.
 pub struct Difference {
-    since: Cut,
-    view: View,
     bytes: Vec<u8>,
     /// Where each name starts in `bytes`, and where the last one ends.
     starts: Vec<usize>,
@@ -166,10 +180,12 @@ impl Difference {
     }
 }
 
+type Question = (Scope, Cut, View);
+
 pub struct Recent {
     log: Mutex<Log>,
     /// The latest first.
-    differences: Mutex<VecDeque<Arc<Difference>>>,
+    differences: Mutex<VecDeque<(Question, Arc<Difference>)>>,
     budget: usize,
 }
 
@@ -208,9 +224,9 @@ impl Recent {
     }
 
     /// `None` if the log does not reach back to `since`.
-    pub fn difference(&self, since: &Cut, view: &View) -> Option<Arc<Difference>> {
-        let is_same = |kept: &&Arc<Difference>| kept.view == *view && kept.since == *since;
-        if let Some(kept) = self.differences.lock().iter().find(is_same) {
+    pub fn difference(&self, scope: &Scope, since: &Cut, view: &View) -> Option<Arc<Difference>> {
+        let is_same = |asked: &Question| (&asked.0, &asked.1, &asked.2) == (scope, since, view);
+        if let Some((_, kept)) = self.differences.lock().iter().find(|(asked, _)| is_same(asked)) {
             return Some(kept.clone());
         }
         let runs = {
@@ -221,7 +237,8 @@ impl Recent {
         let mut names = Vec::new();
         for (lane, touches) in &runs {
             let is_new = |position| view.contains(position) && !since.contains(position);
-            let new = touches.iter().filter(|&(_, log, end)| is_new(Position { lane: *lane, log, end }));
+            let wanted = touches.iter().filter(|(name, ..)| scope.includes(name));
+            let new = wanted.filter(|&(_, log, end)| is_new(Position { lane: *lane, log, end }));
             names.extend(new.map(|(name, ..)| name));
         }
         names.sort_unstable();
@@ -231,17 +248,21 @@ impl Recent {
             *end += name.len();
             Some(*end)
         }));
-        let made =
-            Arc::new(Difference { since: since.clone(), view: view.clone(), bytes: names.concat(), starts });
+        let made = Arc::new(Difference { bytes: names.concat(), starts });
+        if names.len() >= WORTH_KEEPING {
+            self.keep((scope.clone(), since.clone(), view.clone()), made.clone());
+        }
+        Some(made)
+    }
 
+    fn keep(&self, question: Question, made: Arc<Difference>) {
         let mut kept = self.differences.lock();
         let mut bytes = made.bytes.len();
         kept.truncate(DIFFERENCES - 1);
-        kept.retain(|older| {
+        kept.retain(|(_, older)| {
             bytes += older.bytes.len();
             bytes <= self.budget
         });
-        kept.push_front(made.clone());
-        Some(made)
+        kept.push_front((question, made));
     }
 }

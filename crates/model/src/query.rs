@@ -78,7 +78,7 @@ pub struct File {
 }
 
 /// One of `of` disjoint, pseudo-random shares of all paths. The salt picks the division.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Share {
     pub number: u32,
     pub of: u32,

@@ -1,7 +1,5 @@
 //! The difference between two cuts, for watches.
 
-use std::cell::OnceCell;
-use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,11 +13,13 @@ use crate::content::into_inode;
 use crate::error::Result;
 use crate::history::Reader;
 use crate::key;
-use crate::recent::{Difference, Recent};
+use crate::recent::{Difference, Recent, Scope};
 use crate::version::Version;
 
 /// Divisions that one call keeps at a time.
 const DIVISIONS: usize = 64;
+/// Scopes that one call picks out separately. Sorting all names once costs about as much as so many.
+const SCOPES: usize = 32;
 
 /// What a watcher is told of one path, and the positions that decided it.
 #[derive(Clone, Default)]
@@ -41,43 +41,47 @@ impl Report {
 /// split one folder between them hash each name once.
 type Division = (Range<usize>, u64, u32);
 
+/// By name.
+type Reports = FxHashMap<Box<[u8]>, Report>;
+
+/// A difference, and how it has been dealt out.
+struct Sifted {
+    difference: Arc<Difference>,
+    divisions: FxHashMap<Division, Vec<(Option<u32>, usize)>>,
+}
+
 /// The work that the watchers in one call share.
 pub struct Watchers<'a> {
     now: Reader<'a>,
     before: Option<Reader<'a>>,
     recent: &'a Recent,
-    difference: OnceCell<Option<Arc<Difference>>>,
-    /// By place in the difference.
-    reports: FxHashMap<usize, Report>,
-    divisions: FxHashMap<Division, Vec<(Option<u32>, usize)>>,
+    sifted: FxHashMap<Scope, Option<Sifted>>,
+    reports: Reports,
 }
 
 impl<'a> Watchers<'a> {
     pub fn new(now: Reader<'a>, before: Option<Reader<'a>>, recent: &'a Recent) -> Self {
-        Self {
-            now,
-            before,
-            recent,
-            difference: OnceCell::new(),
-            reports: FxHashMap::default(),
-            divisions: FxHashMap::default(),
-        }
+        Self { now, before, recent, sifted: FxHashMap::default(), reports: Reports::default() }
     }
 
     pub fn changes(&mut self, mut pager: Pager<Event>, share: Option<Share>) -> Result<Page<Event>> {
         let (now, before) = (self.now, self.before);
+        let own = key::name(pager.container, pager.dir.as_bytes());
+        let scope = Some(Scope { prefix: own[..own.len() - 1].to_vec(), share })
+            .filter(|scope| self.sifted.len() < SCOPES || self.sifted.contains_key(scope));
+        let sift = |scope: &Scope| {
+            let difference = self.recent.difference(scope, &before?.sight.view.cut, now.sight.view)?;
+            Some(Sifted { difference, divisions: FxHashMap::default() })
+        };
+        let sifted = self.sifted.entry(scope.unwrap_or_default()).or_insert_with_key(sift);
         let share = share.unwrap_or(Share { number: 0, of: 1, salt: 0 });
         let is_shared = |name: &[u8]| share.includes(key::path_of(name));
-        let difference = (self.difference)
-            .get_or_init(|| self.recent.difference(&before?.sight.view.cut, now.sight.view))
-            .clone();
 
-        let own = key::name(pager.container, pager.dir.as_bytes());
-        let is_touched = |names: &Arc<Difference>| names.rank(&own) < names.rank(&key::past(&own));
+        let is_touched = |names: &Difference| names.rank(&own) < names.rank(&key::past(&own));
         if !pager.dir.is_root()
             && pager.is_above_after(pager.dir.as_bytes())
             && is_shared(&own)
-            && difference.as_ref().is_none_or(is_touched)
+            && sifted.as_ref().is_none_or(|sifted| is_touched(&sifted.difference))
         {
             report(before, &own, now.version(&own)?)?.add_to(&mut pager);
             if pager.is_full() {
@@ -85,25 +89,29 @@ impl<'a> Watchers<'a> {
             }
         }
 
-        let Some(difference) = difference else {
+        let Some(sifted) = sifted else {
             return pager.walk(now.table, |pager, name, cursor| {
                 let wanted = is_shared(name).then(|| report(before, name, now.version_at(name, cursor)?));
                 wanted.transpose()?.unwrap_or_default().add_to(pager);
                 Ok(())
             });
         };
-        self.page_of(&difference, pager, share)
+        sifted.page(now, before, &mut self.reports, pager, share)
     }
+}
 
-    fn page_of(
+impl Sifted {
+    fn page(
         &mut self,
-        difference: &Difference,
+        now: Reader,
+        before: Option<Reader>,
+        reports: &mut Reports,
         mut pager: Pager<Event>,
         share: Share,
     ) -> Result<Page<Event>> {
-        let (from, to) = pager.keys();
+        let (difference, (from, to)) = (&*self.difference, pager.keys());
         let (first, end) = (difference.rank(&from), difference.rank(&to));
-        let most = self.now.tuning.page_paths.min(pager.limit.saturating_mul(share.of.max(1) as usize));
+        let most = now.tuning.page_paths.min(pager.limit.saturating_mul(share.of.max(1) as usize));
         let stretch = first..end.min(first + most);
         if self.divisions.len() >= DIVISIONS {
             self.divisions.clear();
@@ -117,11 +125,10 @@ impl<'a> Watchers<'a> {
         let own = &dealt[dealt.partition_point(|&(number, _)| number < Some(share.number))..];
         for &(_, at) in own.iter().take_while(|&&(number, _)| number == Some(share.number)) {
             let name = difference.name(at);
-            let known = match self.reports.entry(at) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(new) => new.insert(report(self.before, name, self.now.version(name)?)?),
-            };
-            known.add_to(&mut pager);
+            if !reports.contains_key(name) {
+                reports.insert(name.into(), report(before, name, now.version(name)?)?);
+            }
+            reports[name].add_to(&mut pager);
             if pager.is_full() {
                 return pager.finish((at + 1 < end).then_some(name));
             }
