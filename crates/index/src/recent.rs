@@ -1,6 +1,7 @@
 //! The names that each lane wrote lately, from which the difference between two cuts is read off.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -13,6 +14,9 @@ use crate::table::Frontier;
 /// So many differences are kept for their next pages and for other nodes' watchers, if they have so many names.
 const DIFFERENCES: usize = 32;
 const WORTH_KEEPING: usize = 64;
+/// A lane's names are gathered into runs, so that a watcher reads them from few places in memory. A run
+/// ends at this size, or once all lanes have added this part of the budget, since it is forgotten whole.
+const RUN: (usize, usize) = (16 << 10, 16);
 
 /// Names back to back, each with the log and the batch that wrote it, in lane order.
 #[derive(Clone, Default)]
@@ -32,10 +36,16 @@ impl Touches {
         self.marks.push((log, end, self.names.len()));
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&[u8], LogId, Offset)> {
-        let mut start = 0;
-        (self.marks.iter())
+    /// Those of the batches that end above `low`.
+    fn above(&self, low: Offset) -> impl Iterator<Item = (&[u8], LogId, Offset)> {
+        let (earlier, marks) = self.marks.split_at(self.marks.partition_point(|mark| mark.1 <= low));
+        let mut start = earlier.last().map_or(0, |mark| mark.2);
+        (marks.iter())
             .map(move |&(log, end, stop)| (&self.names[std::mem::replace(&mut start, stop)..stop], log, end))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], LogId, Offset)> {
+        self.above(0)
     }
 
     fn ends(&self) -> (Offset, Offset) {
@@ -60,6 +70,8 @@ struct Lane {
     /// Everything above this offset is in `touches`.
     from: Offset,
     touches: VecDeque<Arc<Touches>>,
+    /// The bytes ever added to all lanes when the last run began.
+    run_began: usize,
     parked: BTreeMap<LogId, Parked>,
 }
 
@@ -74,7 +86,30 @@ struct Log {
     forgotten: usize,
 }
 
+/// A run of a lane, and the offsets between which it is wanted.
+type Stretch = (LaneId, Arc<Touches>, Range<Offset>);
+
 impl Log {
+    fn add(&mut self, id: LaneId, new: &Touches, budget: usize) {
+        let (lane, added) = (self.lanes.entry(id).or_default(), self.forgotten + self.bytes);
+        let is_open =
+            |run: &&mut Arc<Touches>| run.weight() < RUN.0 && added - lane.run_began < budget / RUN.1;
+        if let Some(run) = lane.touches.back_mut().filter(is_open).map(Arc::make_mut) {
+            let before = run.weight();
+            new.iter().for_each(|(name, log, end)| run.push(name, log, end));
+            self.bytes += run.weight() - before;
+            return;
+        }
+        // A clone has no spare capacity.
+        if let Some(last) = lane.touches.back_mut().filter(|last| last.names.capacity() > last.names.len()) {
+            *last = Arc::new(Touches::clone(last));
+        }
+        lane.touches.push_back(Arc::new(new.clone()));
+        lane.run_began = added;
+        self.bytes += new.weight();
+        self.order.push_back(id);
+    }
+
     fn forget_oldest(&mut self, budget: usize) -> Option<()> {
         let lane = self.lanes.get_mut(&self.order.pop_front()?)?;
         let oldest = lane.touches.pop_front()?;
@@ -116,7 +151,7 @@ impl Log {
     }
 
     /// Runs that include every touch in `view` and not in `since`, unless some are forgotten.
-    fn between(&self, since: &Cut, view: &View) -> Option<Vec<(LaneId, Arc<Touches>)>> {
+    fn between(&self, since: &Cut, view: &View) -> Option<Vec<Stretch>> {
         let (nothing, mut runs) = (LaneCut::default(), Vec::new());
         for (&id, lane) in &self.lanes {
             let old = since.lanes.get(&id).unwrap_or(&nothing);
@@ -133,12 +168,11 @@ impl Log {
                 if from < lane.from {
                     let parked = lane.parked.get(&log?).filter(|parked| parked.from <= from)?;
                     let unread = parked.touches.iter().filter(|touches| touches.ends().1 > from);
-                    runs.extend(unread.map(|touches| (id, touches.clone())));
+                    runs.extend(unread.map(|touches| (id, touches.clone(), from..to)));
                 }
             }
-            let first = lane.touches.partition_point(|touches| touches.ends().1 <= low);
-            let wanted = lane.touches.range(first..).take_while(|touches| touches.ends().0 <= high);
-            runs.extend(wanted.map(|touches| (id, touches.clone())));
+            let wanted = lane.touches.iter().rev().take_while(|touches| low < high && touches.ends().1 > low);
+            runs.extend(wanted.map(|touches| (id, touches.clone(), low..high)));
         }
         Some(runs)
     }
@@ -200,12 +234,8 @@ impl Recent {
         if touches.marks.is_empty() {
             return;
         }
-        // A clone has no spare capacity.
-        let touches = touches.clone();
         let mut log = self.log.lock();
-        log.bytes += touches.weight();
-        log.order.push_back(lane);
-        log.lanes.entry(lane).or_default().touches.push_back(Arc::new(touches));
+        log.add(lane, touches, self.budget);
         while log.bytes > self.budget && log.forget_oldest(self.budget).is_some() {}
     }
 
@@ -235,9 +265,10 @@ impl Recent {
             log.between(since, view)?
         };
         let mut names = Vec::new();
-        for (lane, touches) in &runs {
+        for (lane, touches, offsets) in &runs {
             let is_new = |position| view.contains(position) && !since.contains(position);
-            let wanted = touches.iter().filter(|(name, ..)| scope.includes(name));
+            let between = touches.above(offsets.start).take_while(|&(.., end)| end <= offsets.end);
+            let wanted = between.filter(|(name, ..)| scope.includes(name));
             let new = wanted.filter(|&(_, log, end)| is_new(Position { lane: *lane, log, end }));
             names.extend(new.map(|(name, ..)| name));
         }
