@@ -72,3 +72,14 @@ a power loss; a pull therefore states the puller's floor, and a node in doubt sh
 
 A copy from the socket of a dead process is the same hazard without a disk. It names its process, and a holder that lists
 another refuses it if it borrows below the bar.
+
+## Batches in a keeper's memory
+Promises count what disks hold, but a keeper can hold batches for seconds in memory, behind a full disk or a slow index. If
+their source goes meanwhile, no promise counts them, and sealing them later can show a rename whose data is freed.
+
+| drop them | why not |
+| --- | --- |
+| once, when the lane becomes an orphan | the first rule. It failed in 1 of 2,500 seeds with large renames and destroyed sites: a keeper that had not yet heard of the author took the lane for an orphan from its start. Removing the author before its site is lost does the same. |
+| at each change of topology too | a wiped site changes no topology |
+| when no holder lists them | a growing lane is listed without an end for 10 s |
+| **when a node that sent them has restarted or left** | chosen |

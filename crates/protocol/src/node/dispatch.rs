@@ -85,7 +85,7 @@ impl Node {
                 let batches = run.verify();
                 if let Some(keeper) = self.keepers.get_mut(run.lane) {
                     self.holder.note_growth(cx.now, run.lane);
-                    keeper.shipped(cx, stream, (after, &batches), head);
+                    keeper.shipped(cx, from, stream, (after, &batches), head);
                 }
                 self.repairer.shipped(cx, run.lane, stream, (after, &batches));
             }

@@ -5,6 +5,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 use futures::future::join;
 use plait_client::{Error, Reader};
 use plait_model::status::HoldCause;
+use plait_model::topology::MemberState;
 use plait_model::{SiteId, View, limits};
 use plait_protocol::wire::peer::{Errand, Message};
 use plait_protocol::wire::round::ToVoter;
@@ -465,6 +466,33 @@ fn a_retired_sites_rename_that_found_no_room_does_not_show_after_its_source_is_f
         sim.sleep(ms(1000)).await;
         assert_eq!(read(sim, node(0, 0), "g").await, None);
     });
+}
+
+#[test]
+fn nor_does_it_if_its_lane_was_an_orphan_already() {
+    for is_retired in [true, false] {
+        case(&[Shape { remote_copies: 1, ..BRIEF }, BRIEF], async move |sim| {
+            let client = unaware_of_a_delete(sim).await;
+            fill(sim, 0, Fullness::Wholly);
+            client.rename("f", "g").await.unwrap();
+            client.kill();
+            sim.world().end_process(node(1, 0), Crash::PowerLoss);
+            sim.set_state(node(1, 0), MemberState::Removed).await;
+            sim.sleep(ms(2000)).await;
+            if is_retired {
+                lose_second_site(sim).await;
+            } else {
+                wipe(sim, 1);
+                sim.world().let_name_freed_data(SiteId(1));
+                sim.world().heal_all();
+            }
+            floor_passes(sim, node(0, 0)).await;
+            fill(sim, 0, Fullness::Roomy);
+            sim.sleep(ms(1000)).await;
+            assert_eq!(read(sim, node(0, 0), "g").await, None);
+            sim.world().destroy_site(SiteId(1));
+        });
+    }
 }
 
 #[test]

@@ -52,7 +52,7 @@ impl Holder {
     pub fn copy(&mut self, cx: &mut Context, (keeper, incarnation): (NodeId, u64), run: &Run) {
         let batches = run.verify();
         // A message can outlive its process, and then no promise has counted what it brings.
-        if cx.directory.listings().get(&keeper).is_none_or(|it| it.card.incarnation != incarnation)
+        if cx.directory.incarnation(keeper) != Some(incarnation)
             && batches.iter().any(|batch| leans_below(&batch.outline(), &cx.floor.pledge.bar))
         {
             return;

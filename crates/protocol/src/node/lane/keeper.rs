@@ -38,8 +38,8 @@ pub struct Keeper {
     /// `None` at the author.
     puller: Option<Puller>,
     recent: VecDeque<(Batch, Now)>,
-    /// It began when the lane was an orphan, so what it has came from a disk that is still there.
-    is_heir: bool,
+    /// The nodes that sent what it has yet to seal, each with the incarnation that was listed at first.
+    donors: BTreeMap<NodeId, Option<u64>>,
 }
 
 impl Keeper {
@@ -55,7 +55,7 @@ impl Keeper {
             scout: Scout::default(),
             puller,
             recent: VecDeque::new(),
-            is_heir: false,
+            donors: BTreeMap::new(),
         }
     }
 
@@ -71,6 +71,14 @@ impl Keeper {
     /// The end of all that it has, in memory too.
     fn received(&self) -> Offset {
         self.next().max(self.puller.as_ref().map_or(0, Puller::furthest))
+    }
+
+    /// Whether it may have bytes in memory that no disk has any more. The floor counts only what the disks
+    /// have of an orphan, so those could bring back a record whose data has been freed.
+    fn may_revive(&self, cx: &Context) -> bool {
+        let is_gone =
+            |(&node, &then): (_, &Option<_>)| then.is_none() || cx.directory.incarnation(node) != then;
+        self.donors.iter().any(is_gone) && cx.is_orphan(self.lane, self.received())
     }
 
     /// Whether new batches will come as soon as they exist.
@@ -100,9 +108,17 @@ impl Keeper {
         self.sealer.copied(cx, by, range);
     }
 
-    pub fn shipped(&mut self, cx: &mut Context, stream: RequestId, run: (Offset, &[Batch]), head: Offset) {
+    pub fn shipped(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        stream: RequestId,
+        run: (Offset, &[Batch]),
+        head: Offset,
+    ) {
         let next = self.next();
         let Some(puller) = &mut self.puller else { return };
+        self.donors.entry(from).or_insert_with(|| cx.directory.incarnation(from));
         self.intake.arrived(cx.now, puller.accept(cx, stream, run, next), stream, head);
         cx.wake_now();
     }
@@ -165,6 +181,9 @@ impl Keeper {
             }
         }
         self.intake.sealed(cx.now, self.sealer.sealed);
+        if self.received() <= self.sealed() {
+            self.donors.clear();
+        }
         let stale = |(batch, at): &mut (Batch, Now)| {
             *at + RECENT_AGE < cx.now || batch.header.end() + RECENT_BYTES < self.sealer.sealed
         };
@@ -271,8 +290,7 @@ impl Keepers {
                     || cx.topology.lost_at(lane, upto).is_some())
         };
         self.lanes.retain(|&lane, keeper| {
-            // The floor counts what the disks have of an orphan, so none of it may linger in memory alone.
-            let must_restart = !keeper.is_heir && cx.is_orphan(lane, keeper.received());
+            let must_restart = keeper.may_revive(cx);
             match &mut keeper.puller {
                 Some(puller) if must_restart || !is_due(cx, lane) => {
                     puller.stop(cx);
@@ -284,9 +302,7 @@ impl Keepers {
         let lost = cx.topology.lost.iter().map(|lost| lost.lane);
         for lane in cx.directory.lanes().chain(known.lanes.keys().copied()).chain(lost) {
             if !self.lanes.contains_key(&lane) && is_due(cx, lane) {
-                let keeper = Keeper::new(lane, Some(Puller::new(lane)));
-                self.lanes
-                    .insert(lane, Keeper { is_heir: cx.is_orphan(lane, known.upto(lane) + 1), ..keeper });
+                self.lanes.insert(lane, Keeper::new(lane, Some(Puller::new(lane))));
             }
         }
     }
