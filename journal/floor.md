@@ -83,3 +83,17 @@ their source goes meanwhile, no promise counts them, and sealing them later can 
 | at each change of topology too | a wiped site changes no topology |
 | when no holder lists them | a growing lane is listed without an end for 10 s |
 | **when a node that sent them has restarted or left** | chosen |
+
+## A restart during the inquest
+
+A site that restarted while it was catching up logged "this disk is old". An empty disk's evidence says that it has been away,
+the inquest cannot end before the site has caught up, and a restart applied the saved evidence to all that the disk held by then.
+That was no mere message. In one script a wiped site gave up a rename whose flush it had confirmed. In another, a restored site
+gave up a rename that it had acknowledged while its inquest was still reading.
+
+| remedy | why not |
+| --- | --- |
+| save no evidence while there are no suspects | mends the wiped site, and not the restored one |
+| count no copy on a node in doubt | a site that cannot become sure could confirm no flush |
+| save the suspects, and trust the rest | a backup taken during an inquest would bring back the rest unjudged |
+| **evidence and suspects for each start** | chosen |
