@@ -158,6 +158,8 @@ pub struct Pull {
     pub early: Vec<Offset>,
     /// A reader at the puller's site is waiting for the lane.
     pub awaited: bool,
+    /// It is for a repair, so inside a site it keeps off the connection that acknowledgements wait on.
+    pub repairs: bool,
     /// The height of the puller's floor.
     pub floor: u64,
 }

@@ -1,4 +1,4 @@
-//! After a partition, a backlog takes only what the site's writers leave, and still drains.
+//! A backlog after a partition, or a repair, takes only what the site's writers leave, and still ends soon.
 
 use std::time::Duration;
 
@@ -6,9 +6,9 @@ use futures::future::{join, join_all};
 use plait_client::Attrs;
 use plait_model::{NodeId, SiteId};
 use plait_protocol::Now;
-use plait_sim::{Conditions, Effect, Sim, ms, noise};
+use plait_sim::{Conditions, Effect, Shape, Sim, ms, node, noise};
 
-use super::{THREE, case, open};
+use super::{AGES, SOON, THREE, case, open, restart_with};
 
 const PARTITION: Duration = ms(15_000);
 /// Each node's writer puts this often.
@@ -71,4 +71,44 @@ fn a_backlog_leaves_the_index_to_local_writers() {
     // Each site's index takes six lanes of 40 kB/s, and could take 500 kB/s.
     let size = Size { data: 10, meta: 2000 };
     case(&[THREE, THREE], async move |sim| catches_up(sim, size, |it| it.index_per_kb = ms(2)).await);
+}
+
+/// Wipes a node of all that its disk, with these syncs, can write in a second. Returns when its repair has begun.
+async fn begin_repair(sim: &Sim, sync: Duration) {
+    let (client, wiped) = (open(sim, node(0, 0)).await, node(0, 1));
+    for file in 0..250 {
+        client.put(&format!("{file}"), noise(file, 200_000)).await.unwrap();
+    }
+    client.session.close().await.unwrap();
+    restart_with(sim, wiped, None);
+    sim.world().change(wiped, |it| (it.sync, it.sync_per_kb) = (sync, Duration::from_micros(20)));
+    assert!(sim.comes_true(SOON, |world| world.stored_bytes(wiped) > 0).await);
+}
+
+async fn time_to_refill(sim: &Sim) -> Duration {
+    let began = sim.now();
+    assert!(sim.comes_true(AGES, |world| world.stored_bytes(node(0, 1)) > 50_000_000).await);
+    sim.now() - began
+}
+
+#[test]
+fn a_repair_leaves_the_disk_to_writers() {
+    case(&[Shape::of(2)], async |sim| {
+        begin_repair(sim, ms(1)).await;
+        let writer = write_until(sim, node(0, 0), Size { data: 100, meta: 0 }, sim.now() + SOON);
+        let (took, slowest) = join(time_to_refill(sim), writer).await;
+        assert!(slowest < ms(80), "a writer waited {slowest:?}");
+        assert!(took < ms(1500), "the repair took {took:?}");
+    });
+}
+
+#[test]
+fn a_repair_keeps_an_idle_disk_busy() {
+    for sync in [ms(1), ms(30)] {
+        case(&[Shape::of(2)], async move |sim| {
+            begin_repair(sim, sync).await;
+            let took = time_to_refill(sim).await;
+            assert!(took < ms(1500), "the repair took {took:?} with syncs of {sync:?}");
+        });
+    }
 }

@@ -10,6 +10,7 @@ use plait_model::batch::Batch;
 use plait_model::{LaneId, Offset};
 
 use super::range_of;
+use super::transit::{Transit, gain};
 use crate::node::pace::Meter;
 use crate::wire::peer::RequestId;
 use crate::{Now, ms};
@@ -20,7 +21,7 @@ const FRESH: (f64, f64) = (2e6, 0.25);
 /// While batches wait, the puller runs ahead by this many bytes, plus this many seconds of the rate.
 const AHEAD: (f64, f64) = (1e6, 1.0);
 
-/// The waits at which a rate holds steady. It is three times that at none, and nothing at half as much again.
+/// The waits at which a rate holds steady.
 struct Limits {
     /// Beyond the quickest seal.
     seal: Duration,
@@ -50,8 +51,6 @@ const WARY_FOR: Duration = ms(5000);
 const TRICKLE: f64 = 100e3;
 /// A node that is late to its tick is busy, and does not make up for it.
 const LONGEST_STEP: Duration = ms(30);
-/// The quickest seal is forgotten over this time, in case the disks have become slower.
-const QUICKEST_LASTS: Duration = ms(30_000);
 
 /// What each byte of such a batch counts for against a fixed allowance. Records weigh far more than data,
 /// because the queue that they cause shows only a round later.
@@ -61,36 +60,7 @@ fn cost(batch: &Batch) -> f64 {
 
 impl Limits {
     fn gain(&self, seal: Duration, index: Duration) -> f64 {
-        (3.0 - 2.0 * seal.div_duration_f64(self.seal).max(index.div_duration_f64(self.index))).max(0.0)
-    }
-}
-
-/// How long the batches that were let through take to be sealed.
-#[derive(Default)]
-struct Sealing {
-    /// Where each run ends, and when it began.
-    runs: VecDeque<(Offset, Now)>,
-    /// How long the last one took, and when it ended.
-    last: (Duration, Now),
-    quickest: Option<Duration>,
-}
-
-impl Sealing {
-    fn sealed(&mut self, now: Now, upto: Offset) {
-        while let Some((_, began)) = self.runs.pop_front_if(|(end, _)| *end <= upto) {
-            let (took, forgotten) =
-                (now - began, (now - began.max(self.last.1)).div_duration_f64(QUICKEST_LASTS));
-            let quickest = self.quickest.unwrap_or(took).min(took);
-            self.quickest = Some(quickest + (took - quickest).mul_f64(forgotten.min(1.0)));
-            self.last = (took, now);
-        }
-    }
-
-    /// The part of that time which is spent in queues. The last run's counts for as long again as it took.
-    fn wait(&self, now: Now) -> Duration {
-        let oldest = self.runs.front().map_or(Duration::ZERO, |&(_, began)| now - began);
-        let last = self.last.0.saturating_sub(now - self.last.1);
-        oldest.max(last).saturating_sub(self.quickest.unwrap_or_default())
+        gain(seal, self.seal).min(gain(index, self.index))
     }
 }
 
@@ -111,7 +81,8 @@ pub struct Intake {
     debt: f64,
     ticked: Now,
     wary_until: Now,
-    sealing: Sealing,
+    /// From when batches are let through until they are sealed.
+    sealing: Transit,
 }
 
 impl Intake {
@@ -149,7 +120,7 @@ impl Intake {
 
     /// Another keeper may have sealed some of what waits.
     pub fn sealed(&mut self, now: Now, upto: Offset) {
-        self.sealing.sealed(now, upto);
+        self.sealing.ended(now, upto);
         while self.waiting.pop_front_if(|batch| batch.header.end() <= upto).is_some() {}
     }
 
@@ -191,7 +162,7 @@ impl Intake {
         if count > 0 {
             self.is_behind &= range_of(&batches).end < self.head.1;
             self.taking.count(batches.iter().map(|batch| batch.bytes.len() as u64).sum());
-            self.sealing.runs.push_back((range_of(&batches).end, now));
+            self.sealing.began(now, range_of(&batches).end);
         }
         batches
     }

@@ -193,7 +193,12 @@ impl Keeper {
     fn pull(&mut self, cx: &mut Context) {
         let fresh = self.intake.take_fresh(cx.now, cx.pressure.site(cx.now));
         self.take_in(cx, &fresh);
-        let progress = Progress { next: self.next(), done: self.sealer.sealed, limit: self.intake.limit() };
+        let progress = Progress {
+            next: self.next(),
+            done: self.sealer.sealed,
+            limit: self.intake.limit(),
+            ahead: u64::MAX,
+        };
         self.puller.iter_mut().for_each(|puller| puller.advance(cx, progress));
     }
 }

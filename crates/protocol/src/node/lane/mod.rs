@@ -14,6 +14,7 @@ pub mod scout;
 pub mod sealer;
 pub mod shipper;
 pub mod tracker;
+mod transit;
 
 use std::ops::Range;
 

@@ -14,7 +14,7 @@ use crate::{Now, ms};
 
 /// The credit is this plus what arrived lately, so a stream fills a long link and a slow disk holds it off.
 const LEAST_WINDOW: u64 = 4 << 20;
-const MOST_WINDOW: u64 = 64 << 20;
+pub const MOST_WINDOW: u64 = 64 << 20;
 const LATELY: Duration = ms(300);
 const RENEW_EVERY: Duration = ms(250);
 /// Another site's window waits for confirmations, so this many bytes are confirmed after this long.
@@ -73,15 +73,16 @@ pub struct Progress {
     pub done: Offset,
     /// It wants nothing from here on.
     pub limit: Offset,
+    /// The most that it wants beyond `done`.
+    pub ahead: u64,
 }
 
 /// A stream without credit only asks whether the node can be heard. Its answer passes all queued data.
 fn send_probe(cx: &mut Context, to: NodeId, lane: LaneId, from: Offset) {
     let stream = cx.next_id();
-    cx.send(
-        to,
-        Message::Pull(Pull { stream, lane, from, upto: 0, early: Vec::new(), awaited: false, floor: 0 }),
-    );
+    let pull =
+        Pull { stream, lane, from, upto: 0, early: Vec::new(), awaited: false, repairs: false, floor: 0 };
+    cx.send(to, Message::Pull(pull));
 }
 
 fn end_of(fresh: &[Batch], next: Offset) -> Offset {
@@ -125,6 +126,11 @@ impl Puller {
     pub fn furthest(&self) -> Offset {
         let last = self.source.as_ref().and_then(|source| source.early.last_key_value());
         last.map_or(0, |(_, run)| range_of(run).end)
+    }
+
+    /// How far the source may send.
+    pub fn credit(&self) -> Offset {
+        self.source.as_ref().map_or(0, |source| source.credit)
     }
 
     pub fn has_source(&self) -> bool {
@@ -261,11 +267,14 @@ impl Puller {
         let overtaken =
             source.early.last_key_value().map_or(0, |(start, _)| start.saturating_sub(progress.next));
         let window = MOST_WINDOW.min(LEAST_WINDOW + overtaken + 2 * (self.received[0] + self.received[1]));
+        let window = window.min(progress.ahead);
         let upto = progress.limit.min(progress.done.saturating_add(window));
+        let repairs = self.probe.is_none();
         let confirms = source.node.site != cx.me.site && source.unconfirmed >= CONFIRM.0;
         if source.renewed == Now::ZERO
             || (confirms && cx.now >= source.renewed + CONFIRM.1)
             || upto > source.credit + window / 8
+            || (repairs && upto == progress.limit && upto > source.credit)
             || cx.now > source.renewed + RENEW_EVERY
         {
             (source.credit, source.renewed) = (upto, cx.now.max(Duration::from_nanos(1)));
@@ -281,6 +290,7 @@ impl Puller {
                     upto,
                     early,
                     awaited,
+                    repairs,
                     floor: cx.floor.height,
                 }),
             );

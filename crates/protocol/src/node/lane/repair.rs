@@ -1,31 +1,102 @@
 //! Copies ranges to this node's disk when the cutter finds the site short of them.
+//!
+//! A copy asks for only as much at a time as keeps its queues short, at the source and here, since requests
+//! wait in the same ones.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
 use plait_model::batch::Batch;
-use plait_model::{LaneId, NodeId, Offset};
+use plait_model::{Cut, LaneId, NodeId, Offset};
 
-use super::puller::{Progress, Puller};
+use super::puller::{MOST_WINDOW, Progress, Puller};
 use super::range_of;
+use super::transit::{Transit, gain};
 use crate::node::context::Context;
+use crate::node::pace::Every;
 use crate::wire::peer::RequestId;
 use crate::{Now, ms};
 
 const AT_ONCE: usize = 4;
 /// The cutter orders again what is still needed, so a copy that finds no source is simply dropped.
-const STALLED_AFTER: std::time::Duration = ms(5000);
+const STALLED_AFTER: Duration = ms(5000);
+/// The wait at which a copy's window holds steady. On a slow disk or a long link it is as long as the
+/// quickest run, or twice that at a site where nothing has been written lately.
+const WAIT: Duration = ms(10);
+const LATELY: Duration = ms(1000);
+const LEAST_AHEAD: u64 = 128 << 10;
+/// The queues are emptied this often, and for each new copy. Otherwise their waits would come to count as the least.
+const DRAIN_EVERY: Duration = ms(10_000);
 
 struct Copying {
     puller: Puller,
     progress: Progress,
     moved: Now,
+    /// From when bytes are asked for until they are synced.
+    transit: Transit,
+    /// The window stays as it is until this is on the disk.
+    draining: Offset,
+}
+
+impl Copying {
+    fn new(now: Now, lane: LaneId, range: Range<Offset>) -> Self {
+        let progress =
+            Progress { next: range.start, done: range.start, limit: range.end, ahead: LEAST_AHEAD };
+        Self {
+            puller: Puller::for_repair(lane),
+            progress,
+            moved: now,
+            transit: Transit::default(),
+            draining: 0,
+        }
+    }
+
+    fn drain(&mut self) {
+        (self.progress.ahead, self.draining) = (LEAST_AHEAD, self.puller.credit());
+    }
+
+    /// Each window's worth that reaches the disk at most doubles or halves the window.
+    fn synced(&mut self, now: Now, done: Offset, is_quiet: bool) {
+        let Self { progress, transit, draining, .. } = self;
+        transit.ended(now, done);
+        let limit = WAIT.max(transit.quickest() * if is_quiet { 2 } else { 1 });
+        let gain = gain(transit.wait(now), limit).clamp(0.5, 2.0);
+        let change =
+            (gain - 1.0) * done.saturating_sub(progress.done.max(*draining)).min(progress.ahead) as f64;
+        progress.ahead = ((progress.ahead as f64 + change) as u64).clamp(LEAST_AHEAD, MOST_WINDOW);
+        (progress.done, progress.next) = (done, progress.next.max(done));
+    }
+
+    /// Whether it goes on.
+    fn advance(&mut self, cx: &mut Context, lane: LaneId, is_quiet: bool) -> bool {
+        self.synced(cx.now, cx.disk.run_from(lane, self.progress.done), is_quiet);
+        let Self { puller, progress, moved, transit, .. } = self;
+        let moving = puller.has_source() || cx.now < *moved + STALLED_AFTER;
+        let going = progress.done < progress.limit && moving && !cx.disk.is_full();
+        if going && progress.next < progress.limit {
+            // A source may send beyond its credit, and what has already come would seem too quick.
+            let before = puller.credit().max(progress.next);
+            puller.advance(cx, *progress);
+            if puller.credit() > before {
+                transit.began(cx.now, puller.credit());
+            }
+        } else {
+            puller.stop(cx)
+        }
+        going
+    }
 }
 
 #[derive(Default)]
 pub struct Repairer {
     orders: Vec<(LaneId, Range<Offset>)>,
     copying: BTreeMap<LaneId, Copying>,
+    draining: Every,
+    /// The site's cut. A change during a repair shows that there are writers.
+    cut: Arc<Cut>,
+    quiet_from: Now,
 }
 
 impl Repairer {
@@ -35,7 +106,7 @@ impl Repairer {
     }
 
     pub fn shipped(&mut self, cx: &mut Context, lane: LaneId, stream: RequestId, run: (Offset, &[Batch])) {
-        let Some(Copying { puller, progress, moved }) = self.copying.get_mut(&lane) else { return };
+        let Some(Copying { puller, progress, moved, .. }) = self.copying.get_mut(&lane) else { return };
         let mut fresh = puller.accept(cx, stream, run, progress.next);
         fresh.retain(|batch| batch.header.start < progress.limit);
         if !fresh.is_empty() {
@@ -59,27 +130,23 @@ impl Repairer {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        self.copying.retain(|&lane, Copying { puller, progress, moved }| {
-            progress.done = cx.disk.run_from(lane, progress.done);
-            progress.next = progress.next.max(progress.done);
-            let moving = puller.has_source() || cx.now < *moved + STALLED_AFTER;
-            let going = progress.done < progress.limit && moving && !cx.disk.is_full();
-            if going && progress.next < progress.limit {
-                puller.advance(cx, *progress)
-            } else {
-                puller.stop(cx)
-            }
-            going
-        });
+        if !Arc::ptr_eq(&self.cut, &cx.cuts.known) {
+            self.cut = cx.cuts.known.clone();
+            self.quiet_from = if self.copying.is_empty() { cx.now } else { cx.now + LATELY };
+        }
+        let is_quiet = cx.now >= self.quiet_from;
+        self.copying.retain(|&lane, copying| copying.advance(cx, lane, is_quiet));
+        let going = self.copying.len();
         self.orders.retain(|(lane, range)| {
             if self.copying.len() >= AT_ONCE || self.copying.contains_key(lane) {
                 return true;
             }
-            let progress = Progress { next: range.start, done: range.start, limit: range.end };
-            self.copying
-                .insert(*lane, Copying { puller: Puller::for_repair(*lane), progress, moved: cx.now });
+            self.copying.insert(*lane, Copying::new(cx.now, *lane, range.clone()));
             cx.wake_now();
             false
         });
+        if self.draining.due(cx.now, DRAIN_EVERY) || self.copying.len() > going {
+            self.copying.values_mut().for_each(Copying::drain);
+        }
     }
 }

@@ -37,6 +37,7 @@ struct Stream {
     head: Offset,
     credit: Offset,
     awaited: bool,
+    is_near_repair: bool,
     /// The height of the puller's floor.
     floor: u64,
     renewed: Now,
@@ -60,6 +61,10 @@ impl Stream {
         }
     }
 
+    fn channel(&self, stripe: usize) -> Channel {
+        if self.is_near_repair { Channel::Bulk } else { Channel::of_stripe(self.lane, stripe) }
+    }
+
     fn ship(&mut self, cx: &mut Context, batches: &[Batch]) {
         let range = range_of(batches);
         (self.at, self.shipped) = (range.end, cx.now);
@@ -68,15 +73,15 @@ impl Stream {
         let message = Message::Shipped { stream: self.id, after, run: Run::of(batches), head: self.head };
         self.owes_word &= stripe > 0;
         match self.flight {
-            Some(_) => cx.send_far(self.to, Channel::of_stripe(self.lane, stripe), self.class(cx), message),
-            None => cx.send_on(self.to, Channel::of_lane(self.lane), message),
+            Some(_) => cx.send_far(self.to, self.channel(stripe), self.class(cx), message),
+            None => cx.send_on(self.to, self.channel(0), message),
         }
     }
 
     fn say_idle(&mut self, cx: &mut Context, stripe: usize, live: bool) {
         self.owes_word &= stripe > 0;
         let is_probe = self.credit == 0;
-        let channel = if is_probe { Channel::Control } else { Channel::of_stripe(self.lane, stripe) };
+        let channel = if is_probe { Channel::Control } else { self.channel(stripe) };
         cx.send_on(
             self.to,
             channel,
@@ -130,12 +135,10 @@ impl Stream {
             batches.truncate(batches.partition_point(|batch| batch.header.start < self.at + size as u64));
             if batches.is_empty() {
                 let id = *self.reading.insert(cx.next_id());
-                cx.submit(Job::ReadBatches {
-                    id,
-                    lane: self.lane,
-                    range: self.at..available,
-                    budget: 2 * size,
-                });
+                // A repair paces itself by its credit. Other streams gain more from whole runs.
+                let most = if self.is_near_repair { self.credit - self.at } else { u64::MAX };
+                let (range, budget) = (self.at..available, most.min(2 * size as u64) as usize);
+                cx.submit(Job::ReadBatches { id, lane: self.lane, range, budget });
             } else {
                 self.ship(cx, &batches);
             }
@@ -196,6 +199,7 @@ impl Shipper {
             head: pull.from,
             credit: 0,
             awaited: false,
+            is_near_repair: pull.repairs && to.site == cx.me.site,
             floor: 0,
             renewed: Now::ZERO,
             shipped: Now::ZERO,
