@@ -370,7 +370,7 @@ impl Cutter {
         self.wanted |= limits.will_rise && self.gate.is_holding();
         let mut base = Cut::clone(&self.base);
         self.adoption.adopt(cx, &self.sites, &mut base, ready);
-        let cut = closure::extend(&base, &offers, &cx.topology.lost);
+        let cut = closure::extend(&base, &offers, &cx.topology.lost, &cx.floor.pledge.bar);
         self.adoption.review(cx, &self.sites, &cut, ready);
         self.base = Arc::new(cut);
     }

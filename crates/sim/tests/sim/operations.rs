@@ -154,6 +154,22 @@ fn the_files_in_a_lost_part_of_a_published_rename_go_back() {
 }
 
 #[test]
+fn a_new_site_serves_reads_though_the_end_of_a_rename_below_its_bar_is_lost() {
+    case(&[BRIEF], async |sim| {
+        let [first, ..] = rename_in_three_batches(sim).await;
+        floor::floor_passes(sim, node(0, 0)).await;
+        sim.world().lose(move |_, _, message| {
+            matches!(message, Message::Shipped { run, .. } if run.lane == first.lane && run.start >= first.range.end)
+        });
+        sim.add_site(BRIEF).await;
+        sim.sleep(SOON).await;
+        sim.world().destroy_site(SiteId(0));
+        sim.settle().await;
+        assert!(files_in(&open(sim, node(1, 0)).await, "to").await >= 3);
+    });
+}
+
+#[test]
 fn a_large_site_publishes_through_the_loss_of_group_heads_and_its_cutter() {
     case(&[Shape::of(30)], async |sim| {
         for (number, data) in [(24, "1"), (27, "2"), (29, "3")] {

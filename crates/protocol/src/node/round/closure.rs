@@ -44,7 +44,7 @@ fn is_cut_short(
 
 /// Takes each offered lane up to its offset, then holds back logs until nothing lacks a dependency.
 /// `base` is closed and covers the cuts that the offers were made against. One offer for each lane.
-pub fn extend(base: &Cut, offers: &[(&Offer, Offset)], lost: &[Lost]) -> Cut {
+pub fn extend(base: &Cut, offers: &[(&Offer, Offset)], lost: &[Lost], bar: &Cut) -> Cut {
     let mut cut = base.clone();
     for &(offer, upto) in offers.iter().filter(|&&(_, upto)| upto > 0) {
         if !offer.withheld {
@@ -54,7 +54,7 @@ pub fn extend(base: &Cut, offers: &[(&Offer, Offset)], lost: &[Lost]) -> Cut {
     }
     let needs =
         offers.iter().flat_map(|(offer, _)| offer.needs.iter().map(|(log, need)| (offer.lane, *log, need)));
-    // An atomic change whose end is lost never shows. It is held back last, so that nothing waits for it.
+    // An atomic change whose end is lost is held back last, so that nothing waits for it.
     let (cut_short, mut open): (Vec<_>, Vec<_>) = needs
         .filter(|&(lane, log, need)| base.reach(lane, log) < need.end)
         .partition(|&need| is_cut_short(base, offers, lost, need));
@@ -65,6 +65,11 @@ pub fn extend(base: &Cut, offers: &[(&Offer, Offset)], lost: &[Lost]) -> Cut {
             break;
         }
     }
-    cut_short.into_iter().for_each(|need| _ = stays_open(&mut cut, base, need));
+    for (lane, log, need) in cut_short {
+        // One that the bar has was published whole, and the site serves no reads until it shows what is left.
+        if bar.reach(lane, log) <= need.from || !cut.satisfies(&need.deps) {
+            stays_open(&mut cut, base, (lane, log, need));
+        }
+    }
     cut
 }

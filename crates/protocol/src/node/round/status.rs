@@ -85,6 +85,7 @@ pub fn describe(
             && sites.others.values().all(|other| other.complete && other.cut.covers(cut))
             && is_complete(roster, cut)
             && missing.is_empty()
+            && cut.covers(&cx.floor.pledge.bar)
             && cx.topology.sites.iter().all(heard),
         nodes: nodes(cx, roster),
         unflushed_bytes,
