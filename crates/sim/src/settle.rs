@@ -53,16 +53,40 @@ impl Sim {
         self.heal_everything();
         let sites = self.world().sites();
         let healed = self.now();
-        self.rescue_new_sites().await;
+        self.rescue_sites().await;
         self.insist("convergence", async || self.converged(&sites).await).await;
         self.world().recovery = self.now() - healed;
         self.repair_all().await;
         self.insist("convergence", async || self.converged(&sites).await).await;
     }
 
+    /// Does for the sites what the limits of the promises leave to an operator.
+    pub(crate) async fn rescue_sites(&self) {
+        self.rescue_new_sites().await;
+        self.comes_true(TIMEOUT, |world| !world.has_a_backup_on_trial()).await;
+        let sites = self.world().sites();
+        for site in sites {
+            self.insist("a backup's missing records", async || self.give_up_on_backups(site).await).await;
+        }
+    }
+
+    /// A backup does not bring back a rename of which every other copy is gone. The status must list it.
+    async fn give_up_on_backups(&self, site: SiteId) -> Result<(), String> {
+        let given_up = self.world().backups_given_up(site);
+        if given_up.is_empty() {
+            return Ok(());
+        }
+        let mut status = self.status_of(site).await?;
+        status
+            .missing
+            .retain(|gap| given_up.iter().any(|(lane, at)| gap.lane == lane.to_string() && gap.from == *at));
+        self.declare_lost(&status).await;
+        Err(format!("{given_up:?}"))
+    }
+
     /// A new site serves no reads below the bar. If the only site that had those bytes is destroyed first,
     /// it takes an operator.
-    pub(crate) async fn rescue_new_sites(&self) {
+    async fn rescue_new_sites(&self) {
         if self.world().has_lost_part_of_a_bar() {
             self.world().faults.count("new site left below the bar");
             self.repair_all().await;

@@ -130,6 +130,11 @@ impl Node {
         self.home.container(conn).filter(|_| self.guard.may_read(conn))
     }
 
+    /// False from a start on an empty disk until a round has served the node. Until then it helps no majority.
+    pub fn has_a_say(&self) -> bool {
+        self.voter.has_data()
+    }
+
     pub fn is_cutter(&self) -> bool {
         self.cutter.is_some()
     }

@@ -29,7 +29,7 @@ const OF_A_NODE: [(&str, NodeFault); 8] = [
 
 pub async fn run(sim: &Sim) {
     sim.heal_everything();
-    sim.rescue_new_sites().await;
+    sim.rescue_sites().await;
     let mut sites = sim.world().sites();
     for &site in &sites {
         let restored = async || match sim.status_of(site).await? {
@@ -44,9 +44,9 @@ pub async fn run(sim: &Sim) {
     if choice == CUT_OFF {
         sim.comes_true(STEADY, has_caught_up_with_the_bar).await;
     }
-    // A node with an empty disk counts towards no majority until it has stored a cut.
-    let counts = sim.comes_true(STEADY, |world| world.has_a_cut_on_every_disk(site)).await;
-    assert!(counts, "progress: a disk of {site:?} has no cut");
+    // A node with an empty disk counts towards no majority until a cut that it has stored is published.
+    let counts = sim.comes_true(STEADY, |world| world.has_admitted_every_disk(site)).await;
+    assert!(counts, "progress: a disk of {site:?} does not count");
     let victim = sim.any_node_of(site);
     let rest: Vec<_> = sim.world().nodes_of(site).into_iter().filter(|&node| node != victim).collect();
     let Some(fault) = strike(sim, choice, victim, &rest, &mut sites) else { return };

@@ -250,6 +250,7 @@ async fn restore_site(stage: &Stage, site: SiteId, lasting: Duration) {
     };
     if sim.comes_true(ms(1000), can_lose).await {
         let apart = sim.world().isolate(site);
+        disks.iter().for_each(|disk| sim.world().note_backup(site, disk));
         sim.world().oracle.site_restored(site);
         nodes.iter().zip(disks).for_each(|(&node, disk)| sim.world().replace_disk(node, Some(disk)));
         nodes.iter().for_each(|&node| sim.world().start(node));

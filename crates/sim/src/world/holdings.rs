@@ -35,6 +35,29 @@ impl World {
         disks.any(|disk| !disk.on_trial && disk.cut().is_some()) || !self.would_revive(older)
     }
 
+    /// Notes which batches of a disk that its whole site is about to get back were never sealed there.
+    pub(crate) fn note_backup(&mut self, site: SiteId, disk: &Disk) {
+        let unsealed = disk.sound().filter(|&(lane, start)| !self.oracle.is_stored(site, lane, start));
+        self.only_backed_up.extend(unsealed);
+    }
+
+    /// Whether such a batch is on a disk that is yet to be judged.
+    pub(crate) fn has_a_backup_on_trial(&self) -> bool {
+        let mut on_trial =
+            self.nodes().into_iter().map(|node| &self.hosts[&node].disk).filter(|it| it.on_trial);
+        on_trial.any(|disk| self.only_backed_up.iter().any(|&place| disk.has_sound(place)))
+    }
+
+    /// Those of them that the site has published, and every disk has then given up.
+    pub(crate) fn backups_given_up(&self, site: SiteId) -> Vec<(LaneId, Offset)> {
+        let nodes = self.nodes();
+        let cuts = self.nodes_of(site).into_iter().filter_map(|node| self.node(node)?.published());
+        let published = cuts.flat_map(|cut| self.oracle.batches_of(cut));
+        published
+            .filter(|&it| self.only_backed_up.contains(&it) && self.holders(&nodes, it).count() == 0)
+            .collect()
+    }
+
     /// The clients that the policy on some node's disk has revoked.
     pub(crate) fn revoked_anywhere(&self) -> BTreeSet<String> {
         let subjects =
@@ -99,8 +122,9 @@ impl World {
         self.nodes_of(node.site).into_iter().all(has_cut) && self.can_spare(&[node])
     }
 
-    pub fn has_a_cut_on_every_disk(&self, site: SiteId) -> bool {
-        self.nodes_of(site).iter().all(|node| self.hosts[node].disk.cut().is_some())
+    pub fn has_admitted_every_disk(&self, site: SiteId) -> bool {
+        let has_a_say = |node| self.node(node).is_some_and(|it| it.has_a_say());
+        self.nodes_of(site).into_iter().all(|node| self.hosts[&node].disk.cut().is_some() && has_a_say(node))
     }
 
     /// A batch of the site's published cut that has too few sound copies on the site's machines.

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use plait_model::{NodeId, SiteId, Topology};
+use plait_model::{LaneId, NodeId, Offset, SiteId, Topology};
 use plait_protocol::Now;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
@@ -49,6 +49,8 @@ pub struct World {
     pub retention: Duration,
     /// The sites that the cluster began with.
     first_sites: Vec<SiteId>,
+    /// The batches that a restored site has from its backup alone.
+    only_backed_up: Vec<(LaneId, Offset)>,
     hosts: BTreeMap<NodeId, Host>,
     net: Net,
     isolation: Isolation,
@@ -72,6 +74,7 @@ impl World {
             topology: topology.clone(),
             retention,
             first_sites: topology.sites.iter().map(|site| site.id).collect(),
+            only_backed_up: Vec::new(),
             hosts: BTreeMap::new(),
             net: Net::default(),
             isolation: Isolation::default(),

@@ -98,6 +98,10 @@ impl Voter {
         self.served.is_some()
     }
 
+    pub fn has_data(&self) -> bool {
+        self.had_data || self.counts()
+    }
+
     pub fn cutter(&self) -> Option<NodeId> {
         self.followed.as_ref().map(|followed| followed.cutter)
     }
@@ -232,7 +236,7 @@ impl Voter {
             round,
             witness: self.witness,
             counts: self.counts(),
-            has_data: self.had_data || self.counts(),
+            has_data: self.has_data(),
             want: self.want(),
             wants_outlook: cx.lookout.is_wanted(cx.now),
             known: (!cutter_has_it).then(|| cx.cuts.known.clone()),
