@@ -330,3 +330,19 @@ fn two_sites_carry_on_when_their_cutters_cannot_reach_each_other() {
         });
     }
 }
+
+/// The keeper is also the cutter, so to it and to the node beside it the only other machine seems down.
+#[test]
+fn a_keeper_that_cannot_reach_the_only_other_machine_leaves_its_lanes_to_one_that_can() {
+    case(&[Shape { nodes_per_machine: 2, ..Shape::of(4) }, THREE], async |sim| {
+        sim.drain(node(0, 1)).await;
+        sim.set_state(node(0, 1), MemberState::Removed).await;
+        sim.world().cut(&[node(0, 0)], &[node(0, 3)]);
+        sim.sleep(SOON).await;
+        for number in 0..3 {
+            let client = open(sim, node(1, number)).await;
+            client.put("f", "data").await.unwrap();
+            client.flush(AGES).await.unwrap();
+        }
+    });
+}

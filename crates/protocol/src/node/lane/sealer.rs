@@ -128,6 +128,14 @@ impl Sealer {
         self.spans.retain(|span| span.range.end > offset);
     }
 
+    /// Whether the fault may lie on the way from this node: its partner is fit, or it hears only its own machine.
+    fn another_may_do_better(&self, cx: &Context) -> bool {
+        let is_fit = |node| cx.directory.is_up(node) && cx.directory.standing(node) == Standing::Fit;
+        self.partner.is_some_and(is_fit)
+            || (!cx.partners(self.lane).into_iter().any(|node| cx.directory.is_up(node))
+                && cx.ring(0).any(|(node, _)| node != cx.me && is_fit(node)))
+    }
+
     /// Moves on from a partner that stalls, and writes again what found no room.
     pub fn tick(&mut self, cx: &mut Context) {
         if !self.spans.is_empty() && self.rewrite.due(cx.now, ms(200)) {
@@ -138,8 +146,7 @@ impl Sealer {
         }
         let Some(span) = self.spans.iter().find(|span| !span.copied) else { return };
         let Some(synced) = span.synced_here else { return };
-        let is_fit = |partner| cx.directory.is_up(partner) && cx.directory.standing(partner) == Standing::Fit;
-        if cx.now > synced + SLOW_AFTER && self.lane.author() != cx.me && self.partner.is_some_and(is_fit) {
+        if cx.now > synced + SLOW_AFTER && self.lane.author() != cx.me && self.another_may_do_better(cx) {
             cx.disk.note_stall(cx.now);
         }
         let patience = match self.partner {
