@@ -8,7 +8,7 @@ use crate::{Crash, Shape, ms};
 
 pub async fn run(stage: &Stage) {
     let sim = &stage.sim;
-    let odds = sim.pick(&[1, 1000, 1000]);
+    let odds = if stage.emphasis.losses { 1 } else { sim.pick(&[1, 1000, 1000]) };
     sim.sleep(ms(sim.random(500..3000))).await;
     while stage.is_on() && sim.one_in(odds) {
         let node = stage.victim(None);
@@ -23,7 +23,8 @@ async fn change_cluster(stage: &Stage, node: NodeId) {
     let sites = sim.world().sites();
     let sites_ever = sim.world().topology.sites.len();
     let dispensable = sim.world().can_do_without(node);
-    match sim.random(0..7) {
+    let choice = if stage.emphasis.losses && sim.one_in(2) { 4 } else { sim.random(0..7) };
+    match choice {
         0 => {
             count("node added");
             sim.add_node(node.site).await;

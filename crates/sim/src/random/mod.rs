@@ -2,6 +2,7 @@
 
 mod backlog;
 mod changes;
+mod emphasis;
 mod lasting;
 mod nemesis;
 mod policy;
@@ -14,10 +15,12 @@ use std::rc::Rc;
 use futures::future::{join_all, join4};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
+pub use self::emphasis::EMPHATIC;
+use self::emphasis::Emphasis;
 use self::stage::Stage;
 use crate::{Record, Shape, Sim, Trace, ms};
 
-fn shapes(seed: u64) -> Vec<Shape> {
+fn shapes(seed: u64, emphasis: Emphasis) -> Vec<Shape> {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(!seed);
     let large = rng.random_ratio(1, 40);
     let sites =
@@ -32,7 +35,7 @@ fn shapes(seed: u64) -> Vec<Shape> {
             nodes,
             nodes_per_machine: if nodes > 2 && rng.random_ratio(1, 5) { 2 } else { 1 },
             shards: rng.random_range(1..=3),
-            cap_mbit: if seed.is_multiple_of(3) { 8 } else { 0 },
+            cap_mbit: if seed.is_multiple_of(3) && !emphasis.large_renames { 8 } else { 0 },
             remote_copies: if rng.random_ratio(1, 4) { 1 } else { 2 },
             retention: ms([200, 200, 200, 500, 1500][seed as usize % 5]),
         }
@@ -52,13 +55,14 @@ fn load_nodes(sim: &Sim) {
 /// # Panics
 /// When a promise is broken.
 pub fn run(seed: u64, trace: Trace) -> Record {
-    let shapes = shapes(seed);
+    let emphasis = Emphasis::of(seed);
+    let shapes = shapes(seed, emphasis);
     Sim::run(seed, &shapes.clone(), trace, async move |sim| {
-        sim.world().note(format_args!("seed {seed}: {shapes:?}"));
+        sim.world().note(format_args!("seed {seed}: {shapes:?}, {emphasis:?}"));
         if seed % 7 == 3 {
             load_nodes(&sim);
         }
-        let stage = Rc::new(Stage::new(&sim, seed % 4 == 1));
+        let stage = Rc::new(Stage::new(&sim, seed % 4 == 1, emphasis));
         let actors = (0..sim.random(3..=7)).map(|_| workload::act(stage.clone()));
         join4(join_all(actors), nemesis::run(&stage), backlog::run(&stage), policy::run(&stage)).await;
         if stage.guarded {

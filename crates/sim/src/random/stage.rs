@@ -10,6 +10,7 @@ use plait_model::{NodeId, SiteId, View};
 use plait_protocol::Now;
 use plait_protocol::node::Principal;
 
+use super::emphasis::Emphasis;
 use crate::{Client, Conditions, Handoff, Sim, ms, users};
 
 /// How long after its last fault a site may still fail a call.
@@ -17,6 +18,7 @@ const RECOVERY: Duration = ms(5000);
 
 pub struct Stage {
     pub sim: Sim,
+    pub emphasis: Emphasis,
     /// No new call or fault starts after this.
     pub end: Now,
     pub longest_fault: Duration,
@@ -45,23 +47,25 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub fn new(sim: &Sim, guarded: bool) -> Self {
+    pub fn new(sim: &Sim, guarded: bool, emphasis: Emphasis) -> Self {
         let (clients, tokens, views, troubles, words, ambushes) = Default::default();
         let (sync, index) = (Duration::from_micros(sim.pick(&[700, 700, 5000, 30_000])), sim.a_while(ms(10)));
-        let (usual, heavy) = (Conditions { sync, index, ..Conditions::default() }, sim.one_in(8));
+        let usual = Conditions { sync, index, ..Conditions::default() };
+        let heavy = sim.one_in(8) || emphasis.large_renames;
         let nodes = sim.world().nodes();
         nodes.into_iter().for_each(|node| sim.world().change(node, |conditions| *conditions = usual));
-        let stretch = if sim.one_in(16) { 4 } else { 1 };
+        let stretch = if sim.one_in(16) || emphasis.long { 4 } else { 1 };
         let (end, think) =
             (ms(sim.random(2500..6000)) * stretch, ms(sim.pick(&[150, 400, 400, 1000])) * stretch);
         let longest_fault = ms(4000) * stretch;
         Self {
             sim: sim.clone(),
+            emphasis,
             end,
             longest_fault,
             think,
             heavy,
-            early: sim.one_in(3),
+            early: sim.one_in(3) || emphasis.early,
             guarded,
             revoked: Cell::default(),
             usual,

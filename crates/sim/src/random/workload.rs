@@ -174,7 +174,9 @@ impl Actor {
         let Self { stage, client } = self;
         let (sim, reader) = (&stage.sim, client.session.latest());
         let patience = sim.a_while(ms(3000));
-        if sim.one_in(10) {
+        if stage.emphasis.large_renames && sim.one_in(8) {
+            return self.large_rename().await;
+        } else if sim.one_in(10) || (stage.emphasis.retention && sim.one_in(3)) {
             return retention::call(stage, client, &self.file(), &self.file()).await;
         }
         match sim.random(0..100) {

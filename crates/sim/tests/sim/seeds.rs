@@ -19,6 +19,11 @@ fn second_hundred() {
     pass(100..200);
 }
 
+#[test]
+fn twenty_with_an_emphasis() {
+    pass(random::EMPHATIC..random::EMPHATIC + 20);
+}
+
 /// A rename after one that is declared lost; a flush repeated while the other site loses its copies.
 #[test]
 fn seeds_with_rare_schedules() {

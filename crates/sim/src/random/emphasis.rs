@@ -1,0 +1,27 @@
+//! High seeds make some rare things common, so that they meet each other.
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+/// The first seed that has an emphasis.
+pub const EMPHATIC: u64 = 1_000_000_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Emphasis {
+    /// One call in eight is a rename of several chunks. That is more than a capped link can carry.
+    pub large_renames: bool,
+    /// The operator is busy, and most runs lose a site.
+    pub losses: bool,
+    /// Four calls in ten reach back towards the floor.
+    pub retention: bool,
+    pub early: bool,
+    pub long: bool,
+}
+
+impl Emphasis {
+    pub fn of(seed: u64) -> Self {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(32));
+        let [large_renames, losses, retention, early, long] =
+            [0.5, 0.7, 0.5, 0.3, 0.25].map(|share| seed >= EMPHATIC && rng.random_bool(share));
+        Self { large_renames, losses, retention, early, long }
+    }
+}
