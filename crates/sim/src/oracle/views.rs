@@ -10,9 +10,11 @@ use super::history::{Op, OpSet};
 use super::{Oracle, Sight};
 
 impl Oracle {
-    /// A session's cut may leave out lanes, and then its name says which cut it is.
+    /// A session's cut may leave out lanes, and then the last of its names says which cut it is.
     pub(super) fn unabridged(&self, view: &View) -> View {
-        let named = view.cut.terms.iter().find_map(|(&term, &round)| self.cuts.get(&CutName { term, round }));
+        let names = view.cut.terms.iter().map(|(&term, &round)| CutName { term, round });
+        let is_last = |cut: &&Arc<Cut>| names.clone().all(|name| cut.covers_name(name));
+        let named = names.clone().filter_map(|name| self.cuts.get(&name)).find(is_last);
         let cut = named.filter(|_| view.cut.retired != 0).unwrap_or(&view.cut);
         let agrees = view.cut.lanes.iter().all(|(lane, reach)| cut.lanes.get(lane) == Some(reach));
         assert!(agrees, "same bytes: {view:?} is not short for {cut:?}");
