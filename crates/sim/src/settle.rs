@@ -110,9 +110,15 @@ impl Sim {
         let readers = try_join_all(sites.iter().map(open)).await.map_err(|error| error.to_string())?;
         let views: Vec<_> = readers.iter().filter_map(|reader| reader.view().cloned()).collect();
         self.world().oracle.unconverged(&views).map_or(Ok(()), Err)?;
-        let read_all = readers.iter().map(async |reader| {
+        let read_all = readers.iter().zip(&views).map(async |(reader, view)| {
             let files = reader.list("", true)?.collect().await?;
-            match reader.get_many(files.iter().map(|file| &file.path)).await {
+            let paths = files.iter().map(|file| &file.path);
+            let mut result = reader.get_many(paths.clone()).await;
+            let is_kept = |path: &&_| !self.world().oracle.may_have_freed(view, path);
+            if matches!(result, Err(Error::Unavailable(_))) && !paths.clone().all(|path| is_kept(&path)) {
+                result = reader.get_many(paths.filter(is_kept).collect::<Vec<_>>()).await;
+            }
+            match result {
                 Err(Error::Lost(_)) if !self.world().topology.lost.is_empty() => Ok(()),
                 result => result.map(drop),
             }

@@ -191,6 +191,16 @@ impl Oracle {
         !self.is_writer(path, *op, was_shown)
     }
 
+    /// Whether `view` shows a record of `path` only because what superseded it below a floor is declared lost.
+    pub fn may_have_freed(&self, view: &View, path: &Path) -> bool {
+        let shown = self.shown(view);
+        let is_passed = |at| self.floors.verdicts.iter().any(|verdict| verdict.retained.floor.contains(at));
+        let was_shown = |op: OpId| {
+            shown.has(op) || self.history.ops[op].attempts.iter().any(|it| it.lost && is_passed(it.last))
+        };
+        self.files.state_at(path, &shown).writers().any(|op| !self.is_writer(path, op, was_shown))
+    }
+
     pub fn node_was_asked(&mut self, node: NodeId, conn: ConnId, request: &Request) {
         let Request::Call { id, call: Call::Read { at, read }, .. } = request else { return };
         let view = match (at, read) {
