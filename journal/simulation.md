@@ -78,3 +78,22 @@ The oracle used to waive freshness for a whole site after one older disk. The pr
 starts does not count, and the cutter waits 3 s for all nodes before it takes such a node's word. What remains cannot be
 mended. With three nodes, let A and B store a cut, B die, and A go back to before it. C then sees exactly what it would if
 both had crashed before that cut and A had restarted, and there it must go on. The excuse is now that case alone.
+
+## Seeds with an emphasis
+
+One seed in 97,000 failed "same bytes" for a file of a large rename, and did not replay. With one call in eight a large
+rename and most runs losing a site, two of 3,000 seeds failed in the same way. About 70,000 such skewed seeds then found the
+rest of this table, none of which a further 100,000 plain seeds had shown. So seeds from 1,000,000,000 on are skewed, and the lower ones keep their traces.
+
+| Failure | Cause | Outcome |
+| --- | --- | --- |
+| same bytes | Only the first batch of a rename was declared lost. The product showed none of it, and the oracle looked only at the last batch. | The oracle follows each record, and "atomic" lost its excuse for such sites. A file's two edits now share a batch. |
+| freed | A keeper sealed a destroyed site's snapshot from memory, after the floor had passed its files. | A product bug: see [the floor](floor.md#batches-in-a-keepers-memory). |
+| progress | A restored site had learned a horizon from a site that was then destroyed. No status listed the gap. | The status lists the horizon as it does the bar. |
+| progress | A new site's bar had a whole rename, the site only its start, and the end was declared lost. It held that log back for good, served no reads and said "caught up". | It shows what is left. Adopting the bar as a cut was rejected, since a bar need not be closed. |
+| watch | `Watch::reached` named the last cut while the events were already part of the way to the next. | It names none there. |
+| available | Sessions that had outlived their site's disks read while it was cut off again. | A documented limit. The excuse ends with the session's first view. |
+| same bytes | A short cut had two terms, and the oracle took it for the cut of the older. | The oracle was wrong. |
+| progress | A gap was listed 10 s after its lane's last growth, when the operator had finished. A declared loss bared freed bytes. | The operator keeps looking, and the last read leaves out those files. |
+
+With that many large renames a link of 8 Mbit/s does not drain within 20 s, so those seeds have no cap.
