@@ -26,7 +26,7 @@ COPIES = 6
 # Each size's mean bytes, the share of the disk's limit that it must reach, and the rates among which its
 # fresh rate is sought.
 SIZES = {
-    "4k": (4096, 0.5, [9_000, 12_000, 15_000, 18_000, 19_000, 20_000, 22_000]),
+    "4k": (4096, 0.5, [9_000, 14_000, 16_000, 18_000, 19_000, 20_000, 22_000]),
     "mixed": (22_160, 0.6, [1_800, 2_400, 3_000, 3_400, 3_700, 4_000, 4_400]),
 }
 

@@ -39,8 +39,12 @@ it needs libclang and 37 CPU-minutes. Packs of 0.5 to 2 KiB, blocks of 2 or 4 Ki
 lsm-tree's reader caches every block that it meets, so listing 1, 3 and 10 million files grew a node by 32, 93 and 126 MiB. We read
 its blocks ourselves, and cache only filters and block indexes, in 32 MiB instead of 160. A listing now adds nothing. A look-up at a
 million files went from 5.6 to 6.7 µs in one pair of runs, and at 10 million it stayed within the noise. A site's look-up p99 at 100
-million files against 10 million went from 1.6-2.8x to 0.94-1.10x. The old runs were on a disk and not profiled, so the cache may not
-be the whole cause.
+million files against 10 million was then 0.94-1.10x, but on a disk it is still 1.6-2.4x, against 1.6-2.8x before.
+
+The lanes of 100 million tiny files outgrow the 1/32 of memory that fresh writes may keep in the page cache, so we tried 1/8. No look-up
+then read the disk, and the ratio was 1.41x, 3.52x and 1.44x. Merges were writing 2.5 to 3.9 GB during each 5 s of look-ups; once they had
+ended it was 1.13x, 1.27x and 1.28x. The larger share does not end the misses and would only move the size at which reads reach the disk,
+so it was not kept.
 
 Feeds of up to 2 KiB are applied without waking the replica's thread. With that, the hand-off at 3,000 writes a second took 1,392 to 1,431 µs of
 server CPU for each, against 1,472 to 1,594. Background threads first had a niceness of 10. On a machine with four busy threads

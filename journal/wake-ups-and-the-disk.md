@@ -106,3 +106,18 @@ With replicas slowed artificially and 4.5 million tiny files offered flat out, o
 | queued bytes times the measured cost of a byte (chosen) | 1.2 s | 33 |
 
 The median node decides, so one slow shard stalls nobody; its backlog is bounded by nothing but its stand-in.
+
+## Shorter time-outs after a fault
+
+The goals are gaps of 300 ms in acknowledgements and 1 s in visibility. We tried a session that waits 100 ms for a pong instead of
+200, a node that counts as down after 240 ms instead of 400, and a puller that leaves another site's silent node after 0.5 s instead of 1.
+
+| At 12,600 writes a second | Longest gap in acknowledgements, ms | In visibility, ms |
+| --- | --- | --- |
+| a node dies | 142 · 144 · 160 | 1,015 · 1,074 · 1,052 |
+| a node pauses | 280 · 277 · 276 | 999 · 1,062 · 1,032 |
+
+That meets one goal and not the other, and a busy machine would take more live nodes for dead. It was not kept. A trace with the usual
+time-outs showed why visibility is hard to move: the late writes are those of other sites' lanes that the dead node kept. Their new keeper
+asked for them after 0.43 s, and had its first bytes 0.47 to 0.6 s later, which is three to four round trips of 150 ms. Keeping connections
+to those authors open beforehand might save two of them, and was not tried.
