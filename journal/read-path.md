@@ -99,6 +99,15 @@ We kept the row in bold, as two rules. Each read pays for 0.15 ms of polling, an
 would charge that to every short burst. A node that polls on a machine over 75% busy keeps to two spare threads. Writes
 alone never set that off, and nor does a machine that other work has filled.
 
+Then the two commits ran in turn on a quiet host, over 250,000 files for 5 s, built without link-time optimisation.
+
+| Commit | Generator threads | Thousand gets a second | p99, ms | Server CPU, µs | Generator CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| before (5eef24c) | 8, the default | 196 · 209 · 207 | 3.6 · 3.5 · 3.3 | 108 · 103 · 104 | 37 · 35 · 35 |
+| | 10 | 216 · 215 · 210 | 4.2 · 4.2 · 4.7 | 98 · 97 · 101 | 39 · 38 · 38 |
+| after (524e78d) | 8 | 258 · 252 · 258 | 1.8 · 1.9 · 1.7 | 71 · 74 · 71 | 31 · 31 · 31 |
+| | 10 | 252 · 251 · 275 | 2.0 · 2.0 · 1.7 | 72 · 73 · 66 | 37 · 37 · 34 |
+
 The rest was measured on a busy machine, by CPU time and shares of the profile.
 
 | Tried | Result |
@@ -108,3 +117,8 @@ The rest was measured on a busy machine, by CPU time and shares of the profile.
 | One read buffer for each thread, instead of one for each read | the allocator's share stayed at 9% |
 | `send` instead of `writev` | saves 1.7% of the generator and 1% of the nodes; not kept |
 | 500,000 files against 62,500 | the index is 17% of the nodes' profile against 14%, and filters 2%, so its 32 MiB cache is not the limit |
+
+## What limits it now
+The generator's eight threads are full, and with ten they and the nodes' 18 take 28 of the 32 cores. Both profiles are flat.
+The kernel is 43 to 45% of each, mostly loopback TCP: sending alone is a third of the generator and a fifth of the nodes.
+Ten times SeaweedFS would need about half of today's CPU for each get on both sides.
