@@ -23,7 +23,7 @@ const AT_ONCE: usize = 4;
 /// The cutter orders again what is still needed, so a copy that finds no source is simply dropped.
 const STALLED_AFTER: Duration = ms(5000);
 /// The wait at which a copy's window holds steady. On a slow disk or a long link it is as long as the
-/// quickest run, or twice that at a site where nothing has been written lately.
+/// quickest run. It is four times that at a site where nothing has been written lately.
 const WAIT: Duration = ms(10);
 const LATELY: Duration = ms(1000);
 const LEAST_AHEAD: u64 = 128 << 10;
@@ -61,7 +61,7 @@ impl Copying {
     fn synced(&mut self, now: Now, done: Offset, is_quiet: bool) {
         let Self { progress, transit, draining, .. } = self;
         transit.ended(now, done);
-        let limit = WAIT.max(transit.quickest() * if is_quiet { 2 } else { 1 });
+        let limit = WAIT.max(transit.quickest()) * if is_quiet { 4 } else { 1 };
         let gain = gain(transit.wait(now), limit).clamp(0.5, 2.0);
         let change =
             (gain - 1.0) * done.saturating_sub(progress.done.max(*draining)).min(progress.ahead) as f64;
