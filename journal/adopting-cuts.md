@@ -53,3 +53,10 @@ high, counts only logs that a reachable site's cut would release, and lapses whe
 - **The first two tests of the chain** passed without adoption. One round resolves any number of logs that have one need each.
 
 Random seeds never hold back that many logs. With both limits at zero and shorter waits, 6,000 of them passed.
+
+## The hour again
+
+Seed 270111 then passed its hour, at load averages of 70 to 100 on 32 cores. A wiped site was whole after 7 s at first, 26 s at minute 23,
+57 s at minute 43 and 110 s at minute 56, against a limit of 120 s. A history of 7 minutes at 2.5 times the rate, with no writers left,
+took 12 s and had a flat profile. What the late wipes spend their time on is not known. A short profile of one node at the end of the
+hour had 77% in the scan for freeing.
