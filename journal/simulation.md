@@ -97,3 +97,14 @@ rest of this table, none of which a further 100,000 plain seeds had shown. So se
 | progress | A gap was listed 10 s after its lane's last growth, when the operator had finished. A declared loss bared freed bytes. | The operator keeps looking, and the last read leaves out those files. |
 
 With that many large renames a link of 8 Mbit/s does not drain within 20 s, so those seeds have no cap.
+
+## Stalls and excuses in later runs
+
+| Seeds | Cause | Outcome |
+| --- | --- | --- |
+| 42903, 47367, 24980 | A restored site's node disowned a batch while it was writing it, and held it again after the sync. Reading that code showed that such a batch could also escape judgement, and a script made another site show a rename of freed data. | The ledger keeps it disowned, and the inquest waits for the write. |
+| 90556, 30896 | With the link between two cutters down, one heard the other through a third node, and so kept sending straight to it. | A digest says whether its sender hears the receiver. Mending digests alone would have stopped revocations, which went round only while a site seemed unreachable. |
+| 400313, with an emphasis | A keeper that was also the cutter took the only other machine for down, and so never counted as stalled. | It does if a fit node shares its machine. |
+| 9613 and eight more | A site that was restored whole and cut off welcomed a revoked client. Nothing tells it from one that lost power in a partition. | A stated limit, with scripts for what it must still do. |
+| 35746, 56215 | A lasting fault struck between an emptied node's first stored cut and its publication. | The simulation waits for that too. |
+| 75425 | A restored site listed an unsealed rename of its backup as missing, as the limits say. | The simulated operator declares just such batches lost. |
