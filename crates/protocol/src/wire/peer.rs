@@ -202,6 +202,8 @@ pub enum Unanswered {
     UnknownCut,
     /// Ask another replica.
     Unable,
+    /// The replica works, but has many pages to make. Ask again.
+    Busy,
 }
 
 /// Each pair of nodes has a connection for each, so that small messages never queue behind large ones.

@@ -44,6 +44,8 @@ fn topology() -> Topology {
 struct Disk {
     batches: BTreeMap<(LaneId, Offset), Batch>,
     replicas: BTreeMap<ShardId, Replica>,
+    /// The index's answers, each with when it is ready.
+    answers: VecDeque<(Now, Input)>,
 }
 
 impl Disk {
@@ -102,6 +104,8 @@ pub struct Cluster {
     pub now: Now,
     /// The size of the largest message between nodes since this was last cleared.
     pub largest_message: usize,
+    /// How long a node's index takes for each query. It answers one at a time.
+    pub answer_time: Duration,
     nodes: Vec<(Node, Disk)>,
     inputs: VecDeque<(usize, Input)>,
     /// Each connection's node, and the replies that wait for its client.
@@ -128,7 +132,14 @@ impl Cluster {
             (Node::new(setup, Clocks { now: Now::ZERO, wall: EPOCH }), Disk::default())
         };
         let nodes = (0..NODES).map(node).collect();
-        Self { now: Now::ZERO, largest_message: 0, nodes, inputs: VecDeque::new(), conns: Vec::new() }
+        Self {
+            now: Now::ZERO,
+            largest_message: 0,
+            answer_time: Duration::ZERO,
+            nodes,
+            inputs: VecDeque::new(),
+            conns: Vec::new(),
+        }
     }
 
     pub fn connect(&mut self, node: usize) -> ConnId {
@@ -167,12 +178,17 @@ impl Cluster {
                 self.nodes[node].0.advance(clocks);
                 let outputs: Vec<_> = self.nodes[node].0.outputs().collect();
                 outputs.into_iter().for_each(|output| self.carry_out(node, output));
+                while let Some((_, answer)) = self.nodes[node].1.answers.pop_front_if(|it| it.0 <= self.now) {
+                    self.inputs.push_back((node, answer));
+                }
             }
             if self.inputs.is_empty() {
                 if self.now == until {
                     return;
                 }
-                self.now = self.nodes.iter().map(|(node, _)| node.wake_at()).fold(until, Now::min);
+                let answers = self.nodes.iter().filter_map(|(_, disk)| Some(disk.answers.front()?.0));
+                self.now =
+                    self.nodes.iter().map(|(node, _)| node.wake_at()).chain(answers).fold(until, Now::min);
             }
         }
     }
@@ -189,6 +205,11 @@ impl Cluster {
             }
             Output::Reply(conn, reply) => self.conns[conn as usize].1.push(reply),
             Output::Disk(job) => self.inputs.extend(disk.work(job).map(|it| (node, Input::Disk(it)))),
+            Output::Index(shard, job @ IndexJob::Answer { .. }) => {
+                let ready = disk.answers.back().map_or(self.now, |last| last.0) + self.answer_time;
+                let answer = disk.index(shard, job).map(|it| (ready, Input::Index(shard, it)));
+                disk.answers.extend(answer);
+            }
             Output::Index(shard, job) => {
                 self.inputs.extend(disk.index(shard, job).map(|it| (node, Input::Index(shard, it))));
             }

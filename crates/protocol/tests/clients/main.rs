@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use plait_model::access::{Policy, SessionKey, Subject};
 use plait_model::disk::Recovered;
+use plait_model::query::Detail;
 use plait_model::{Change, Deps, LaneId, Path, Position, Time};
 use plait_protocol::Error;
 use plait_protocol::node::ConnId;
@@ -135,5 +136,25 @@ fn a_node_with_an_empty_disk_learns_of_revocations_before_it_answers() {
         cluster.run_for(MOMENT);
         let replies = cluster.replies(conn);
         assert!(matches!(replies[..], [Reply::Rejected(Error::Denied(_))]), "{replies:?}");
+    }
+}
+
+#[test]
+fn more_listings_than_the_index_can_serve_in_a_nodes_patience_are_all_answered() {
+    let mut cluster = Cluster::start();
+    let conns: Vec<_> = (0..1000).map(|_| greet(&mut cluster)).collect();
+    cluster.run_for(10 * MOMENT);
+    cluster.answer_time = Duration::from_millis(20);
+    for &conn in &conns {
+        let dir = Path::dir(format!("d{conn}")).unwrap();
+        let read = Read::List { dir, recursive: true, after: None, limit: 100, detail: Detail::Stat };
+        let call = Call::Read { at: At::Latest, read };
+        cluster.send(conn, Request::Call { id: 1, basis: Basis::default(), call });
+        cluster.run_for(Duration::from_millis(1));
+    }
+    cluster.run_for(Duration::from_secs(60));
+    for conn in conns {
+        let replies = cluster.replies(conn);
+        assert!(matches!(replies.last(), Some(Reply::Done { result: Ok(_), .. })), "{replies:?}");
     }
 }

@@ -89,6 +89,8 @@ pub struct Asker {
     unsent: BTreeMap<ShardId, Vec<Question>>,
     sent: BTreeMap<RequestId, Question>,
     shunned: Shunned,
+    /// When a replica last said that it was busy.
+    pub put_off_at: Now,
 }
 
 impl Asker {
@@ -136,6 +138,9 @@ impl Asker {
         answers: Result<Vec<Answer>, Unanswered>,
     ) -> Vec<(Tag, Answer)> {
         let Some(question) = self.sent.get_mut(&id) else { return Vec::new() };
+        if matches!(answers, Err(Unanswered::Busy)) {
+            self.put_off_at = cx.now;
+        }
         match answers {
             Ok(answers) if answers.len() == question.tags.len() => {
                 let mut all: Vec<_> =

@@ -298,8 +298,10 @@ impl Reads {
         self.leave_old_layout(cx);
         let (now, stale) = (cx.now, voter.is_stale(cx));
         let patience = if stale { GIVE_UP_IF_STALE } else { GIVE_UP_AFTER };
+        // Another node would meet the same busy replicas, and lose the answers that have come.
+        let gives_up = stale || now > self.asker.put_off_at + patience;
         while let Some((&id, _)) =
-            self.running.first_key_value().filter(|(_, reading)| now > reading.since + patience)
+            self.running.first_key_value().filter(|(_, reading)| gives_up && now > reading.since + patience)
         {
             let lacking = if self.fetcher.cancel(id).is_some() {
                 "holds the file's bytes"

@@ -120,7 +120,7 @@ impl Shards {
         match (outcome, self.slots.get_mut(&shard)) {
             (IndexOutcome::Answered { asker: (node, id), answers }, slot) => {
                 if let Some(Slot::Open(replica)) = slot {
-                    replica.answering.remove(&(node, id));
+                    replica.answered((node, id));
                 }
                 let answers = answers.ok_or(Unanswered::Unable);
                 cx.send(node, Message::Answered { id, answers });

@@ -21,6 +21,9 @@ const MOST_QUEUED: usize = 64 << 20;
 /// Feeds kept for each lane while a gap before them is filled.
 const MOST_EARLY: usize = 32;
 const MOST_PARKED: usize = 16 << 10;
+/// Further questions for pages are refused. In a long queue they would hold up look-ups, and be answered
+/// only after their askers had given up.
+const MOST_PAGING: usize = 128;
 const SCANS_AT_ONCE: usize = 8;
 /// A replica further behind the site's cut than this is not ready.
 const READY_LAG: Duration = ms(2000);
@@ -57,7 +60,9 @@ pub struct Replica {
     gaps: BTreeMap<LaneId, Gap>,
     parked: Vec<Parked>,
     /// The queries being answered. One that takes long is sent again meanwhile.
-    pub answering: BTreeSet<(NodeId, RequestId)>,
+    answering: BTreeSet<(NodeId, RequestId)>,
+    /// Those of them that want pages.
+    paging: BTreeSet<(NodeId, RequestId)>,
     /// The last named cut found to be applied.
     covered: Option<CutName>,
     /// The cut that it is catching up with, and since when.
@@ -77,6 +82,7 @@ impl Replica {
             gaps: BTreeMap::new(),
             parked: Vec::new(),
             answering: BTreeSet::new(),
+            paging: BTreeSet::new(),
             covered: None,
             goal: (None, now),
         }
@@ -172,11 +178,20 @@ impl Replica {
         }
         let Parked { asker, name, view, since, asks, .. } = query;
         self.covered = name.or(self.covered);
-        if self.answering.insert(asker) {
+        let pages = !asks.iter().all(|ask| ask.query.is_look_up());
+        if pages && self.paging.len() >= MOST_PAGING {
+            cx.send(asker.0, Message::Answered { id: asker.1, answers: Err(Unanswered::Busy) });
+        } else if self.answering.insert(asker) {
+            self.paging.extend(pages.then_some(asker));
             let job = IndexJob::Answer { asker, view, since, topology: cx.topology.clone(), asks };
             cx.outputs.push(Output::Index(self.shard, job));
         }
         None
+    }
+
+    pub fn answered(&mut self, asker: (NodeId, RequestId)) {
+        self.answering.remove(&asker);
+        self.paging.remove(&asker);
     }
 
     pub fn query(&mut self, cx: &mut Context, query: Parked) {
