@@ -72,3 +72,13 @@ compared. It now compares the whole order key, and the seed passes.
 The first hour-long run stopped injecting faults after 37 minutes: each added node takes a number for good, and
 the dev WAN has routes for eight spare ones a site. The nemesis now skips adding and removing nodes at a site that
 has used them up.
+
+## Progress while a fault lasts
+
+Progress was required only after a fault had ended, so a cluster that stood still until a node or a link came back would
+have passed. One option was a limit on the gaps in the records. But most faults last under 4 s, and a limit that short fails on
+a busy machine. Instead a fault of 2 s or more now stays until a hand-off works, with the same 120 s as a recovery. In an hour
+with 96 such faults the hand-off took 0.5 s (median) and 11 s (worst). The slow ones all had a node split from its own site.
+
+As a control, `cut-link` was made to cut off the whole site, and all three sites broke the rule. A first control, the
+simulation's planted bug `wait-for-every-replica`, passed three pauses of a node, so that bug is left to the simulation.
