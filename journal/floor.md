@@ -97,3 +97,23 @@ gave up a rename that it had acknowledged while its inquest was still reading.
 | count no copy on a node in doubt | a site that cannot become sure could confirm no flush |
 | save the suspects, and trust the rest | a backup taken during an inquest would bring back the rest unjudged |
 | **evidence and suspects for each start** | chosen |
+
+## A flush during the inquest
+
+A site counted every copy for a flush, also those that its inquest then gave up. With the writer's site destroyed, a flushed
+rename was lost in five scripts. The window lasts as long as the site is unsure.
+
+| which copies count | why not |
+| --- | --- |
+| none on a node in doubt | two sites that have restarted could not flush without the third |
+| none on a node that lags the bar | most nodes of a busy site do, after any power loss |
+| all, and a confirmation acquits them | another round and a save for each flush, and a record of freed data could spread |
+| all but the suspects of disks known to be old | a restored site confirms before it has heard that it is old |
+| **those of nodes that know as much as the asker, have saved it, and have no such suspects** | chosen |
+
+An unsure asker can itself lack the last floor. That case remains, and the guarantees state it.
+
+The fifth script had another cause. A restored majority became sure on another site's word, without the roll that only its
+silent node had. When that node returned in a restart of the site, the others took their disks for old a second time. Staying
+unsure until the node returns would stop flushes to any rebuilt site with a dead machine. So the site calls a roll from its
+clock instead, which passes the earlier calls unless the clock is behind them.

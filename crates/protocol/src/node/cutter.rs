@@ -183,8 +183,8 @@ impl Cutter {
     pub fn errand(&mut self, cx: &mut Context, from: NodeId, errand: Errand) {
         match errand {
             Errand::Digest(digest) => self.sites.digest(cx, &mut self.roster, self.round.term, from, *digest),
-            Errand::Flush { id, position, losses } if from.site != cx.me.site => {
-                self.flushes.ask(cx.now, self.round.round, (from, position, id), losses);
+            Errand::Flush { id, position, losses, assurance } if from.site != cx.me.site => {
+                self.flushes.ask(cx.now, self.round.round, (from, position, id), losses, assurance);
                 self.wanted |= self.base.contains(position);
             }
             Errand::Flush { .. } => {}

@@ -53,6 +53,8 @@ pub struct Floor {
     pub height: u64,
     /// `None` once the inquest has ended.
     pub(super) doubt: Option<Doubt>,
+    /// The end of the inquest is on the disk.
+    pub(super) is_cleared: bool,
     /// The checksums of the pledge's kept cuts, and of all of it.
     pub(super) kept: u32,
     pub(super) checksum: u32,
@@ -101,6 +103,7 @@ impl Floor {
             roll,
             certainty: Certainty::None,
             doubt,
+            is_cleared: false,
             kept,
             on_disk,
             saving,
@@ -128,6 +131,7 @@ impl Floor {
         while let Some((_, retained)) = self.saving.pop_front_if(|&mut (id, _)| id <= job) {
             self.on_disk = retained;
         }
+        self.is_cleared |= self.doubt.is_none() && self.is_saved();
     }
 
     /// False while the site's cut is below the bar, as that of a new or emptied site is until it catches up.

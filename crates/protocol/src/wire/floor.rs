@@ -72,6 +72,16 @@ pub enum Certainty {
     Sure,
 }
 
+/// How far a node can rule out that an inquest will give up what its disk holds. A flush counts the copies
+/// of nodes that can say as much as the one that asks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Assurance {
+    None,
+    /// Its site is unsure, and a floor of this height speaks against nothing on the disk.
+    ByFloor(u64),
+    Full,
+}
+
 /// A node that has just started asks what it may have pledged in an earlier life.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Recall {

@@ -9,7 +9,7 @@ use plait_model::{Block, Cut, CutName, LaneId, LogId, NodeId, Offset, Position, 
 use serde::{Deserialize, Serialize};
 
 use super::access::Notice;
-use super::floor::{Account, Recall};
+use super::floor::{Account, Assurance, Recall};
 use super::round::{Digest, Need, ToCutter, ToVoter};
 use super::sweep::Sweep;
 use crate::early::EarlyCut;
@@ -143,6 +143,7 @@ pub enum Errand {
         id: RequestId,
         position: Position,
         losses: u32,
+        assurance: Assurance,
     },
     Status,
 }

@@ -10,7 +10,7 @@ use crate::early::EarlyCut;
 use super::TopologyStamp;
 use super::wan::{Demands, Ration};
 
-use super::floor::{Consent, Survey};
+use super::floor::{Assurance, Consent, Survey};
 
 /// A node's request for a round that begins later. The numbers of one process rise from a random start.
 pub type Ticket = u64;
@@ -133,6 +133,7 @@ pub struct Report {
     pub card: Option<Arc<Card>>,
     /// Where the card's open ranges end now.
     pub tails: Vec<(LaneId, Offset)>,
+    pub assurance: Assurance,
     pub space: Space,
     pub demands: Demands,
     /// How much of its machine's processor time is taken, by anyone, in percent.

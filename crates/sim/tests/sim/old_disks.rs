@@ -8,6 +8,7 @@ use plait_client::Error;
 use plait_model::SiteId;
 use plait_protocol::wire::floor::Account;
 use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::round::ToVoter;
 use plait_sim::{Crash, Disk, node, noise};
 
 use crate::floor::{delete, floor_passes, lose_second_site, published, unaware_of_a_delete};
@@ -438,5 +439,135 @@ fn a_restored_site_that_loses_power_during_its_inquest_keeps_a_rename_that_it_ac
         sim.sleep(SOON).await;
         sim.world().heal([unshipped]);
         sees(sim, &open(sim, HOME).await, "g", "bytes").await;
+    });
+}
+
+/// A session that has renamed an old file "f" to "g" while the first site is cut off, and that fault. The lane
+/// of the rename is finished, and reaches no site but the second.
+async fn unshipped_rename(sim: &Sim) -> (Client, [u64; 2]) {
+    publish(sim, HOME, "f", "bytes").await;
+    floor_passes(sim, HOME).await;
+    let (renamer, apart) = (open(sim, HOME).await, sim.world().isolate(SiteId(0)));
+    sim.world().lose(|_, to, it| to.site == SiteId(2) && matches!(it, Message::Shipped { .. }));
+    renamer.rename("f", "g").await.unwrap();
+    cut_power(sim, &[HOME]);
+    (renamer, apart)
+}
+
+/// Destroys the first site as soon as the flush returns. `faults` end then, or once it has failed.
+async fn flushed_rename_outlives_its_site(sim: &Sim, renamer: &Client, faults: &[u64]) {
+    if renamer.flush(SOON).await.is_err() {
+        sim.world().heal(faults.to_vec());
+        renamer.flush(AGES).await.unwrap();
+    }
+    sim.world().destroy_site(SiteId(0));
+    sim.world().heal(faults.to_vec());
+    rename_is_at_the_second_site(sim).await;
+}
+
+/// Until a restart, the site would take the destroyed one for a holder of what it lacks.
+async fn rename_is_at_the_second_site(sim: &Sim) {
+    sim.sleep(SOON).await;
+    cut_power(sim, &[0, 1, 2].map(|number| node(1, number)));
+    sim.sleep(AGES).await;
+    assert_eq!(sim.status_of(SiteId(1)).await.unwrap().missing, []);
+    assert_eq!(read(sim, node(1, 0), "g").await.unwrap(), "bytes");
+}
+
+fn lose_recall(sim: &Sim, lost: impl Fn(NodeId, NodeId) -> bool + 'static) -> u64 {
+    sim.world().lose(move |from, to, it| matches!(it, Message::Recall(_)) && lost(from, to))
+}
+
+#[test]
+fn a_flushed_rename_outlives_its_site_at_one_that_has_yet_to_hear_that_it_is_old() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let disks = back_up(sim, 1);
+        let (renamer, apart) = unshipped_rename(sim).await;
+        let unheard = lose_recall(sim, |from, to| from.site != to.site);
+        restore(sim, disks);
+        sim.sleep(SOON).await;
+        sim.world().heal(apart);
+        flushed_rename_outlives_its_site(sim, &renamer, &[unheard]).await;
+    });
+}
+
+#[test]
+fn and_at_one_that_knows_it_while_neither_site_is_sure() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let disks = back_up(sim, 1);
+        let (renamer, apart) = unshipped_rename(sim).await;
+        let silent = sim.world().isolate(SiteId(2));
+        cut_power(sim, &[0, 1, 2].map(|number| node(0, number)));
+        restore(sim, disks);
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        flushed_rename_outlives_its_site(sim, &renamer, &silent).await;
+    });
+}
+
+#[test]
+fn and_at_one_that_has_yet_to_hear_it_while_neither_is_sure() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let disks = back_up(sim, 1);
+        let (renamer, apart) = unshipped_rename(sim).await;
+        let [to, from] = sim.world().isolate(SiteId(2));
+        let unheard = lose_recall(sim, |from, to| from.site != to.site);
+        cut_power(sim, &[0, 1, 2].map(|number| node(0, number)));
+        restore(sim, disks);
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        flushed_rename_outlives_its_site(sim, &renamer, &[to, from, unheard]).await;
+    });
+}
+
+#[test]
+fn and_on_empty_disks_that_lose_power_before_they_have_heard_of_the_floor() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let (renamer, apart) = unshipped_rename(sim).await;
+        let unheard = sim.world().lose(|_, to, it| {
+            to.site == SiteId(1) && matches!(it, Message::Recall(_) | Message::ToVoter(ToVoter::Survey(_)))
+        });
+        wipe(sim, 1);
+        sim.world().heal(apart);
+        if renamer.flush(SOON).await.is_err() {
+            sim.world().heal([unheard]);
+            renamer.flush(AGES).await.unwrap();
+        }
+        sim.world().destroy_site(SiteId(0));
+        cut_power(sim, &[0, 1, 2].map(|number| node(1, number)));
+        sim.world().heal([unheard]);
+        rename_is_at_the_second_site(sim).await;
+    });
+}
+
+#[test]
+fn and_at_a_site_with_a_majority_of_old_disks_whose_newer_one_returns_in_a_restart() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let mut disks = back_up(sim, 1);
+        let (newer, _) = disks.pop().unwrap();
+        let (renamer, apart) = unshipped_rename(sim).await;
+        sim.world().end_process(newer, Crash::Kill);
+        restore(sim, disks);
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        renamer.flush(SOON).await.unwrap();
+        sim.world().destroy_site(SiteId(0));
+        cut_power(sim, &[0, 1, 2].map(|number| node(1, number)));
+        rename_is_at_the_second_site(sim).await;
+    });
+}
+
+#[test]
+fn two_sites_that_have_merely_restarted_flush_a_rename_without_the_third() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let (renamer, apart) = unshipped_rename(sim).await;
+        sim.world().destroy_site(SiteId(2));
+        cut_power(sim, &[0, 1, 2].map(|number| [node(0, number), node(1, number)]).concat());
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        renamer.flush(SOON).await.unwrap();
+        assert!(!sim.status_of(SiteId(1)).await.unwrap().floor.sure);
+        sim.world().destroy_site(SiteId(0));
+        rename_is_at_the_second_site(sim).await;
     });
 }

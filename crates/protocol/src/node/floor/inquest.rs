@@ -17,7 +17,7 @@ use plait_model::{Change, Container, Cut, LaneId, Offset, Piece, Ranges, codec};
 
 use crate::node::context::Context;
 use crate::node::pledges::Knowledge;
-use crate::wire::floor::Certainty;
+use crate::wire::floor::{Assurance, Certainty};
 
 const READ_BYTES: usize = 256 << 10;
 
@@ -44,6 +44,21 @@ impl Context {
                 || height > self.floor.height
                 || (doubt.examined != Some(self.knowledge()) && !self.absences().is_empty())
         })
+    }
+
+    /// It rests only on what is saved, since a restart would go by that.
+    pub fn assurance(&self) -> Assurance {
+        let mut suspects = self.absences().iter().flat_map(|it| it.suspects.values());
+        let is_open = self.floor.is_starting() || !self.floor.is_saved() || suspects.any(|it| !it.is_empty());
+        if is_open && !self.floor.is_cleared { Assurance::None } else { self.assurance_to_ask() }
+    }
+
+    /// An unsure site settles for less. Otherwise two sites that have restarted could not flush without the third.
+    pub fn assurance_to_ask(&self) -> Assurance {
+        match self.floor.certainty {
+            Certainty::Alone => Assurance::ByFloor(self.floor.height),
+            _ => Assurance::Full,
+        }
     }
 
     /// Another node has sent these batches.

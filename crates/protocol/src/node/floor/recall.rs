@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use plait_model::{NodeId, topology::Site};
+use plait_model::{NodeId, retained::Roll, topology::Site};
 
 use crate::node::context::Context;
 use crate::node::pace::Every;
@@ -68,8 +68,14 @@ impl Recalling {
         if cutter == cx.me {
             let is_awaited = |node: &NodeId| cx.directory.is_up(*node) && !self.heard.contains_key(node);
             asked = cx.members().filter(is_awaited).collect();
-            if asked.is_empty() && voter.counts() {
+            // An empty site does not count until it has caught up, and confirms flushes before that.
+            if asked.is_empty() && (voter.counts() || (self.is_whole(cx) && self.has_sure_word())) {
                 cx.floor.certainty = cx.floor.certainty.max(self.with_other_sites(cx));
+                if cx.floor.certainty == Certainty::Sure && !self.is_whole(cx) {
+                    // A silent node may have a later roll, by which these disks would seem old at their next
+                    // start. Calls follow the times of cuts, so the present passes it.
+                    cx.note_roll(Roll { called: voter.clock(cx), answered: 0 });
+                }
             }
             asked.extend(cx.ways_abroad());
         }
@@ -83,13 +89,15 @@ impl Recalling {
         cx.members().all(|node| self.heard.contains_key(&node))
     }
 
+    fn has_sure_word(&self) -> bool {
+        self.heard.values().any(|word| word.is_sure)
+    }
+
     /// How certain a node can be that has heard its site's running nodes. The disks of another may all be old too.
     fn with_other_sites(&mut self, cx: &Context) -> Certainty {
         let since = *self.since.get_or_insert(cx.now);
         let is_whole = |site: &Site| self.heard.iter().any(|(by, word)| by.site == site.id && word.is_whole);
-        if self.heard.values().any(|word| word.is_sure)
-            || (self.is_whole(cx) && cx.other_sites().all(is_whole))
-        {
+        if self.has_sure_word() || (self.is_whole(cx) && cx.other_sites().all(is_whole)) {
             Certainty::Sure
         } else if cx.now >= since + OTHER_SITES_WITHIN {
             Certainty::Alone

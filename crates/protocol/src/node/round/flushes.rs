@@ -1,5 +1,5 @@
 //! Other sites' flushes. One is done when a closed cut covers it and this site holds a copy of all of
-//! that cut now.
+//! that cut now, on disks that will not give it up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use plait_model::{Cut, NodeId, Position};
 use super::census::Census;
 use super::roster::Roster;
 use crate::node::context::Context;
+use crate::wire::floor::Assurance;
 use crate::wire::peer::{Message, RequestId};
 use crate::wire::round::Presence;
 use crate::{Now, ms};
@@ -25,15 +26,26 @@ struct Ask {
     /// Only reports to later rounds show what the site holds now.
     round: u64,
     losses: u32,
+    assurance: Assurance,
     asked: Now,
+}
+
+impl Ask {
+    fn counts(&self, roster: &Roster, node: NodeId) -> bool {
+        let attendee = &roster.attendees[&node];
+        roster.presence(node) == Presence::Up
+            && attendee.has_reported_after(self.round)
+            && attendee.report.as_ref().is_some_and(|report| report.assurance >= self.assurance)
+    }
 }
 
 #[derive(Default)]
 pub struct Flushes(BTreeMap<Flush, Ask>);
 
 impl Flushes {
-    pub fn ask(&mut self, now: Now, round: u64, flush: Flush, losses: u32) {
-        self.0.entry(flush).or_insert(Ask { round, losses, asked: now }).asked = now;
+    pub fn ask(&mut self, now: Now, round: u64, flush: Flush, losses: u32, assurance: Assurance) {
+        let round = self.0.get(&flush).map_or(round, |ask| ask.round);
+        self.0.insert(flush, Ask { round, losses, assurance, asked: now });
     }
 
     pub fn expire(&mut self, now: Now) {
@@ -45,13 +57,12 @@ impl Flushes {
         let (mut verdicts, mut wants_round) = (BTreeMap::new(), false);
         self.0.retain(|&(node, position, id), ask| {
             let holds = || {
-                let is_fresh = |node| roster.attendees[&node].has_reported_after(ask.round);
-                let census =
-                    Census::of(roster, |node| roster.presence(node) == Presence::Up && is_fresh(node));
+                let census = Census::of(roster, |node| ask.counts(roster, node));
                 census.holds(cx, cut, ask.losses as usize)
             };
             let covered = cut.contains(position);
-            let done = covered && *verdicts.entry((ask.round, ask.losses)).or_insert_with(holds);
+            let done =
+                covered && *verdicts.entry((ask.round, ask.losses, ask.assurance)).or_insert_with(holds);
             wants_round |= covered && !done && round < ask.round + HASTENED;
             if done {
                 cx.send(node, Message::Flushed(id));

@@ -245,6 +245,7 @@ impl Voter {
             index_wait: cx.pressure.own,
             card,
             tails,
+            assurance: cx.assurance(),
             space: cx.disk.space(),
             demands: cx.wan.demands(cx.now),
             busy: cx.cpu.machine.map(|share| (100.0 * share) as u8),
