@@ -2,7 +2,9 @@
 
 import argparse
 import json
+import math
 from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -23,11 +25,29 @@ def frame(axes: Axes, across: str, up: str, limit: int) -> None:
     axes.yaxis.set_major_formatter("{x:,g}")
 
 
+def best_rates(by_size: dict[int, list[Report]], axes: Axes) -> None:
+    kinds: dict[str, Callable[[Report], bool]] = {
+        "fresh": lambda run: run["fresh"],
+        "visible within 1 s": lambda run: run["visible_p99_ms"] <= 1000,
+        "acknowledged": lambda run: True,
+    }
+    for label, counts in kinds.items():
+        best = [
+            max((run["acked_per_s"] for run in runs if counts(run)), default=math.nan)
+            for runs in by_size.values()
+        ]
+        axes.plot(list(by_size), [rate / 1000 for rate in best], "o-", label=label)
+    axes.set(xlabel="machines", ylabel="thousand writes a second", xticks=list(by_size), ylim=(0, None))
+    axes.legend()
+
+
 def rates(reports: list[Report], writers_each: int, sheet: Figure) -> None:
     by_size = defaultdict(list)
     for report in sorted(reports, key=lambda report: (report["writers"], report["rate"])):
         by_size[report["writers"] // writers_each].append(report)
-    for axes, (key, label, limit) in zip(sheet.subplots(1, 2), WAITS, strict=True):
+    first, *others = sheet.subplots(1, 3)
+    best_rates(by_size, first)
+    for axes, (key, label, limit) in zip(others, WAITS, strict=True):
         for machines, runs in by_size.items():
             offered = [run["rate"] / machines for run in runs]
             axes.plot(offered, [run[key] for run in runs], "o-", label=f"{machines} machines")
@@ -64,7 +84,7 @@ def main() -> None:
     options = parser.parse_args()
     reports = [load(file) for file in options.reports]
     with rc_context(STYLE):
-        sheet = Figure((7, 4.5 if len(reports) == 1 else 2.8), layout="constrained")
+        sheet = Figure((7, 4.5) if len(reports) == 1 else (10, 3), layout="constrained")
         if len(reports) == 1:
             timeline(reports[0], options.mark, sheet)
         else:

@@ -64,3 +64,7 @@ The gate was 1,500 fresh writes a second on each of 300, and the design cannot g
 - The guest kernel's own memory monitor runs for 6 to 14 ms twice a second, on the writer's machine and on its partner.
 
 Fewer copies would cut the bytes, and one remote copy is an option already. Anything less gives up a promise.
+
+Later runs bore this out, with one surprise: the hosts matter more than any change above. On quiet hosts 30 machines were fresh
+at 1,000 a second, and at 1,500 for 30 s. Ninety minutes later, new ones were not fresh at 600, and the unchanged generator took
+nearly twice the processor time. 300 machines were saturated at 1,500.
