@@ -82,7 +82,7 @@ both had crashed before that cut and A had restarted, and there it must go on. T
 ## Seeds with an emphasis
 
 One seed in 97,000 failed "same bytes" for a file of a large rename, and did not replay. With one call in eight a large
-rename and most runs losing a site, two of 3,000 seeds failed in the same way. About 70,000 such skewed seeds then found the
+rename and most runs losing a site, two of 3,000 seeds failed in the same way. About 90,000 such skewed seeds then found the
 rest of this table, none of which a further 100,000 plain seeds had shown. So seeds from 1,000,000,000 on are skewed, and the lower ones keep their traces.
 
 | Failure | Cause | Outcome |
@@ -108,3 +108,9 @@ With that many large renames a link of 8 Mbit/s does not drain within 20 s, so t
 | 9613 and eight more | A site that was restored whole and cut off welcomed a revoked client. Nothing tells it from one that lost power in a partition. | A stated limit, with scripts for what it must still do. |
 | 35746, 56215 | A lasting fault struck between an emptied node's first stored cut and its publication. | The simulation waits for that too. |
 | 75425 | A restored site listed an unsealed rename of its backup as missing, as the limits say. | The simulated operator declares just such batches lost. |
+
+## Seeds that do not replay
+
+Seeds 5979 and 85357 failed on other machines and pass on the development one, and seeds 2982, 10119 and 15444 converge in
+other times there. Seeds 510 and 23579 agree. On the development machine nothing changed a result: the number of threads or cores,
+the seeds run before, a second build, or the C library's use of FMA and AVX. The next step is to compare the two traces of 10119.
