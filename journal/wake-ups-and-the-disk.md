@@ -117,7 +117,8 @@ The goals are gaps of 300 ms in acknowledgements and 1 s in visibility. We tried
 | a node dies | 142 · 144 · 160 | 1,015 · 1,074 · 1,052 |
 | a node pauses | 280 · 277 · 276 | 999 · 1,062 · 1,032 |
 
-That meets one goal and not the other, and a busy machine would take more live nodes for dead. It was not kept. A trace with the usual
-time-outs showed why visibility is hard to move: the late writes are those of other sites' lanes that the dead node kept. Their new keeper
+Against the usual time-outs, in another sitting, that gains 85 ms in acknowledgements after a pause and about 190 ms in visibility. It
+meets one goal and not the other, and a busy machine would take more live nodes for dead. It was not kept. A trace with the usual
+time-outs showed where the rest goes: the late writes are those of other sites' lanes that the dead node kept. Their new keeper
 asked for them after 0.43 s, and had its first bytes 0.47 to 0.6 s later, which is three to four round trips of 150 ms. Keeping connections
 to those authors open beforehand might save two of them, and was not tried.
