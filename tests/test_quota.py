@@ -1,5 +1,6 @@
 """Quotas on a container's bytes and files."""
 
+import contextlib
 import errno
 import os
 
@@ -98,3 +99,17 @@ def test_a_new_file_that_was_refused_goes_on_giving_edquot(cluster, container, a
             with pytest.raises(OSError) as refusal:
                 call(file, *args)
             assert refusal.value.errno == errno.EDQUOT
+
+
+def test_a_listing_in_a_mount_shows_no_file_that_is_then_refused(cluster, container, arden, tmp_path):
+    limit(cluster, container, "--files", "1")
+    arden.put("only", b"")
+    listed = set()
+    with mounted(cluster, "arden", container, tmp_path / "mount", code=1) as folder:
+        for number in range(50):
+            os.listdir(folder)
+            file = os.open(folder / f"new{number}", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+            listed.update(os.listdir(folder))
+            with contextlib.suppress(OSError):
+                os.close(file)
+        assert listed == set(os.listdir(folder)) and "new49" not in listed

@@ -54,10 +54,14 @@ impl Volume {
         let written = {
             let mut state = self.state.lock();
             state.last_used = now.at;
-            if let Some(children) = state.cache.children(dir, now) {
+            let written = state.cache.written_in(dir);
+            // The site may yet refuse what is queued.
+            if written <= now.acknowledged
+                && let Some(children) = state.cache.children(dir, now)
+            {
                 return Ok((children, None));
             }
-            state.cache.written_in(dir)
+            written
         };
         let asked = self.ask_after(written).await;
         let (mut listing, mut children) =
