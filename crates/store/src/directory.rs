@@ -9,9 +9,9 @@ use plait_model::NodeId;
 
 use crate::Error;
 
-const FORMAT: &str = "3";
+const FORMAT: &str = "4";
 /// These have only what the present one can read too.
-const EARLIER_FORMATS: [&str; 2] = ["1", "2"];
+const EARLIER_FORMATS: [&str; 3] = ["1", "2", "3"];
 const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.new";
 const BROKEN: &str = "BROKEN";
