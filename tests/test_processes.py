@@ -135,6 +135,26 @@ except KeyboardInterrupt:
     assert python(cluster, container, script) == "b'after'\n"
 
 
+@pytest.mark.parametrize(
+    "save",
+    [
+        "s.put('checkpoint', b'x')",
+        "s.copy('e/0', 'checkpoint')",
+        "ThreadPoolExecutor(1).submit(s.put, 'checkpoint', b'x').result()",
+    ],
+)
+def test_a_signal_handler_writes_during_a_rename(cluster, container, save):
+    script = f"""
+from concurrent.futures import ThreadPoolExecutor
+s.put_many((f"d/{{number}}", b"x") for number in range(20_000))
+signal.signal(signal.SIGALRM, lambda *_: {save})
+signal.setitimer(signal.ITIMER_REAL, 0.01)
+s.rename("d", "e")
+print(s.get("checkpoint"), len(list(s.list("e"))), s.exists("d"))
+"""
+    assert python(cluster, container, script) == "b'x' 20000 False\n"
+
+
 def test_ctrl_c_ends_the_command_of_the_python_package(cluster, container, arden):
     arden.put("f", b"")
     command = [sys.executable, "-m", "plait", "--config", cluster.config("arden"), "watch", container]

@@ -2,13 +2,15 @@
 
 use std::mem::ManuallyDrop;
 use std::pin::pin;
-use std::process;
 use std::sync::Mutex;
 use std::time::Duration;
+use std::{process, thread};
 
 use plait_client::Error;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::errors::Raise;
 
@@ -37,12 +39,37 @@ pub fn block<T: Send, E: Raise>(
     work: impl Future<Output = Result<T, E>> + Send,
 ) -> PyResult<T> {
     let (runtime, mut work) = (runtime(py)?, pin!(work));
-    loop {
-        match py.detach(|| runtime.block_on(async { tokio::time::timeout(SIGNAL_CHECK, &mut work).await })) {
-            Ok(outcome) => return outcome.map_err(|error| error.raise(py)),
-            Err(_) => py.check_signals()?,
+    let outcome = match py.detach(|| runtime.block_on(async { timeout(SIGNAL_CHECK, &mut work).await })) {
+        Ok(outcome) => outcome,
+        Err(_) => beside_handlers(py, runtime, work)?,
+    };
+    outcome.map_err(|error| error.raise(py))
+}
+
+/// Runs signal handlers on this thread while another finishes `work`. A handler may use the session, and
+/// would wait for ever for a lock that `work` holds if that stood still meanwhile.
+fn beside_handlers<T: Send>(
+    py: Python<'_>,
+    runtime: &Runtime,
+    work: impl Future<Output = T> + Send,
+) -> PyResult<T> {
+    thread::scope(|scope| {
+        let (mut sender, mut outcome) = oneshot::channel();
+        let finish = async move {
+            tokio::select! {
+                value = work => drop(sender.send(value)),
+                () = sender.closed() => {}
+            }
+        };
+        thread::Builder::new().spawn_scoped(scope, || runtime.block_on(finish)).map_err(|it| it.raise(py))?;
+        loop {
+            py.check_signals()?;
+            let wait = async { timeout(SIGNAL_CHECK, &mut outcome).await };
+            if let Ok(value) = py.detach(|| runtime.block_on(wait)) {
+                return Ok(value.expect("the thread answers unless it panics"));
+            }
         }
-    }
+    })
 }
 
 /// A value that only the process that made it may use or drop. In a forked child its locks may be held
