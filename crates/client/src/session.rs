@@ -75,10 +75,8 @@ impl Session {
         after: Option<(Token, Duration)>,
     ) -> Result<Self> {
         let (epoch, ContainerAt { container, snapshot }) = (Instant::now(), container.parse()?);
-        let (port, opening) =
-            Self::over_port(SessionKey(rand::random()), container.as_str(), options, move || {
-                epoch.elapsed()
-            })?;
+        let (key, clock) = (SessionKey(rand::random()), move || epoch.elapsed());
+        let (port, opening) = Self::on_host(link::host_name(), key, container.as_str(), options, clock)?;
         tokio::spawn(link::run(port, config.clone()));
         let session = opening.await?;
         if let Some((token, timeout)) = after {
@@ -91,8 +89,19 @@ impl Session {
         Ok(session)
     }
 
-    /// Opens a session whose messages and time the caller supplies through the [`Port`].
+    /// Opens a session whose messages and time the caller supplies through the [`Port`]. It takes nothing
+    /// from the machine that it runs on.
     pub fn over_port<C: Fn() -> Now + Send + Sync + 'static>(
+        key: SessionKey,
+        container: &str,
+        options: Options,
+        clock: C,
+    ) -> Result<(Arc<Port>, impl Future<Output = Result<Self>> + use<C>)> {
+        Self::on_host(String::new(), key, container, options, clock)
+    }
+
+    fn on_host<C: Fn() -> Now + Send + Sync + 'static>(
+        host: String,
         key: SessionKey,
         container: &str,
         options: Options,
@@ -102,7 +111,7 @@ impl Session {
         let (opened, opening) = oneshot::channel();
         let deadline = clock().saturating_add(options.timeout);
         let past = if options.early { options.past.early() } else { options.past };
-        let machine = Machine::new(key, container.clone(), link::host_name(), past, opened, deadline);
+        let machine = Machine::new(key, container.clone(), host, past, opened, deadline);
         let port = Port::new(machine, Box::new(clock));
         let session = Self(Arc::new(Inner {
             port: port.clone(),

@@ -36,6 +36,7 @@ const SOON: Duration = ms(3000);
 
 /// Runs `script` on a cluster that has started up, under a few seeds.
 /// With `PLAIT_SIM_TRACE` set, it prints all that happens.
+#[expect(clippy::disallowed_methods, reason = "printing does not change a run")]
 fn unsettled_case(sites: &[Shape], script: impl AsyncFn(&Sim) + Copy + 'static) {
     let trace = if std::env::var_os("PLAIT_SIM_TRACE").is_some() { Trace::Print } else { Trace::Off };
     for seed in 0..3 {
