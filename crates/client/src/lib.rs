@@ -18,17 +18,21 @@
 mod admin;
 mod direct;
 mod early;
+mod find;
 mod link;
+mod place;
 mod port;
 mod read;
 mod rename;
 mod session;
 mod snapshots;
+mod walk;
 mod watch;
 mod write;
 
 pub use bytes::Bytes;
 pub use direct::Direct;
+pub use place::Purpose;
 pub use plait_model::access::{Quota, SessionKey, Usage};
 pub use plait_model::query::{Event, Share, Stat};
 pub use plait_model::snapshot::Snapshot;
@@ -42,6 +46,7 @@ pub use plait_protocol::wire::client::Content;
 pub use port::{Port, Signal};
 pub use read::{Download, Listing, Reader};
 pub use session::{Options, Session};
+pub use walk::{Last, Place};
 pub use watch::{Follow, Followed, Watch};
 pub use write::{Pending, Prepared, Upload, Write};
 

@@ -90,6 +90,12 @@ impl Reader {
         Ok(())
     }
 
+    /// This reader if its view is fixed, or else one at the present view.
+    pub async fn fixed(&self) -> Result<Self> {
+        let mut reader = self.clone();
+        reader.pin().await.map(|()| reader)
+    }
+
     /// Asks about `paths` a page at a time, all at one view.
     async fn each_page<T>(
         &mut self,
@@ -227,7 +233,7 @@ impl Reader {
         Ok(Download { stat: content.stat, chunks: stream::iter(first).chain(rest).boxed() })
     }
 
-    /// Describes a file or a directory. Where both have the path, it is the file.
+    /// Describes a file or a directory. Where both have the path, it is the directory.
     pub async fn stat(&self, path: impl AsRef<[u8]>) -> Result<Stat> {
         let path = Path::dir(path)?;
         self.stat_many([&path]).await?.pop().flatten().ok_or(Error::NotFound(path))
@@ -347,9 +353,7 @@ impl Session {
 
     /// Fixes the present view.
     pub async fn view(&self) -> Result<Reader> {
-        let mut reader = self.latest();
-        reader.pin().await?;
-        Ok(reader)
+        self.latest().fixed().await
     }
 
     /// Opens a view from any session at any site, once this site has it. The session does not move back.

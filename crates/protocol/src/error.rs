@@ -58,9 +58,25 @@ pub enum Error {
     /// Like [`Error::NoSpace`], but the limit is the container's quota.
     #[error("quota exceeded: {0}")]
     OverQuota(String),
+    #[error("{0:?} is not a directory")]
+    NotDirectory(Path),
+    #[error("{0:?} exists already")]
+    Exists(Path),
+    #[error("{0:?} leads through too many symbolic links")]
+    LinkLoop(Path),
+    #[error("{0:?} leads through a symbolic link that leaves the container")]
+    LinkLeaves(Path),
 }
 
 impl Error {
+    /// Whether a name stands for nothing in its container.
+    pub fn leads_nowhere(&self) -> bool {
+        matches!(
+            self,
+            Error::NotFound(_) | Error::NotDirectory(_) | Error::LinkLoop(_) | Error::LinkLeaves(_)
+        )
+    }
+
     /// Whether a write failed for lack of room.
     pub fn is_no_space(&self) -> bool {
         matches!(self, Error::NoSpace(_) | Error::EndedNoSpace(_) | Error::OverQuota(_))

@@ -1,0 +1,148 @@
+//! Writes by name: they look first, follow symbolic links as a mount does, and refuse the wrong kind.
+//!
+//! The look and the write are two steps, so a concurrent writer can still come between them.
+
+use std::collections::HashSet;
+
+use plait_model::path::ancestors;
+use plait_model::{Kind, Path};
+use plait_protocol::Error;
+
+use crate::port::unexpected;
+use crate::walk::{Last, Name, Place};
+use crate::{Result, Session};
+
+/// What a write is going to do at a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Create or change a regular file. A link stands for its target, also a missing one.
+    File,
+    /// Make a link or a FIFO, in place of anything but a directory.
+    Link,
+    /// Make a directory, unless one is there.
+    Directory,
+    /// Delete or move away what has the name, which is never the whole container.
+    Removal,
+}
+
+impl Purpose {
+    fn last(self) -> Last {
+        match self {
+            Self::File | Self::Directory => Last::Follow,
+            Self::Link | Self::Removal => Last::Keep,
+        }
+    }
+
+    fn check(self, name: &Name, place: &Place) -> Result<()> {
+        let (path, kind) = (name.path.clone(), place.stat.as_ref().map(|stat| stat.kind));
+        match (self, kind) {
+            (Self::File | Self::Link, _) if place.is_dir() || name.slash || path.is_root() => {
+                Err(Error::IsDirectory(path))
+            }
+            (Self::File, Some(Kind::Fifo)) => Err(Error::Invalid(format!("{path:?} is a FIFO"))),
+            (Self::Directory, Some(_)) if !place.is_dir() => Err(Error::Exists(path)),
+            (Self::Removal, _) if path.is_root() => {
+                Err(Error::Invalid("this names the whole container, and not a path in it".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Refuses files of which one would lie below another.
+fn check_apart(places: &[Place]) -> Result<()> {
+    let files: HashSet<_> = places.iter().map(|place| place.path.as_bytes()).collect();
+    match files.iter().flat_map(|path| ancestors(path)).find(|above| files.contains(above)) {
+        Some(file) => Err(Error::NotDirectory(Path::file(file)?)),
+        None => Ok(()),
+    }
+}
+
+impl Session {
+    /// Where a write to `name` belongs. The caller makes it at [`Place::path`].
+    pub async fn place(&self, name: impl AsRef<[u8]>, purpose: Purpose) -> Result<Place> {
+        self.places([name.as_ref()], purpose).await?.pop().ok_or_else(unexpected)
+    }
+
+    /// [`Self::place`] for each name, in one round trip unless there are links. It fails if any is refused.
+    pub async fn places<N: AsRef<[u8]>>(
+        &self,
+        names: impl IntoIterator<Item = N>,
+        purpose: Purpose,
+    ) -> Result<Vec<Place>> {
+        let parse = |name: N| Name::parse(name.as_ref(), purpose.last());
+        let names: Vec<_> = names.into_iter().map(parse).collect::<Result<_>>()?;
+        let places: Vec<_> = self.look(&names).await?.into_iter().collect::<Result<_>>()?;
+        names.iter().zip(&places).try_for_each(|(name, place)| purpose.check(name, place))?;
+        match purpose {
+            Purpose::File | Purpose::Link => check_apart(&places)?,
+            // As `mkdir` does, it refuses a link to nothing.
+            Purpose::Directory => {
+                let diverted =
+                    names.iter().zip(&places).filter(|(name, to)| to.stat.is_none() && to.path != name.path);
+                let kept: Vec<_> =
+                    diverted.map(|(name, _)| Name { last: Last::Keep, ..name.clone() }).collect();
+                for (name, place) in kept.iter().zip(self.look(&kept).await?) {
+                    if place?.stat.is_some() {
+                        return Err(Error::Exists(name.path.clone()));
+                    }
+                }
+            }
+            Purpose::Removal => {}
+        }
+        Ok(places)
+    }
+
+    async fn look(&self, names: &[Name]) -> Result<Vec<Result<Place>>> {
+        self.check_writable()?;
+        if names.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.latest().locate(names).await
+    }
+
+    /// Deletes a file, a link or an empty directory. A missing one is no error.
+    pub async fn rm(&self, name: impl AsRef<[u8]>) -> Result<()> {
+        let place = match self.place(name, Purpose::Removal).await {
+            Err(Error::NotFound(_)) => return Ok(()),
+            place => place?,
+        };
+        // A file that a directory hides can go.
+        if place.is_dir() && self.latest().list(&place.path, false)?.next().await?.is_some() {
+            let record = self.latest().read_many([place.path.clone()], 0, Some(0)).await?.pop().flatten();
+            if record.is_none_or(|record| record.stat.is_dir()) {
+                return Err(Error::NotEmpty(place.path));
+            }
+        }
+        self.delete(place.path).await
+    }
+
+    /// [`Self::rename`] by the rules of `rename(2)`: a directory replaces only an empty directory, and nothing
+    /// else replaces one.
+    pub async fn mv(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
+        let (from, to) = self.ends(from.as_ref(), to.as_ref(), Last::Keep).await?;
+        self.rename(from, to).await
+    }
+
+    /// [`Self::copy`] by the rules of [`Self::mv`], except that a link at `to` stands for its target unless
+    /// `from` is a link too.
+    pub async fn cp(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
+        let (from, to) = self.ends(from.as_ref(), to.as_ref(), Last::Follow).await?;
+        self.copy(from, to).await
+    }
+
+    async fn ends(&self, from: &[u8], to: &[u8], last: Last) -> Result<(Path, Path)> {
+        self.check_writable()?;
+        let names = [Name::parse(from, Last::Keep)?, Name::parse(to, Last::Keep)?, Name::parse(to, last)?];
+        let places: [_; 3] = self.latest().locate(&names).await?.try_into().map_err(|_| unexpected())?;
+        let ([from, to, _], [source, kept, followed]) = (names, places);
+        let source = source?.stat.ok_or(Error::NotFound(from.path))?;
+        let target = if matches!(source.kind, Kind::File | Kind::Directory) { followed? } else { kept? };
+        match (source.is_dir(), target.is_dir()) {
+            (false, true) => Err(Error::IsDirectory(to.path)),
+            (true, false) if target.stat.is_some() => Err(Error::NotDirectory(to.path)),
+            (false, false) if to.slash => Err(Error::NotDirectory(to.path)),
+            _ => Ok((source.path, target.path)),
+        }
+    }
+}
