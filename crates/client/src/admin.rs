@@ -2,7 +2,7 @@
 
 use plait_model::Topology;
 use plait_model::status::Status;
-use plait_protocol::wire::client::{Call, Value};
+use plait_protocol::wire::client::{At, Call, Read, Value};
 
 use crate::port::unexpected;
 use crate::{Quota, Result, Session, Usage};
@@ -19,6 +19,14 @@ impl Session {
     pub async fn quota(&self) -> Result<Option<(Quota, Usage)>> {
         match self.call(Call::Usage).await?.value {
             Value::Usage(usage) => Ok(usage),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// False if nothing was ever written to the container, as far as this site has heard. Deleted files count.
+    pub async fn was_written(&self) -> Result<bool> {
+        match self.call(Call::Read { at: At::Latest, read: Read::Written }).await?.value {
+            Value::Written(written) => Ok(written),
             _ => Err(unexpected()),
         }
     }

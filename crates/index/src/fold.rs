@@ -50,6 +50,8 @@ pub struct Shape {
     size: u64,
     /// False for a missing file and for the other kinds, where a write starts afresh.
     regular: bool,
+    /// The operation that began the file, if there is one.
+    born: Option<OrderKey>,
 }
 
 /// What one operation did to the bytes: erase some, write its own, and end at `size`.
@@ -69,8 +71,16 @@ impl Edit {
 }
 
 impl Shape {
+    /// Whether a change for the file that began at `born` applies here, or is void. Writers who start a file
+    /// side by side each take their own first write for its beginning, so an earlier one is the same file.
+    pub fn admits(&self, born: OrderKey, change: &Change, mask: &Mask) -> bool {
+        self.born.is_some_and(|began| began <= born)
+            && !mask.hides(born)
+            && (self.regular || matches!(change, Change::SetAttrs { .. }))
+    }
+
     /// `None` for a change that has nothing to do with the bytes.
-    pub fn apply(&mut self, change: &Change) -> Option<Edit> {
+    pub fn apply(&mut self, key: OrderKey, change: &Change) -> Option<Edit> {
         let end = if self.regular { self.size } else { 0 };
         let (kept, at, len, regular) = match change {
             Change::Put { attrs, pieces } => (0, 0, Piece::total_size(pieces), attrs.kind == Kind::File),
@@ -81,11 +91,16 @@ impl Shape {
                 len => (end, *offset, len, true),
             },
             Change::Truncate { size } => (end.min(*size), *size, 0, true),
-            Change::SetAttrs { .. } | Change::MovedAway(_) => return None,
+            Change::SetAttrs { .. } | Change::MovedAway(_) | Change::ToFile { .. } => return None,
         };
         let written = at.min(limits::FILE)..at.saturating_add(len).min(limits::FILE);
         let edit = Edit { was: end, erased: kept..self.size, size: kept.max(written.end), written };
-        *self = Shape { size: edit.size, regular };
+        let born = match change {
+            Change::Delete => None,
+            _ if self.regular && !resets(change) => self.born,
+            _ => Some(key),
+        };
+        *self = Shape { size: edit.size, regular, born };
         Some(edit)
     }
 }
@@ -147,7 +162,7 @@ impl State {
     /// Applies the next operation, and takes its metadata.
     pub fn apply(&mut self, key: OrderKey, change: &mut Change) -> Option<Edit> {
         let continues = self.shape.regular;
-        let edit = self.shape.apply(change);
+        let edit = self.shape.apply(key, change);
         let mut mtime = i64::try_from(key.time).unwrap_or(i64::MAX);
         match change {
             Change::Put { attrs, .. } => {

@@ -231,7 +231,9 @@ impl Reader<'_> {
     ) -> Result<()> {
         let mut visit_all = |records: &[Record], mut shape: Shape, wanted: &mut Wanted| -> Result<bool> {
             for record in records {
-                if visit(record, shape.apply(&record.change), wanted)?.is_break() {
+                if !version.is_void(record, &shape)
+                    && visit(record, shape.apply(record.key, &record.change), wanted)?.is_break()
+                {
                     return Ok(false);
                 }
             }
@@ -265,9 +267,13 @@ impl Reader<'_> {
         undecided.insert(range);
         let decide =
             |undecided: &mut Ranges, oldest_first: &mut dyn Iterator<Item = &Record>, mut shape: Shape| {
-                for edit in oldest_first.filter_map(|record| shape.apply(&record.change)) {
-                    undecided.remove(edit.erased);
-                    undecided.remove(edit.written);
+                for record in oldest_first {
+                    if !version.is_void(record, &shape)
+                        && let Some(edit) = shape.apply(record.key, &record.change)
+                    {
+                        undecided.remove(edit.erased);
+                        undecided.remove(edit.written);
+                    }
                 }
             };
         decide(&mut undecided, &mut version.tail.iter(), version.tail_shape);

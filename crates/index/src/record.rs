@@ -43,7 +43,10 @@ pub fn store(rows: &mut Rows, key: &[u8], change: &[u8], tuning: &Tuning) {
 #[derive(Clone, Debug)]
 pub struct Record {
     pub key: OrderKey,
+    /// Never [`Change::ToFile`], which is taken apart into this and `to_file`.
     pub change: Change,
+    /// Where the only file that it may change began.
+    pub to_file: Option<OrderKey>,
     position: Position,
     resent: Vec<Position>,
     pub in_parts: bool,
@@ -54,13 +57,8 @@ impl Record {
     /// checksums, so it was written that way, and every replica passes over it alike.
     pub fn decode(key: OrderKey, position: Position, value: &[u8]) -> Option<Self> {
         let (&flag, change) = value.split_first()?;
-        let record = Self {
-            key,
-            change: codec::decode(change, "change").ok()?,
-            position,
-            resent: Vec::new(),
-            in_parts: flag == IN_PARTS,
-        };
+        let (change, to_file) = codec::decode::<Change>(change, "change").ok()?.split_file();
+        let record = Self { key, change, to_file, position, resent: Vec::new(), in_parts: flag == IN_PARTS };
         record.change.pieces().iter().all(is_sound).then_some(record)
     }
 

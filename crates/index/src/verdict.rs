@@ -3,11 +3,12 @@
 //! Records are judged in the order of the table, so a path's come newest first. Leaving some out can
 //! only make others seem to matter.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use plait_model::retained::Kept;
 use plait_model::topology::Lost;
-use plait_model::{Change, Cut, LaneId, Offset, OrderKey, Position, Ranges, Retained};
+use plait_model::{Change, Cut, Kind, LaneId, Offset, OrderKey, Position, Ranges, Retained};
 use rustc_hash::FxHashMap;
 
 use crate::fold::{self, Mask};
@@ -22,20 +23,32 @@ struct Descent {
     /// Nothing at or below this key applies, apart from copies of the `last` record.
     base: Option<OrderKey>,
     mask: Mask,
-    /// The last record of the cut, whether it applies, and the bytes of the file that it decides.
-    last: Option<(OrderKey, bool, Range<u64>)>,
+    last: Option<Last>,
     /// The bytes of the file that the records before that one decide.
     decided: Ranges,
+    /// Likewise for those that came through open files, by where the file began. They may be void, or turn so,
+    /// but not while a lower record of the same file counts.
+    decided_in: BTreeMap<OrderKey, Ranges>,
+}
+
+/// The last record of a cut.
+struct Last {
+    key: OrderKey,
+    applies: bool,
+    /// The bytes of the file that it decides.
+    decides: Range<u64>,
+    /// Where its file began, if it says so.
+    born: Option<OrderKey>,
 }
 
 impl Descent {
     fn applies(&mut self, record @ Record { key, change, .. }: &Record) -> bool {
         match self.last.take() {
-            Some(last @ (copy, applies, _)) if copy == *key => {
-                self.last = Some(last);
-                return applies;
-            }
-            Some((_, true, bytes)) => self.decided.insert(bytes),
+            Some(last) if last.key == *key => return self.last.insert(last).applies,
+            Some(Last { decides, born, .. }) if !decides.is_empty() => match born {
+                Some(born) => self.decided_in.entry(born).or_default().insert(decides),
+                None => self.decided.insert(decides),
+            },
             _ => {}
         }
         let is_rename = matches!(change, Change::MovedAway(_));
@@ -52,8 +65,16 @@ impl Descent {
             _ if fold::resets(change) => self.base = Some(*key),
             _ => {}
         }
-        self.last = Some((*key, applies, decides));
+        let begins = matches!(change, Change::Put { attrs, .. } if attrs.kind == Kind::File);
+        self.last =
+            Some(Last { key: *key, applies, decides, born: record.to_file.or(begins.then_some(*key)) });
         applies
+    }
+
+    /// Whether later records have overwritten these bytes of the last.
+    fn covers(&self, bytes: &Range<u64>) -> bool {
+        let same_file = self.last.as_ref().and_then(|last| self.decided_in.get(&last.born?));
+        self.decided.covers(bytes) || same_file.is_some_and(|decided| decided.covers(bytes))
     }
 }
 
@@ -132,7 +153,8 @@ impl<'a> Judge<'a> {
 
     /// Most paths never need them, because all of each record is shown at the floor or is above it.
     fn consult_snapshots(&mut self, name: &[u8], record: &Record, position: Position) {
-        let is_shown = self.is_open || (self.applying.0 && self.at_floor.decided.is_empty());
+        let is_shown = self.is_open
+            || (self.applying.0 && self.at_floor.decided.is_empty() && self.at_floor.decided_in.is_empty());
         if is_shown && self.at_kept.is_none() && self.put_off.len() < MOST_PUT_OFF {
             return self.put_off.push((record.clone(), position));
         }
@@ -166,6 +188,6 @@ impl<'a> Judge<'a> {
         };
         let kept = self.at_kept.iter().flat_map(|descents| self.applying.1.iter().map(|&at| &descents[at].1));
         let mut applying = self.applying.0.then_some(&self.at_floor).into_iter().chain(kept);
-        self.is_open || self.may_uncover || applying.any(|descent| !descent.decided.covers(&in_file))
+        self.is_open || self.may_uncover || applying.any(|descent| !descent.covers(&in_file))
     }
 }

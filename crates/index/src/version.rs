@@ -89,6 +89,9 @@ impl Version {
     /// Applies a record that is above all applied so far and is neither masked nor a rename.
     pub fn push(&mut self, mut record: Record, tuning: &Tuning) {
         debug_assert!(!matches!(record.change, Change::MovedAway(_)));
+        if self.is_void(&record, &self.state.shape) {
+            return;
+        }
         if self.tail.len() >= tuning.segment_records.max(self.records / SEGMENT_SHARE) {
             self.close_segment();
         }
@@ -100,6 +103,11 @@ impl Version {
         self.positions.extend(record.positions());
         self.records += 1;
         self.tail.push(record);
+    }
+
+    /// Whether the record came through an open file that is not the one in `shape`. It then counts for nothing.
+    pub fn is_void(&self, record: &Record, shape: &Shape) -> bool {
+        record.to_file.is_some_and(|born| !shape.admits(born, &record.change, &self.mask))
     }
 
     fn close_segment(&mut self) {

@@ -131,12 +131,63 @@ pub enum Change {
         meta: BTreeMap<String, Option<String>>,
     },
     MovedAway(Moved),
+    /// A change through an open file. It is void if the file that began at `born` has since been replaced,
+    /// deleted or renamed, so it never starts a file and never lands in another.
+    ToFile {
+        born: OrderKey,
+        amendment: Amendment,
+    },
+}
+
+/// The changes that an open file can take.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Amendment {
+    Append { pieces: Vec<Piece> },
+    WriteAt { offset: u64, pieces: Vec<Piece> },
+    Truncate { size: u64 },
+    SetAttrs { mode: Option<u16>, mtime: Option<i64>, meta: BTreeMap<String, Option<String>> },
+}
+
+impl From<Amendment> for Change {
+    fn from(amendment: Amendment) -> Self {
+        match amendment {
+            Amendment::Append { pieces } => Change::Append { pieces },
+            Amendment::WriteAt { offset, pieces } => Change::WriteAt { offset, pieces },
+            Amendment::Truncate { size } => Change::Truncate { size },
+            Amendment::SetAttrs { mode, mtime, meta } => Change::SetAttrs { mode, mtime, meta },
+        }
+    }
 }
 
 impl Change {
+    /// The same change, for only the file that began at `born`. A put, a delete or a rename stays as it is.
+    pub fn to_file(self, born: OrderKey) -> Self {
+        let amendment = match self {
+            Change::Append { pieces } => Amendment::Append { pieces },
+            Change::WriteAt { offset, pieces } => Amendment::WriteAt { offset, pieces },
+            Change::Truncate { size } => Amendment::Truncate { size },
+            Change::SetAttrs { mode, mtime, meta } => Amendment::SetAttrs { mode, mtime, meta },
+            Change::ToFile { amendment, .. } => amendment,
+            Change::Put { .. } | Change::Delete | Change::MovedAway(_) => return self,
+        };
+        Change::ToFile { born, amendment }
+    }
+
+    /// The reverse of [`Self::to_file`].
+    pub fn split_file(self) -> (Self, Option<OrderKey>) {
+        match self {
+            Change::ToFile { born, amendment } => (amendment.into(), Some(born)),
+            change => (change, None),
+        }
+    }
+
     pub fn pieces(&self) -> &[Piece] {
         match self {
             Change::Put { pieces, .. } | Change::Append { pieces } | Change::WriteAt { pieces, .. } => pieces,
+            Change::ToFile {
+                amendment: Amendment::Append { pieces } | Amendment::WriteAt { pieces, .. },
+                ..
+            } => pieces,
             _ => &[],
         }
     }
@@ -146,6 +197,10 @@ impl Change {
             Change::Put { pieces, .. } | Change::Append { pieces } | Change::WriteAt { pieces, .. } => {
                 Some(pieces)
             }
+            Change::ToFile {
+                amendment: Amendment::Append { pieces } | Amendment::WriteAt { pieces, .. },
+                ..
+            } => Some(pieces),
             _ => None,
         }
     }
@@ -161,6 +216,7 @@ impl Change {
                 (0, &[], meta.iter().map(|(k, v)| k.len() + v.as_ref().map_or(0, String::len)).sum())
             }
             Change::Delete | Change::MovedAway(_) => return Ok(()),
+            Change::ToFile { amendment, .. } => return Change::from(amendment.clone()).check(),
         };
         let overruns = |piece: &Piece| match *piece {
             Piece::Data { block, skip, len } => {

@@ -54,7 +54,7 @@ fn path_of(request: &Request) -> Option<&Path> {
             Read::Stat(paths) | Read::Get { paths, .. } => paths.first(),
             Read::Layout(path) | Read::Growth { path, .. } => Some(path),
             Read::List { dir, .. } | Read::Changes { dir, .. } => Some(dir),
-            Read::View | Read::Nothing | Read::Snapshots { .. } => None,
+            Read::View | Read::Nothing | Read::Snapshots { .. } | Read::Written => None,
         },
         _ => None,
     }

@@ -48,6 +48,10 @@ pub fn answer(now: Reader, since: Option<&Cut>, recent: &Recent, asks: &[Ask]) -
                 let each = page.items.iter().map(|file| Usage { bytes: file.stat.size, files: 1 });
                 Found::Usage { usage: each.fold(Usage::default(), |sum, one| sum + one), until: page.until }
             }
+            Query::Written => {
+                let prefix = key::below(container, b"");
+                Found::Written(Cursor::range(now.table, &prefix, key::past(&prefix))?.row().is_some())
+            }
             Query::Growth { path, from } => {
                 let name = key::name(container, path.as_bytes());
                 Found::Growth(growth::growth(now, before, &name, *from, &mut decided_by)?)

@@ -85,6 +85,18 @@ impl World {
         }
     }
 
+    /// For half of the writes, where a file began that the log's writer has open. It may be long gone.
+    fn opened(&mut self, path: &str, key: OrderKey, position: Position) -> Option<OrderKey> {
+        let may_begin = |record: &&Written| {
+            matches!(record.change, Change::Put { .. } | Change::Append { .. })
+                && (record.path, record.key < key) == (path, true)
+                && record.position.same_log(&position)
+        };
+        let back = *[0, 0, 0, 1, 3].choose(&mut self.rng).unwrap();
+        let opened = self.written.iter().rev().filter(may_begin).take(1 + back).last();
+        opened.map(|record| record.key).filter(|_| self.rng.random_bool(0.5))
+    }
+
     pub fn write_batch(&mut self) {
         let lane = self.rng.random_range(0..LANES);
         self.ends[lane as usize] += 10;
@@ -105,9 +117,17 @@ impl World {
                     || (record.path == path && matches!(&record.change, Change::MovedAway(m) if within(m)))
             };
             if let Some(record) = resent {
-                self.written.push(Written { position, ..record });
+                // No cut has a write through an open file without the one that began the file.
+                let is_free = !matches!(record.change, Change::ToFile { .. });
+                if is_free || record.position.same_log(&position) {
+                    self.written.push(Written { position, ..record });
+                }
             } else if !self.written.iter().any(is_taken) {
                 let change = self.change(path, key);
+                let change = match self.opened(path, key, position) {
+                    Some(born) => change.to_file(born),
+                    None => change,
+                };
                 self.written.push(Written { path, key, position, change });
             }
         }
@@ -282,8 +302,9 @@ impl Check<'_> {
         let (old, new) = (&self.old[path], &self.new[path]);
         let gains: Vec<_> = new.writes.iter().filter(|(key, _)| !old.writes.contains_key(key)).collect();
         let is_overwritten = |gain: OrderKey| {
-            let fixed =
-                |record: &&Written| !matches!(record.change, Change::Append { .. }) && record.path == path;
+            let fixed = |record: &&Written| {
+                !matches!(record.change.clone().split_file().0, Change::Append { .. }) && record.path == path
+            };
             self.world.written.iter().filter(fixed).any(|r| r.key > gain && old.writes.contains_key(&r.key))
         };
         let grew = old.stat.is_some() == new.stat.is_some()
@@ -294,7 +315,9 @@ impl Check<'_> {
         let (gained, decided_by) = self.asker.growth(path);
         assert_eq!(gained, expected, "{path}");
         if grew {
-            let named: BTreeSet<_> = self.refold(path, &decided_by, |_| false).evident.into_iter().collect();
+            // The follower has already seen the file that an append through an open one needs.
+            let was_shown = |it: &Written| self.asker.since.iter().any(|cut| cut.contains(it.position));
+            let named: BTreeSet<_> = self.refold(path, &decided_by, was_shown).evident.into_iter().collect();
             let is_shown = |added: &Option<Vec<_>>| added.as_ref().is_some_and(|bytes| !bytes.is_empty());
             assert!(gains.iter().filter(|(_, added)| is_shown(added)).all(|(key, _)| named.contains(key)));
         } else {

@@ -29,11 +29,21 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         |key| changes.values().any(|change| matches!(change, Change::MovedAway(m) if hides(m, key)));
     let mut file = Folded::default();
     for (&key, change) in changes.iter().filter(|(key, _)| !is_moved(**key)) {
+        let (change, to_file) = Change::clone(change).split_file();
+        if let Some(born) = to_file {
+            let is_it = |stat: &Stat| {
+                file.writes.keys().next() <= Some(&born)
+                    && (stat.kind == Kind::File || matches!(change, Change::SetAttrs { .. }))
+            };
+            if is_moved(born) || !file.stat.as_ref().is_some_and(is_it) {
+                continue;
+            }
+        }
         let fresh =
             |kind: Kind| Stat { kind, mode: kind.default_mode(), ..Stat::implicit_dir(rig::path(path)) };
         let mut mtime = key.time as i64;
-        let (offset, new, size) = match change {
-            Change::MovedAway(_) => continue,
+        let (offset, new, size) = match &change {
+            Change::MovedAway(_) | Change::ToFile { .. } => continue,
             Change::Delete => {
                 let hid = file.stat.is_some() || !file.evident.is_empty();
                 file = Folded { evident: Vec::from_iter(hid.then_some(key)), ..Folded::default() };

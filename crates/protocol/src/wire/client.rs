@@ -141,6 +141,8 @@ pub enum Read {
         from: Option<GrowthCursor>,
         wait: Duration,
     },
+    /// Whether the site has any record of the container, even of a file that is gone.
+    Written,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -279,4 +281,5 @@ pub enum Value {
     Topology(Topology),
     Policy(Box<Policy>),
     Usage(Option<(Quota, Usage)>),
+    Written(bool),
 }

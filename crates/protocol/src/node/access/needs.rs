@@ -44,7 +44,8 @@ fn of_read(read: &Read) -> Need {
         | Read::List { .. }
         | Read::Snapshots { .. }
         | Read::Changes { .. }
-        | Read::Growth { .. } => Need::Read,
+        | Read::Growth { .. }
+        | Read::Written => Need::Read,
     }
 }
 
