@@ -1,11 +1,12 @@
 use std::io::{self, ErrorKind};
 
 use plait_model::codec;
+use rustix::io::Errno;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Nothing was applied. Reads go on, and a later call succeeds once there is room.
-    #[error("the index has no room on its disk")]
+    #[error("the index has run out of disk space, descriptors or memory")]
     NoRoom,
     /// The replica must be deleted and rebuilt.
     #[error("the index is damaged: {0}")]
@@ -38,7 +39,8 @@ impl Error {
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::NoRoom,
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::OutOfMemory => Self::NoRoom,
+            _ if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => Self::NoRoom,
             ErrorKind::UnexpectedEof | ErrorKind::InvalidData => Self::Damaged(error.to_string()),
             _ => Self::Io(error),
         }

@@ -15,6 +15,8 @@ use plait_protocol::node::{IndexJob, IndexOutcome, Input};
 
 use crate::shared::Shared;
 
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
 /// Look-ups hold it for reading, so that none is under way when the replica's files are deleted.
 pub type Slot = Arc<RwLock<Option<Replica>>>;
 
@@ -66,8 +68,10 @@ impl Replicas {
             let unfinished = Arc::new(AtomicUsize::new(0));
             let left = unfinished.clone();
             let work = move || {
+                let mut folder = Folder { dir, is_sound: false };
                 for job in queue {
-                    shared.handle(run(&theirs, &dir, job).map(|outcome| Input::Index(shard, outcome)));
+                    let outcome = folder.run(&shared, &theirs, job);
+                    shared.handle(outcome.map(|outcome| Input::Index(shard, outcome)));
                     left.fetch_sub(1, SeqCst);
                 }
                 theirs.write().take();
@@ -117,53 +121,80 @@ impl Lookup {
     }
 }
 
-/// For a job that neither opens nor closes the replica.
-fn run_here(shard: ShardId, slot: &Slot, job: IndexJob) -> Input {
-    Input::Index(shard, run(slot, Path::new(""), job).unwrap_or(IndexOutcome::Failed))
+/// A replica's files, which its own thread opens and deletes.
+struct Folder {
+    dir: PathBuf,
+    /// It failed to open only for lack of room, so the close that follows leaves it for the next attempt.
+    is_sound: bool,
 }
 
-fn run(slot: &Slot, dir: &Path, job: IndexJob) -> Option<IndexOutcome> {
-    let result = match job {
-        IndexJob::Open => {
-            Replica::open(dir).map(|replica| IndexOutcome::Opened(slot.write().insert(replica).frontier()))
+impl Folder {
+    fn run(&mut self, shared: &Shared, slot: &Slot, job: IndexJob) -> Option<IndexOutcome> {
+        let opens = matches!(job, IndexJob::Open);
+        let result = match job {
+            IndexJob::Open => Replica::open(&self.dir)
+                .map(|replica| Some(IndexOutcome::Opened(slot.write().insert(replica).frontier()))),
+            IndexJob::Close => {
+                drop(slot.write().take());
+                if !std::mem::take(&mut self.is_sound) {
+                    drop(std::fs::remove_dir_all(&self.dir));
+                }
+                return None;
+            }
+            job => run(slot, job),
+        };
+        if matches!(result, Err(Error::NoRoom)) {
+            self.is_sound = opens;
+            shared.store.make_room();
+            thread::sleep(RETRY_AFTER);
         }
+        outcome_of(slot, result)
+    }
+}
+
+/// For a job that neither opens nor closes the replica.
+fn run_here(shard: ShardId, slot: &Slot, job: IndexJob) -> Input {
+    Input::Index(shard, outcome_of(slot, run(slot, job)).unwrap_or(IndexOutcome::Failed))
+}
+
+fn outcome_of(slot: &Slot, result: Result<Option<IndexOutcome>, Error>) -> Option<IndexOutcome> {
+    result.unwrap_or_else(|error| match (&error, &*slot.read()) {
+        (Error::NoRoom, Some(replica)) => Some(IndexOutcome::Opened(replica.frontier())),
+        _ => {
+            tracing::warn!(%error, "an index replica failed");
+            Some(IndexOutcome::Failed)
+        }
+    })
+}
+
+/// `None` if the job needs an open replica, and there is none. Only `Apply` fails for lack of room.
+fn run(slot: &Slot, job: IndexJob) -> Result<Option<IndexOutcome>, Error> {
+    let outcome = match job {
+        IndexJob::Open | IndexJob::Close => unreachable!("the folder opens and closes a replica"),
         IndexJob::Apply(runs) => {
             let replica = slot.read();
-            let replica = replica.as_ref()?;
+            let Some(replica) = replica.as_ref() else { return Ok(None) };
             let mut reached = Vec::with_capacity(runs.len());
-            let applied = runs.into_iter().try_for_each(|(lane, to, entries)| {
+            for (lane, to, entries) in runs {
+                replica.apply(lane, to, &entries)?;
                 reached.push((lane, to));
-                replica.apply(lane, to, &entries)
-            });
-            match applied {
-                Err(Error::NoRoom) => {
-                    thread::sleep(Duration::from_millis(200));
-                    Ok(IndexOutcome::Opened(replica.frontier()))
-                }
-                applied => applied.map(|()| IndexOutcome::Applied(reached)),
             }
+            IndexOutcome::Applied(reached)
         }
         IndexJob::Answer { asker, view, since, topology, asks } => {
             let replica = slot.try_read();
             let replica = replica.as_ref().and_then(|replica| replica.as_ref());
             let answers =
                 replica.map(|replica| replica.answer(&view, since.as_deref(), &topology.lost, &asks));
-            let answers = answers.filter(|answers| !matches!(answers, Err(Error::Expired)));
-            answers.transpose().map(|answers| IndexOutcome::Answered { asker, answers })
+            let answers = answers.filter(|answers| !matches!(answers, Err(Error::Expired | Error::NoRoom)));
+            IndexOutcome::Answered { asker, answers: answers.transpose()? }
         }
         IndexJob::Survey { id, retained, horizon, topology, listed } => {
             let survey = |replica: &Replica| replica.survey(&retained, &horizon, &topology.lost, &listed);
             let found = slot.try_read().and_then(|replica| replica.as_ref().map(survey));
-            found.transpose().map(|found| IndexOutcome::Surveyed { id, found: found.flatten() })
-        }
-        IndexJob::Close => {
-            drop(slot.write().take());
-            drop(std::fs::remove_dir_all(dir));
-            return None;
+            let found = found.filter(|found| !matches!(found, Err(Error::NoRoom)));
+            IndexOutcome::Surveyed { id, found: found.transpose()?.flatten() }
         }
     };
-    Some(result.unwrap_or_else(|error| {
-        tracing::warn!(%error, "an index replica failed");
-        IndexOutcome::Failed
-    }))
+    Ok(Some(outcome))
 }

@@ -46,7 +46,7 @@ pub struct Shared {
     /// Not `parking_lot`'s, whose waiters yield: on one core each then loses a whole time slice.
     core: Mutex<Core>,
     pub router: Arc<Router>,
-    store: Store,
+    pub store: Store,
     pub audit: AuditLog,
     identity: Identity,
     shortcuts: Shortcuts,

@@ -6,8 +6,9 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use plait_model::NodeId;
+use rustix::fs::{Advice, fadvise};
 
-use crate::Error;
+use crate::error::{Error, is_shortage};
 
 const FORMAT: &str = "4";
 /// These have only what the present one can read too.
@@ -53,7 +54,7 @@ impl Directory {
     /// Makes later opens refuse the directory.
     pub fn mark_broken(&self, reason: &str) {
         if let Err(error) = self.write(BROKEN, reason).and_then(|()| sync(&self.path)) {
-            tracing::error!(%error, "cannot mark the data directory as broken: empty it before a restart");
+            tracing::error!(%error, "cannot mark the data directory as broken: check the disk before a restart");
         }
     }
 
@@ -136,9 +137,17 @@ pub fn sync(dir: &Path) -> io::Result<()> {
 #[error("a sync failed: {0}")]
 struct FailedSync(io::Error);
 
-/// Marks the error of a sync for [`Directory::after_failed_recovery`].
-pub fn failed_sync(error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), FailedSync(error))
+/// Marks the error of a sync for [`Directory::after_failed_recovery`], unless the disk is only full.
+fn failed_sync(error: io::Error) -> io::Error {
+    if is_shortage(&error) { error } else { io::Error::new(error.kind(), FailedSync(error)) }
+}
+
+/// Syncs a file at a start, so that what is then read from it is durable. Pages that found no room, now or in
+/// an earlier process, pass for clean. So a second sync covers the rest, and only the disk's word counts.
+pub fn settle(file: &File) -> io::Result<()> {
+    let again = |error| if is_shortage(&error) { file.sync_data() } else { Err(error) };
+    file.sync_data().or_else(again).map_err(failed_sync)?;
+    Ok(fadvise(file, 0, None, Advice::DontNeed)?)
 }
 
 /// Creates `dir` and any missing parents, durably and for their owner alone.

@@ -7,13 +7,15 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use plait_model::{LaneId, Offset, SiteId, disk::Outcome};
 use quick_cache::sync::Cache;
 
+use crate::ballast::Ballast;
 use crate::cached::Cached;
 use crate::lane::{Extent, Lane};
 use crate::pack::{file::Reader, set::Pack};
 use crate::precedence::Precedence;
 use crate::register::{Register, Registers, Stored};
 use crate::segment::{self, Segment};
-use crate::{Options, directory::Directory, error::Fault, pool::Pool, space::Space};
+use crate::space::{self, Space};
+use crate::{Options, directory::Directory, error::Fault, pool::Pool};
 
 /// Up to this many lanes sync at once, none waiting for another.
 const WRITERS: usize = 128;
@@ -21,6 +23,9 @@ const READERS: usize = 32;
 /// The scrub, the patrol, freeing, and two for verifications and renames.
 const BACKGROUND: usize = 5;
 const RETRY: Duration = Duration::from_millis(100);
+/// A segment is at most this part of the lanes' data, or of this size, so that the ballast has room to rewrite one.
+const SEGMENT_PART: u64 = 32;
+const FIRST_SEGMENT: u64 = 4 << 20;
 
 pub type Report = Box<dyn Fn(Outcome) + Send + Sync>;
 
@@ -30,6 +35,7 @@ pub struct Disk {
     pub directory: Directory,
     pub options: Options,
     pub space: Space,
+    ballast: Ballast,
     pub cached: Cached,
     registers: Registers,
     /// Open files, by segment id.
@@ -54,6 +60,7 @@ impl Disk {
         options: Options,
         lanes: Vec<Lane>,
         registers: Registers,
+        ballast: Ballast,
         report: Report,
     ) -> Self {
         Self {
@@ -73,6 +80,7 @@ impl Disk {
             directory,
             options,
             registers,
+            ballast,
             report,
         }
     }
@@ -108,6 +116,59 @@ impl Disk {
         self.files.get_or_insert_with(&segment.id, || segment.open().map(Arc::new))
     }
 
+    pub fn segment_bytes(&self) -> u64 {
+        self.options.segment_bytes.min(FIRST_SEGMENT.max(self.space.used() / SEGMENT_PART))
+    }
+
+    /// Whether it may take blocks that only speed writes up.
+    pub fn has_plenty(&self) -> bool {
+        self.space.left() > space::NEARLY_FULL && !self.ballast.is_given_up()
+    }
+
+    /// The free and the total bytes, under every limit that is known.
+    pub fn measure(&self) -> io::Result<(u64, u64)> {
+        let shown = space::shown(&self.directory.path)?;
+        Ok(self.space.within_limit(self.ballast.correct(shown, self.space.used())))
+    }
+
+    /// Returns the free bytes.
+    pub fn report_space(&self) -> Option<u64> {
+        let (free, total) = self
+            .measure()
+            .inspect_err(|error| tracing::warn!(%error, "cannot measure the free space"))
+            .ok()?;
+        (self.report)(Outcome::Space { free, total });
+        Some(free)
+    }
+
+    pub fn adjust_ballast(&self) {
+        if let Ok(shown) = space::shown(&self.directory.path) {
+            self.ballast.adjust(&self.space, shown);
+        }
+    }
+
+    /// Something has found no space.
+    pub fn make_room(&self) {
+        self.ballast.give_up(&self.space);
+        self.report_space();
+    }
+
+    /// Runs `write`, which writes and syncs all of its bytes each time. It waits for descriptors and memory for
+    /// as long as the store is open, and tries once more after making room.
+    pub fn attempt<T>(&self, write: impl Fn() -> Result<T, Fault>) -> Result<T, Fault> {
+        let mut made_room = false;
+        loop {
+            match write() {
+                Err(Fault::NoRoom) if !std::mem::replace(&mut made_room, true) => self.make_room(),
+                Err(Fault::Busy) if self.rest(RETRY) => {
+                    self.files.clear();
+                    self.packs.clear();
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// Moves the mark in a segment's name to the end of its first unbroken run.
     pub fn update_mark(&self, lane: &Lane, segment: &Segment) {
         match segment.rename(|| lane.held_in(segment).run_from(segment.start)) {
@@ -139,13 +200,13 @@ impl Disk {
             if self.is_broken() {
                 continue;
             }
-            match register.store(&value) {
+            match self.attempt(|| register.store(&value)) {
                 Ok(()) => done.into_iter().for_each(|outcome| self.report_durable(outcome)),
                 Err(Fault::Broken(reason)) => self.take_out_of_service(reason),
                 Err(Fault::NoRoom) if self.rest(RETRY) => {
                     let _this_thread = register.waiting.add(|newer| _ = newer.get_or_insert((value, done)));
                 }
-                Err(Fault::NoRoom) => {}
+                Err(Fault::NoRoom | Fault::Busy) => {}
             }
         }
     }

@@ -17,8 +17,9 @@ pub enum Error {
     #[error("the data directory {dir:?} has format {found:?}, which this version of Plait cannot read")]
     Format { dir: PathBuf, found: String },
     #[error(
-        "the data directory {dir:?} was taken out of service ({reason:?}). Check or replace the disk, then \
-         empty the directory: the node refills it from the other copies"
+        "the data directory {dir:?} was taken out of service ({reason:?}). It may hold the only copy of some \
+         data, so keep it. Check the disk, and then delete the file BROKEN there: the node starts with all that \
+         still verifies. If the disk has failed, start the node on another, and it refills from the other copies"
     )]
     Broken { dir: PathBuf, reason: String },
     #[error("cannot use {path:?}: {cause}")]
@@ -31,28 +32,43 @@ impl Error {
     }
 }
 
+/// After any of these, nothing that was written since the last good sync counts as saved: a failed sync may
+/// have dropped its pages, and a second one would not say so.
 #[derive(Debug)]
 pub(crate) enum Fault {
-    /// Space, descriptors or memory ran out. The same write may succeed later.
+    /// Space or a quota ran out. The same write may succeed later.
     NoRoom,
+    /// Descriptors or memory ran out.
+    Busy,
     Broken(String),
 }
 
 impl Fault {
     pub fn of_write(error: io::Error) -> Self {
-        if is_shortage(&error) { Self::NoRoom } else { Self::Broken(format!("a write failed: {error}")) }
+        Self::of("write", &error)
     }
 
-    /// Whatever its cause, a failed sync may have dropped dirty pages, and a second one would not say so.
     pub fn of_sync(error: io::Error) -> Self {
-        Self::Broken(format!("a sync failed: {error}"))
+        Self::of("sync", &error)
     }
+
+    fn of(call: &str, error: &io::Error) -> Self {
+        if is_out_of_space(error) {
+            Self::NoRoom
+        } else if is_shortage(error) {
+            Self::Busy
+        } else {
+            Self::Broken(format!("a {call} failed: {error}"))
+        }
+    }
+}
+
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::NOSPC | Errno::DQUOT))
 }
 
 /// Whether `error` says nothing about the health of the disk.
 pub(crate) fn is_shortage(error: &io::Error) -> bool {
-    matches!(
-        Errno::from_io_error(error),
-        Some(Errno::NOSPC | Errno::DQUOT | Errno::MFILE | Errno::NFILE | Errno::NOMEM)
-    )
+    is_out_of_space(error)
+        || matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }

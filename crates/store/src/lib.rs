@@ -4,6 +4,7 @@
 //! One thread at a time changes what a lane holds, and reports it before the next has its turn.
 //! So a lane's `Synced` and `Damaged` reports arrive in the order in which they became true.
 
+mod ballast;
 mod cached;
 mod directory;
 mod disk;
@@ -31,7 +32,7 @@ use plait_model::batch::Batch;
 use plait_model::disk::{Job, Outcome, Recovered};
 use plait_model::{LaneId, NodeId, Offset};
 
-use crate::{directory::Directory, disk::Disk, register::Registers};
+use crate::{ballast::Ballast, directory::Directory, disk::Disk, register::Registers};
 pub use crate::{error::Error, options::Options};
 
 /// Dropping a store finishes its queued jobs and waits for its threads, so do not drop it while
@@ -52,6 +53,7 @@ impl Store {
         report: impl Fn(Outcome) + Send + Sync + 'static,
     ) -> Result<(Store, Recovered), Error> {
         let directory = Directory::open(dir, node)?;
+        let ballast = Ballast::new(&directory.lanes());
         let options = options.fitted_to(dir).map_err(Error::at(dir))?;
         let failed = |error| directory.after_failed_recovery(error);
         let (registers, stored) = Registers::open(dir).map_err(failed)?;
@@ -60,7 +62,8 @@ impl Store {
         let held = (lanes.iter().map(|lane| (lane.id, lane.held_anywhere())))
             .filter(|(_, held)| !held.is_empty())
             .collect();
-        let disk = Arc::new(Disk::new(node.site, directory, options, lanes, registers, Box::new(report)));
+        let disk =
+            Arc::new(Disk::new(node.site, directory, options, lanes, registers, ballast, Box::new(report)));
         upkeep::start(&disk);
         Ok((Store { disk }, Recovered { held, ..stored }))
     }
@@ -89,6 +92,11 @@ impl Store {
             }
         }
         None
+    }
+
+    /// Something else in the data directory has found no space.
+    pub fn make_room(&self) {
+        self.disk.make_room();
     }
 
     /// The bytes of a held range, if they are in memory.

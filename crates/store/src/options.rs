@@ -2,7 +2,7 @@
 
 use std::{io, path::Path, time::Duration};
 
-use crate::space::Space;
+use crate::space::{self, Space};
 
 /// Freeing data takes room for a copy of one segment, which even a full disk must have in reserve.
 const LEAST_SEGMENTS: u64 = 64;
@@ -27,7 +27,7 @@ pub struct Options {
 impl Options {
     /// With smaller segments, if the disk under `dir` is small.
     pub(crate) fn fitted_to(self, dir: &Path) -> io::Result<Self> {
-        let (_, total) = Space::new(self.space_limit, 0).measure(dir)?;
+        let (_, total) = Space::new(self.space_limit, 0).within_limit(space::shown(dir)?);
         Ok(Self {
             segment_bytes: self.segment_bytes.min(SMALLEST_SEGMENT.max(total / LEAST_SEGMENTS)),
             ..self

@@ -51,7 +51,7 @@ fn recover_segment(lane: LaneId, segment: &Segment, limit: Offset) -> io::Result
     let (mut held, mut had_errors) = (Ranges::default(), false);
     if trusted < end {
         let file = segment.open()?;
-        file.sync_data().map_err(directory::failed_sync)?;
+        directory::settle(&file)?;
         scan::Survey { sound: held, had_errors } =
             scan::survey(lane, segment, &iter::once(trusted..end).collect(), scan::AT_ONCE)?;
         let sound_end = held.end().max(trusted);
@@ -60,7 +60,7 @@ fn recover_segment(lane: LaneId, segment: &Segment, limit: Offset) -> io::Result
         } else if sound_end < end {
             tracing::info!(%lane, from = sound_end, bytes = end - sound_end, "trimming a torn tail");
             file.set_len(sound_end - start)?;
-            file.sync_data().map_err(directory::failed_sync)?;
+            directory::settle(&file)?;
         }
     }
     held.insert(start..trusted);

@@ -13,10 +13,9 @@ use plait_model::access::Policy;
 use plait_model::disk::{Outcome, Recovered};
 use plait_model::patched::{HasCuts, Patched};
 use plait_model::{Cut, Topology, codec, retained::Pledged};
-use rustix::fs::{Advice, fadvise};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::directory::failed_sync;
+use crate::directory::settle;
 use crate::error::{Error, Fault, is_shortage};
 use crate::pool::Inbox;
 
@@ -188,15 +187,13 @@ impl<T: Stored> Register<T> {
 impl Slot {
     fn open<T: Stored>(path: &Path) -> io::Result<(Self, Option<(u64, T)>)> {
         let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        file.sync_data().map_err(failed_sync)?;
-        // Pages whose sync failed in an earlier process pass for clean, so only the disk's word counts.
-        fadvise(&file, 0, None, Advice::DontNeed)?;
+        settle(&file)?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
         let stored = parse(&bytes);
         let mut slot = Self { file, size: bytes.len(), whole: None };
         slot.make_room(0)?;
-        slot.file.sync_data().map_err(failed_sync)?;
+        settle(&slot.file)?;
         Ok((slot, stored))
     }
 

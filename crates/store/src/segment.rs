@@ -68,7 +68,8 @@ impl Segment {
         let mut options = File::options();
         let file = options.read(true).write(true).create(true).truncate(false).open(self.path());
         let file = file.map_err(Fault::of_write)?;
-        sync_directory(&self.dir)?;
+        // The next attempt must make the entry again, or its sync would have nothing to write.
+        sync_directory(&self.dir).inspect_err(|_| _ = self.remove())?;
         Ok(file)
     }
 
@@ -142,7 +143,7 @@ pub fn create_directory(dir: &Path, is_first: bool) -> Result<(), Fault> {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => is_first,
         Err(error) => return Err(Fault::of_write(error)),
     };
-    if is_new { sync_directory(&dir.join("..")) } else { Ok(()) }
+    if is_new { sync_directory(&dir.join("..")).inspect_err(|_| _ = fs::remove_dir(dir)) } else { Ok(()) }
 }
 
 pub fn sync_directory(dir: &Path) -> Result<(), Fault> {

@@ -23,9 +23,13 @@ impl Space {
         self.used.fetch_update(Relaxed, Relaxed, fits).map(drop).map_err(|_| Fault::NoRoom)
     }
 
+    pub fn used(&self) -> u64 {
+        self.used.load(Relaxed)
+    }
+
     /// What is left of the limit.
     pub fn left(&self) -> u64 {
-        self.limit.saturating_sub(self.used.load(Relaxed))
+        self.limit.saturating_sub(self.used())
     }
 
     /// Counts bytes whether or not they fit.
@@ -37,10 +41,14 @@ impl Space {
         self.used.fetch_sub(bytes, Relaxed);
     }
 
-    /// The free and the total bytes: those of the file system under `dir`, or of the limit if less.
-    pub fn measure(&self, dir: &Path) -> io::Result<(u64, u64)> {
-        let stats = rustix::fs::statvfs(dir)?;
-        let (free, total) = (stats.f_bavail * stats.f_frsize, stats.f_blocks * stats.f_frsize);
-        Ok((free.min(self.left()), total.min(self.limit)))
+    /// A file system's free and total bytes, or those of the limit if less.
+    pub fn within_limit(&self, (free, total): (u64, u64)) -> (u64, u64) {
+        (free.min(self.left()), total.min(self.limit))
     }
+}
+
+/// The free and the total bytes that the file system under `dir` shows.
+pub fn shown(dir: &Path) -> io::Result<(u64, u64)> {
+    let stats = rustix::fs::statvfs(dir)?;
+    Ok((stats.f_bavail * stats.f_frsize, stats.f_blocks * stats.f_frsize))
 }

@@ -2,8 +2,6 @@
 
 use std::{io::ErrorKind, iter, sync::Arc, time::Duration};
 
-use plait_model::disk::Outcome;
-
 use crate::lane::{Extent, Lane};
 use crate::{disk::Disk, pack, reserve, scan, space::NEARLY_FULL, verify, write};
 
@@ -24,7 +22,8 @@ fn watch(disk: &Arc<Disk>) {
     let (mut cursor, mut packs) = (None, Vec::new());
     loop {
         pack::spare::adjust(disk);
-        let nearly_full = report_space(disk).is_some_and(|free| free < NEARLY_FULL);
+        disk.adjust_ballast();
+        let nearly_full = disk.report_space().is_some_and(|free| free < NEARLY_FULL);
         if !disk.rest(if nearly_full { TICK_WHEN_NEARLY_FULL } else { TICK }) {
             return;
         }
@@ -38,15 +37,6 @@ fn watch(disk: &Arc<Disk>) {
             pack::check::patrol(disk, &lane, pack);
         }
     }
-}
-
-/// Returns the free bytes.
-fn report_space(disk: &Disk) -> Option<u64> {
-    let space = disk.space.measure(&disk.directory.path);
-    let (free, total) =
-        space.inspect_err(|error| tracing::warn!(%error, "cannot measure the free space")).ok()?;
-    (disk.report)(Outcome::Space { free, total });
-    Some(free)
 }
 
 /// Notices a deleted or truncated file long before the scrub would, and tidies one that rests.

@@ -206,10 +206,9 @@ impl Writer {
         directory.extend((directory.len() as u32).to_le_bytes());
         self.append(&directory).map_err(Fault::of_write)?;
         self.file.set_len(self.written).map_err(Fault::of_write)?;
-        // Nothing but this draft rests on the sync, so a file system may run out of room as late as here.
-        self.file.sync_data().map_err(Fault::of_write)?;
+        self.file.sync_data().map_err(Fault::of_sync)?;
         fs::rename(&self.draft, path).map_err(Fault::of_write)?;
-        sync_directory(&path.with_file_name(""))?;
+        sync_directory(&path.with_file_name("")).inspect_err(|_| _ = fs::remove_file(path))?;
         Ok(self.written)
     }
 }

@@ -107,8 +107,10 @@ impl Freeing<'_> {
             let outcome = if self.is_young(&chain) { Err(Stop::Interrupted) } else { self.rewrite(&chain) };
             spare::adjust(self.disk);
             put_off.extend(outcome.is_err().then(|| chain.span()));
-            if let Err(Stop::Fault(Fault::Broken(reason))) = outcome {
-                self.disk.take_out_of_service(reason);
+            match outcome {
+                Err(Stop::Fault(Fault::Broken(reason))) => self.disk.take_out_of_service(reason),
+                Err(Stop::Fault(Fault::NoRoom)) => self.disk.make_room(),
+                _ => {}
             }
         }
         put_off
@@ -122,7 +124,7 @@ impl Freeing<'_> {
     }
 
     fn plan(&self) -> Vec<Chain> {
-        let limit = self.disk.options.segment_bytes;
+        let limit = self.disk.segment_bytes();
         let segments = std::iter::successors(self.lane.first_extent_from(0), |extent| {
             self.lane.first_extent_from(extent.segment.start + 1)
         });
@@ -147,7 +149,7 @@ impl Freeing<'_> {
     fn joins(&self, chain: &Chain, file: &Chain) -> bool {
         let (copied, gain) = (chain.copied + file.copied, chain.gain + file.gain + FILE_WORTH);
         file.span().start <= chain.span().end
-            && copied <= (self.disk.options.segment_bytes / 2).min(gain * MOST_COPIED)
+            && copied <= (self.disk.segment_bytes() / 2).min(gain * MOST_COPIED)
             && (file.span().end <= self.unnamed.young || chain.gain == 0)
             && (chain.pays() || chain.copied <= 2 * file.copied + FILE_WORTH)
             && !(self.is_young(file) && file.pays())
@@ -216,7 +218,7 @@ impl Freeing<'_> {
 
     fn rewrite(&self, chain: &Chain) -> Result<(), Stop> {
         let Self { disk, lane, .. } = self;
-        let (free, total) = disk.space.measure(&disk.directory.path).map_err(|_| Stop::Interrupted)?;
+        let (free, total) = disk.measure().map_err(|_| Stop::Interrupted)?;
         if disk.is_broken() {
             return Err(Stop::Interrupted);
         }

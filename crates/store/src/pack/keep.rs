@@ -74,7 +74,7 @@ fn commit(disk: &Disk, lane: &Lane, mut batches: Vec<Batch>) {
     for run in batches.chunk_by(|a, b| a.header.end() == b.header.start) {
         match store(disk, lane, run) {
             Ok(()) => {}
-            Err(Fault::NoRoom) => return (disk.report)(Outcome::NoRoom { lane: lane.id }),
+            Err(Fault::NoRoom | Fault::Busy) => return (disk.report)(Outcome::NoRoom { lane: lane.id }),
             Err(Fault::Broken(reason)) => return disk.take_out_of_service(reason),
         }
     }
@@ -84,12 +84,8 @@ fn store(disk: &Disk, lane: &Lane, run: &[Batch]) -> Result<(), Fault> {
     if disk.space.left() < run.iter().map(|batch| batch.bytes.len() as u64).sum() {
         return Err(Fault::NoRoom);
     }
-    let pack = write(
-        lane,
-        run[0].header.start,
-        |_| {},
-        |writer| run.iter().try_for_each(|batch| writer.push(&batch.outline(), &batch.remains())),
-    )?;
+    let fill = |writer: &mut Writer| run.iter().try_for_each(|it| writer.push(&it.outline(), &it.remains()));
+    let pack = disk.attempt(|| write(lane, run[0].header.start, |_| {}, fill))?;
     let _alone = lane.changing.lock();
     disk.space.count(pack.bytes);
     lane.packs.add(pack.clone());

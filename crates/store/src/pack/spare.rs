@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::{disk::Disk, space::Space};
+use crate::{disk::Disk, space};
 
 /// There is a spare file while less than this is free, or a quarter of the file system if that is less.
 const SCARCE: u64 = 4 << 30;
@@ -22,7 +22,7 @@ fn path(disk: &Disk) -> PathBuf {
 }
 
 fn free_and_total(disk: &Disk) -> io::Result<(u64, u64)> {
-    Space::new(None, 0).measure(&disk.directory.path)
+    space::shown(&disk.directory.path)
 }
 
 /// Makes the spare file, or gives it up, as the free space calls for.

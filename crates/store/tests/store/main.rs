@@ -4,6 +4,7 @@ mod damage;
 mod directory;
 mod format;
 mod free;
+mod full;
 mod model;
 mod policy;
 mod power;

@@ -97,6 +97,11 @@ pub fn restore(image: &Image, dir: &Path) {
 
 fn sync(call: c_long, descriptor: c_int) -> c_int {
     if let Ok(path) = fs::canonicalize(format!("/proc/self/fd/{descriptor}")) {
+        if let Some(code) = crate::full::failure_of(&path) {
+            // SAFETY: it is this thread's own `errno`.
+            unsafe { *libc::__errno_location() = code };
+            return -1;
+        }
         for (root, watch) in WATCHES.lock().iter_mut().filter(|(root, _)| path.starts_with(root)) {
             watch.look(root);
             watch.lose_power();

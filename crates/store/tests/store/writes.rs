@@ -96,7 +96,7 @@ fn the_space_limit_refuses_new_bytes_only() {
 }
 
 #[test]
-fn a_failed_write_takes_the_disk_out_of_service_until_it_is_emptied() {
+fn a_failed_write_takes_the_disk_out_of_service_until_its_marker_is_deleted() {
     let (dir, batches) = (tempdir().unwrap(), lane(&[100; 2]));
     let mut rig = Rig::open(dir.path(), Options::default());
     rig.write(&batches[..1]);
@@ -104,14 +104,15 @@ fn a_failed_write_takes_the_disk_out_of_service_until_it_is_emptied() {
     fs::write(dir.path().join("lanes").join(other.to_string()), "not a directory").unwrap();
     rig.send(Job::Write { batches: vec![Batch::finish(other, 0, vec![0; HEADER], &BatchIndex::default())] });
     rig.wait(|outcome| matches!(outcome, Outcome::Broken(_)).then_some(()));
-    rig.send(Job::Write { batches });
+    rig.send(Job::Write { batches: batches.clone() });
     rig.send(Job::SaveCut { id: 1, cut: Arc::default() });
     assert!(rig.close().iter().all(|outcome| matches!(outcome, Outcome::Space { .. })));
 
     let refusal = Rig::try_open(dir.path(), NODE, Options::default()).err().unwrap();
-    assert!(matches!(refusal, Error::Broken { .. }) && refusal.to_string().contains("empty the directory"));
-    fs::remove_dir_all(dir.path()).unwrap();
-    assert_eq!(Rig::open(dir.path(), Options::default()).held(), Ranges::default());
+    assert!(matches!(refusal, Error::Broken { .. }) && refusal.to_string().contains("so keep it"));
+    fs::remove_file(dir.path().join("lanes").join(other.to_string())).unwrap();
+    fs::remove_file(dir.path().join("BROKEN")).unwrap();
+    assert_eq!(Rig::open(dir.path(), Options::default()).held(), spans(&batches[..1]));
 }
 
 #[test]

@@ -30,6 +30,7 @@ impl Checkpoint {
             Err(error) if error.kind() == ErrorKind::NotFound => Self::default(),
             bytes => match Self::open(shelf, &bytes?) {
                 Ok(checkpoint) => checkpoint,
+                Err(Error::NoRoom) => return Err(Error::NoRoom),
                 Err(Error::Io(error))
                     if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidInput) =>
                 {
@@ -63,10 +64,12 @@ impl Checkpoint {
     /// Replaces the stored checkpoint atomically. The runs must be synced already.
     pub fn save(&self, shelf: &Shelf) -> Result<()> {
         let runs: Vec<Vec<&FileInfo>> = self.runs.iter().map(|run| run.infos().collect()).collect();
+        // It is opened first: after the rename, a failure would cost the runs that the new checkpoint names.
+        let dir = File::open(&shelf.dir)?;
         let mut draft = File::create(shelf.dir.join(DRAFT))?;
         draft.write_all(&codec::wrap(FORMAT, &(&self.frontier, runs)))?;
         draft.sync_all()?;
         fs::rename(shelf.dir.join(DRAFT), shelf.dir.join(NAME))?;
-        Ok(File::open(&shelf.dir)?.sync_all()?)
+        Ok(dir.sync_all()?)
     }
 }
