@@ -4,4 +4,5 @@ pub mod config;
 pub mod deploy;
 pub mod frame;
 pub mod http;
+mod names;
 pub mod tls;

@@ -41,7 +41,7 @@ fn a_nodes_folder_works_alone_in_another_place() {
     edit(&folder.join("node.toml"), |text| text + extra);
     let config = NodeConfig::load(&folder.join("node.toml")).unwrap();
     assert_eq!(config.id, NodeId { site: SiteId(1), number: 1 });
-    assert_eq!((config.bind.to_string().as_str(), config.data), ("0.0.0.0:7401", folder.join("data")));
+    assert_eq!((config.bind.to_string().as_str(), config.data), ("[::]:7401", folder.join("data")));
     assert_eq!((config.space_limit, config.repair_after), (Some(2 << 30), Some(Duration::from_secs(90))));
     assert_eq!(config.routes[&NodeId { site: SiteId(0), number: 0 }], "gate.invalid:1");
 }
@@ -70,7 +70,7 @@ fn only_the_owner_can_read_keys() {
 fn errors_name_the_file_the_line_and_the_cause() {
     let node_cases = [
         ["bind =", "bnid =", "unknown field `bnid`"],
-        ["0.0.0.0:7400", "7400", "socket address"],
+        ["[::]:7400", "7400", "socket address"],
         ["\"arden-0\"", "\"arden-7\"", "no node \"arden-7\""],
         ["node.pem", "../arden-1/node.pem", "not of arden-0"],
         ["data =", "space_limit = \"lots\"\ndata =", "not a size"],

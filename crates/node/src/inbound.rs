@@ -14,20 +14,25 @@ use plait_protocol::node::{Input, Principal};
 use plait_protocol::wire::{Opening, peer::Message};
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::sleep;
 
+use crate::descriptors::Descriptors;
 use crate::metrics::{self, COUNTERS};
 use crate::naps::Caller;
 use crate::shared::Shared;
 use crate::threads::{Kind, Seat};
 use crate::{clients, crowd, gateway, sides, version};
 
-pub async fn accept(shared: Arc<Shared>, listener: TcpListener, own: Identity) {
+pub async fn accept(shared: Arc<Shared>, listener: TcpListener, own: Identity, descriptors: Descriptors) {
     loop {
+        let turn = descriptors.for_handshake().await;
         match listener.accept().await {
             Ok((tcp, from)) => {
-                shared.threads.spawn(noting_failure(from, greet(shared.clone(), own.clone(), tcp, from)));
+                // A listener on `[::]` sees IPv4 peers under IPv6 addresses.
+                let from = SocketAddr::new(from.ip().to_canonical(), from.port());
+                let greeting = greet(shared.clone(), own.clone(), (tcp, from), descriptors.clone(), turn);
+                shared.threads.spawn(noting_failure(from, greeting));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept connections");
@@ -44,7 +49,13 @@ async fn noting_failure(from: SocketAddr, serving: impl Future<Output = io::Resu
 }
 
 /// Completes the handshake, and serves the connection on the thread where it belongs.
-async fn greet(shared: Arc<Shared>, own: Identity, tcp: TcpStream, from: SocketAddr) -> io::Result<()> {
+async fn greet(
+    shared: Arc<Shared>,
+    own: Identity,
+    (tcp, from): (TcpStream, SocketAddr),
+    descriptors: Descriptors,
+    turn: OwnedSemaphorePermit,
+) -> io::Result<()> {
     let note = |error: &io::Error| {
         COUNTERS.failed_handshakes.inc();
         if is_rejection(error) {
@@ -52,12 +63,32 @@ async fn greet(shared: Arc<Shared>, own: Identity, tcp: TcpStream, from: SocketA
         }
     };
     let (stream, peer) = crowd::in_turns(Acceptor::new(&own).accept(tcp)).await.inspect_err(note)?;
+    let is_link = matches!(peer, Peer::Node(_)) && !stream.is_http();
+    let place = if is_link { None } else { Some(admit(&descriptors)?) };
+    drop(turn);
     if stream.is_http() {
         return metrics::serve(&shared, &own, stream, peer).await;
     }
-    let serving = |seat| noting_failure(from, serve(shared.clone(), stream, peer.clone(), from, seat));
+    let serving = |seat| {
+        noting_failure(from, serve(shared.clone(), stream, peer.clone(), from, seat)).map(|()| drop(place))
+    };
     shared.threads.spawn_for(&peer, serving);
     Ok(())
+}
+
+/// A client that finds no place is cut off, and tries another node.
+fn admit(descriptors: &Descriptors) -> io::Result<OwnedSemaphorePermit> {
+    descriptors.for_client().ok_or_else(|| {
+        static REFUSED: AtomicU64 = AtomicU64::new(0);
+        if REFUSED.fetch_add(1, Relaxed).is_multiple_of(1000) {
+            let limit = descriptors.limit;
+            tracing::warn!(
+                limit,
+                "refusing new clients: raise the limit on open files (LimitNOFILE, ulimit -n)"
+            );
+        }
+        io::Error::other("no descriptor is left for a client")
+    })
 }
 
 async fn serve(

@@ -4,6 +4,7 @@ mod audit;
 mod clients;
 mod cpu;
 mod crowd;
+mod descriptors;
 mod gateway;
 mod inbound;
 mod keys;
@@ -33,6 +34,7 @@ use plait_store::{Options, Store};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::audit::AuditLog;
+use crate::descriptors::Descriptors;
 use crate::shared::Shared;
 use crate::threads::Threads;
 
@@ -54,7 +56,9 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
 
 async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Handle) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let options = Options { space_limit: config.space_limit, ..Options::default() };
+    let (descriptors, usual) = (Descriptors::of_process(), Options::default());
+    let open_files = usual.open_files.min(descriptors.for_store());
+    let options = Options { space_limit: config.space_limit, open_files, ..usual };
     // The store reports from its own threads, which wait here until the node exists.
     let (introduce, introduction) = mpsc::sync_channel::<Arc<Shared>>(1);
     let introduction = parking_lot::Mutex::new(introduction);
@@ -84,7 +88,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     let listener = tls::listen(config.bind).with_context(|| format!("cannot listen on {}", config.bind))?;
     let (node, version) = (config.topology.node_name(config.id), env!("CARGO_PKG_VERSION"));
     tracing::info!(node, address = %config.bind, version, "serving");
-    tokio::spawn(inbound::accept(shared.clone(), listener, config.identity.clone()));
+    tokio::spawn(inbound::accept(shared.clone(), listener, config.identity.clone(), descriptors));
     tokio::spawn(outreach::keep_spares_open(shared.clone()));
     tokio::spawn(shared.clone().keep_time());
     tokio::spawn(cpu::meter(shared.clone(), cores()));

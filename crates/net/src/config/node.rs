@@ -62,7 +62,7 @@ pub struct NodeFile {
 }
 
 fn listening_address<'de, D: Deserializer<'de>>(from: D) -> Result<SocketAddr, D::Error> {
-    let cause = "`bind` is a socket address in numbers, such as \"0.0.0.0:7400\" for every interface";
+    let cause = "`bind` is a socket address in numbers, such as \"[::]:7400\" for every interface";
     String::deserialize(from)?.parse().map_err(|_| serde::de::Error::custom(cause))
 }
 
@@ -142,9 +142,10 @@ impl NodeFile {
     pub(crate) fn new(name: String, address: &Address) -> Self {
         let ip: IpAddr = match address.host().trim_matches(['[', ']']).parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
             _ if address.host() == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            // A name may have addresses of either family.
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         Self {
             name: unplaced(name),

@@ -10,7 +10,7 @@ mod socket;
 mod trust;
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -32,6 +32,8 @@ pub(crate) use peer::{parse_node, site_name};
 pub use socket::DEAD;
 use socket::Socket;
 use trust::{Remote, Trust};
+
+use crate::names::Names;
 
 /// Long enough for a one-core node to greet thousands of clients that arrive together.
 const HANDSHAKE: Duration = Duration::from_secs(20);
@@ -99,9 +101,20 @@ impl AsyncWrite for Stream {
     }
 }
 
-/// Listens on `address`, even while connections of an earlier process linger there.
+/// Listens on `address`, even while connections of an earlier process linger there. `[::]` is every
+/// interface of both families, or of IPv4 on a kernel that has no other.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = match if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() } {
+        Err(error)
+            if error.raw_os_error() == Some(libc::EAFNOSUPPORT) && address.ip() == Ipv6Addr::UNSPECIFIED =>
+        {
+            return listen((Ipv4Addr::UNSPECIFIED, address.port()).into());
+        }
+        socket => socket?,
+    };
+    if address.is_ipv6() {
+        socket2::SockRef::from(&socket).set_only_v6(false)?;
+    }
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
@@ -145,16 +158,22 @@ pub struct Dialer {
     /// The site of the node that dials.
     site: Option<SiteId>,
     http: bool,
+    names: Arc<Names>,
 }
 
 impl Dialer {
     pub fn new(identity: &Identity) -> Self {
         let site = if let Peer::Node(node) = identity.peer() { Some(node.site) } else { None };
-        Self { trust: identity.trust.clone(), site, http: false }
+        Self { trust: identity.trust.clone(), site, http: false, names: Arc::default() }
     }
 
     pub fn for_http(self) -> Self {
         Self { http: true, ..self }
+    }
+
+    /// Looks the host up ahead of a dial, which then need not wait for a slow name server.
+    pub async fn look_up(&self, address: &str) -> io::Result<()> {
+        self.names.resolve(address).await.map(drop)
     }
 
     /// Connects to `address`, which must prove that it is `node`.
@@ -162,7 +181,7 @@ impl Dialer {
         let mut stream = self.dial(address, peer::node_name(node)).await?;
         let (socket, connection) = stream.get_mut();
         socket.link_nodes(NODE_IO);
-        socket.choose_congestion_control(self.site != Some(node.site));
+        socket.choose_congestion_control(self.site.is_some_and(|site| site != node.site));
         connection.set_buffer_limit(Some(NODE_IO));
         Stream::new(stream, &self.trust)
     }
@@ -179,8 +198,10 @@ impl Dialer {
             Arc::make_mut(&mut config).alpn_protocols = vec![HTTP.into()];
         }
         let connector = TlsConnector::from(config);
-        let handshake =
-            async { connector.connect(name, Socket::new(TcpStream::connect(address).await?)?).await };
+        let handshake = async {
+            let tcp = TcpStream::connect(&self.names.resolve(address).await?[..]).await?;
+            connector.connect(name, Socket::new(tcp)?).await
+        };
         timeout(HANDSHAKE, handshake).await.map_err(|_| too_slow())?
     }
 }

@@ -4,6 +4,7 @@ use std::ffi::c_int;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, AsRawFd};
 use std::pin::{Pin, pin};
+use std::sync::Once;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -66,8 +67,19 @@ impl Socket {
 
     /// BBR keeps a long, lossy path full. Inside a site its pacing would only delay bursts.
     pub fn choose_congestion_control(&self, cross_site: bool) {
-        // A kernel without the one that is asked for keeps its default.
-        let _ = SockRef::from(&self.tcp).set_tcp_congestion(if cross_site { b"bbr" } else { b"cubic" });
+        static WARNING: Once = Once::new();
+        let chosen = SockRef::from(&self.tcp).set_tcp_congestion(if cross_site { b"bbr" } else { b"cubic" });
+        if let Err(error) = chosen
+            && cross_site
+        {
+            WARNING.call_once(|| {
+                tracing::warn!(
+                    %error,
+                    "cannot use BBR, so links to other sites that lose packets will be slow: load the module \
+                     tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control"
+                );
+            });
+        }
     }
 
     /// Prepares for bulk traffic.
