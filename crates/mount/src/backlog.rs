@@ -22,7 +22,7 @@ const OVERHEAD: usize = 512;
 /// Numbers the mount's operations, from one.
 pub type Seq = u64;
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Edit {
     Put(Attrs, Vec<u8>),
     Append(Vec<u8>),
@@ -33,7 +33,7 @@ pub enum Edit {
 }
 
 impl Edit {
-    fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         match self {
             Edit::Put(_, data) | Edit::Append(data) | Edit::WriteAt(_, data) => data.len(),
             _ => 0,

@@ -1,17 +1,20 @@
 //! The inodes that the kernel knows. Each stands for a path until its file is removed or replaced.
+//!
+//! The site has no hard links. One that this mount makes is a copy there, and a further name of the inode here,
+//! which gets every change that is made through the mount. It becomes a file of its own when someone else changes it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fuser::Errno;
 use plait_client::{Kind, Path, Stat};
-use plait_model::SessionId;
+use plait_model::{OrderKey, SessionId};
 use rustc_hash::FxHashMap;
 
 use crate::backlog::Edit;
 use crate::errors::{Result, ensure};
 use crate::predict::{UNSTAMPED, predict};
-use crate::scratch::Scratch;
+use crate::scratch::{Scratch, ScratchDir};
 use crate::version::Version;
 
 pub const ROOT: u64 = 1;
@@ -27,21 +30,56 @@ pub enum Link {
 pub struct Inode {
     /// As last seen.
     pub stat: Stat,
+    /// Its other names, each as last seen.
+    pub twins: Vec<Stat>,
     pub link: Link,
+    /// The size that the kernel has.
+    pub kernel_size: u64,
     lookups: u64,
     pub handles: u32,
     pub writers: u32,
     pub version: Option<Arc<Version>>,
     /// Its last queued operation.
     pub written: u64,
+    /// The last one that a full site would refuse, and so take back what `stat` showed.
+    pub filled: u64,
     /// A write was refused. All later ones fail too, until it is closed.
     pub refused: Option<Errno>,
 }
 
 impl Inode {
     fn new(stat: Stat) -> Self {
-        let link = Link::Named;
-        Self { stat, link, lookups: 0, handles: 0, writers: 0, version: None, written: 0, refused: None }
+        Self {
+            kernel_size: stat.size,
+            stat,
+            twins: Vec::new(),
+            link: Link::Named,
+            lookups: 0,
+            handles: 0,
+            writers: 0,
+            version: None,
+            written: 0,
+            filled: 0,
+            refused: None,
+        }
+    }
+
+    /// How many names it has.
+    pub fn links(&self) -> u32 {
+        u32::from(self.is_named()) + self.twins.len() as u32
+    }
+
+    /// Where a change to it must go.
+    pub fn paths(&self) -> Vec<Path> {
+        self.names().map(|name| name.path.clone()).collect()
+    }
+
+    fn names(&self) -> impl Iterator<Item = &Stat> {
+        [&self.stat].into_iter().chain(&self.twins)
+    }
+
+    fn name_mut(&mut self, path: &Path) -> Option<&mut Stat> {
+        [&mut self.stat].into_iter().chain(&mut self.twins).find(|name| name.path == *path)
     }
 
     pub fn is_named(&self) -> bool {
@@ -61,13 +99,13 @@ impl Inode {
     }
 
     /// Changes a file that has no name, which nobody else will see. A new one has none if the site refused it.
-    pub fn edit_nameless(&mut self, edit: Edit) -> Result<()> {
+    pub fn edit_nameless(&mut self, edit: Edit, dir: Option<&ScratchDir>) -> Result<()> {
         let Link::Unlinked(scratch) = &mut self.link else {
             return Err(self.refused.unwrap_or(Errno::ESTALE));
         };
         match &edit {
-            Edit::Append(data) => scratch.write(self.stat.size, data)?,
-            Edit::WriteAt(offset, data) => scratch.write(*offset, data)?,
+            Edit::Append(data) => scratch.write(dir, self.stat.size, data)?,
+            Edit::WriteAt(offset, data) => scratch.write(dir, *offset, data)?,
             Edit::Truncate(size) => scratch.truncate(*size),
             _ => {}
         }
@@ -84,6 +122,14 @@ impl Inode {
         let same = old == new || new == UNSTAMPED || (old == UNSTAMPED && is_own);
         self.stat.kind == now.kind && (same || self.handles == 0 || now.kind != Kind::File)
     }
+}
+
+/// Whether only this mount has changed a name since it was `old`.
+fn is_untouched(old: &Stat, now: &Stat, own: SessionId) -> bool {
+    // An operation that is still queued has no session.
+    let is_own = |key: Option<OrderKey>| key.is_some_and(|key| [own, 0].contains(&key.session));
+    (now.last == old.last || is_own(now.last))
+        && (now.lineage.put == old.lineage.put || is_own(now.lineage.put))
 }
 
 pub struct Inodes {
@@ -117,7 +163,7 @@ impl Inodes {
     }
 
     pub fn stat_at(&self, path: &Path) -> Option<&Stat> {
-        self.by_number.get(&self.at(path)?).map(|inode| &inode.stat)
+        self.by_number.get(&self.at(path)?)?.names().find(|name| name.path == *path)
     }
 
     /// The number that the path has or would get. It follows from the path, so it outlasts the kernel's caches.
@@ -139,10 +185,27 @@ impl Inodes {
         (ino, inode)
     }
 
+    /// Gives an inode the name of a copy that was just made of it.
+    pub fn add_twin(&mut self, ino: u64, copy: Stat) {
+        self.detach(&copy.path, |_| Link::Stale);
+        if let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) {
+            self.by_path.insert(copy.path.clone(), ino);
+            inode.twins.push(copy);
+        }
+    }
+
+    /// A file that a program may still write to.
+    pub fn open_for_writing(&self) -> Option<&Path> {
+        self.by_number
+            .values()
+            .find(|inode| inode.writers > 0 && inode.is_named())
+            .map(|inode| &inode.stat.path)
+    }
+
     pub fn forget(&mut self, ino: u64, lookups: u64) {
         let Some(inode) = self.by_number.get_mut(&ino).filter(|_| ino != ROOT) else { return };
         inode.lookups = inode.lookups.saturating_sub(lookups);
-        if inode.lookups == 0 && inode.handles == 0 {
+        if inode.lookups == 0 && inode.handles == 0 && inode.twins.is_empty() {
             if inode.is_named() {
                 self.by_path.remove(&inode.stat.path);
             }
@@ -152,18 +215,36 @@ impl Inodes {
 
     /// Takes in what is now at `path`, from a question that was asked in the path's turn, while `ino` stood for it.
     pub fn observe(&mut self, ino: u64, path: &Path, now: Option<&Stat>) {
-        let Some(inode) = self.by_number.get_mut(&ino) else { return };
+        let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) else { return };
+        let (is_linked, is_first) = (!inode.twins.is_empty(), inode.stat.path == *path);
+        let Some(old) = inode.name_mut(path) else { return };
         match now {
-            _ if !inode.is_named() || inode.stat.path != *path => {}
-            Some(now) if inode.can_be(now, self.own) => inode.stat.clone_from(now),
+            Some(now) if is_linked && is_untouched(old, now, self.own) => old.clone_from(now),
+            Some(now)
+                if is_first
+                    && inode.can_be(now, self.own)
+                    && (!is_linked || inode.stat.lineage.put == now.lineage.put) =>
+            {
+                inode.stat.clone_from(now);
+                // Someone else has written to it, and programs that have it open go on to see that.
+                inode.twins.drain(..).for_each(|twin| _ = self.by_path.remove(&twin.path));
+            }
             // It may come back, with programs still inside.
             None if inode.stat.is_dir() => {}
             _ => self.detach(path, |_| Link::Stale),
         }
     }
 
+    /// Takes a name from its inode, which becomes `link` if that was its last.
     pub fn detach(&mut self, path: &Path, link: impl FnOnce(&Inode) -> Link) {
-        if let Some(inode) = self.by_path.remove(path).and_then(|ino| self.by_number.get_mut(&ino)) {
+        let Some(inode) = self.by_path.remove(path).and_then(|ino| self.by_number.get_mut(&ino)) else {
+            return;
+        };
+        if inode.stat.path != *path {
+            inode.twins.retain(|twin| twin.path != *path);
+        } else if let Some(twin) = inode.twins.pop() {
+            inode.stat = twin;
+        } else {
             inode.link = link(inode);
         }
     }
@@ -180,21 +261,22 @@ impl Inodes {
             Some(rest) => to.join(rest).ok(),
             None => (path == from).then(|| to.clone()),
         };
-        let moves: Vec<_> = nearby.filter_map(|(path, &ino)| Some((ino, target(path)?))).collect();
-        for (ino, path) in moves {
+        let moves: Vec<_> =
+            nearby.filter_map(|(path, &ino)| Some((ino, path.clone(), target(path)?))).collect();
+        for (ino, old, path) in moves {
             self.detach(&path, |_| Link::Stale);
-            let Some(inode) = self.by_number.get_mut(&ino) else { continue };
-            self.by_path.remove(&inode.stat.path);
+            let Some(name) = self.by_number.get_mut(&ino).and_then(|inode| inode.name_mut(&old)) else {
+                continue;
+            };
+            self.by_path.remove(&old);
             self.by_path.insert(path.clone(), ino);
-            (inode.stat.path, inode.stat.lineage.put) = (path, UNSTAMPED);
+            (name.path, name.lineage.put) = (path, UNSTAMPED);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use plait_model::OrderKey;
-
     use super::*;
 
     #[test]

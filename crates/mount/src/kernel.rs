@@ -10,17 +10,20 @@ use fuser::*;
 use plait_client::Kind;
 use rustix::fs::OFlags;
 
+use crate::caller;
 use crate::calls::Calls;
 use crate::errors::ensure;
 use crate::handles::Handles;
 use crate::lease::Lease;
 use crate::replies::{self, Answer, Ownership};
+use crate::retries::Retries;
 use crate::volume::{Changes, OpenDir, OpenFile, Volume};
 
 pub struct Kernel {
     volume: Arc<Volume>,
     calls: Calls,
     lease: Arc<Lease>,
+    retries: Arc<Retries>,
     can_revoke: bool,
     owner: Ownership,
     files: Arc<Handles<OpenFile>>,
@@ -32,11 +35,22 @@ macro_rules! serve {
     ($kernel:ident, $request:ident, $reply:ident, |$volume:ident $(, $name:ident)*| $work:expr) => {{
         let ($volume, lease, owner) = ($kernel.volume.clone(), $kernel.lease.clone(), $kernel.owner);
         $(let $name = $name.to_owned();)*
+        let (retries, thread) = ($kernel.retries.clone(), $request.pid());
         $kernel.calls.run($request, async move { $work }, move |result| {
+            if matches!(result, Err(Errno::ESTALE)) {
+                retries.expect(thread);
+            }
             lease.pass_on(None);
             $reply.answer(result, owner)
         })
     }};
+}
+
+/// Like `serve`, for an answer that shows a program the state of the container.
+macro_rules! show {
+    ($kernel:ident, $request:ident, $reply:ident, |$volume:ident $(, $name:ident)*| $work:expr) => {
+        serve!($kernel, $request, $reply, |$volume $(, $name)*| $volume.showing(async { $work }).await)
+    };
 }
 
 fn open_flags(flags: OpenFlags) -> OFlags {
@@ -46,7 +60,16 @@ fn open_flags(flags: OpenFlags) -> OFlags {
 impl Kernel {
     pub fn new(volume: Arc<Volume>, lease: Arc<Lease>, timeout: Duration) -> Self {
         let (calls, owner) = (Calls::new(timeout), Ownership::of_this_process());
-        Self { volume, calls, lease, can_revoke: false, owner, files: Arc::default(), dirs: Arc::default() }
+        Self {
+            volume,
+            calls,
+            lease,
+            retries: Arc::default(),
+            can_revoke: false,
+            owner,
+            files: Arc::default(),
+            dirs: Arc::default(),
+        }
     }
 
     fn sync(&self, request: &Request, fh: FileHandle, reply: ReplyEmpty) {
@@ -65,14 +88,17 @@ impl Filesystem for Kernel {
             .map_err(|lacking| io::Error::other(format!("this kernel's FUSE lacks {lacking:?}")))
     }
 
-    fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {
-        self.calls.interrupt(id)
-    }
-
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (volume, lease, owner) = (self.volume.clone(), self.lease.clone(), self.owner);
         let (name, since, can_revoke) = (name.to_owned(), lease.answers(), self.can_revoke);
-        self.calls.run(request, async move { volume.lookup(parent.0, &name).await }, move |found| {
+        let retry = self.retries.of(request.pid());
+        let find = async move {
+            let Some(retry) = retry else { return volume.showing(volume.lookup(parent.0, &name)).await };
+            let (node, kept) = volume.showing(volume.lookup_and_keep(parent.0, &name)).await?;
+            *retry.lock() = kept;
+            Ok((node, false))
+        };
+        self.calls.run(request, find, move |found| {
             let at_rest = found.as_ref().ok().filter(|(_, is_at_rest)| *is_at_rest && can_revoke);
             let keep = lease.pass_on(at_rest.map(|(node, _)| (INodeNo(node.ino), since)));
             reply.answer(found.map(|(node, _)| (node, keep)), owner);
@@ -84,7 +110,7 @@ impl Filesystem for Kernel {
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        serve!(self, request, reply, |volume| volume.getattr(ino.0).await);
+        show!(self, request, reply, |volume| volume.attributes(ino.0).await);
     }
 
     fn setattr(
@@ -105,11 +131,11 @@ impl Filesystem for Kernel {
     }
 
     fn access(&self, request: &Request, ino: INodeNo, access: AccessFlags, reply: ReplyEmpty) {
-        serve!(self, request, reply, |volume| volume.access(ino.0, access).await);
+        show!(self, request, reply, |volume| volume.access(ino.0, access).await);
     }
 
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
-        serve!(self, request, reply, |volume| Ok(vec![volume.readlink(ino.0).await?]));
+        show!(self, request, reply, |volume| Ok(vec![volume.readlink(ino.0).await?]));
     }
 
     fn mknod(
@@ -217,9 +243,10 @@ impl Filesystem for Kernel {
 
     fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         self.lease.revoke(ino);
-        let files = self.files.clone();
+        let (files, retry) = (self.files.clone(), self.retries.end(request.pid()));
+        let kept = retry.and_then(|retry| retry.lock().take()).filter(|kept| kept.ino == ino.0);
         serve!(self, request, reply, |volume| {
-            let file = volume.open(ino.0, open_flags(flags)).await?;
+            let file = volume.open(ino.0, open_flags(flags), kept.is_some()).await?;
             Ok((replies::file_flags(&file), files.add(file)))
         });
     }
@@ -232,11 +259,15 @@ impl Filesystem for Kernel {
         offset: u64,
         size: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let file = self.files.get(fh);
-        serve!(self, request, reply, |_volume| file?.read(offset..offset.saturating_add(size.into())).await);
+        let (file, range) = (self.files.get(fh), offset..offset.saturating_add(size.into()));
+        // Only a read into the kernel's pages has no owner.
+        match owner {
+            Some(_) => show!(self, request, reply, |volume| file?.read(range).await),
+            None => serve!(self, request, reply, |_volume| file?.read_pages(range).await),
+        }
     }
 
     fn write(
@@ -246,13 +277,20 @@ impl Filesystem for Kernel {
         fh: FileHandle,
         offset: u64,
         data: &[u8],
-        _: WriteFlags,
+        origin: WriteFlags,
         flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let offset = (!open_flags(flags).contains(OFlags::APPEND)).then_some(offset);
-        let (file, edits, len) = (self.files.get(fh), OpenFile::edits(offset, data), data.len() as u32);
+        let (file, len) = (self.files.get(fh), data.len() as u32);
+        if origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            return serve!(self, request, reply, |_volume, data| file?
+                .write_pages(offset, data)
+                .await
+                .map(|()| len));
+        }
+        let appends = open_flags(flags).contains(OFlags::APPEND) || caller::appends(request.pid());
+        let edits = OpenFile::edits((!appends).then_some(offset), data);
         // The kernel sends no `fsync` of its own for files that it does not cache.
         let is_synchronous = open_flags(flags).intersects(OFlags::SYNC);
         serve!(self, request, reply, |_volume| {
@@ -297,7 +335,7 @@ impl Filesystem for Kernel {
 
     fn readdir(&self, request: &Request, ino: INodeNo, fh: FileHandle, offset: u64, reply: ReplyDirectory) {
         let dir = self.dirs.get(fh);
-        serve!(self, request, reply, |volume| {
+        show!(self, request, reply, |volume| {
             let mut dir = dir?.lock_owned().await;
             volume.readdir(ino.0, &mut dir, offset).await?;
             Ok((dir, offset))
@@ -321,11 +359,11 @@ impl Filesystem for Kernel {
     }
 
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        serve!(self, request, reply, |volume, name| Ok((volume.get_xattr(ino.0, &name).await?, room)));
+        show!(self, request, reply, |volume, name| Ok((volume.get_xattr(ino.0, &name).await?, room)));
     }
 
     fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
-        serve!(self, request, reply, |volume| Ok((volume.list_xattrs(ino.0).await?, room)));
+        show!(self, request, reply, |volume| Ok((volume.list_xattrs(ino.0).await?, room)));
     }
 
     fn setxattr(

@@ -6,6 +6,7 @@
 
 mod backlog;
 mod cache;
+mod caller;
 mod calls;
 mod errors;
 mod freshness;
@@ -13,11 +14,13 @@ mod handles;
 mod inodes;
 mod kernel;
 mod lease;
+mod originals;
 mod place;
 mod predict;
 mod read_ahead;
 mod renewal;
 mod replies;
+mod retries;
 mod scratch;
 mod streams;
 mod times;
@@ -121,6 +124,7 @@ impl Mount {
         };
         let mut fuse = fuse.map_err(cannot_mount)?;
         lease.notifier.get_or_init(|| fuse.notifier());
+        volume.kernel.get_or_init(|| fuse.notifier());
         let (unmounter, (end, ended)) = (fuse.unmount_callable(), oneshot::channel());
         std::thread::spawn(move || end.send(fuse.run()));
         // In a user namespace the kernel refuses writes in the root until it has asked who owns it.
@@ -133,6 +137,11 @@ impl Mount {
     /// Resolves when someone has unmounted the directory.
     pub async fn unmounted(&mut self) -> Result<(), Error> {
         (&mut self.ended).await.unwrap_or(Ok(())).map_err(Error::Unmount)
+    }
+
+    /// The path of a file that a program has open for writing.
+    pub fn open_for_writing(&self) -> Option<plait_client::Path> {
+        self.volume.open_for_writing()
     }
 
     /// Unmounts, and waits until all writes are published at the site. Programs that still have files

@@ -1,6 +1,6 @@
 //! The volume's results as the kernel wants them, with what it may cache.
 //!
-//! It may keep no pages, misses or names of files: it cannot drop those in step with the session's
+//! It may keep no misses or names of files: it cannot drop those in step with the session's
 //! views. It may keep a directory's name, because every use of that reaches the volume, and attributes
 //! under the [`Lease`](crate::lease::Lease).
 
@@ -40,7 +40,7 @@ impl Ownership {
         self.uid == 0 || (uid.is_none_or(|uid| uid == self.uid) && gid.is_none_or(|gid| gid == self.gid))
     }
 
-    fn attr(self, Node { ino, stat, is_named }: &Node) -> FileAttr {
+    fn attr(self, Node { ino, stat, links }: &Node) -> FileAttr {
         let mtime = system_time(stat.mtime);
         FileAttr {
             ino: INodeNo(*ino),
@@ -52,7 +52,7 @@ impl Ownership {
             crtime: mtime,
             kind: file_type(stat.kind),
             perm: stat.mode & 0o7777,
-            nlink: u32::from(*is_named),
+            nlink: *links,
             uid: self.uid,
             gid: self.gid,
             rdev: 0,

@@ -3,11 +3,41 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use bytes::{Bytes, BytesMut};
 use fuser::Errno;
 use plait_model::Ranges;
+use rustix::fs::{Mode, OFlags};
+
+/// Where the temporary files go. It is opened before mounting, since a mount that wrote to itself would wait for good.
+pub struct ScratchDir(OwnedFd);
+
+impl ScratchDir {
+    /// `TMPDIR`, unless that is missing or in a FUSE mount, such as one that waits for this process.
+    pub fn open() -> io::Result<Self> {
+        let mounts = std::fs::read("/proc/self/mounts")?;
+        let mounts = String::from_utf8_lossy(&mounts);
+        let fuse = |line: &str| {
+            let mut fields = line.split(' ').skip(1);
+            let (place, kind) = (fields.next()?, fields.next()?);
+            (kind.split('.').next() == Some("fuse")).then(|| place.replace("\\040", " "))
+        };
+        let fuse: Vec<_> = mounts.lines().filter_map(fuse).filter(|place| place != "/").collect();
+        let open = |dir: &Path| {
+            rustix::fs::open(dir, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
+        };
+        let wanted =
+            Some(std::env::temp_dir()).filter(|dir| !fuse.iter().any(|place| dir.starts_with(place)));
+        Ok(Self(wanted.and_then(|dir| open(&dir).ok()).map_or_else(|| open("/tmp".as_ref()), Ok)?))
+    }
+
+    fn new_file(&self) -> io::Result<File> {
+        tempfile::tempfile_in(format!("/proc/self/fd/{}", self.0.as_raw_fd()))
+    }
+}
 
 /// The changes to it. They stay on this machine, in a temporary file.
 pub struct Scratch {
@@ -22,10 +52,10 @@ impl Scratch {
         Self { kept, written: Ranges::default(), file: None }
     }
 
-    pub fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+    pub fn write(&mut self, dir: Option<&ScratchDir>, offset: u64, data: &[u8]) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
-            none => none.insert(tempfile::tempfile()?),
+            none => none.insert(dir.ok_or(io::ErrorKind::NotFound)?.new_file()?),
         };
         file.write_all_at(data, offset)?;
         self.written.insert(offset..offset + data.len() as u64);

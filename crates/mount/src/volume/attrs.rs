@@ -7,7 +7,7 @@ use plait_client::{Kind, Stat};
 use plait_model::limits;
 
 use super::{Node, Volume};
-use crate::backlog::{Edit, Witness};
+use crate::backlog::Edit;
 use crate::errors::{Result, ensure};
 use crate::inodes::ROOT;
 use crate::predict::predict;
@@ -50,7 +50,24 @@ impl Volume {
         // Until then a written file's mtime is not known.
         let written = self.state.lock().inodes.get(ino)?.written;
         self.stamped(written).await;
-        self.node_or_last(ino).await
+        loop {
+            let saved = self.progress.borrow().acknowledged;
+            let refusals = self.state.lock().refusals;
+            let node = self.node_or_last(ino).await?;
+            // It counts the queued writes, and must not be shown if the site refuses one.
+            let filled = self.state.lock().inodes.get(ino)?.filled;
+            self.acknowledged(filled).await;
+            if filled <= saved || self.state.lock().refusals == refusals {
+                return Ok(node);
+            }
+        }
+    }
+
+    /// Like [`Self::getattr`], for the kernel to keep.
+    pub async fn attributes(&self, ino: u64) -> Result<Node> {
+        let node = self.getattr(ino).await?;
+        self.state.lock().inodes.get(ino)?.kernel_size = node.stat.size;
+        Ok(node)
     }
 
     pub async fn access(&self, ino: u64, access: AccessFlags) -> Result<()> {
@@ -82,15 +99,22 @@ impl Volume {
             let state = &mut *self.state.lock();
             let next = predict(&stat.path, Some(stat.clone()), &edit).stat.ok_or(Errno::EIO)?;
             let inode = state.inodes.get(node.ino)?;
+            inode.kernel_size = next.size;
             if node.ino == ROOT {
                 inode.stat = next.clone();
             } else if !inode.is_named() {
-                inode.edit_nameless(edit)?;
+                inode.edit_nameless(edit, self.scratch.as_ref())?;
             } else if inode.writers > 0 {
-                self.queue(state, &stat.path, Witness::File(node.ino), edit)?;
+                self.queue_for(state, node.ino, edit)?;
             } else {
+                let paths = inode.paths();
                 self.make_explicit(state, &stat)?;
-                outcomes.push(self.commit(state, &stat.path, edit));
+                for path in paths {
+                    outcomes.push(self.commit(state, &path, edit.clone()));
+                }
+                if matches!(edit, Edit::Truncate(1..)) {
+                    state.inodes.get(node.ino)?.filled = state.backlog.last();
+                }
             }
             stat = next;
         }

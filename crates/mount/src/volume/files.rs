@@ -8,11 +8,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::{AccessFlags, Errno};
 use parking_lot::Mutex;
-use plait_client::{Attrs, Kind};
+use plait_client::{Attrs, Kind, Path};
 use plait_model::limits;
+use plait_model::query::Lineage;
 use rustix::fs::OFlags;
 
-use super::{Changes, Node, Volume};
+use super::{Changes, Node, State, Volume};
 use crate::backlog::{Edit, Witness};
 use crate::errors::{Result, ensure};
 use crate::inodes::{Inode, Link};
@@ -21,20 +22,22 @@ use crate::version::Version;
 
 /// Keeps its inode open until it is dropped.
 pub struct OpenFile {
-    volume: Arc<Volume>,
-    ino: u64,
+    pub(super) volume: Arc<Volume>,
+    pub ino: u64,
     pub writes: bool,
     ahead: Mutex<ReadAhead>,
 }
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
-        let inodes = &mut self.volume.state.lock().inodes;
+        let State { inodes, pages, .. } = &mut *self.volume.state.lock();
         let Ok(inode) = inodes.get(self.ino) else { return };
         inode.handles -= 1;
         inode.writers -= u32::from(self.writes);
-        if inode.handles == 0 && inode.is_named() {
-            inode.version = None;
+        if inode.handles == 0 {
+            pages.remove(&self.ino);
+            let is_named = inode.is_named();
+            inode.version.take_if(|_| is_named);
         }
         inodes.forget(self.ino, 0);
     }
@@ -52,15 +55,14 @@ fn access_of(flags: OFlags) -> AccessFlags {
 }
 
 impl Volume {
-    fn hold(self: &Arc<Self>, ino: u64, inode: &mut Inode, flags: OFlags) -> Result<OpenFile> {
+    fn hold(self: &Arc<Self>, ino: u64, inode: &mut Inode, flags: OFlags) -> OpenFile {
         let writes = access_of(flags).contains(AccessFlags::W_OK);
-        ensure(!writes || !matches!(inode.link, Link::Stale), Errno::ESTALE)?;
         if inode.writers == 0 && inode.written <= self.progress.borrow().acknowledged {
             inode.refused = None;
         }
         inode.handles += 1;
         inode.writers += u32::from(writes);
-        Ok(OpenFile { volume: self.clone(), ino, writes, ahead: Mutex::default() })
+        OpenFile { volume: self.clone(), ino, writes, ahead: Mutex::default() }
     }
 
     pub async fn create(
@@ -90,94 +92,155 @@ impl Volume {
         for edit in edits {
             self.queue(state, &path, Witness::File(node.ino), edit)?;
         }
+        if access_of(flags) != AccessFlags::W_OK {
+            state.pages.entry(node.ino).or_default();
+        }
         // Creating is a write, for which `close` waits.
-        let file = self.hold(node.ino, state.inodes.get(node.ino)?, OFlags::RDWR)?;
+        let file = self.hold(node.ino, state.inodes.get(node.ino)?, OFlags::RDWR);
         Ok((node, file))
     }
 
-    pub async fn open(self: Arc<Self>, ino: u64, flags: OFlags) -> Result<OpenFile> {
+    /// On the kernel's last try, a file that someone else has just removed opens, and writes to it fail.
+    pub async fn open(self: Arc<Self>, ino: u64, flags: OFlags, is_last_try: bool) -> Result<OpenFile> {
         let _paths = self.paths.read().await;
         let (access, truncates) = (access_of(flags), flags.contains(OFlags::TRUNC));
         let node = self.node(ino).await?;
         self.permit(&node.stat, if truncates { access | AccessFlags::W_OK } else { access })?;
         let file = if truncates || access == AccessFlags::W_OK {
-            self.hold(ino, self.state.lock().inodes.get(ino)?, OFlags::RDWR)?
+            self.hold(ino, self.state.lock().inodes.get(ino)?, OFlags::RDWR)
         } else {
             // It must stay readable if someone else removes it.
-            self.with_version(&node, |inode, _| self.hold(ino, inode, flags)).await??
+            self.with_version(ino, |inode, _| self.hold(ino, inode, flags)).await?
         };
+        if access != AccessFlags::W_OK {
+            self.state.lock().pages.entry(ino).or_default();
+        }
+        if file.writes {
+            let inodes = &mut self.state.lock().inodes;
+            let inode = inodes.get(ino)?;
+            if matches!(inode.link, Link::Stale) {
+                ensure(is_last_try, Errno::ESTALE)?;
+                inode.refused = inode.refused.or(truncates.then_some(Errno::ESTALE));
+                return Ok(file);
+            }
+        }
         if truncates {
             self.change(&node, Changes { size: Some(0), ..Changes::default() }).await?;
         }
         Ok(file)
     }
 
-    /// The inode's bytes as they are now, or as they were when it lost its name.
-    pub(super) async fn version(&self, ino: u64) -> Result<Arc<Version>> {
-        self.with_version(&self.node(ino).await?, |_, version| version).await
-    }
-
-    /// Calls `then` with bytes that are no older than `node`, before another program can make them go.
-    async fn with_version<T>(
-        &self,
-        node: &Node,
-        then: impl FnOnce(&mut Inode, Arc<Version>) -> T,
-    ) -> Result<T> {
-        let (ino, path, mut turn) = (node.ino, &node.stat.path, None);
-        let (size, written) = loop {
-            {
-                let state = &mut *self.state.lock();
-                let inode = state.inodes.get(ino)?;
-                if let Some(version) = inode.readable()? {
-                    return Ok(then(inode, version));
-                } else if turn.is_some() {
-                    break (inode.stat.size, state.cache.written(path));
+    /// Looks a name up and, if it has bytes, keeps them readable whatever becomes of the name.
+    pub async fn lookup_and_keep(
+        self: &Arc<Self>,
+        parent: u64,
+        name: &OsStr,
+    ) -> Result<(Node, Option<OpenFile>)> {
+        loop {
+            let (node, _) = self.lookup(parent, name).await?;
+            if node.stat.is_dir() {
+                return Ok((node, None));
+            }
+            let _paths = self.paths.read().await;
+            match self.with_version(node.ino, |inode, _| self.hold(node.ino, inode, OFlags::RDONLY)).await {
+                Ok(kept) => return Ok((node, Some(kept))),
+                Err(errno) => {
+                    self.state.lock().inodes.forget(node.ino, 1);
+                    ensure(errno == Errno::ESTALE, errno)?;
                 }
             }
-            turn = Some(self.turns.take(path).await);
-        };
-        let asked = self.ask_after(written).await;
-        let taken = Version::take(&self.session, path, size).await?.map(Arc::new);
-
-        let state = &mut *self.state.lock();
-        match &taken {
-            Some(version) => state.cache.learn(path, Some(version.stat.clone()), asked),
-            None => state.cache.doubt(path),
         }
-        state.inodes.observe(ino, path, taken.as_ref().map(|version| &version.stat));
-        let inode = state.inodes.get(ino)?;
-        let version = match taken.filter(|_| inode.is_named()) {
-            Some(version) => {
-                inode.version = (inode.written <= asked.acknowledged).then(|| version.clone());
-                version
+    }
+
+    /// The path of a file that a program may still write to.
+    pub fn open_for_writing(&self) -> Option<Path> {
+        self.state.lock().inodes.open_for_writing().cloned()
+    }
+
+    /// The inode's bytes as they are now, or as they were when it lost its name.
+    pub(super) async fn version(&self, ino: u64) -> Result<Arc<Version>> {
+        self.node(ino).await?;
+        self.with_version(ino, |_, version| version).await
+    }
+
+    /// Like [`Self::version`], for a caller that does not hold the paths.
+    pub(super) async fn version_now(&self, ino: u64) -> Result<Arc<Version>> {
+        let _paths = self.paths.read().await;
+        self.version(ino).await
+    }
+
+    /// Calls `then` with bytes that are no older than the inode as last seen, before another program can make them go.
+    async fn with_version<T>(&self, ino: u64, then: impl FnOnce(&mut Inode, Arc<Version>) -> T) -> Result<T> {
+        loop {
+            let path = {
+                let inodes = &mut self.state.lock().inodes;
+                let inode = inodes.get(ino)?;
+                match inode.readable()? {
+                    Some(version) => return Ok(then(inode, version)),
+                    None => inode.stat.path.clone(),
+                }
+            };
+            let _turn = self.turns.take(&path).await;
+            let (size, written) = {
+                let state = &mut *self.state.lock();
+                let inode = state.inodes.get(ino)?;
+                if inode.readable()?.is_some() {
+                    continue;
+                }
+                (inode.stat.size, state.cache.written(&path))
+            };
+            let asked = self.ask_after(written).await;
+            let taken = Version::take(&self.session, &path, size).await?.map(Arc::new);
+
+            let state = &mut *self.state.lock();
+            match &taken {
+                Some(version) => state.cache.learn(&path, Some(version.stat.clone()), asked),
+                None => state.cache.doubt(&path),
             }
-            None => inode.readable()?.ok_or(Errno::ESTALE)?,
-        };
-        Ok(then(inode, version))
+            state.inodes.observe(ino, &path, taken.as_ref().map(|version| &version.stat));
+            let inode = state.inodes.get(ino)?;
+            // Otherwise it has lost that name, and may have another.
+            if inode.is_named() && inode.stat.path == path {
+                let version = taken.ok_or(Errno::ESTALE)?;
+                inode.version = (inode.written <= asked.acknowledged).then(|| version.clone());
+                return Ok(then(inode, version));
+            }
+        }
     }
 
     pub async fn readlink(&self, ino: u64) -> Result<Bytes> {
-        let _paths = self.paths.read().await;
-        self.version(ino).await?.read(0..limits::PATH as u64, None).await
+        self.version_now(ino).await?.read(0..limits::PATH as u64, None).await
     }
 }
 
 impl OpenFile {
     pub async fn read(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
+        let (parts, from) = self.fetch(range).await?;
+        if let Some((_, size)) = from {
+            self.volume.tell_size(self.ino, size).await;
+        }
+        Ok(parts)
+    }
+
+    /// Also gives the lineage and size of the file that the bytes are from, unless they are this mount's alone.
+    pub(super) async fn fetch(&self, range: Range<u64>) -> Result<(Vec<Bytes>, Option<(Lineage, u64)>)> {
         let volume = &self.volume;
-        let version = {
-            let _paths = volume.paths.read().await;
-            volume.version(self.ino).await?
-        };
-        let parts = self.ahead.lock().read(&volume.streams, version, range.clone());
-        let parts = parts.await?;
+        let is_emptied = matches!(&volume.state.lock().inodes.get(self.ino)?.link, Link::Unlinked(scratch) if scratch.kept == 0);
+        let (mut parts, mut from) = (Vec::new(), None);
+        if !is_emptied {
+            let version = volume.version_now(self.ino).await?;
+            from = Some((version.stat.lineage, version.stat.size));
+            let reading = self.ahead.lock().read(&volume.streams, version, range.clone());
+            parts = reading.await?;
+        }
         let mut state = volume.state.lock();
         let inode = state.inodes.get(self.ino)?;
         match &inode.link {
-            Link::Unlinked(scratch) => {
-                Ok(vec![scratch.over_base(&parts.concat(), range.start..range.end.min(inode.stat.size))?])
-            }
-            _ => Ok(parts),
+            Link::Unlinked(scratch) => Ok((
+                vec![scratch.over_base(&parts.concat(), range.start..range.end.min(inode.stat.size))?],
+                None,
+            )),
+            _ => Ok((parts, from)),
         }
     }
 
@@ -196,12 +259,16 @@ impl OpenFile {
         let state = &mut *volume.state.lock();
         for edit in edits {
             let inode = state.inodes.get(self.ino)?;
+            let end = match &edit {
+                Edit::WriteAt(offset, data) => inode.kernel_size.max(offset + data.len() as u64),
+                edit => inode.kernel_size + edit.len() as u64,
+            };
             if inode.is_named() {
-                let path = inode.stat.path.clone();
-                volume.queue(state, &path, Witness::File(self.ino), edit)?;
+                volume.queue_for(state, self.ino, edit)?;
             } else {
-                inode.edit_nameless(edit)?;
+                inode.edit_nameless(edit, volume.scratch.as_ref())?;
             }
+            state.inodes.get(self.ino)?.kernel_size = end;
         }
         Ok(())
     }

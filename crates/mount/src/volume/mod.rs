@@ -6,6 +6,7 @@ mod attrs;
 mod files;
 mod listing;
 mod names;
+mod pages;
 mod pump;
 mod space;
 #[cfg(test)]
@@ -14,23 +15,26 @@ mod xattrs;
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use fuser::{AccessFlags, Errno};
+use fuser::{AccessFlags, Errno, Notifier};
 use parking_lot::Mutex;
 use plait_client::{Path, Session, Stat};
+use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, RwLock, watch};
 
 pub use self::attrs::Changes;
 pub use self::files::OpenFile;
 pub use self::listing::OpenDir;
+use self::pages::Pages;
 use self::pump::Progress;
 pub use self::space::Space;
 use crate::backlog::Backlog;
 use crate::cache::{Asked, Cache, split};
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::{Inodes, ROOT};
+use crate::scratch::ScratchDir;
 use crate::streams::Streams;
 use crate::turns::Turns;
 
@@ -45,8 +49,11 @@ pub struct State {
     pub inodes: Inodes,
     pub last_used: Instant,
     backlog: Backlog,
+    /// By inode, for the files that are open for reading.
+    pages: FxHashMap<u64, Pages>,
     /// The first write that the site refused.
     refusal: Option<String>,
+    refusals: u64,
     closed: bool,
 }
 
@@ -55,6 +62,11 @@ pub struct Volume {
     pub state: Mutex<State>,
     /// Told whenever the site is asked something.
     pub used: Notify,
+    pub kernel: OnceLock<Notifier>,
+    /// Without one, a file that has no name cannot be written.
+    scratch: Option<ScratchDir>,
+    /// The session's news up to which the kernel's pages are known to be current.
+    pages_checked: tokio::sync::Mutex<u64>,
     streams: Arc<Streams>,
     /// Whether modes are checked here: root needs no check, and a shared mount leaves it to the kernel.
     checks_modes: bool,
@@ -69,7 +81,8 @@ pub struct Volume {
 pub struct Node {
     pub ino: u64,
     pub stat: Stat,
-    pub is_named: bool,
+    /// How many names it has.
+    pub links: u32,
 }
 
 impl Volume {
@@ -79,7 +92,9 @@ impl Volume {
             inodes: Inodes::new(session.id()),
             last_used: Instant::now(),
             backlog: Backlog::default(),
+            pages: FxHashMap::default(),
             refusal: None,
+            refusals: 0,
             closed: false,
         };
         Self {
@@ -87,6 +102,9 @@ impl Volume {
             streams: Arc::new(streams),
             state: Mutex::new(state),
             used: Notify::new(),
+            kernel: OnceLock::new(),
+            scratch: ScratchDir::open().ok(),
+            pages_checked: Default::default(),
             checks_modes: private && !rustix::process::geteuid().is_root(),
             paths: Arc::default(),
             turns: Turns::default(),
@@ -165,28 +183,40 @@ impl Volume {
 
     /// The inode's present state, or its last one if it is a file that has lost its name.
     async fn node_or_last(&self, ino: u64) -> Result<Node> {
-        let describe = |inodes: &mut Inodes, found: Option<Stat>| {
+        let describe = |inodes: &mut Inodes, path: Option<&Path>, is_found: bool| {
             let inode = inodes.get(ino)?;
-            let is_named = inode.is_named();
-            let is_missing = if is_named { found.is_none() } else { inode.is_gone() && inode.stat.is_dir() };
-            ensure(!is_missing, Errno::ESTALE).map(|()| Node { ino, stat: inode.stat.clone(), is_named })
+            if inode.is_named() && path != Some(&inode.stat.path) {
+                // That name has gone, and it has another.
+                return Ok(None);
+            }
+            let is_missing =
+                if inode.is_named() { !is_found } else { inode.is_gone() && inode.stat.is_dir() };
+            ensure(!is_missing, Errno::ESTALE)?;
+            Ok(Some(Node { ino, stat: inode.stat.clone(), links: inode.links() }))
         };
-        match self.path_of(ino)? {
-            Some(path) => self.look(&path, describe).await?,
-            None => describe(&mut self.state.lock().inodes, None),
+        loop {
+            let node: Result<_> = match self.path_of(ino)? {
+                Some(path) => {
+                    self.look(&path, |inodes, found| describe(inodes, Some(&path), found.is_some())).await?
+                }
+                None => describe(&mut self.state.lock().inodes, None, false),
+            };
+            if let Some(node) = node? {
+                return Ok(node);
+            }
         }
     }
 
     /// The state of an inode that is to be used. `ESTALE` makes the kernel resolve the caller's path afresh.
     async fn node(&self, ino: u64) -> Result<Node> {
         let node = self.node_or_last(ino).await?;
-        ensure(node.is_named || !self.state.lock().inodes.get(ino)?.is_gone(), Errno::ESTALE).map(|()| node)
+        ensure(node.links > 0 || !self.state.lock().inodes.get(ino)?.is_gone(), Errno::ESTALE).map(|()| node)
     }
 
     /// The directory `parent`, if the caller may use it so, and the path of `name` in it.
     async fn child(&self, parent: u64, name: &OsStr, access: AccessFlags) -> Result<(Stat, Path)> {
-        let Node { stat: dir, is_named, .. } = self.node(parent).await?;
-        ensure(is_named, Errno::ENOENT)?;
+        let Node { stat: dir, links, .. } = self.node(parent).await?;
+        ensure(links > 0, Errno::ENOENT)?;
         self.permit(&dir, access | AccessFlags::X_OK)?;
         let path = dir.path.join(name.as_bytes()).map_err(|_| Errno::ENAMETOOLONG)?;
         Ok((dir, path))

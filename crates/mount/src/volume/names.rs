@@ -20,8 +20,12 @@ impl Volume {
         let missing = if name.len() > NAME { Errno::ENAMETOOLONG } else { Errno::ENOENT };
         let node = self.node_at(&path).await?.ok_or(missing)?;
         let state = &mut *self.state.lock();
-        let is_closed = state.inodes.get(node.ino)?.handles == 0;
-        let is_at_rest = is_closed && !node.stat.is_dir() && state.cache.written(&path) <= acknowledged;
+        let inode = state.inodes.get(node.ino)?;
+        inode.kernel_size = node.stat.size;
+        let is_at_rest = inode.handles == 0
+            && node.links == 1
+            && !node.stat.is_dir()
+            && state.cache.written(&path) <= acknowledged;
         Ok((node, is_at_rest))
     }
 
@@ -29,7 +33,7 @@ impl Volume {
     pub(super) async fn node_at(&self, path: &Path) -> Result<Option<Node>> {
         let remember = |inodes: &mut Inodes, found: Option<Stat>| {
             let (ino, inode) = inodes.remember(&found?);
-            Some(Node { ino, stat: inode.stat.clone(), is_named: true })
+            Some(Node { ino, links: inode.links(), stat: inodes.stat_at(path)?.clone() })
         };
         self.look(path, remember).await
     }
@@ -45,7 +49,7 @@ impl Volume {
     /// Gives the kernel the inode of something that it has just made.
     pub(super) fn adopt(state: &mut State, stat: Stat) -> Node {
         state.inodes.detach(&stat.path, |_| Link::Stale);
-        Node { ino: state.inodes.remember(&stat).0, stat, is_named: true }
+        Node { ino: state.inodes.remember(&stat).0, stat, links: 1 }
     }
 
     /// Makes anything but an open file. A symlink's `data` is its target.
@@ -85,10 +89,9 @@ impl Volume {
 
     /// Keeps the bytes of an open file that is about to lose its name. Nobody may write meanwhile.
     async fn preserve(&self, path: &Path) -> Result<()> {
-        if let Some(ino) = self.open_at(path) {
-            self.version(ino).await?;
-        }
-        Ok(())
+        let Some(ino) = self.open_at(path) else { return Ok(()) };
+        // `ESTALE` means that someone else has taken the name from it already.
+        self.version(ino).await.map(drop).or_else(|errno| ensure(errno == Errno::ESTALE, errno))
     }
 
     pub async fn unlink(&self, parent: u64, name: &OsStr) -> Result<()> {
@@ -111,7 +114,7 @@ impl Volume {
     pub async fn rmdir(&self, parent: u64, name: &OsStr) -> Result<()> {
         let _paths = self.paths.read().await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
-        self.stat(&path).await?.filter(Stat::is_dir).ok_or(Errno::ESTALE)?;
+        ensure(self.stat(&path).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
         ensure(self.list(&path).await?.0.is_empty(), Errno::ENOTEMPTY)?;
         self.remove(&dir, &path)?.await
     }
@@ -129,13 +132,17 @@ impl Volume {
         to: (u64, &OsStr),
         flags: RenameFlags,
     ) -> Result<()> {
-        // The kernel has checked that nothing is replaced, if that was asked for.
         ensure(RenameFlags::RENAME_NOREPLACE.contains(flags), Errno::EINVAL)?;
         ensure(to.1.len() <= NAME, Errno::ENAMETOOLONG)?;
         let alone = self.paths.clone().write_owned().await;
         let (dir, from) = self.child(from.0, from.1, AccessFlags::W_OK).await?;
         let (_, to) = self.child(to.0, to.1, AccessFlags::W_OK).await?;
-        let is_dir = self.stat(&from).await?.ok_or(Errno::ESTALE)?.is_dir();
+        let is_dir = self.stat(&from).await?.ok_or(Errno::ENOENT)?.is_dir();
+        // The kernel has checked this too, but against what it found earlier.
+        if let Some(old) = self.stat(&to).await? {
+            ensure(!flags.contains(RenameFlags::RENAME_NOREPLACE), Errno::EEXIST)?;
+            ensure(old.is_dir() == is_dir, if is_dir { Errno::ENOTDIR } else { Errno::EISDIR })?;
+        }
         self.preserve(&to).await?;
         ensure(!self.state.lock().closed, Errno::EIO)?;
         self.make_explicit(&mut self.state.lock(), &dir)?;
@@ -153,21 +160,27 @@ impl Volume {
         renaming.await.unwrap_or(Err(Errno::EIO))
     }
 
-    /// The new name shares the stored bytes, and is a file of its own from then on.
+    /// The new name shares the stored bytes.
     pub async fn link(self: Arc<Self>, ino: u64, parent: u64, name: &OsStr) -> Result<Node> {
         let alone = self.paths.clone().write_owned().await;
-        let from = self.path_of(ino)?.ok_or(Errno::ENOENT)?;
+        let from =
+            Some(self.node_or_last(ino).await?).filter(|node| node.links > 0).ok_or(Errno::ENOENT)?.stat.path;
         let to = self.vacancy(parent, name).await?;
         ensure(!self.state.lock().closed, Errno::EIO)?;
         self.drain().await;
-        let (volume, path) = (self.clone(), to.clone());
-        let copying = tokio::spawn(async move {
-            let copied = volume.session.copy(&from, &path).await;
-            volume.state.lock().cache.doubt(&path);
-            copied.map(|()| alone.downgrade()).map_err(errno)
+        // As for a rename, and no write may come before the inode has both names.
+        let linking = tokio::spawn(async move {
+            let _alone = alone;
+            let copied = self.session.copy(&from, &to).await;
+            self.state.lock().cache.doubt(&to);
+            copied.map_err(errno)?;
+            let stat = self.stat(&to).await?.ok_or(Errno::ENOENT)?;
+            let inodes = &mut self.state.lock().inodes;
+            inodes.add_twin(ino, stat.clone());
+            let (ino, inode) = inodes.remember(&stat);
+            inode.kernel_size = stat.size;
+            Ok(Node { ino, links: inode.links(), stat })
         });
-        let _paths = copying.await.unwrap_or(Err(Errno::EIO))?;
-        let stat = self.stat(&to).await?.ok_or(Errno::ENOENT)?;
-        Ok(Self::adopt(&mut self.state.lock(), stat))
+        linking.await.unwrap_or(Err(Errno::EIO))
     }
 }

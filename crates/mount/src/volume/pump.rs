@@ -40,15 +40,27 @@ impl Volume {
             return Err(refused);
         }
         let changes_bytes = !matches!(edit, Edit::SetAttrs { .. });
+        let fills = matches!(edit, Edit::Truncate(1..)) || edit.len() > 0;
         let prediction = state.cache.predict(path, &edit);
         let seq = state.backlog.push(path.clone(), witness, edit);
         state.cache.write(path, seq, prediction);
         if let Some(inode) = inode {
             inode.written = seq;
+            inode.filled = if fills { seq } else { inode.filled };
             inode.version.take_if(|_| changes_bytes);
         }
         self.queued.notify_one();
         Ok(seq)
+    }
+
+    /// Queues a change through an open file, for each of its names.
+    pub(super) fn queue_for(&self, state: &mut State, ino: u64, edit: Edit) -> Result<()> {
+        let paths = state.inodes.get(ino)?.paths();
+        let edits = std::iter::repeat_n(edit, paths.len());
+        paths
+            .iter()
+            .zip(edits)
+            .try_for_each(|(path, edit)| self.queue(state, path, Witness::File(ino), edit).map(drop))
     }
 
     /// Queues an operation at once. The future gives its outcome.
@@ -138,7 +150,9 @@ impl Volume {
         let mut pending = None;
         if witness.ino().is_some_and(is_refused) {
             let acknowledged = self.progress.borrow().acknowledged;
-            self.state.lock().cache.clear(acknowledged);
+            let mut state = self.state.lock();
+            state.cache.clear(acknowledged);
+            state.refusals += 1;
         } else {
             match self.start(&path, edit).await {
                 Ok(started) => self.state.lock().cache.stamp(&path, seq, pending.insert(started).key()),
@@ -178,6 +192,7 @@ impl Volume {
         let acknowledged = self.progress.borrow().acknowledged;
         let mut state = self.state.lock();
         state.cache.clear(acknowledged);
+        state.refusals += 1;
         let (refusal, code) = (format!("{path:?}: {error}"), errno(error));
         match witness {
             Witness::Caller(caller) => drop(caller.send(Err(code))),

@@ -163,7 +163,7 @@ impl Race {
 
     async fn cat(&self, name: &str) {
         let since = self.shown.get();
-        let then = async |ino, _| match self.volume.clone().open(ino, OFlags::RDONLY).await {
+        let then = async |ino, _| match self.volume.clone().open(ino, OFlags::RDONLY, false).await {
             Ok(file) => self.count_stale(&self.stale_reads, self.read_twice(name, since, file).await),
             Err(errno) => self.count_stale(&self.stale_opens, Err(errno)),
         };

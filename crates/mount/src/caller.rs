@@ -1,0 +1,40 @@
+//! What `/proc` says of the thread that waits for an answer, where FUSE does not say it.
+
+use std::time::{Duration, Instant};
+
+/// Whether it is exiting, or has a signal that will end it. Nobody is then left to be misled by an error.
+pub async fn is_dying(thread: u32) -> bool {
+    let stat = tokio::fs::read(format!("/proc/{thread}/stat")).await.unwrap_or_default();
+    dies(&String::from_utf8_lossy(&stat)).unwrap_or(false)
+}
+
+fn dies(stat: &str) -> Option<bool> {
+    const EXITING: u64 = 4;
+    // The numbers are those of proc_pid_stat(5). The second field is a name, which may hold anything.
+    let fields: Vec<_> = stat.rsplit(')').next()?.split_whitespace().collect();
+    let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+    // Linux turns a signal that simply ends a process into SIGKILL for each of its threads.
+    Some(field(9)? & EXITING != 0 || field(31)? & (1 << (libc::SIGKILL - 1)) != 0)
+}
+
+/// Whether its write has `RWF_APPEND`. FUSE sends that as a write at the size that the kernel last heard of.
+pub fn appends(thread: u32) -> bool {
+    /// The call shows only once the thread sleeps, which it is about to.
+    const FALLS_ASLEEP: Duration = Duration::from_millis(200);
+    let (path, began) = (format!("/proc/{thread}/syscall"), Instant::now());
+    loop {
+        let call = std::fs::read_to_string(&path).unwrap_or_default();
+        if !call.starts_with("running") || began.elapsed() > FALLS_ASLEEP {
+            return is_append(&call).unwrap_or(false);
+        }
+        std::thread::yield_now();
+    }
+}
+
+/// `call` is a system call's number and its six arguments.
+fn is_append(call: &str) -> Option<bool> {
+    let mut words = call.split(' ');
+    let number: libc::c_long = words.next()?.parse().ok()?;
+    let flags = u64::from_str_radix(words.nth(5)?.strip_prefix("0x")?, 16).ok()?;
+    Some(number == libc::SYS_pwritev2 && flags & libc::RWF_APPEND as u64 != 0)
+}

@@ -1,0 +1,206 @@
+//! The kernel's pages of open files. `read` and `write` pass them by, but `mmap` and `sendfile` do not.
+//!
+//! Pages that are out of date are dropped before the mount gives an answer that shows something newer.
+//! Dropping waits for the file's reads of pages, write-backs and truncations, so those never wait for it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{INodeNo, Notifier};
+use futures::future::join_all;
+use plait_client::Stat;
+use plait_model::query::Lineage;
+
+use super::{OpenFile, State, Volume};
+use crate::errors::Result;
+use crate::originals::{self, Originals};
+
+/// The kernel must give up a file's pages when their originals take this much memory.
+const ORIGINALS: usize = 512 << 20;
+/// A write-back with more changes than this joins those that lie close together.
+const CHANGES: usize = 256;
+
+/// What the kernel has of one file.
+#[derive(Default)]
+pub struct Pages {
+    /// The states of the file that it has read pages from.
+    from: Vec<(Lineage, u64)>,
+    reading: u32,
+    originals: Originals,
+    is_shrinking: bool,
+}
+
+impl Pages {
+    fn are_of(&self, file: Option<(Lineage, u64)>) -> bool {
+        self.reading == 0 && self.from.iter().all(|from| Some(*from) == file)
+    }
+}
+
+/// Counts a read of pages that is under way.
+struct Reading<'a>(&'a OpenFile);
+
+impl Drop for Reading<'_> {
+    fn drop(&mut self) {
+        self.0.volume.with_pages(self.0.ino, |pages| pages.reading -= 1);
+    }
+}
+
+impl Volume {
+    fn with_pages<T>(&self, ino: u64, change: impl FnOnce(&mut Pages) -> T) -> Option<T> {
+        self.state.lock().pages.get_mut(&ino).map(change)
+    }
+
+    /// Does `work`, whose result a program will be shown, and then drops the pages that are older.
+    pub async fn showing<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> T {
+        let result = work.await;
+        let news = self.session.horizon().news;
+        if !self.state.lock().pages.is_empty() {
+            let mut checked = self.pages_checked.lock().await;
+            if *checked < news {
+                let news = self.session.horizon().news;
+                join_all(self.maybe_behind().await.into_iter().map(|ino| self.check_pages(ino))).await;
+                *checked = news;
+            }
+        }
+        result
+    }
+
+    /// The open files that may have changed, found with one question for all.
+    async fn maybe_behind(&self) -> Vec<u64> {
+        let open: Vec<_> = self.state.lock().pages.keys().copied().collect();
+        let (mut found, mut unknown) = (Vec::new(), Vec::new());
+        for (ino, path) in open.into_iter().filter_map(|ino| Some((ino, self.path_of(ino).ok()??))) {
+            match self.cached(&path) {
+                Some(stat) => found.push((ino, stat)),
+                None => unknown.push((ino, path)),
+            }
+        }
+        if !unknown.is_empty() {
+            let stats = self.session.latest().stat_many(unknown.iter().map(|(_, path)| path)).await;
+            let mut stats = stats.unwrap_or_default().into_iter();
+            found.extend(unknown.into_iter().map(|(ino, _)| (ino, stats.next().flatten())));
+        }
+        let State { inodes, pages, .. } = &mut *self.state.lock();
+        let mut is_current = |ino, stat: Option<Stat>| {
+            let Stat { lineage, size, .. } = stat?;
+            Some(size <= inodes.get(ino).ok()?.kernel_size && pages.get(&ino)?.are_of(Some((lineage, size))))
+        };
+        found
+            .into_iter()
+            .filter_map(|(ino, stat)| (is_current(ino, stat) != Some(true)).then_some(ino))
+            .collect()
+    }
+
+    async fn check_pages(self: &Arc<Self>, ino: u64) {
+        let found = {
+            let _paths = self.paths.read().await;
+            self.node_or_last(ino).await
+        };
+        let now = match found {
+            // Nobody else can change it any more.
+            Ok(node) if node.links == 0 => return,
+            found => found.ok().map(|node| (node.stat.lineage, node.stat.size)),
+        };
+        if self.with_pages(ino, |pages| pages.are_of(now)) == Some(false) {
+            self.drop_pages(ino).await;
+        }
+        if let Some((_, size)) = now {
+            self.tell_size(ino, size).await;
+        }
+    }
+
+    /// Changed pages are written back first.
+    async fn drop_pages(self: &Arc<Self>, ino: u64) {
+        let dropping = move |volume: &Volume, kernel: &Notifier| {
+            let noted = volume.with_pages(ino, |pages| {
+                pages.from.clear();
+                pages.originals.noted
+            });
+            let _ = kernel.inval_inode(INodeNo(ino), 0, 0);
+            volume.with_pages(ino, |pages| {
+                pages.originals.forget_up_to(noted.unwrap_or(0));
+                pages.is_shrinking = false;
+            });
+        };
+        self.notify(dropping).await;
+    }
+
+    /// `sendfile` ends at the size that the kernel last heard of. Only storing a byte raises that unasked.
+    pub(super) async fn tell_size(self: &Arc<Self>, ino: u64, size: u64) {
+        let is_behind = || self.state.lock().inodes.get(ino).is_ok_and(|inode| inode.kernel_size < size);
+        if !is_behind() {
+            return;
+        }
+        let Ok(version) = self.version_now(ino).await else { return };
+        let Ok(last) = version.read(size - 1..size, None).await else { return };
+        if last.is_empty() || !is_behind() {
+            return;
+        }
+        let storing = move |volume: &Volume, kernel: &Notifier| {
+            // The page with the old end has zeros after that, and the stored byte must not pass for a mapping's.
+            let Ok(end) = volume.state.lock().inodes.get(ino).map(|inode| inode.kernel_size) else { return };
+            let drop_tail = || kernel.inval_inode(INodeNo(ino), end.min(size - 1) as i64, 0);
+            let stored = drop_tail().and_then(|()| kernel.store(INodeNo(ino), size - 1, &last));
+            if stored.and_then(|()| drop_tail()).is_ok()
+                && let Ok(inode) = volume.state.lock().inodes.get(ino)
+            {
+                inode.kernel_size = inode.kernel_size.max(size);
+            }
+        };
+        self.notify(storing).await;
+    }
+
+    /// The kernel may keep such a call waiting. It fails only for an inode that is gone, with its pages.
+    async fn notify(self: &Arc<Self>, call: impl FnOnce(&Volume, &Notifier) + Send + 'static) {
+        if let Some(kernel) = self.kernel.get().cloned() {
+            let volume = self.clone();
+            let _ = tokio::task::spawn_blocking(move || call(&volume, &kernel)).await;
+        }
+    }
+}
+
+impl OpenFile {
+    pub async fn read_pages(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
+        let (volume, ino) = (&self.volume, self.ino);
+        volume.state.lock().pages.entry(ino).or_default().reading += 1;
+        let _reading = Reading(self);
+        let (parts, from) = self.fetch(range.clone()).await?;
+
+        let state = &mut *volume.state.lock();
+        let pages = state.pages.entry(ino).or_default();
+        if let Some(from) = from.filter(|from| pages.from.len() < 2 && !pages.from.contains(from)) {
+            pages.from.push(from);
+        }
+        // Opening a file drops its pages, so a writer can change none that were read before.
+        if state.inodes.get(ino)?.writers > 0 {
+            pages.originals.note(range.start, &parts.concat());
+            if pages.originals.bytes() > ORIGINALS && !std::mem::replace(&mut pages.is_shrinking, true) {
+                let volume = volume.clone();
+                tokio::spawn(async move { volume.drop_pages(ino).await });
+            }
+        }
+        Ok(parts)
+    }
+
+    /// Writes what a mapping has changed in these pages.
+    pub async fn write_pages(&self, offset: u64, data: Vec<u8>) -> Result<()> {
+        let (volume, ino) = (&self.volume, self.ino);
+        let mut changes = volume.state.lock().pages.entry(ino).or_default().originals.changes(offset, &data);
+        if changes.len() > CHANGES {
+            {
+                let state = &mut *volume.state.lock();
+                state.cache.doubt(&state.inodes.get(ino)?.stat.path);
+            }
+            let (now, _) = self.fetch(offset..offset + data.len() as u64).await?;
+            changes = originals::join(changes, &data, &now.concat());
+        }
+        let mut edits = Vec::new();
+        for change in changes {
+            edits.extend(Self::edits(Some(offset + change.start as u64), &data[change])?);
+        }
+        self.write(edits).await?;
+        volume.with_pages(ino, |pages| pages.originals.note(offset, &data));
+        Ok(())
+    }
+}

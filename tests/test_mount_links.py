@@ -1,0 +1,67 @@
+"""Hard links, which are one file in the mount that made them."""
+
+import errno
+import os
+import subprocess
+
+import pytest
+from harness import eventually
+from mounts import opened
+
+
+def test_all_names_show_every_change_and_the_site_stores_it_under_each(mount, arden):
+    top = mount()
+    (top / "d").mkdir()
+    (top / "a").write_text("one")
+    os.link(top / "a", top / "d/b")
+    (top / "d").rename(top / "e")
+    os.link(top / "e/b", top / "c")
+    with opened(top / "c", os.O_WRONLY | os.O_APPEND) as file:
+        os.write(file, b" two")
+        (top / "a").unlink()
+        os.write(file, b" three")
+    (top / "e/b").chmod(0o600)
+    assert (top / "e/b").stat() == (top / "c").stat()
+    assert ((top / "c").stat().st_nlink, (top / "e/b").read_text()) == (2, "one two three")
+    eventually(lambda: arden.get_many(["a", "e/b", "c"]) == [None, b"one two three", b"one two three"])
+    eventually(lambda: arden.stat("e/b").mode == arden.stat("c").mode == 0o600)
+
+
+@pytest.mark.parametrize("changed, other", ["ab", "ba"])
+@pytest.mark.parametrize("how, result", [("append", b"old new"), ("put", b" new")])
+def test_a_name_that_another_writer_changes_becomes_a_file_of_its_own(mount, arden, changed, other, how, result):
+    top = mount()
+    (top / "a").write_text("old")
+    os.link(top / "a", top / "b")
+    arden.wait_for(os.getxattr(top, "user.plait.token").decode())
+    getattr(arden, how)(changed, b" new")
+    eventually(lambda: (top / changed).read_bytes() == result)
+    assert (top / other).read_bytes() == b"old"
+    (top / other).write_text("mine")
+    assert ((top / changed).read_bytes(), (top / other).stat().st_nlink) == (result, 1)
+
+
+def test_an_open_file_lives_on_under_the_name_that_another_writer_leaves(mount, arden):
+    top = mount()
+    with opened(top / "a") as file:
+        os.write(file, b"old")
+        os.link(top / "a", top / "b")
+        arden.wait_for(os.getxattr(top, "user.plait.token").decode())
+        arden.delete("a")
+        eventually(lambda: os.fstat(file).st_nlink == 1)
+        os.write(file, b" new")
+    assert (os.listdir(top), (top / "b").read_text()) == (["b"], "old new")
+
+
+def test_a_file_without_a_name_gets_no_new_one(mount):
+    top = mount()
+    with opened(top / "a") as file, opened(top, os.O_RDONLY) as folder, pytest.raises(OSError) as raised:
+        (top / "a").unlink()
+        os.link(f"/proc/self/fd/{file}", "b", dst_dir_fd=folder)
+    assert raised.value.errno == errno.ENOENT
+
+
+def test_git_clones_within_a_mount(mount):
+    script = """git init -q a; echo 1 > a/f; git -C a add f; git -C a -c user.name=t -c user.email=t commit -qm 1
+        git clone -q a b; rm -r a; git -C b fsck --no-progress; cat b/f"""
+    assert subprocess.run(["sh", "-ec", script], cwd=mount(), check=True, stdout=subprocess.PIPE).stdout == b"1\n"

@@ -1,0 +1,66 @@
+"""Calls that the kernel serves from its own pages, or by its own idea of a file's size."""
+
+import mmap
+import os
+
+import pytest
+from harness import eventually, noise
+from mounts import opened
+
+
+def sent(file, offset=0):
+    """What `sendfile` gives."""
+    source, sink = os.pipe()
+    with open(source, "rb") as pipe:
+        with open(sink, "wb"):
+            os.sendfile(sink, file, offset, 30_000)
+        return pipe.read()
+
+
+@pytest.mark.parametrize("size", [0, 7, 4096, 1 << 20])
+def test_sendfile_is_never_behind_read(mount, arden, size):
+    arden.put("f", noise(size))
+    start = max(0, size - 5000)
+    with opened(mount("arden", "--after", arden.token()) / "f", os.O_RDONLY) as file:
+        for more in (b"x", noise(5000), b"y"):
+            assert sent(file, start) == os.pread(file, 30_000, start)
+            arden.append("f", more)
+            arden.write_at("f", start, more[:1])
+            eventually(lambda: os.pread(file, 30_000, start) == arden.get("f", start))
+            assert sent(file, start) == arden.get("f", start)
+
+
+def test_pages_are_never_behind_a_marker(mount, arden):
+    arden.put("data", b"000")
+    top = mount("arden", "--after", arden.token())
+    with opened(top / "data", os.O_RDONLY) as file, mmap.mmap(file, 3, prot=mmap.PROT_READ) as mapping:
+        for number in range(1, 30):
+            arden.write_at("data", 0, text := b"%03d" % number)
+            arden.append("data", b".")
+            arden.put(f"marker{number}", b"")
+            eventually((top / f"marker{number}").exists)
+            assert (mapping[:], sent(file)) == (text, text + b"." * number)
+
+
+@pytest.mark.parametrize("step", [4096, 8], ids=["sparse", "dense"])
+def test_a_mapping_writes_only_what_it_changed(mount, arden, step):
+    arden.put("table", expected := bytearray(b"." * 16384))
+    with opened(mount("arden", "--after", arden.token()) / "table") as file, mmap.mmap(file, 0) as mapping:
+        for mine, theirs in [(b"A", 101), (b".", 4099), (b"B", 9001)]:
+            expected[::step] = mapping[::step] = mine * (16384 // step)
+            expected[theirs : theirs + 3] = b"xyz"
+            arden.write_at("table", theirs, b"xyz")
+            arden.publish()
+            mapping.flush()
+            eventually(lambda: arden.get("table") == expected)
+
+
+def test_a_write_with_the_append_flag_goes_after_what_others_wrote(mount, arden):
+    with opened(mount() / "log") as file:
+        os.write(file, b"first ")
+        eventually(lambda: arden.get_many(["log"]) == [b"first "])
+        arden.append("log", b"other ")
+        arden.publish()
+        os.pwritev(file, [b"last"], 0, os.RWF_APPEND)
+        os.pwritev(file, [b"F"], 0, os.RWF_DSYNC)
+    eventually(lambda: arden.get("log") == b"First other last")
