@@ -149,11 +149,19 @@ class Session(Reading):
         self._link.connection().set_attrs(_args.path(path), *changes)
 
     def flush(self, timeout: float | None = 30.0) -> None:
-        """Waits until the writes so far, and all that they had seen, are on disk at another site too.
+        """Waits until all that the session has written and seen is on disk at another site too.
 
         Raises FlushError if no other site confirms that in time.
         """
         self._link.connection().flush(_args.seconds(timeout))
+
+    def flush_site(self, timeout: float | None = 30.0) -> None:
+        """Like `flush`, for all that this site has acknowledged in the container, to any session."""
+        self._link.connection().flush_site(_args.seconds(timeout))
+
+    def site_token(self, timeout: float | None = 30.0) -> str:
+        """Like `token`, for all that this site has acknowledged in the container, to any session."""
+        return self._link.connection().site_token(_args.seconds(timeout))
 
     def publish(self) -> None:
         """Waits until the writes so far are in the view of every session that opens later at this site."""

@@ -25,6 +25,7 @@ mod port;
 mod read;
 mod rename;
 mod session;
+mod site;
 mod snapshots;
 mod walk;
 mod watch;

@@ -169,14 +169,15 @@ impl Session {
         self.port().take_unreported()
     }
 
-    /// Waits until all writes so far, and all that the session had seen before them, are on disk at
-    /// another site too. [`Error::Flush`] means that this was not confirmed; shipping goes on.
+    /// Waits until all that the session has written and seen is on disk at another site too.
+    /// [`Error::Flush`] means that this was not confirmed; shipping goes on.
     pub async fn flush(&self, timeout: Duration) -> Result<()> {
         let deadline = self.port().now().saturating_add(timeout);
         let failed = |error| match error {
             Error::Flush(_) => error,
             error => Error::Flush(error.to_string()),
         };
+        self.name_reads().await.map_err(failed)?;
         self.port().drain(timeout).await.and_then(|()| self.port().take_unreported()).map_err(failed)?;
         let Some(flush) = self.port().inspect(Machine::flush_call) else { return Ok(()) };
         self.await_arrival(deadline.saturating_sub(self.port().now())).await.map_err(failed)?;
@@ -188,11 +189,17 @@ impl Session {
         }
     }
 
+    /// Queues an empty operation, if the log does not yet depend on all that the session has seen.
+    async fn name_reads(&self) -> Result<()> {
+        if self.port().inspect(Machine::has_unnamed_reads) {
+            drop(self.queue(Draft::default()).await?);
+        }
+        Ok(())
+    }
+
     /// Names all that the session has written and seen.
     pub async fn token(&self) -> Result<Token> {
-        if self.port().inspect(Machine::has_unnamed_reads) {
-            self.queue(Draft::default()).await?.await?;
-        }
+        self.name_reads().await?;
         self.port().drain(self.0.timeout).await?;
         Ok(self.port().inspect(Machine::token))
     }

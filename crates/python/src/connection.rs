@@ -193,6 +193,14 @@ impl Connection {
         block(py, self.0.get(py)?.flush(duration(timeout)))
     }
 
+    fn flush_site(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
+        block(py, self.0.get(py)?.flush_site(duration(timeout)))
+    }
+
+    fn site_token(&self, py: Python<'_>, timeout: f64) -> PyResult<String> {
+        Ok(block(py, self.0.get(py)?.site_token(duration(timeout)))?.to_string())
+    }
+
     fn publish(&self, py: Python<'_>) -> PyResult<()> {
         block(py, self.0.get(py)?.publish())
     }

@@ -7,7 +7,7 @@ mod copy;
 mod credential;
 mod deploy;
 mod dev;
-
+mod flush;
 mod follow;
 mod mount;
 mod node;
@@ -26,6 +26,8 @@ pub enum Command {
     Write(write::Command),
     /// Copy files to, from or between containers, with their modes, links and mtimes
     Cp(copy::Command),
+    #[command(flatten)]
+    Flush(flush::Command),
     #[command(flatten)]
     Read(read::Command),
     #[command(flatten)]
@@ -65,6 +67,7 @@ impl Command {
         match self {
             Self::Write(command) => block_on(command.run(&context.client_config()?))?,
             Self::Cp(command) => block_on(command.run(&context.client_config()?))?,
+            Self::Flush(command) => block_on(command.run(&context.client_config()?))?,
             Self::Read(command) => block_on(command.run(&context.client_config()?))?,
             Self::Follow(command) => block_on(command.run(&context.client_config()?))?,
             Self::Quota(command) => block_on(command.run(&context.client_config()?))?,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use plait_model::{Cut, CutName};
 
+use crate::wire::client::{Basis, Response, Value};
 use crate::wire::peer::CutRef;
 
 const RECENT: usize = 128;
@@ -65,6 +66,14 @@ impl Cuts {
             self.published = Some((name, cut.clone()));
         }
         self.published.as_ref().is_some_and(|(_, cut)| cut.covers_name(name))
+    }
+
+    /// A response that moves a session on to the published cut, unless it has read at a later one.
+    pub fn respond(&self, basis: &Basis, value: Value) -> Option<Response> {
+        let (name, cut) = self.published.as_ref()?;
+        let ahead = basis.own.iter().copied().filter(|&own| !cut.contains(own)).collect();
+        let suits = basis.marks.iter().all(|&mark| cut.covers_name(mark));
+        suits.then(|| Response { mark: Some(*name), ahead, time: cut.time, ..value.into() })
     }
 
     /// The short way to send a cut that came from a client, if it really is one of the site's.

@@ -27,6 +27,7 @@ mod pressure;
 mod reclaim;
 mod refusal;
 mod round;
+mod roundup;
 mod shard;
 mod vitals;
 mod wan;
@@ -215,7 +216,7 @@ impl Node {
             cx.wake = self.next_tick;
             self.keepers.advance(cx);
             self.guard.advance(cx, &mut self.voter, &mut self.home);
-            self.home.advance(cx, &self.voter, &mut self.keepers);
+            self.home.advance(cx, &mut self.voter, &mut self.keepers);
             self.shipper.advance(cx, &self.keepers);
             self.repairer.advance(cx);
             self.shards.advance(cx);

@@ -66,6 +66,9 @@ impl<W> Session<W> {
         }
         if let Ok(response) = &result {
             self.past.read(&calling.basis, response);
+            if let (Call::Gather, Some(view)) = (&calling.call, &response.view) {
+                self.past.collapse(view.cut.clone());
+            }
         }
         match (calling.waiter, result) {
             (Some(waiter), result) => {

@@ -163,6 +163,9 @@ pub enum Call {
         position: Position,
         losses: u32,
     },
+    /// Answered at a published cut with all that the site has acknowledged in the container. The session
+    /// then depends on the whole of it.
+    Gather,
     Status,
     Topology,
     /// Replaces the topology with its next version.

@@ -6,6 +6,7 @@ pub mod client;
 pub mod floor;
 pub mod peer;
 pub mod round;
+pub mod roundup;
 pub mod side;
 pub mod sweep;
 pub mod wan;

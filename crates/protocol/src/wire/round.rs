@@ -171,6 +171,8 @@ pub struct Need {
     pub end: Offset,
     pub deps: Deps,
     pub kind: NeedKind,
+    /// A checksum of the name of the log's container, if the chunk shows it.
+    pub container: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ pub fn of_call(call: &Call) -> Need {
     match call {
         Call::Read { read, .. } | Call::ReadEarly { read, .. } => of_read(read),
         Call::Usage => Need::Read,
-        Call::Flush { .. } | Call::Status | Call::Topology => Need::Nothing,
+        Call::Flush { .. } | Call::Gather | Call::Status | Call::Topology => Need::Nothing,
         Call::Reconfigure(_) | Call::Policy | Call::Amend(_) => Need::Admin,
     }
 }

@@ -8,6 +8,7 @@ mod borrowing;
 mod carrier;
 mod errands;
 mod fetcher;
+mod gathering;
 mod hedge;
 mod merge;
 mod neighbours;
@@ -28,6 +29,7 @@ use plait_model::{Container, LaneId, NodeId, SessionId};
 
 use self::bereaved::Bereaved;
 use self::errands::Errands;
+use self::gathering::Gatherings;
 use self::newcomers::Newcomers;
 use self::opening::Openings;
 use self::reading::Reading;
@@ -62,6 +64,7 @@ pub struct Home {
     pub writes: Writes,
     reads: Reads,
     errands: Errands,
+    gatherings: Gatherings,
     bereaved: Bereaved,
     referrals: Referrals,
 }
@@ -77,6 +80,7 @@ impl Home {
             writes: Writes::new(cx, keepers),
             reads,
             errands,
+            gatherings: Gatherings::default(),
             bereaved,
             referrals: Referrals::default(),
         }
@@ -87,7 +91,10 @@ impl Home {
     }
 
     pub fn is_congested(&self, conn: ConnId) -> bool {
-        self.writes.is_congested(conn) || self.reads.is_congested(conn) || self.errands.is_congested(conn)
+        self.writes.is_congested(conn)
+            || self.reads.is_congested(conn)
+            || self.errands.is_congested(conn)
+            || self.gatherings.is_congested(conn)
     }
 
     pub fn container(&self, conn: ConnId) -> Option<&Container> {
@@ -117,6 +124,7 @@ impl Home {
 
     fn cancel(&mut self, callers: std::ops::RangeInclusive<Caller>) {
         self.reads.cancel(callers.clone());
+        self.gatherings.cancel(callers.clone());
         self.errands.cancel(callers);
     }
 
@@ -173,6 +181,7 @@ impl Home {
                 self.reads.begin(cx, voter, reading.into());
             }
             Call::Flush { position, losses } => self.errands.flush(cx, caller, position, losses),
+            Call::Gather => self.gatherings.begin(cx, caller, basis, container.clone()),
             Call::Status => self.errands.status(cx, voter, caller),
             Call::Topology => self.errands.topology(cx, caller),
             // The guard answers these.
@@ -192,13 +201,14 @@ impl Home {
                 self.reads.fetched(cx, from, id, blocks)
             }
             Message::Flushed(id) if from.site != cx.me.site => self.errands.flushed(cx, id),
+            Message::Roundup(answer) => self.gatherings.receive(cx, from, &answer),
             Message::Status(status) => self.errands.got_status(cx, &status),
             Message::Time { id, time } => self.openings.heard_time(cx, voter, from, id, time),
             _ => {}
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, voter: &Voter, keepers: &mut Keepers) {
+    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter, keepers: &mut Keepers) {
         self.openings.advance(cx, voter);
         self.writes.advance(cx, keepers, voter.clock(cx));
         if let Some((id, container, at, read)) = cx.own_reads.asked.take() {
@@ -207,6 +217,7 @@ impl Home {
             self.reads.begin(cx, voter, reading.into());
         }
         self.reads.advance(cx, voter, keepers);
+        self.gatherings.advance(cx, voter);
     }
 
     fn welcomed(&self) -> impl Iterator<Item = ConnId> {

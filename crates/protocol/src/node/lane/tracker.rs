@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use plait_model::batch::{BatchIndex, Part};
-use plait_model::{Cut, Deps, LaneId, LogId, Offset, Time};
+use plait_model::{Container, Cut, Deps, LaneId, LogId, Offset, Time, codec};
 
 use crate::wire::round::{Need, NeedKind, Offer};
+use crate::wire::roundup::Exempt;
 
 const MOST_PER_LOG: usize = 128;
 /// After this many offers without progress, only a log's first need is offered.
@@ -33,12 +34,20 @@ pub fn needs_of(
             Part::More => NeedKind::Unfinished,
             Part::Last => NeedKind::Finished,
         };
-        (chunk.log, Need { from: range.start, end: range.end, deps: chunk.deps.clone(), kind })
+        let is_snapshot = chunk.container == Container::snapshots().as_str();
+        let container = (!is_snapshot).then(|| codec::checksum(chunk.container.as_bytes()));
+        (chunk.log, Need { from: range.start, end: range.end, deps: chunk.deps.clone(), kind, container })
     })
 }
 
 fn unknown(range: Range<Offset>) -> Need {
-    Need { from: range.start, end: range.end, deps: Deps::default(), kind: NeedKind::Unknown }
+    Need {
+        from: range.start,
+        end: range.end,
+        deps: Deps::default(),
+        kind: NeedKind::Unknown,
+        container: None,
+    }
 }
 
 #[derive(Default)]
@@ -148,6 +157,17 @@ impl Tracker {
                 }
             }
         }
+    }
+
+    /// The waiting logs that belong to other containers, or end in a change that nobody was told is saved.
+    pub fn exempt(&self, container: &Container) -> impl Iterator<Item = Exempt> {
+        let ours = codec::checksum(container.as_str().as_bytes());
+        self.logs.iter().filter_map(move |(&log, queue)| {
+            let is_foreign = queue.needs.iter().any(|need| need.container.is_some_and(|it| it != ours));
+            let unfinished = queue.needs.back().filter(|need| need.kind == NeedKind::Unfinished);
+            let from = if is_foreign { 0 } else { unfinished?.from };
+            Some(Exempt { lane: self.lane, log, from, upto: self.upto })
+        })
     }
 
     /// What the lane has beyond `cut`, which the cutter must join before it uses the offer.

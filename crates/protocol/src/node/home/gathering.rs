@@ -1,0 +1,69 @@
+//! Calls for a cut with all that the site has acknowledged in a container.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use plait_model::{Container, NodeId, View};
+
+use crate::node::caller::{self, Caller};
+use crate::node::context::Context;
+use crate::node::io::ConnId;
+use crate::node::round::voter::Voter;
+use crate::node::roundup::Roundup;
+use crate::wire::client::{Basis, Response, Value};
+use crate::wire::roundup;
+use crate::{Error, Now, ms};
+
+/// After this the session tries through another node, which may be better connected.
+const GIVE_UP_AFTER: Duration = ms(3000);
+/// A connection is not read while it has this many.
+const MOST_EACH: usize = 64;
+
+#[derive(Default)]
+pub struct Gatherings(BTreeMap<Caller, (Basis, Roundup, Now)>);
+
+impl Gatherings {
+    pub fn is_congested(&self, conn: ConnId) -> bool {
+        self.0.range(caller::all_on(conn)).nth(MOST_EACH - 1).is_some()
+    }
+
+    pub fn begin(&mut self, cx: &mut Context, caller: Caller, basis: Basis, container: Container) {
+        self.0.insert(caller, (basis, Roundup::new(cx, Some(container)), cx.now));
+    }
+
+    pub fn cancel(&mut self, callers: RangeInclusive<Caller>) {
+        self.0.extract_if(callers, |_, _| true).for_each(drop);
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
+        self.0.values_mut().for_each(|(_, roundup, _)| roundup.receive(cx, from, message));
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) {
+        self.0.retain(|&caller, (basis, roundup, since)| {
+            let response = roundup.advance(cx, voter).then(|| cx.cuts.respond(basis, Value::Nothing));
+            let result = match response.flatten() {
+                Some(response) => {
+                    let view = cx.cuts.published.as_ref().map(|(_, cut)| View::from(cut.clone()));
+                    Ok(Response { view, ..response })
+                }
+                None if cx.now < *since + GIVE_UP_AFTER => return true,
+                None if voter.is_stale(cx) => Err(Error::Unavailable(
+                    "the site publishes no cuts without a majority of its nodes".into(),
+                )),
+                None if roundup.has_answers() => return true,
+                None => {
+                    let names: Vec<_> =
+                        roundup.silent(cx).take(8).map(|it| cx.topology.node_name(it)).collect();
+                    let names = names.join(", ");
+                    Err(Error::Unavailable(format!(
+                        "{names} do not answer, and may hold both copies of a write"
+                    )))
+                }
+            };
+            cx.finish(caller, result);
+            false
+        });
+    }
+}

@@ -1,0 +1,141 @@
+//! Finds a published cut with every write that the site has acknowledged so far.
+//!
+//! Such a write is on two machines, so the disks of all machines but one have it. Each says what it holds,
+//! and the cut has to take each lane as far as their ranges run without a gap.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use plait_model::{Container, Cut, LaneId, LogId, NodeId, Offset, Ranges};
+
+use super::context::Context;
+use super::lane::keeper::Keepers;
+use super::pace::Every;
+use super::round::voter::Voter;
+use crate::wire::peer::{Message, RequestId};
+use crate::wire::round::Ticket;
+use crate::wire::roundup::{self, Exempt};
+use crate::{Now, ms};
+
+/// The only copy of an unsealed batch may have gone since its node answered, so a slow roundup starts anew.
+const RENEW_AFTER: Duration = ms(2000);
+
+pub fn answer(cx: &mut Context, keepers: &Keepers, to: NodeId, id: RequestId, container: Option<Container>) {
+    if to.site != cx.me.site {
+        return;
+    }
+    let published = |lane| cx.cuts.published.as_ref().map_or(0, |(_, cut)| cut.upto(lane));
+    let is_open = |(lane, ranges): &(&LaneId, &Ranges)| {
+        lane.author().site == cx.me.site && ranges.end() > published(**lane)
+    };
+    let held = cx.disk.held.iter().filter(is_open).map(|(&lane, ranges)| (lane, ranges.clone())).collect();
+    let exempt = container.map_or(Vec::new(), |container| keepers.exempt(cx, &container));
+    cx.send(to, Message::Roundup(roundup::Roundup::Answer { id, held, exempt }));
+}
+
+pub struct Roundup {
+    /// Without one, it waits neither for logs that are held back nor for a minority that is listed as down.
+    container: Option<Container>,
+    id: RequestId,
+    began: Now,
+    asking: Every,
+    heard: BTreeSet<NodeId>,
+    held: BTreeMap<LaneId, Ranges>,
+    /// Drawn once enough have answered, for a cut that covers those which they had.
+    ticket: Option<Ticket>,
+    /// How far a cut has to take the site's lanes.
+    goal: Option<BTreeMap<LaneId, Offset>>,
+    exempt: BTreeMap<(LaneId, LogId), Exempt>,
+}
+
+impl Roundup {
+    pub fn new(cx: &mut Context, container: Option<Container>) -> Self {
+        let (asking, heard, held, ticket, goal, exempt) = Default::default();
+        cx.wake_now();
+        Self { container, id: cx.next_id(), began: cx.now, asking, heard, held, ticket, goal, exempt }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
+        let roundup::Roundup::Answer { id, held, exempt } = message else { return };
+        if *id != self.id || from.site != cx.me.site {
+            return;
+        }
+        self.exempt.extend(exempt.iter().map(|it| ((it.lane, it.log), *it)));
+        if self.ticket.is_none() && self.heard.insert(from) {
+            for (lane, ranges) in held {
+                ranges.iter().for_each(|range| self.held.entry(*lane).or_default().insert(range));
+            }
+        }
+        cx.wake_now();
+    }
+
+    pub fn silent(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        cx.members().filter(|node| !self.heard.contains(node))
+    }
+
+    /// Whether it waits only for a cut.
+    pub fn has_answers(&self) -> bool {
+        self.ticket.is_some() || self.goal.is_some()
+    }
+
+    fn has_heard_enough(&self, cx: &Context) -> bool {
+        let mut machines = self.silent(cx).map(|node| cx.machine(node));
+        let first = machines.next();
+        machines.all(|machine| Some(machine) == first)
+            || (self.container.is_none()
+                && self.heard.len() >= cx.majority()
+                && self.silent(cx).all(|node| !cx.directory.is_up(node)))
+    }
+
+    /// Whether the published cut will do.
+    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) -> bool {
+        if self.ticket.is_none() && self.has_heard_enough(cx) {
+            self.ticket = Some(voter.draw_ticket(cx));
+        }
+        let is_served = self.ticket.is_some_and(|ticket| voter.is_served(ticket));
+        let cut = cx.cuts.published.as_ref().map(|(_, cut)| cut.clone());
+        if let Some(cut) = cut.as_ref().filter(|_| is_served) {
+            self.set_goal(cx, cut);
+            if cx.now > self.began + RENEW_AFTER {
+                *self = Self { goal: self.goal.take(), ..Self::new(cx, self.container.take()) };
+            }
+        }
+        let lagging = cut.zip(self.goal.as_ref()).map(|(cut, goal)| self.lagging(&cut, goal));
+        if lagging.as_ref().is_some_and(Vec::is_empty) {
+            return true;
+        } else if self.asking.due(cx.now, cx.pace.heartbeat) {
+            let unheard = self.silent(cx).filter(|_| self.ticket.is_none());
+            let keepers = lagging.into_iter().flatten().filter_map(|lane| cx.keeper_of(lane));
+            let ask = roundup::Roundup::Ask { id: self.id, container: self.container.clone() };
+            for node in unheard.chain(keepers).collect::<BTreeSet<_>>() {
+                cx.send(node, Message::Roundup(ask.clone()));
+            }
+        }
+        false
+    }
+
+    /// Each set of answers gives a goal that is far enough, so the nearest counts.
+    fn set_goal(&mut self, cx: &Context, cut: &Cut) {
+        let reach = |lane| self.held.get(&lane).map_or(cut.upto(lane), |held| held.run_from(cut.upto(lane)));
+        match &mut self.goal {
+            Some(goal) => goal.iter_mut().for_each(|(&lane, end)| *end = reach(lane).min(*end)),
+            None => {
+                let holding = cut.lanes.iter().filter(|(_, it)| !it.held.is_empty()).map(|(lane, _)| lane);
+                let lanes = holding.chain(self.held.keys()).filter(|lane| lane.author().site == cx.me.site);
+                self.goal = Some(lanes.map(|&lane| (lane, reach(lane))).collect());
+            }
+        }
+    }
+
+    fn lagging(&self, cut: &Cut, goal: &BTreeMap<LaneId, Offset>) -> Vec<LaneId> {
+        let lags = |&(&lane, &end): &(&LaneId, &Offset)| {
+            let is_awaited = |(&log, &reach): (&LogId, &Offset)| {
+                let exempt = self.exempt.get(&(lane, log));
+                reach < end && exempt.is_none_or(|it| reach < it.from || it.upto < end)
+            };
+            let held = cut.lanes.get(&lane).filter(|_| self.container.is_some()).map(|it| &it.held);
+            cut.upto(lane) < end || held.into_iter().flatten().any(is_awaited)
+        };
+        goal.iter().filter(lags).map(|(&lane, _)| lane).collect()
+    }
+}
