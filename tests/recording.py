@@ -76,7 +76,7 @@ def use_what_came_after_0_1(deployment):
     deployment.start(*nodes)
     deployment.settle(*SITES)
     deployment.plait("credential", folder, "arden", "reader", "--read", "other", "--expires", "2200-01-01")
-    deployment.plait("credential", folder, "arden", "gone")
+    deployment.plait("credential", folder, "arden", "gone", "--write", "other")
     deployment.plait("admin", "revoke", folder, "gone")
     deployment.plait("admin", "quota", folder, "small", "--bytes", "1KiB")
     deployment.run("arden", "put", "-", "other/kept", input=b"only in the snapshot")

@@ -19,7 +19,7 @@ def issue(cluster, site, *terms, name=None):
     """The new client file's name without `.toml`, which the harness takes in place of a site."""
     name = name or f"u{uuid.uuid4().hex[:8]}"
     output = cluster.dir / f"{site}.{name}.{uuid.uuid4().hex[:8]}.toml"
-    run("credential", cluster.dir, site, name, "--output", output, *terms)
+    run("credential", cluster.dir, site, name, "--output", output, *(terms or ["--write-all"]))
     return output.stem
 
 

@@ -170,7 +170,7 @@ def test_the_directory_and_the_cluster_never_diverge_silently(new_cluster):
 
 def test_it_takes_administrative_credentials(new_cluster):
     cluster = new_cluster("--sites=arden")
-    run("credential", cluster.dir, "arden", "user")
+    run("credential", cluster.dir, "arden", "user", "--write-all")
     shutil.copy(cluster.dir / "arden.user.toml", cluster.dir / "arden.admin.toml")
     assert b"access denied" in cluster.admin("drain", "arden-0", code=1).stderr
     assert set(states(cluster, "arden").values()) == {"active"}

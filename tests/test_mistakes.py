@@ -29,7 +29,7 @@ def test_a_file_of_the_wrong_kind_is_named(deployment):
     assert "this is a client file (SITE.toml), not a node's file" in error("node", "--config", client)
     for wrong in client, deployment.dir.parent:
         assert "not a deployment directory" in error("admin", "apply", wrong)
-        assert "not a deployment directory" in error("credential", wrong, "arden", "kim")
+        assert "not a deployment directory" in error("credential", wrong, "arden", "kim", "--read=c")
 
 
 def test_a_host_name_to_listen_on_is_explained(deployment):
@@ -42,6 +42,8 @@ def test_settings_that_cannot_be_meant_make_no_deployment(tmp_path):
     init = ["init", tmp_path / "new", "--site=arden=a0.invalid,a1.invalid"]
     assert "only 500 bytes" in error(*init, "--space-limit=500", code=2)
     assert "whole path" in error(*init, "--data=~/plait")
+    assert "whole path" in error(*init, "--data=$SCRATCH/plait")
+    assert "30 days" in error(*init, "--repair-after=10M", code=2)
     assert not (tmp_path / "new").exists()
 
 
@@ -68,7 +70,88 @@ def test_a_lone_node_and_the_wrong_node_are_explained(deployment, tmp_path):
 
     brisk = (deployment.dir / "brisk.toml").read_text()
     (misled := tmp_path / "misled.toml").write_text(brisk.replace('site = "brisk"', 'site = "arden"'))
-    eventually(says("the wrong node answers", misled))
+    eventually(says('`site` is "arden": the wrong node answers', misled))
 
     run("init", tmp_path / "other", *deployment.sites)
     eventually(says("different clusters", tmp_path / "other/brisk.toml"))
+
+
+@pytest.mark.parametrize(
+    ("lines", "cause"),
+    [
+        (["a0 a1", "a2 a3"], "give it a line of its own"),
+        (["127.0.0.11 127.0.0.12", "127.0.0.13 127.0.0.14"], "give it a line of its own"),
+        (["a0 slots=4", "a1 slots=4", "a2 slots=8"], "not a machine's label"),
+        (["a0:1 rack1", "a0:2 Rack1"], "at least two machines"),
+        (["a0:1 box", "a0:2", "a1"], "are on one host"),
+        (["127.0.0.11:1 box", "127.0.0.11:2"], "are on one host"),
+        (["a0:1 disk1", "A0:2 disk2", "a1"], "are on one host"),
+        (["a0:1", "a0.lab.invalid:2"], "are on one host"),
+        (["localhost:1", "127.0.0.1:2"], "are on one host"),
+        (["[fd00::1]:1", "[fd00:0::1]:2"], "are on one host"),
+    ],
+)
+def test_a_slip_in_the_hosts_file_makes_no_deployment(tmp_path, lines, cause):
+    (tmp_path / "hosts").write_text("".join(f"arden {line}\n" for line in lines))
+    assert cause in error("init", tmp_path / "new", "--hosts", tmp_path / "hosts")
+    assert not (tmp_path / "new").exists()
+
+
+def test_a_node_that_is_added_to_a_host_takes_its_label(tmp_path):
+    def add(command, text, code=0):
+        (tmp_path / "hosts").write_text(text)
+        return error(command, tmp_path / "new", "--hosts", tmp_path / "hosts", code=code)
+
+    add("init", "arden a0 rack1\narden a1 rack1\narden a2\narden a2-fast a2\n")
+    assert "are on one host" in add("grow", "arden a0:7401", code=1)
+    add("grow", "arden a0:7401 RACK1")
+    assert (tmp_path / "new/topology.toml").read_text().count('machine = "rack1"') == 3
+
+
+def test_an_edit_that_splits_a_host_is_not_applied(new_cluster):
+    cluster = new_cluster("--sites=arden", "--nodes=2")
+    file = cluster.dir / "topology.toml"
+    file.write_text(file.read_text().replace("version = 1", "version = 2").replace("machine =", "#", 1))
+    assert b"are on one host" in cluster.admin("apply", "--yes", code=1).stderr
+
+
+def test_credentials_state_their_scope(deployment):
+    issue = ["credential", deployment.dir, "arden", "kim"]
+    assert "--write-all" in error(*issue, code=2)
+    assert "--write-all" in error(*issue, "--expires=90d", code=2)
+    assert b"kim" not in run("admin", "credentials", deployment.dir).stdout
+    run(*issue, "--write-all")
+    assert run("admin", "credentials", deployment.dir).stdout.endswith(b"valid\twrite all\n")
+
+
+def test_revoking_what_was_never_issued_fails(cluster, container):
+    register = cluster.dir / "authority.register"
+    run("credential", cluster.dir, "arden", container, "--read", container)
+    before = register.read_text()
+    for which in [container.upper()], ["--key", "0123456789abcdef"]:
+        assert b"nothing was revoked" in cluster.admin("revoke", *which, code=1).stderr
+    assert b"is a node" in cluster.admin("revoke", "arden-0", code=1).stderr
+    assert register.read_text() == before
+    cluster.admin("revoke", "--unlisted", container.upper())
+    assert container.upper() in register.read_text()
+
+
+def test_a_mistyped_container_is_not_taken_for_an_empty_one(cluster, container, tmp_path):
+    for command in [
+        ["ls", container],
+        ["ls", "-r", f"{container}/dir"],
+        ["stat", container],
+        ["cat", f"{container}/f"],
+        ["cp", "-r", f"plait://{container}", tmp_path / "copy"],
+        ["cp", "-r", f"plait://{container}", f"plait://{container}-2"],
+    ]:
+        assert f"no write to the container {container}" in error("--config", cluster.config("arden"), *command)
+    cluster.run("arden", "put", "-", f"{container}/f")
+    cluster.run("arden", "rm", f"{container}/f")
+    assert cluster.run("arden", "ls", container).stdout == b""
+
+
+def test_a_client_file_may_be_pasted_with_an_indent(cluster, tmp_path):
+    lines = cluster.config("arden").read_text().splitlines()
+    (tmp_path / "pasted.toml").write_text("".join(f"  \t{line} \n" for line in lines))
+    assert run("--config", tmp_path / "pasted.toml", "cut").stdout.startswith(b"cut_")

@@ -81,6 +81,6 @@ fn init_lists_the_nodes_and_replaces_nothing() {
     assert_eq!(run("init d --hosts hosts").unwrap(), "arden-0\ta0:7400\narden-1\ta1:9\n");
     assert!(run("init d --hosts hosts").unwrap_err().contains("already"));
     assert_eq!(run("grow d --site arden=a2").unwrap(), "arden-2\ta2:7400\n");
-    assert_eq!(run("credential d arden kim").unwrap(), "d/arden.kim.toml\n");
-    assert!(run("credential d arden kim").unwrap_err().contains("exists already"));
+    assert_eq!(run("credential d arden kim --read c").unwrap(), "d/arden.kim.toml\n");
+    assert!(run("credential d arden kim --read c").unwrap_err().contains("exists already"));
 }

@@ -72,7 +72,8 @@ impl Link {
                 rejections = if tls::is_rejection(&error) { rejections + 1 } else { 0 };
                 if rejections >= self.nodes.len().min(2) {
                     return self.port.end(Error::Denied(format!(
-                        "{address} and these credentials do not match: {}",
+                        "{address} does not match this client file, whose `site` is {:?}: {}",
+                        self.site,
                         tls::explain_rejection(&error)
                     )));
                 }

@@ -12,6 +12,7 @@ pub mod entry;
 pub mod ids;
 pub mod layered;
 pub mod limits;
+pub mod mode;
 pub mod page;
 pub mod patched;
 pub mod path;
@@ -25,6 +26,7 @@ pub mod thinned;
 pub mod topology;
 pub mod usage;
 pub mod wan;
+pub mod xattr;
 
 pub use change::{Attrs, Block, Change, Kind, Meta, Moved, Piece};
 pub use cut::{Cut, CutName, Deps, LaneCut, View};

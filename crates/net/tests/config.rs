@@ -180,7 +180,12 @@ fn a_node_file_is_not_silently_misread() {
     for (lines, cause) in [
         ("data = 'data'\nrepair_after = '10M'", "30 days"),
         ("data = 'data'\nspace_limit = '500'", "unit"),
+        ("data = 'data'\nspace_limit = '10B'", "only 10 bytes"),
+        ("data = 'data'\naudit_limit = '2kB'", "only 2000 bytes"),
         ("data = '~/plait'", "whole path"),
+        ("data = '~kim/plait'", "whole path"),
+        ("data = '/scratch/$USER'", "whole path"),
+        ("data = 'data'\naudit = '${LOGS}/plait'", "`audit`"),
         ("data\u{a0}= 'data'", "no-break space"),
     ] {
         fs::write(&path, text.replace("data = \"data\"", lines)).unwrap();

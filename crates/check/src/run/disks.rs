@@ -138,7 +138,10 @@ impl Nemesis<'_> {
             // The limit counts only lanes.
             let files = files_by_kind(&self.cluster.data_dir(node).join("lanes"));
             let used: u64 = files.values().flatten().map(|(_, len)| len).sum();
-            self.limit(node, if is_overfull { used.div_ceil(2).max(1) } else { used + (1 << 20) })?;
+            self.limit(
+                node,
+                if is_overfull { used.div_ceil(2).max(NodeFile::LEAST_LIMIT) } else { used + (1 << 20) },
+            )?;
         }
         self.hold().await;
         nodes.iter().try_for_each(|node| self.limit(node, NO_LIMIT))

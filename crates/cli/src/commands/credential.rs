@@ -13,6 +13,7 @@ use crate::remote::parse_container;
 use crate::show;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("scope").required(true).multiple(true).args(["read", "write", "write_all", "admin"]))]
 pub struct Credential {
     /// The deployment directory
     dir: PathBuf,
@@ -20,12 +21,15 @@ pub struct Credential {
     site: String,
     /// Who the client is
     name: String,
-    /// Allow reading these containers. Without --read or --write, every container may be written
+    /// Allow reading these containers
     #[arg(long, value_name = "CONTAINER,...", value_delimiter = ',', value_parser = parse_container)]
     read: Vec<Container>,
     /// Allow reading and writing these containers
     #[arg(long, value_name = "CONTAINER,...", value_delimiter = ',', value_parser = parse_container)]
     write: Vec<Container>,
+    /// Allow reading and writing every container
+    #[arg(long, conflicts_with_all = ["read", "write"])]
+    write_all: bool,
     /// Allow administrative commands, and every container
     #[arg(long, conflicts_with_all = ["read", "write"])]
     admin: bool,
@@ -50,7 +54,7 @@ fn parse_expiry(text: &str) -> Result<Time, String> {
 
 impl Credential {
     pub fn issue(self) -> Result<()> {
-        let Self { dir, site, name, read, write, admin, expires, output } = self;
+        let Self { dir, site, name, read, write, write_all, admin, expires, output } = self;
         let path = output.unwrap_or_else(|| deploy::client_file(&dir, &format!("{site}.{name}")));
         ensure!(
             !path.exists(),
@@ -60,7 +64,7 @@ impl Credential {
         let grants = [(read, Right::Read), (write, Right::Write)]
             .into_iter()
             .flat_map(|(containers, right)| containers.into_iter().map(move |container| (container, right)));
-        let grants = Some(grants.collect::<BTreeMap<_, _>>()).filter(|grants| !grants.is_empty());
+        let grants = (!write_all && !admin).then(|| grants.collect::<BTreeMap<_, _>>());
         Deployment::open(&dir)?.issue(&site, &name, admin, Terms { issued: 0, expires, grants }, &path)?;
         show::line(path.display())
     }

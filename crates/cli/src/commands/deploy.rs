@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::{Args, value_parser};
 use plait_client::Session;
 use plait_model::NodeId;
-use plait_net::config::{ClientConfig, NodeFile, parse_retention, parse_size};
+use plait_net::config::{ClientConfig, NodeFile, check_folder, parse_retention, parse_size, parse_wait};
 use plait_net::deploy::{self, Deployment, Host, Settings};
 
 use super::credential::Credential;
@@ -78,7 +78,7 @@ pub struct Tuning {
     #[arg(long, value_name = "SIZE", value_parser = parse_space_limit)]
     space_limit: Option<u64>,
     /// How long a node may be silent before its data is copied again, such as 10m
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = parse_wait)]
     repair_after: Option<Duration>,
     /// How long old views stay readable and deleted data stays stored [default: 10m]
     #[arg(long, value_name = "TIME", value_parser = parse_retention)]
@@ -149,10 +149,9 @@ impl Growth {
         for site in &self.site {
             hosts.extend(Host::parse_site(site, self.port).map_err(anyhow::Error::msg)?);
         }
-        anyhow::ensure!(
-            !self.data.as_ref().is_some_and(|data| data.starts_with("~")),
-            "--data starts with ~, which only a shell expands: give the whole path, as the nodes see it"
-        );
+        if let Some(Err(cause)) = self.data.as_deref().map(check_folder) {
+            anyhow::bail!("--data {cause}");
+        }
         let data = self.data.map(std::path::absolute).transpose()?;
         Ok((self.dir, hosts, Settings { data, ..self.tuning.into() }))
     }

@@ -73,6 +73,23 @@ pub fn parse_retention(text: &str) -> Result<Duration, String> {
     window.ok_or_else(|| format!("{text:?} is not a duration such as \"10m\", from 1 second to 30 days"))
 }
 
+/// Parses how long to wait before a repair.
+pub fn parse_wait(text: &str) -> Result<Duration, String> {
+    let wait = humantime::parse_duration(text).ok().filter(|&wait| wait <= LONGEST_WAIT);
+    wait.ok_or_else(|| format!("{text:?} is not a duration such as \"10m\", of 30 days at most"))
+}
+
+/// Refuses a folder that a node would make under a name that was meant for a shell.
+pub fn check_folder(folder: &Path) -> Result<(), String> {
+    let text = folder.to_string_lossy();
+    match text.starts_with('~') || text.contains('$') {
+        true => Err(format!(
+            "is {text:?}, and only a shell expands ~ and $: give the whole path, as the node sees it"
+        )),
+        false => Ok(()),
+    }
+}
+
 impl NodeConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let source = Source::read(path)?;
@@ -101,20 +118,21 @@ impl NodeConfig {
         };
         let size = |text: Spanned<String>| match text.as_ref().trim().parse::<f64>() {
             Ok(_) => Err(source.error_at(&text, "a size needs a unit, as in \"2GiB\"")),
-            Err(_) => parse_size(text.as_ref()).map_err(|e| source.error_at(&text, e)),
+            Err(_) => match parse_size(text.as_ref()).map_err(|e| source.error_at(&text, e))? {
+                bytes @ NodeFile::LEAST_LIMIT.. => Ok(bytes),
+                bytes => Err(source
+                    .error_at(&text, format!("that is only {bytes} bytes; give a size such as \"2GiB\""))),
+            },
         };
-        let duration = |text: Spanned<String>| {
-            let cause = format!("{:?} is not a duration such as \"10m\", of 30 days at most", text.as_ref());
-            let wait = humantime::parse_duration(text.as_ref()).ok().filter(|&wait| wait <= LONGEST_WAIT);
-            wait.ok_or_else(|| source.error_at(&text, cause))
-        };
+        let duration =
+            |text: Spanned<String>| parse_wait(text.as_ref()).map_err(|e| source.error_at(&text, e));
         let retention =
             |text: Spanned<String>| parse_retention(text.as_ref()).map_err(|e| source.error_at(&text, e));
-        if file.data.starts_with("~") {
-            return Err(ConfigError::new(
-                path,
-                "`data` starts with ~, which only a shell expands: give the whole path",
-            ));
+        for (key, folder) in [("data", Some(&file.data)), ("audit", file.audit.as_ref())] {
+            // A node that has run keeps its folder, whatever that is called.
+            if let Some(folder) = folder.filter(|folder| !source.beside(folder).exists()) {
+                check_folder(folder).map_err(|cause| ConfigError::new(path, format!("`{key}` {cause}")))?;
+            }
         }
         Ok(Self {
             id,
@@ -135,6 +153,8 @@ impl NodeConfig {
 }
 
 impl NodeFile {
+    /// A smaller limit on space or on the audit log is a slip in its unit.
+    pub const LEAST_LIMIT: u64 = 64 << 10;
     pub(crate) const TOPOLOGY: &str = "topology.toml";
     pub(crate) const CREDENTIALS: &str = "node.pem";
 

@@ -28,7 +28,13 @@ impl Host {
                 [_, host, port] if !host.contains(':') && port.parse::<u16>().is_ok() => {
                     return Err(error("write a port as HOST:PORT, and put a letter in a machine's label"));
                 }
-                [site, address, machine] => (site, address, Some(machine.into())),
+                [_, _, word] if !word.chars().all(|c| c.is_alphanumeric() || "-._".contains(c)) => {
+                    return Err(error(&format!(
+                        "{word:?} is not a machine's label, which has letters, digits and \"-._\"; \
+                         a line is SITE HOST[:PORT] [MACHINE]"
+                    )));
+                }
+                [site, address, machine] => (site, address, Some(machine.to_lowercase())),
                 _ => return Err(error("expected SITE HOST[:PORT] [MACHINE]")),
             };
             let address = Address::with_default_port(address, port).map_err(|cause| error(&cause))?;

@@ -11,6 +11,7 @@
 
 mod hosts;
 mod keys;
+mod machines;
 mod prometheus;
 mod register;
 
@@ -29,6 +30,7 @@ use crate::config::{self, ConfigError, NodeFile, Source};
 pub use hosts::{DEFAULT_PORT, Host};
 use keys::Authorities;
 pub use keys::AuthorityStep;
+pub use machines::check_machines;
 pub use register::{Issued, Register, next_time};
 
 const AUTHORITY: &str = "authority.key";
@@ -271,12 +273,17 @@ fn grown(old: &Topology, hosts: &[Host], settings: &Settings) -> Result<(Topolog
         }
         let number = site.nodes.last().map_or(0, |last| last.number.saturating_add(1));
         let machine = host.machine.clone().unwrap_or_else(|| host.address.machine());
+        let spelled =
+            site.nodes.iter().map(|node| &node.machine).find(|it| it.eq_ignore_ascii_case(&machine));
+        let machine = spelled.cloned().unwrap_or(machine);
         if at >= old.sites.len() && number < settings.gateways {
             topology.wan.gateways.insert(NodeId { site: site.id, number }, address.clone());
         }
         site.nodes.push(Member { number, address, machine, state: MemberState::Active });
         added.push(NodeId { site: site.id, number });
     }
+    check_machines(old, &topology)?;
+    machines::check_labels(&topology, &added)?;
     topology.check()?;
     Ok((topology, added))
 }

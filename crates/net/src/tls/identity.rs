@@ -28,6 +28,8 @@ pub struct Identity {
 impl Identity {
     /// Reads a private key, its certificate, and after that those of one or more authorities.
     pub fn from_pem(pem: &str) -> Result<Self, String> {
+        // Pasting indents it.
+        let pem = pem.lines().map(str::trim).collect::<Vec<_>>().join("\n");
         Self::parse(pem.as_bytes()).map_err(|cause| format!("unusable credentials: {cause}"))
     }
 

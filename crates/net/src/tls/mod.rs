@@ -218,7 +218,7 @@ pub fn explain_rejection(error: &io::Error) -> String {
             "they are from different clusters, or one is from before the authority was replaced"
         }
         Some(rustls::Error::InvalidCertificate(NotValidForName | NotValidForNameContext { .. })) => {
-            "the wrong node answers at that address; check which node's folder its machine runs"
+            "the wrong node answers at that address; check the name of the site, and which node's folder that machine runs"
         }
         _ => return error.to_string(),
     };

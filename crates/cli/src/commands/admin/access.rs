@@ -27,6 +27,9 @@ pub enum Command {
         place: Place,
         #[command(flatten)]
         which: Which,
+        /// Take a name or a key that the directory does not list, as those from 0.1.0 are not
+        #[arg(long)]
+        unlisted: bool,
     },
     /// Limit what a container may hold, or without a container, list the quotas
     #[command(group = clap::ArgGroup::new("limit").multiple(true))]
@@ -72,7 +75,9 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Credentials { place } => list(&Deployment::open(&place.dir)?),
-            Self::Revoke { place, which } => revoke(&Everyone::open(&place.dir)?, which).await,
+            Self::Revoke { place, which, unlisted } => {
+                revoke(&Everyone::open(&place.dir)?, which, unlisted).await
+            }
             Self::Quota { place, container, bytes, files } => {
                 let everyone = Everyone::open(&place.dir)?;
                 let policy = everyone.policy().await?;
@@ -121,8 +126,15 @@ fn list(deployment: &Deployment) -> Result<()> {
     Ok(())
 }
 
-async fn revoke(everyone: &Everyone, Which { name, key: mut keys, file }: Which) -> Result<()> {
+async fn revoke(
+    everyone: &Everyone,
+    Which { name, key: mut keys, file }: Which,
+    unlisted: bool,
+) -> Result<()> {
+    const HINT: &str =
+        "nothing was revoked. `plait admin credentials` lists them; for any others, add --unlisted";
     let mut register = everyone.deployment.register()?;
+    let unknown = keys.iter().copied().find(|key| register.issued.iter().all(|it| it.key != key.to_string()));
     for path in file {
         keys.push(ClientConfig::load(&path)?.identity.credential().key);
     }
@@ -130,16 +142,15 @@ async fn revoke(everyone: &Everyone, Which { name, key: mut keys, file }: Which)
         let in_use = everyone.deployment.node_credential(node)?.is_some_and(|it| keys.contains(&it.key));
         ensure!(!in_use, "that is the key of {}: `plait admin rotate` replaces it", everyone.name(node));
     }
+    if let Some(key) = unknown.filter(|_| !unlisted) {
+        bail!("no credentials have the key {key}, so {HINT}");
+    }
     register.revoked_keys.extend(keys.iter().map(KeyId::to_string));
     if let Some(name) = name {
-        if everyone.deployment.topology().node_named(&name).is_some() {
-            eprintln!(
-                "plait: this is about clients named {name}; `plait admin rotate` replaces a node's key"
-            );
-        } else if register.issued.iter().all(|issued| issued.name != name) {
-            eprintln!(
-                "plait: the directory lists no credentials named {name:?}; revoking any that there are"
-            );
+        if !unlisted && register.issued.iter().all(|issued| issued.name != name) {
+            let is_node = everyone.deployment.topology().node_named(&name).is_some();
+            ensure!(!is_node, "{name} is a node: `plait admin rotate` replaces its key");
+            bail!("no credentials are named {name:?}, so {HINT}");
         }
         let time = register.take_time();
         register.revoked_names.insert(name, time);

@@ -214,6 +214,7 @@ impl Command {
 async fn apply(cluster: &mut Cluster, confirm: &Confirm) -> Result<()> {
     cluster.check_not_behind()?;
     let topology = cluster.written().clone();
+    plait_net::deploy::check_machines(cluster.running(), &topology).map_err(anyhow::Error::msg)?;
     let changes = changes::between(cluster.running(), &topology)?;
     changes.iter().try_for_each(|change| show::line(&change.text))?;
     if changes.iter().any(|change| change.risky) {
