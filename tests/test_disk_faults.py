@@ -8,17 +8,8 @@ import subprocess
 import plait
 import pytest
 from harness import PATIENCE, Cluster, Load, eventually, noise, paths, run
+from preload import failing_on
 
-FAULTS = b"""
-#define _GNU_SOURCE
-#include <errno.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-#define TRIGGERED (!access(getenv("FAULT_TRIGGER"), F_OK))
-"""
 SYNCS = b"int fdatasync(int fd) { return TRIGGERED ? (errno = EIO, -1) : syscall(SYS_fdatasync, fd); }"
 SEGMENT_READS = b"""
 ssize_t pread64(int fd, void *into, size_t len, off_t at) {
@@ -68,15 +59,44 @@ def test_a_full_disk_refuses_writes_serves_reads_and_recovers_without_a_restart(
         fill_and_recover(cluster, lambda: subprocess.run(["mount", "-o", "remount,size=2g", tmp_path]))
 
 
-@contextlib.contextmanager
-def failing_on(trigger, calls):
-    """These calls of processes started meanwhile fail whenever the file `trigger` exists."""
-    library = trigger.with_name("faults.so")
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAULTS + calls, check=True)
-    with pytest.MonkeyPatch.context() as environment:
-        environment.setenv("LD_PRELOAD", str(library))
-        environment.setenv("FAULT_TRIGGER", str(trigger))
-        yield
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a small disk")
+def test_deletes_make_room_under_a_limit_that_the_file_system_does_not_show(tmp_path):
+    with contextlib.ExitStack() as stack:
+        cluster = Cluster(tmp_path / "cluster", "--sites=arden", "--nodes=2", "--retention=1s")
+        cluster.dev("down")
+        for lanes in cluster.dir.glob("*/data/lanes"):
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=96m", "small", lanes], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", lanes])
+        cluster.dev("up")
+        stack.callback(cluster.down)
+        session, files = cluster.connect("arden"), {}
+        with pytest.raises(plait.NoSpaceError):
+            for number in range(1000):
+                session.put(name := f"f{number}", data := noise(200_000, number))
+                files[name] = data
+        assert len(files) > 350
+        eventually(lambda: b"FULL" in cluster.run("arden", "status").stdout, "the status to say so")
+        for name in list(files)[::2]:
+            session.delete(name)
+            del files[name]
+        eventually(lambda: all(node["has_room"] for node in cluster.status("arden")["nodes"]), "room")
+        session.put("after", data := noise(5 << 20))
+        assert session.get_many([*files, "after"]) == [*files.values(), data]
+
+
+@pytest.mark.parametrize("code", [b"ENOSPC", b"EDQUOT"])
+def test_syncs_without_room_acknowledge_nothing_and_stop_no_node(new_cluster, tmp_path, code):
+    with failing_on(trigger := tmp_path / "fail", SYNCS.replace(b"EIO", code)):
+        cluster = new_cluster("--sites=arden", "--nodes=2")
+    (session := cluster.connect("arden")).put("kept", b"data")
+    trigger.touch()
+    cluster.run("arden", "put", "--timeout=3", "-", "test/refused", input=b"more", code=1)
+    trigger.unlink()
+    cluster.run("arden", "health", "--strict", "--wait", f"{PATIENCE:.0f}s")
+    session.put("later", b"data")
+    cluster.dev("down")
+    cluster.dev("up")
+    assert cluster.connect("arden").get_many(["kept", "later"]) == [b"data"] * 2
 
 
 def test_a_sync_that_fails_during_a_start_is_not_forgotten_by_the_next(new_cluster, tmp_path):

@@ -29,12 +29,14 @@ impl Directory {
 
     pub fn update(&mut self, topology: &Topology, listings: impl IntoIterator<Item = (NodeId, Listing)>) {
         self.listings.extend(listings);
-        self.listings.retain(|&node, _| topology.member(node).is_some());
+        // Word of a new node may come before the topology that adds it, and is not sent again.
+        self.listings.retain(|&node, _| !topology.is_removed(node));
         self.holders.clear();
         self.replicas.clear();
         self.moved.clear();
         self.pinned.clear();
-        for (&node, Listing { card, presence, duties, pinned, .. }) in &self.listings {
+        let members = self.listings.iter().filter(|(node, _)| topology.member(**node).is_some());
+        for (&node, Listing { card, presence, duties, pinned, .. }) in members {
             card.holdings.keys().for_each(|&lane| self.holders.entry(lane).or_default().push(node));
             if node.site == self.site {
                 pinned.iter().for_each(|&shard| self.pinned.entry(shard).or_default().push(node));

@@ -167,7 +167,7 @@ impl Roster {
     /// Follows the topology, and marks the nodes that have fallen silent.
     pub fn review(&mut self, cx: &Context) {
         self.attendees.retain(|&node, _| cx.topology.member(node).is_some());
-        self.listings.retain(|&node, _| cx.topology.member(node).is_some());
+        self.listings.retain(|&node, _| !cx.topology.is_removed(node));
         for node in cx.members() {
             let attendee =
                 self.attendees.entry(node).or_insert(Attendee { heard: cx.now, report: None, prompt: false });
