@@ -59,15 +59,20 @@ impl Link {
             };
             self.nodes.rotate_left(1);
             let began = Instant::now();
-            let result =
-                match self.ticking(timeout(dial_limit, self.dialer.to_site(&address, &self.site))).await {
-                    Ok(Ok(stream)) => self.converse(stream).await,
-                    Ok(Err(error)) => Err(error),
-                    Err(elapsed) => {
-                        dial_limit = LONGEST_DIAL.min(dial_limit * 2);
-                        Err(elapsed.into())
-                    }
-                };
+            let dial = async {
+                match timeout(LONGEST_DIAL, self.dialer.look_up(&address)).await? {
+                    Ok(()) => timeout(dial_limit, self.dialer.to_site(&address, &self.site)).await,
+                    Err(error) => Ok(Err(error)),
+                }
+            };
+            let result = match self.ticking(dial).await {
+                Ok(Ok(stream)) => self.converse(stream).await,
+                Ok(Err(error)) => Err(error),
+                Err(elapsed) => {
+                    dial_limit = LONGEST_DIAL.min(dial_limit * 2);
+                    Err(elapsed.into())
+                }
+            };
             if let Err(error) = result {
                 rejections = if tls::is_rejection(&error) { rejections + 1 } else { 0 };
                 if rejections >= self.nodes.len().min(2) {
