@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::layered::Layered;
-use crate::{LaneId, LogId, Offset, Position, Time};
+use crate::{LaneId, LogId, Offset, Position, SiteId, Time};
 
 /// How far a cut takes the logs of one lane: to `upto`, but for those held back at a lower offset.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,6 +165,31 @@ impl Cut {
     /// The same cut, in a form that others can share.
     pub fn shared(&self) -> Cut {
         Cut { lanes: self.lanes.shared(), terms: self.terms.shared(), ..*self }
+    }
+}
+
+/// What each other site is known to have published. Its cuts have no names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Elsewhere(pub BTreeMap<SiteId, Arc<Cut>>);
+
+impl Elsewhere {
+    pub fn note(&mut self, site: SiteId, published: &Cut) {
+        let known = self.0.entry(site).or_default();
+        if !known.covers(published) {
+            Arc::make_mut(known).join(&Cut { lanes: published.lanes.clone(), ..Cut::default() });
+        }
+    }
+
+    pub fn join(&mut self, other: &Elsewhere) {
+        other.0.iter().for_each(|(&site, cut)| self.note(site, cut));
+    }
+
+    /// See [`Cut::change_from`].
+    pub fn change_from(&self, base: &Elsewhere) -> Elsewhere {
+        let change = |(site, cut): (&SiteId, &Arc<Cut>)| {
+            (*site, base.0.get(site).map_or_else(|| cut.clone(), |base| cut.change_from(base).into()))
+        };
+        Self(self.0.iter().map(change).collect())
     }
 }
 

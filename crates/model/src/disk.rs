@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use crate::access::Policy;
 use crate::batch::{Batch, Outline};
+use crate::cut::Elsewhere;
 use crate::retained::Pledged;
 use crate::usage::Judged;
 use crate::{Cut, LaneId, Offset, Ranges, Topology};
@@ -23,6 +24,7 @@ pub struct Recovered {
     pub topology: Option<Topology>,
     pub pledge: Option<Pledged>,
     pub policy: Policy,
+    pub elsewhere: Elsewhere,
 }
 
 /// Bytes of a lane in which no block is needed any more. Headers and indexes among them stay.
@@ -79,6 +81,7 @@ pub enum Job {
         cut: Arc<Cut>,
     },
     SaveTopology(Arc<Topology>),
+    SaveElsewhere(Arc<Elsewhere>),
     /// Like `SaveCut`.
     SavePledge {
         id: JobId,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::access::Policy;
+use crate::cut::Elsewhere;
 use crate::layered::Patch;
 use crate::retained::{Pledge, Pledged};
 use crate::{Cut, LaneCut, LaneId, Retained, Topology};
@@ -56,6 +57,12 @@ impl Cut {
 impl HasCuts for Policy {}
 
 impl HasCuts for Topology {}
+
+impl HasCuts for Elsewhere {
+    fn each_cut(&mut self, visit: &mut Visit<'_>) {
+        self.0.values_mut().for_each(|cut| cut.each_cut(visit))
+    }
+}
 
 impl HasCuts for Cut {
     fn each_cut(&mut self, visit: &mut Visit<'_>) {

@@ -1,5 +1,7 @@
 //! One site's account of itself and of the others, as its cutter sees them.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::topology::MemberState;
@@ -11,12 +13,16 @@ pub struct Status {
     pub topology_version: u64,
     /// Whether cuts are being published, which takes a majority of the site's nodes.
     pub publishing: bool,
+    /// Why the site gives no views, though a majority of its nodes runs.
+    pub waiting: Option<Waiting>,
     /// Every other site was heard lately, each has all that the other has, no log is held back, and no range is missing.
     pub caught_up: bool,
     pub nodes: Vec<NodeStatus>,
     pub links: Vec<LinkStatus>,
     /// Those that have stood still longest come first.
     pub held_back: Vec<HeldBack>,
+    /// Logs that never show, because their credentials turned out to be revoked.
+    pub unshown: Vec<Unshown>,
     /// Bytes written at this site that no other site is known to have.
     pub unflushed_bytes: u64,
     /// Bytes with fewer copies on this site's live, active nodes than it should keep.
@@ -26,6 +32,46 @@ pub struct Status {
     /// Whether every shard of the topology's layout has two ready replicas on active nodes.
     pub index_complete: bool,
     pub floor: FloorStatus,
+}
+
+/// Too few of the site's nodes have kept running for it to know what it has published.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Waiting {
+    ForAnotherSite,
+    /// Only in a cluster of one site.
+    ForNodes,
+    ForTopology {
+        version: u64,
+    },
+    ForData {
+        bytes: u64,
+    },
+}
+
+impl fmt::Display for Waiting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("it has restarted, and waits ")?;
+        match self {
+            Self::ForAnotherSite => f.write_str(
+                "to hear from another site that its disks are current (if you know that they are, run \
+                 `plait admin vouch`)",
+            ),
+            Self::ForNodes => f.write_str("for more of the nodes that have its data"),
+            Self::ForTopology { version } => write!(f, "for version {version} of the topology"),
+            Self::ForData { bytes } => write!(f, "to catch up with another site, by {bytes} bytes"),
+        }
+    }
+}
+
+/// A log that a node took before it had caught up with the revocations.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unshown {
+    pub principal: String,
+    /// The log's home node.
+    pub node: String,
+    pub lane: String,
+    pub log: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -95,7 +141,7 @@ pub struct FloorStatus {
     /// Bytes that are older than the window, and that the floor has yet to pass.
     pub overdue_bytes: u64,
     pub held_by: Vec<FloorHold>,
-    /// False from a restart of the whole site until it has heard what was freed meanwhile.
+    /// The site knows what it has published: it is not [`Status::waiting`], and has not just started.
     pub sure: bool,
 }
 

@@ -10,6 +10,7 @@ use std::{os::unix::fs::FileExt, path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use plait_model::access::Policy;
+use plait_model::cut::Elsewhere;
 use plait_model::disk::{Outcome, Recovered};
 use plait_model::patched::{HasCuts, Patched};
 use plait_model::{Cut, Topology, codec, retained::Pledged};
@@ -49,6 +50,10 @@ impl Stored for Pledged {
     }
 }
 
+impl Stored for Elsewhere {
+    const VERSION: u8 = 1;
+}
+
 impl Stored for Policy {
     const VERSION: u8 = 1;
 }
@@ -71,6 +76,7 @@ pub struct Registers {
     pub topology: Register<Topology>,
     pub pledge: Register<Pledged>,
     pub policy: Register<Policy>,
+    pub elsewhere: Register<Elsewhere>,
 }
 
 impl Registers {
@@ -78,12 +84,20 @@ impl Registers {
     pub fn open(dir: &Path) -> Result<(Self, Recovered), Error> {
         let (cut, topology) = (Register::open(dir, "cut")?, Register::open(dir, "topology")?);
         let (pledge, policy) = (Register::open(dir, "pledge")?, Register::open(dir, "policy")?);
-        let registers = Self { cut: cut.0, topology: topology.0, pledge: pledge.0, policy: policy.0 };
+        let elsewhere = Register::open(dir, "elsewhere")?;
+        let registers = Self {
+            elsewhere: elsewhere.0,
+            cut: cut.0,
+            topology: topology.0,
+            pledge: pledge.0,
+            policy: policy.0,
+        };
         let values = Recovered {
             cut: cut.1,
             topology: topology.1,
             pledge: pledge.1,
             policy: policy.1.unwrap_or_default(),
+            elsewhere: elsewhere.1.unwrap_or_default(),
             ..Recovered::default()
         };
         Ok((registers, values))

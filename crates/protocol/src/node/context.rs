@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use plait_model::access::Policy;
 use plait_model::batch::Batch;
 use plait_model::disk::Job;
 use plait_model::topology::{MemberState, Site};
@@ -41,6 +42,9 @@ pub struct Context {
     pub repair_after: Duration,
     pub directory: Directory,
     pub cuts: Cuts,
+    /// Revocations and quotas. Only the guard changes them.
+    pub policy: Arc<Policy>,
+    pub policy_digest: u64,
     pub lookout: Lookout,
     pub floor: Floor,
     pub own_reads: OwnReads,
@@ -82,7 +86,9 @@ impl Context {
             pressure: Pressure::default(),
             repair_after: setup.repair_after,
             directory: Directory::new(setup.me.site),
-            cuts: Cuts::new(setup.disk.cut),
+            cuts: Cuts::new(setup.disk.cut, setup.disk.elsewhere),
+            policy_digest: setup.disk.policy.digest(),
+            policy: Arc::new(setup.disk.policy),
             floor: Floor::new(setup.retention, pledged, &disk.held),
             own_reads: OwnReads::default(),
             disk,
@@ -136,6 +142,12 @@ impl Context {
 
     pub fn majority(&self) -> usize {
         self.members().count() / 2 + 1
+    }
+
+    /// Whether the node has all that its site had published when it started, and the revocations. Until then
+    /// it stores and acknowledges, but does not vote, answer or free.
+    pub fn is_caught_up(&self) -> bool {
+        self.cuts.published.is_some()
     }
 
     pub fn is_active(&self, node: NodeId) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use plait_model::cut::Elsewhere;
 use plait_model::{Cut, CutName};
 
 use crate::wire::client::{Basis, Response, Value};
@@ -16,8 +17,9 @@ pub struct Cuts {
     pub known: Arc<Cut>,
     /// Its name, if it is exactly one cutter's cut.
     pub known_name: Option<CutName>,
-    /// The cut that sessions read at. Each covers the one before.
+    /// The cut that sessions read at. Each covers the one before. `None` until the node has caught up.
     pub published: Option<(CutName, Arc<Cut>)>,
+    pub elsewhere: Arc<Elsewhere>,
     named: BTreeMap<CutName, Arc<Cut>>,
     arrival: VecDeque<CutName>,
 }
@@ -28,8 +30,13 @@ pub fn descends(cut: &Cut, from: &Cut) -> bool {
 }
 
 impl Cuts {
-    pub fn new(stored: Option<Cut>) -> Self {
-        Self { known: Arc::new(stored.unwrap_or_default()), ..Self::default() }
+    pub fn new(stored: Option<Cut>, elsewhere: Elsewhere) -> Self {
+        Self { known: Arc::new(stored.unwrap_or_default()), elsewhere: elsewhere.into(), ..Self::default() }
+    }
+
+    /// Whether any cutter has sent it a cut since it started.
+    pub fn has_any(&self) -> bool {
+        !self.named.is_empty()
     }
 
     pub fn get(&self, name: CutName) -> Option<&Arc<Cut>> {

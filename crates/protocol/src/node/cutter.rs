@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::status::Status;
+use plait_model::status::{FloorStatus, Status};
 use plait_model::{Cut, CutName, LaneId, NodeId};
 
 use super::context::Context;
@@ -18,7 +18,9 @@ use super::pressure::Pressure;
 use super::round::adoption::Adoption;
 use super::round::balance::Balancer;
 use super::round::briefings::{self, Briefings};
+use super::round::catch_up::CatchUp;
 use super::round::census::{self};
+use super::round::elsewhere::Heard;
 use super::round::flushes::Flushes;
 use super::round::gate::Gate;
 use super::round::quorum::{Quorum, Voters};
@@ -28,6 +30,8 @@ use super::round::sites::Sites;
 use super::round::stragglers::Stragglers;
 use super::round::tickets::Tickets;
 use super::round::{closure, outlook, relay, status};
+use crate::wire::access::Notice;
+use crate::wire::lasting::Lasting;
 use crate::wire::peer::{Errand, Message};
 use crate::wire::round::*;
 use crate::{Now, ms};
@@ -54,7 +58,8 @@ pub struct Cutter {
     wanted: bool,
     progressed: bool,
     quorate: bool,
-    quorum: Quorum,
+    catch_up: CatchUp,
+    heard: Heard,
     failures: u32,
     pacer: Pacer,
     /// The join of all that this cutter has heard of or made.
@@ -91,7 +96,8 @@ impl Cutter {
             wanted: true,
             progressed: false,
             quorate: false,
-            quorum: Quorum::default(),
+            catch_up: CatchUp::default(),
+            heard: Heard::new(cx),
             failures: 0,
             pacer: Pacer::default(),
             base: cx.cuts.known.clone(),
@@ -153,10 +159,11 @@ impl Cutter {
                     .chain(self.proposed.iter().filter(|_| self.proposed != self.published))
                 {
                     let bar = cx.floor.bar_above(cut);
-                    tell(cx, ToVoter::Propose { name: *name, base: None, change: cut.clone(), bar });
+                    let (change, elsewhere) = (cut.clone(), Some(self.heard.proposed.clone()));
+                    tell(cx, ToVoter::Propose { name: *name, base: None, change, elsewhere, bar });
                 }
                 if let Some((name, _)) = self.published {
-                    tell(cx, ToVoter::Publish { name, tickets: Arc::default() });
+                    tell(cx, ToVoter::Publish { name, tickets: Arc::default(), policy: None });
                 }
             }
             ToCutter::LacksDirectory { term, step } if term == self.round.term => {
@@ -173,6 +180,11 @@ impl Cutter {
         if let Some(known) = report.known.take() {
             Arc::make_mut(&mut self.base).join(&known);
         }
+        report.elsewhere.take().inspect(|elsewhere| self.heard.join(elsewhere));
+        if let Some(policy) = report.policy.take() {
+            // The node takes this in before the round is judged.
+            cx.send(cx.me, Message::Access(Box::new(Notice::Policy(policy))));
+        }
         self.tickets.note(from, report.want);
         let last = self.roster.attendees.get(&from).and_then(|attendee| attendee.report.as_ref());
         if last.is_none_or(|last| last.round.round <= report.round.round) {
@@ -182,7 +194,14 @@ impl Cutter {
 
     pub fn errand(&mut self, cx: &mut Context, from: NodeId, errand: Errand) {
         match errand {
-            Errand::Digest(digest) => self.sites.digest(cx, &mut self.roster, self.round.term, from, *digest),
+            Errand::Digest(digest) => {
+                if digest.is_published {
+                    self.heard.published(from.site, &digest.cut);
+                }
+                self.sites.digest(cx, &mut self.roster, self.round.term, from, *digest)
+            }
+            Errand::Lasting(message) if from.site != cx.me.site => self.lasting(cx, from, message),
+            Errand::Lasting(_) => {}
             Errand::Flush { id, position, losses, assurance } if from.site != cx.me.site => {
                 self.flushes.ask(cx.now, self.round.round, (from, position, id), losses, assurance);
                 self.wanted |= self.base.contains(position);
@@ -198,16 +217,45 @@ impl Cutter {
         cx.wake_now();
     }
 
+    fn lasting(&mut self, cx: &mut Context, from: NodeId, message: Lasting) {
+        match message {
+            // Only a majority is sure to have all that the site has stored.
+            Lasting::Ask(id) if self.quorate && self.proposed.is_some() => {
+                let past = self.heard.past_of(cx, from.site, &self.base);
+                if let Some(to) = cx.way_to(from.site, self.sites.contacts(cx.now).get(&from.site).copied()) {
+                    cx.send_lasting(to, Lasting::Tell(id, past.into()));
+                }
+            }
+            Lasting::Ask(_) => {}
+            Lasting::Tell(id, past) => {
+                self.catch_up.told(cx, from.site, id, *past);
+                self.wanted = true;
+            }
+            Lasting::Published(cut) => self.heard.published(from.site, &cut),
+        }
+    }
+
     pub fn status(&mut self, cx: &Context) -> Status {
         let (cut, publishing) = (self.visible(), self.is_publishing(cx));
         self.sites.note_progress(&cut);
-        let status = status::describe(cx, &self.roster, &self.sites, &self.stragglers, &cut, publishing);
+        let status = status::describe(
+            cx,
+            &self.roster,
+            &self.sites,
+            &self.stragglers,
+            &self.catch_up,
+            &cut,
+            publishing,
+        );
         let scene = Scene { roster: &self.roster, sites: &self.sites, cut: &cut, round: self.round.round };
-        Status { floor: self.surveyor.describe(cx, &scene), ..status }
+        let sure = self.published.is_some() && self.catch_up.waiting.is_none();
+        Status { floor: FloorStatus { sure, ..self.surveyor.describe(cx, &scene) }, ..status }
     }
 
     fn is_publishing(&self, cx: &Context) -> bool {
-        self.published.is_some() && cx.now < self.published_at + cx.pace.suspicion * 2
+        self.published.is_some()
+            && self.catch_up.waiting.is_none()
+            && cx.now < self.published_at + cx.pace.suspicion * 2
     }
 
     fn visible(&self) -> Arc<Cut> {
@@ -225,7 +273,12 @@ impl Cutter {
         }
         if self.sites.are_digests_due(cx) {
             let complete = self.is_publishing(cx) && status::is_complete(&self.roster, &cut);
-            self.sites.send_digests(cx, &self.roster, self.round.term, self.quorate, &cut, complete);
+            let cut = (&cut, self.published.is_some());
+            self.sites.send_digests(cx, &self.roster, self.round.term, self.quorate, cut, complete);
+        }
+        self.catch_up.ask(cx);
+        if self.is_publishing(cx) {
+            self.heard.announce(cx, &self.sites, &cut);
         }
         if self.quorate {
             self.balancer.tick(cx, &mut self.roster);
@@ -249,14 +302,15 @@ impl Cutter {
         }
         if let Phase::Storing { lacking, since, .. } = self.phase {
             if lacking == 0 {
-                (self.failures, self.published) = (0, self.proposed.clone());
+                self.failures = 0;
                 self.publish(cx);
             } else if cx.now > since + backoff(cx.pace.suspicion / 2, self.failures) {
                 (self.failures, self.phase, self.wanted) = (self.failures + 1, Phase::Idle, true);
             }
         }
         let heartbeat_due = cx.now >= self.polled + cx.pace.heartbeat;
-        let due = heartbeat_due || self.wanted || self.tickets.want_round();
+        let due =
+            heartbeat_due || self.wanted || (self.tickets.want_round() && self.catch_up.waiting.is_none());
         match self.phase {
             Phase::Idle if due && cx.paced(&mut self.pacer, cx.pace.round) => self.begin(cx),
             Phase::Polling | Phase::Storing { .. } if heartbeat_due => self.poll(cx),
@@ -284,10 +338,15 @@ impl Cutter {
             self.roster.attendees.values_mut().for_each(|attendee| attendee.prompt = false);
         }
         let announced = std::mem::replace(&mut self.announced_step, self.roster.step);
+        let (waiting, admitting) = (self.catch_up.waiting.is_some(), self.tickets.are_admitting());
+        let is_unheard = |&node: &NodeId| self.roster.presence(node) != Presence::Up;
         let poll = Poll {
             round: self.round,
             quorate: self.quorate,
-            admitting: self.tickets.are_admitting(),
+            waiting,
+            unheard: cx.members().filter(is_unheard).collect(),
+            policy: (admitting || !cx.is_caught_up()).then_some(cx.policy_digest),
+            admitting,
             busy: self.progressed && self.roster.attendees.len() > relay::DIRECT_UP_TO,
             published: self.published.as_ref().map(|&(name, _)| name),
             recalled_all: self.has_recalled_all(cx),
@@ -323,7 +382,9 @@ impl Cutter {
         {
             return cx.wake_at(latest);
         }
-        let Some(voters) = self.quorum.voters(cx, &self.roster, round) else { return };
+        let Some(quorum) = Quorum::of(cx, &self.roster, round) else { return };
+        let is_vouched = self.roster.reports_to(round).any(|(_, report)| report.is_vouched);
+        let is_sure = self.catch_up.is_sure(cx, &quorum, is_vouched, &self.base);
         self.quorate = true;
         for attendee in self.roster.attendees.values_mut() {
             let late = attendee.report.as_ref().is_some_and(|it| it.round.round + 1 == round.round);
@@ -333,23 +394,25 @@ impl Cutter {
         }
         self.extend(cx);
         self.sites.recall(&mut self.base);
-        self.wanted |= self.flushes.answer(cx, &self.roster, round.round, &self.base);
-        let is_empty = self.roster.reports_to(round).all(|(_, report)| !report.has_data);
-        if is_empty && (self.adoption.is_waiting || !self.sites.is_caught_up(cx, &self.base)) {
-            self.tickets.put_off();
-        }
-        self.progressed = self.published.as_ref().is_none_or(|(_, cut)| *cut != self.base);
-        if !self.progressed && !self.tickets.are_admitting() {
+        self.wanted |= is_sure && self.flushes.answer(cx, &self.roster, round.round, &self.base);
+        self.progressed = self.proposed.as_ref().is_none_or(|(_, cut)| *cut != self.base);
+        // The cut that reaches the goal is judged in the next round.
+        self.wanted |= self.progressed && !is_sure;
+        let elsewhere = self.heard.take_change(cx);
+        let is_settled = !self.progressed && self.proposed == self.published;
+        if is_settled && elsewhere.is_none() && !self.tickets.are_admitting() {
             return self.publish(cx);
         }
+        assert!(quorum.voters.len() >= cx.majority(), "a cut is proposed to a majority");
+        assert!(self.proposed.as_ref().is_none_or(|(_, last)| self.base.covers(last)), "a cut went back");
         Arc::make_mut(&mut self.base).terms.insert(round.term, round.round);
         let (base, change) = match self.proposed.replace((round, self.base.clone())) {
             Some((name, cut)) => (Some(name), Arc::new(self.base.change_from(&cut))),
             None => (None, self.base.clone()),
         };
         let bar = cx.floor.bar_above(&self.base);
-        self.spread(cx, &ToVoter::Propose { name: round, base, change, bar });
-        self.phase = Phase::Storing { voters, lacking: cx.majority(), since: cx.now };
+        self.spread(cx, &ToVoter::Propose { name: round, base, change, elsewhere, bar });
+        self.phase = Phase::Storing { voters: quorum.voters, lacking: cx.majority(), since: cx.now };
     }
 
     /// Takes every lane as far as it is sealed and indexed, and holds back what lacks a dependency.
@@ -375,12 +438,20 @@ impl Cutter {
         self.base = Arc::new(cut);
     }
 
+    /// Ends a round whose cut a majority has stored. While the site waits, the tickets stay for a later one.
     fn publish(&mut self, cx: &mut Context) {
+        if self.catch_up.waiting.is_some() {
+            self.phase = Phase::Idle;
+            return;
+        }
+        self.published = self.proposed.clone();
+        let policy = self.tickets.are_admitting().then(|| cx.policy.clone());
         let tickets = self.tickets.take_served();
-        if let Some(&(name, _)) =
+        if let Some((name, cut)) =
             self.published.as_ref().filter(|(name, _)| *name == self.round || !tickets.is_empty())
         {
-            self.spread(cx, &ToVoter::Publish { name, tickets: Arc::new(tickets) });
+            assert!(cut.covers_name(*name), "a published cut has its own name");
+            self.spread(cx, &ToVoter::Publish { name: *name, tickets: Arc::new(tickets), policy });
         }
         (self.phase, self.published_at) = (Phase::Idle, cx.now);
         self.wanted |= self.roster.step > self.announced_step;

@@ -8,6 +8,7 @@ use super::context::Context;
 use super::io::Output;
 use super::round::rationing;
 use crate::ms;
+use crate::wire::lasting::Lasting;
 use crate::wire::peer::{Channel, Message};
 use crate::wire::round::Contact;
 use crate::wire::wan::{Class, Ration};
@@ -31,6 +32,11 @@ impl Context {
         let sites: Vec<_> = self.other_sites().map(|site| site.id).collect();
         let way = |site| self.way_to(site, self.directory.contacts().get(&site).copied());
         sites.into_iter().filter_map(way).collect()
+    }
+
+    /// For the cutter of `to`'s site, whatever wire version that has.
+    pub(super) fn send_lasting(&mut self, to: NodeId, message: Lasting) {
+        self.send_on(to, Channel::Lasting, Message::Lasting(message));
     }
 
     /// Sends a message to another site, and counts it against the link's ration. Only the urgent channel

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use plait_model::access::Policy;
+use plait_model::cut::Elsewhere;
 use plait_model::{Cut, CutName, Deps, LaneId, LogId, NodeId, Offset, Ranges, ShardId, SiteId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +26,8 @@ pub enum ToVoter {
         name: CutName,
         base: Option<CutName>,
         change: Arc<Cut>,
+        /// What the cutter has heard since `base`, or else all of it.
+        elsewhere: Option<Arc<Elsewhere>>,
         /// Given while the cut is below it, so that no node serves such a cut unawares.
         bar: Option<Arc<Cut>>,
     },
@@ -31,6 +35,8 @@ pub enum ToVoter {
     Publish {
         name: CutName,
         tickets: Arc<BTreeMap<NodeId, Ticket>>,
+        /// Given when a node catches up by this.
+        policy: Option<Arc<Policy>>,
     },
     /// The whole directory, for a node that missed a change.
     Directory {
@@ -63,6 +69,12 @@ pub struct Poll {
     pub round: CutName,
     /// The cutter hears from a majority.
     pub quorate: bool,
+    /// The site cannot know what it has published, and gives no views.
+    pub waiting: bool,
+    /// The nodes that the cutter does not hear.
+    pub unheard: Vec<NodeId>,
+    /// The digest of the cutter's policy, while it or another node is catching up.
+    pub policy: Option<u64>,
     /// The round may let a restarted node count again.
     pub admitting: bool,
     /// Another round will follow without a nudge.
@@ -116,14 +128,20 @@ pub struct Witness {
 pub struct Report {
     pub round: CutName,
     pub witness: Witness,
-    /// A round that began after this process did has been published.
+    /// The node has caught up: a round that began after this process did has been published.
     pub counts: bool,
     pub has_data: bool,
+    /// An operator is telling the node that the site's disks are current.
+    pub is_vouched: bool,
+    /// Its policy, if the poll gave the digest of another.
+    pub policy: Option<Arc<Policy>>,
     pub want: Option<Want>,
     /// The node has had early reads lately.
     pub wants_outlook: bool,
     /// The join of all cuts that the node has, unless that is one of this cutter's.
     pub known: Option<Arc<Cut>>,
+    /// Given along with `known`.
+    pub elsewhere: Option<Arc<Elsewhere>>,
     pub offers: Vec<Offer>,
     /// Where all of its ready replicas are beyond that cut; `None` if it has none.
     pub indexed: Option<Vec<(LaneId, Offset)>>,
@@ -266,6 +284,8 @@ pub struct Digest {
     pub term: u64,
     pub quorate: bool,
     pub cut: Arc<Cut>,
+    /// False while the cutter has only proposed cuts.
+    pub is_published: bool,
     /// The site is publishing, and the cut has all that its disks are known to hold.
     pub complete: bool,
     /// Earlier cuts of the receiver's site, if it has forgotten their names. The sender's site has all they hold.

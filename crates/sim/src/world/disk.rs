@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use plait_model::access::Policy;
 use plait_model::batch::Batch;
+use plait_model::cut::Elsewhere;
 use plait_model::disk::{Job, Outcome, Recovered, Unnamed};
 use plait_model::retained::Pledged;
 use plait_model::{Cut, LaneId, Offset, Ranges, Topology};
@@ -51,6 +52,7 @@ pub struct Disk {
     topology: Option<Arc<Topology>>,
     pledge: Option<(u64, Arc<Pledged>)>,
     pub(super) policy: Policy,
+    pub(super) elsewhere: Elsewhere,
     /// It is an older one, and its node has yet to decide which batches to give up.
     pub(super) on_trial: bool,
 }
@@ -67,7 +69,14 @@ impl Disk {
             (self.cut.as_ref().map(|(_, cut)| Cut::clone(cut)), self.topology.as_deref().cloned());
         self.pledge.iter_mut().for_each(|(job, _)| *job = 0);
         let pledge = self.pledge.as_ref().map(|(_, pledge)| Pledged::clone(pledge));
-        Recovered { held: self.held(), cut, topology, policy: self.policy.clone(), pledge }
+        Recovered {
+            held: self.held(),
+            cut,
+            topology,
+            policy: self.policy.clone(),
+            elsewhere: self.elsewhere.clone(),
+            pledge,
+        }
     }
 
     pub(super) fn held(&self) -> BTreeMap<LaneId, Ranges> {
@@ -201,6 +210,10 @@ impl Disk {
                     self.cut = Some((id, cut));
                 }
                 Some(Outcome::CutSaved { id })
+            }
+            Job::SaveElsewhere(elsewhere) => {
+                self.elsewhere.join(&elsewhere);
+                None
             }
             Job::SavePolicy { id, policy } => {
                 self.policy.join(&policy);

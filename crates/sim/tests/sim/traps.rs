@@ -140,13 +140,14 @@ fn a_node_that_lost_its_disk_and_is_sent_an_older_cut_does_not_count() {
         sim.world().start(node(0, 1));
         let stale = async { sim.open(CUTTER).await?.session.view().await };
         assert!(matches!(stale.await, Err(Error::Unavailable(_))));
-        assert!(sim.world().node(node(0, 1)).unwrap().published().is_some(), "it was sent the older cut");
+        assert!(sim.world().node(node(0, 1)).unwrap().published().is_none(), "it took the older cut");
     });
 }
 
 #[test]
 fn an_older_disk_tips_no_majority_while_a_node_with_the_newer_cut_is_only_late() {
-    case(&[THREE], async |sim| {
+    case(&[THREE, THREE], async |sim| {
+        sim.world().isolate(plait_model::SiteId(0));
         publish(sim, node(0, 0), "f", "old").await;
         let older = sim.world().back_up(node(0, 1));
         let split = sim.world().lose(|from, to, _| from == CUTTER || to == CUTTER);

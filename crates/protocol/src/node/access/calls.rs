@@ -48,12 +48,12 @@ impl Calls {
     ) -> Option<Call> {
         match call {
             Call::Policy => {
-                let policy = Policy { secrets: Default::default(), ..Policy::clone(&gossip.policy) };
+                let policy = Policy { secrets: Default::default(), ..Policy::clone(&cx.policy) };
                 cx.finish(caller, Ok(Value::Policy(Box::new(policy)).into()));
             }
             Call::Amend(mut amendment) => {
                 amendment.secrets.clear();
-                amendment.join(&gossip.policy);
+                amendment.join(&cx.policy);
                 if codec::encode(&amendment).len() > limits::POLICY {
                     let reason = format!("revocations and quotas may take {} bytes", limits::POLICY);
                     cx.finish(caller, Err(Error::Invalid(reason)));
@@ -62,7 +62,7 @@ impl Calls {
                     self.0.insert(caller, (Awaited::Saved, cx.now));
                 }
             }
-            Call::Usage => match gossip.policy.quota(container) {
+            Call::Usage => match cx.policy.quota(container) {
                 Some(quota) => {
                     let ticket = accounts.draw(cx, container);
                     self.0.insert(caller, (Awaited::Count(container.clone(), quota, ticket), cx.now));

@@ -1,4 +1,5 @@
-//! Spreads the policy to every node, and tells when this node has caught up after being away.
+//! Spreads the policy to every node, and tells when this node has caught up after a pause. A node that has
+//! started gets the policy from the round by which it catches up.
 //!
 //! A change goes to the site's cutter, and from there to the site's nodes and the other sites' cutters.
 //! Each node also compares digests with its cutter now and then, which makes up for lost messages.
@@ -20,26 +21,21 @@ use crate::wire::access::Notice;
 use crate::wire::peer::Message;
 use crate::{Now, ms};
 
-/// How many nodes of its site a node asks when it starts.
+/// How many nodes of its site a node asks.
 const NEIGHBOURS: usize = 6;
-/// How long it waits for all whom it asks, before it makes do with fewer.
+/// How long it waits for all whom it asks, before it goes on as a node that is cut off does.
 const GRACE: Duration = ms(3000);
 /// A node that has not run for this long may have missed a revocation.
 const ABSENCE: Duration = ms(2000);
 const SECRET_EVERY: Time = DAY;
 
-/// A node that has started, or has been paused, and lets no session in yet.
+/// A node that has been paused, and lets no session in yet.
 struct Catching {
     since: Now,
-    /// It was informed before a pause, and so has no older policy than a node that is cut off.
-    resumed: bool,
     heard: BTreeSet<NodeId>,
-    heard_informed: bool,
 }
 
 pub struct Gossip {
-    pub policy: Arc<Policy>,
-    digest: u64,
     /// The job that saves the policy as it is now, until it is done.
     saving: Option<JobId>,
     start: u64,
@@ -58,20 +54,12 @@ fn neighbours(cx: &Context) -> Vec<NodeId> {
 }
 
 impl Gossip {
-    pub fn new(cx: &mut Context, stored: Policy) -> Self {
-        let policy = Arc::new(stored);
-        cx.outputs.push(Output::Policy(policy.clone()));
+    pub fn new(cx: &mut Context) -> Self {
+        cx.outputs.push(Output::Policy(cx.policy.clone()));
         Self {
-            digest: policy.digest(),
-            policy,
             saving: None,
             start: cx.next_id(),
-            catching: Some(Catching {
-                since: cx.now,
-                resumed: false,
-                heard: BTreeSet::new(),
-                heard_informed: false,
-            }),
+            catching: None,
             ticked: cx.now,
             comparing: Every::default(),
         }
@@ -91,15 +79,15 @@ impl Gossip {
 
     /// Takes in `other`, and passes on the result if that changed anything.
     pub fn join(&mut self, cx: &mut Context, voter: &Voter, other: &Policy, from: NodeId) {
-        let mut joined = Policy::clone(&self.policy);
+        let mut joined = Policy::clone(&cx.policy);
         joined.join(other);
-        if joined == *self.policy {
+        if joined == *cx.policy {
             return;
         }
-        (self.digest, self.policy) = (joined.digest(), Arc::new(joined));
+        (cx.policy_digest, cx.policy) = (joined.digest(), Arc::new(joined));
         let id = *self.saving.insert(cx.next_id());
-        cx.submit(Job::SavePolicy { id, policy: self.policy.clone() });
-        cx.outputs.push(Output::Policy(self.policy.clone()));
+        cx.submit(Job::SavePolicy { id, policy: cx.policy.clone() });
+        cx.outputs.push(Output::Policy(cx.policy.clone()));
         let onward = match voter.cutter() {
             Some(cutter) if cutter == cx.me => [cx.members().collect(), cx.ways_abroad()].concat(),
             Some(cutter) if voter.is_quorate(cx) => vec![cutter],
@@ -107,20 +95,24 @@ impl Gossip {
         };
         for node in onward {
             if node != from && node != cx.me {
-                tell(cx, node, Notice::Policy(self.policy.clone()));
+                tell(cx, node, Notice::Policy(cx.policy.clone()));
             }
         }
     }
 
     pub fn compare(&self, cx: &mut Context, from: NodeId, start: u64, digest: u64) {
-        let differing = (digest != self.digest).then(|| self.policy.clone());
-        tell(cx, from, Notice::Compared { start, informed: self.is_informed(cx.now), differing });
+        let differing = (digest != cx.policy_digest).then(|| cx.policy.clone());
+        tell(
+            cx,
+            from,
+            Notice::Compared { start, informed: cx.is_caught_up() && self.is_informed(cx.now), differing },
+        );
     }
 
     pub fn compared(&mut self, cx: &mut Context, voter: &Voter, from: NodeId, theirs: &Policy) {
         self.join(cx, voter, theirs, from);
-        if *theirs != *self.policy {
-            tell(cx, from, Notice::Policy(self.policy.clone()));
+        if *theirs != *cx.policy {
+            tell(cx, from, Notice::Policy(cx.policy.clone()));
         }
     }
 
@@ -128,7 +120,6 @@ impl Gossip {
     pub fn heard(&mut self, cx: &Context, from: NodeId, start: u64, informed: bool) {
         let Some(catching) = self.catching.as_mut().filter(|_| start == self.start) else { return };
         catching.heard.insert(from);
-        catching.heard_informed |= informed;
         let everyone = || {
             neighbours(cx).iter().all(|node| catching.heard.contains(node))
                 && cx.other_sites().all(|site| catching.heard.iter().any(|node| node.site == site.id))
@@ -140,18 +131,10 @@ impl Gossip {
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         if cx.now >= std::mem::replace(&mut self.ticked, cx.now) + ABSENCE {
-            let resumed = self.catching.as_ref().is_none_or(|catching| catching.resumed);
-            self.catching =
-                Some(Catching { since: cx.now, resumed, heard: BTreeSet::new(), heard_informed: false });
+            self.catching = Some(Catching { since: cx.now, heard: BTreeSet::new() });
             self.start = cx.next_id();
         }
-        self.catching.take_if(|catching| {
-            let most = || {
-                let near = neighbours(cx);
-                2 * (1 + near.iter().filter(|node| catching.heard.contains(node)).count()) > 1 + near.len()
-            };
-            cx.now > catching.since + GRACE && (catching.resumed || catching.heard_informed || most())
-        });
+        self.catching.take_if(|catching| cx.now > catching.since + GRACE);
         let leads = voter.cutter() == Some(cx.me);
         let period =
             if self.catching.is_some() { cx.pace.heartbeat } else { (8 * cx.pace.heartbeat).max(ms(1000)) };
@@ -172,8 +155,8 @@ impl Gossip {
         asked.remove(&cx.me);
         asked
             .into_iter()
-            .for_each(|node| tell(cx, node, Notice::Compare { start: self.start, digest: self.digest }));
-        if leads && self.catching.is_none() {
+            .for_each(|node| tell(cx, node, Notice::Compare { start: self.start, digest: cx.policy_digest }));
+        if leads && self.catching.is_none() && (cx.is_caught_up() || voter.site_is_waiting(cx)) {
             self.renew_secret(cx, voter);
         }
     }
@@ -181,7 +164,7 @@ impl Gossip {
     /// A new secret each day makes worthless, in time, those that a former node knows.
     fn renew_secret(&mut self, cx: &mut Context, voter: &Voter) {
         let made = voter.clock(cx);
-        if self.policy.secrets.last().is_none_or(|newest| made.saturating_sub(newest.made) > SECRET_EVERY) {
+        if cx.policy.secrets.last().is_none_or(|newest| made.saturating_sub(newest.made) > SECRET_EVERY) {
             let secret = Secret { made, key: std::array::from_fn(|_| cx.random() as u8) };
             self.join(cx, voter, &Policy { secrets: [secret].into(), ..Policy::default() }, cx.me);
         }

@@ -63,11 +63,16 @@ pub struct Guard {
     ceiling: Ceiling,
 }
 
+/// Greetings wait for this, since it mostly takes moments. If it does not, writes are checked before they show.
+fn is_catching_up(cx: &Context, voter: &Voter) -> bool {
+    !cx.is_caught_up() && !voter.site_is_waiting(cx) && !voter.is_stale(cx)
+}
+
 impl Guard {
-    pub fn new(cx: &mut Context, stored: Policy) -> Self {
-        let gossip = Gossip::new(cx, stored);
+    pub fn new(cx: &mut Context) -> Self {
+        let gossip = Gossip::new(cx);
         let (clients, holding, expiring, sequels, accounts, counter, calls, reassuring) = Default::default();
-        let (enforced, clock) = (gossip.policy.clone(), cx.wall);
+        let (enforced, clock) = (cx.policy.clone(), cx.wall);
         Self {
             clients,
             holding,
@@ -143,6 +148,19 @@ impl Guard {
         cx.wake_now();
     }
 
+    /// Takes in the site's policy, and ends the sessions that it rules out before they can be given a view.
+    pub fn catch_up(
+        &mut self,
+        cx: &mut Context,
+        voter: &Voter,
+        home: &mut Home,
+        from: NodeId,
+        policy: &Policy,
+    ) {
+        self.gossip.join(cx, voter, policy, from);
+        self.end_lapsed(cx, home);
+    }
+
     /// Whether the answer to this query is for [`Self::answered`].
     pub fn has_asked(&self, id: RequestId) -> bool {
         self.counter.has_asked(id)
@@ -161,8 +179,8 @@ impl Guard {
     fn end_lapsed(&mut self, cx: &mut Context, home: &mut Home) {
         let expired = self.expiring.iter().take_while(|&&(expiry, _)| expiry <= self.clock);
         let mut suspects: BTreeSet<_> = expired.map(|&(_, conn)| conn).collect();
-        if !Arc::ptr_eq(&self.enforced, &self.gossip.policy) {
-            self.enforced = self.gossip.policy.clone();
+        if !Arc::ptr_eq(&self.enforced, &cx.policy) {
+            self.enforced = cx.policy.clone();
             suspects.extend(self.clients.keys());
         }
         for conn in suspects {
@@ -192,9 +210,11 @@ impl Guard {
         self.gossip.tick(cx, voter);
         self.counter.tick(cx);
         if self.reassuring.due(cx.now, ms(100)) {
-            // A session whose greeting is held hears nothing, and so tries another node.
-            let greeted =
-                |conn: &&ConnId| self.clients.get(conn).is_some_and(|client| client.session.is_some());
+            // At a node that was paused, a session whose greeting is held hears nothing, and so tries another.
+            let is_brief = is_catching_up(cx, voter);
+            let greeted = |conn: &&ConnId| {
+                is_brief || self.clients.get(conn).is_some_and(|client| client.session.is_some())
+            };
             self.holding.iter().filter(greeted).for_each(|&conn| cx.reply(conn, Reply::Busy));
         }
     }

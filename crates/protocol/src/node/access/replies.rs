@@ -23,7 +23,7 @@ impl Guard {
     fn reply(&mut self, cx: &mut Context, conn: ConnId, reply: &mut Reply) {
         let Some(client) = self.clients.get_mut(&conn) else { return };
         let Some(container) = client.session.as_ref().map(|session| &session.container) else { return };
-        let signer = || Signer::new(&self.gossip.policy, self.clock, container);
+        let signer = || Signer::new(&cx.policy, self.clock, container);
         match reply {
             Reply::Acked { seq, position, staged, vouchers, .. } => {
                 if let Some(signer) = (!staged.is_empty() && client.is_limited()).then(signer).flatten() {

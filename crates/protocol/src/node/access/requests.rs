@@ -3,7 +3,7 @@
 use super::audit;
 use super::needs::{self, Need};
 use super::quota::Decision;
-use super::{Guard, Sequel};
+use super::{Guard, Sequel, is_catching_up};
 use crate::Error;
 use crate::node::context::Context;
 use crate::node::home::Home;
@@ -68,10 +68,11 @@ impl Guard {
 
     fn judge(&mut self, cx: &mut Context, voter: &Voter, conn: ConnId, request: Request) -> Verdict {
         let Some(client) = self.clients.get_mut(&conn) else { return Verdict::Handled };
-        let policy = &*self.gossip.policy;
+        let policy = &*cx.policy.clone();
         let Some(container) = client.session.as_ref().map(|session| session.container.clone()) else {
-            let ready =
-                self.gossip.is_informed(cx.now) && !(client.is_limited() && policy.secrets.is_empty());
+            let ready = !is_catching_up(cx, voter)
+                && self.gossip.is_informed(cx.now)
+                && !(client.is_limited() && policy.secrets.is_empty());
             return match &request {
                 Request::Hello(_) if !ready => Verdict::Hold(request),
                 Request::Hello(hello) => match client.greet(cx, policy, voter.clock(cx), hello) {

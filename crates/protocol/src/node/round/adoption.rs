@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use plait_model::{Cut, LaneId, Offset};
 
-use super::catch_up::Approach;
 use super::sites::Sites;
 use super::stragglers::holds;
 use crate::node::context::Context;
@@ -21,6 +20,26 @@ const MOST_HELD: usize = 8192;
 const PATIENCE: Duration = ms(10_000);
 /// A new cutter hears from other sites within this time.
 const FIRST_WORD: Duration = ms(2000);
+
+/// Another site's cut, whose data is on its way.
+struct Approach {
+    goal: Arc<Cut>,
+    /// How much of that has come, and since when no more has.
+    progress: Option<(u64, Now)>,
+}
+
+impl Approach {
+    fn to(goal: Arc<Cut>) -> Self {
+        Self { goal, progress: None }
+    }
+
+    /// When more of the goal last came, given how far each lane has now.
+    fn last_step(&mut self, now: Now, reached: impl Fn(LaneId) -> Offset) -> Now {
+        let arrived = self.goal.lanes.iter().map(|(&lane, goal)| reached(lane).min(goal.upto)).sum();
+        self.progress.take_if(|&mut (before, _)| arrived > before);
+        self.progress.get_or_insert((arrived, now)).1
+    }
+}
 
 pub struct Adoption {
     awaited: Option<Approach>,

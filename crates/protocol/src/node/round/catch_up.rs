@@ -1,44 +1,127 @@
-//! How long a wholly empty site waits for another site's data before it serves.
+//! How a site that cannot know its own past learns it from another.
 //!
-//! One that has lost its disks waits for all of it, or it would show less than it once did. A new one has
-//! shown nothing yet, and waits only while the data keeps coming.
+//! Its nodes cannot tell a power cut from a restore. So it publishes nothing until another site has said what
+//! it knows this one to have published, and the cut has all of that. No passage of time stands in for either.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use plait_model::{Cut, LaneId, Offset};
+use plait_model::access::Policy;
+use plait_model::status::Waiting;
+use plait_model::{Cut, LaneCut, LaneId, NodeId, SiteId};
 
+use super::quorum::{Quorum, meet_every_majority};
+use super::status::lead;
 use crate::node::context::Context;
-use crate::{Now, ms};
+use crate::node::pace::Every;
+use crate::wire::access::Notice;
+use crate::wire::lasting::{Lasting, Past};
+use crate::wire::peer::Message;
 
-/// How long it waits for the first word from the other site, and a new site for more of its data.
-pub const GRACE: Duration = ms(3000);
-
-/// Another site's cut, whose data is on its way.
-pub struct Approach {
-    pub goal: Arc<Cut>,
-    /// How much of that has come, and since when no more has.
-    progress: Option<(u64, Now)>,
+/// Its answers speak for the time before these processes started, and their own memory for the time since.
+struct Question {
+    id: u64,
+    incarnations: BTreeMap<NodeId, u64>,
+    /// The cut of each site that has answered.
+    answers: BTreeMap<SiteId, Arc<Cut>>,
 }
 
-impl Approach {
-    pub fn to(goal: Arc<Cut>) -> Self {
-        Self { goal, progress: None }
+#[derive(Default)]
+pub struct CatchUp {
+    question: Option<Question>,
+    /// What the site is known to have published or flushed. It need not be closed.
+    pub goal: Cut,
+    /// The newest that an answering site had.
+    topology_version: u64,
+    asking: Every,
+    /// Why the last round could not publish.
+    pub waiting: Option<Waiting>,
+}
+
+/// A log that has lost a part may stay held back for good, so its lane need only be passed.
+fn has_reached(cx: &Context, cut: &Cut, goal: &Cut) -> bool {
+    let nothing = LaneCut::default();
+    let is_reached = |(lane, goal): (&LaneId, &LaneCut)| {
+        let ours = cut.lanes.get(lane).unwrap_or(&nothing);
+        ours.covers(goal) || (ours.upto >= goal.upto && cx.topology.lost.iter().any(|it| it.lane == *lane))
+    };
+    goal.lanes.differing(&cut.lanes).all(is_reached)
+}
+
+impl CatchUp {
+    /// Decides whether the round of `quorum`, whose reports join to `cut`, may publish.
+    pub fn is_sure(&mut self, cx: &mut Context, quorum: &Quorum, is_vouched: bool, cut: &Cut) -> bool {
+        let was_waiting = self.waiting.is_some();
+        if quorum.is_current {
+            *self = Self::default();
+        } else {
+            self.waiting = if is_vouched { None } else { self.holdup(cx, quorum, cut) };
+        }
+        match &self.waiting {
+            Some(waiting) if !was_waiting => tracing::info!("the site gives no views: {waiting}"),
+            None if was_waiting => tracing::info!(is_vouched, "the site gives views"),
+            _ => {}
+        }
+        self.waiting.is_none()
     }
 
-    /// When more of the goal last came, given how far each lane has now.
-    pub fn last_step(&mut self, now: Now, reached: impl Fn(LaneId) -> Offset) -> Now {
-        let arrived = self.goal.lanes.iter().map(|(&lane, goal)| reached(lane).min(goal.upto)).sum();
-        self.progress.take_if(|&mut (before, _)| arrived > before);
-        self.progress.get_or_insert((arrived, now)).1
+    fn holdup(&mut self, cx: &mut Context, quorum: &Quorum, cut: &Cut) -> Option<Waiting> {
+        if cx.other_sites().next().is_none() {
+            // There is nobody to ask, but an empty disk is known to have forgotten.
+            let is_enough = quorum.with_data == 0
+                || meet_every_majority(cx, quorum.with_data)
+                || quorum.voters.len() == cx.members().count();
+            return (!is_enough).then_some(Waiting::ForNodes);
+        }
+        let incarnations = || quorum.voters.iter().map(|(&node, witness)| (node, witness.incarnation));
+        self.question.take_if(|question| {
+            let asked = incarnations().filter(|(node, it)| question.incarnations.get(node) == Some(it));
+            !meet_every_majority(cx, asked.count())
+        });
+        let question = self.question.get_or_insert_with(|| {
+            self.asking = Every::default();
+            Question { id: cx.random(), incarnations: incarnations().collect(), answers: BTreeMap::new() }
+        });
+        let Some(nearest) = question.answers.values().map(|theirs| lead(theirs, cut)).min() else {
+            return Some(Waiting::ForAnotherSite);
+        };
+        let is_new = quorum.with_data == 0 && self.goal.lanes.is_empty();
+        if cx.topology.version < self.topology_version {
+            Some(Waiting::ForTopology { version: self.topology_version })
+        } else if !has_reached(cx, cut, &self.goal) {
+            Some(Waiting::ForData { bytes: lead(&self.goal, cut) })
+        } else if is_new && !question.answers.values().any(|it| has_reached(cx, cut, it)) {
+            // A new site has published nothing, but its first view should not be an empty one.
+            Some(Waiting::ForData { bytes: nearest })
+        } else {
+            None
+        }
     }
 
-    /// Whether an empty site that has got to `cut` waits on. `is_remembered` says that the other site knows
-    /// cuts of this one that it has forgotten.
-    pub fn goes_on(&mut self, cx: &Context, cut: &Cut, is_remembered: bool) -> bool {
-        let since = self.last_step(cx.now, |lane| cut.upto(lane));
-        let mut own = self.goal.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me.site);
-        let has_a_past = is_remembered || own.any(|(&lane, goal)| cut.upto(lane) < goal.upto);
-        !cut.covers(&self.goal) && (has_a_past || cx.now <= since + GRACE)
+    /// Asks the sites that have yet to answer.
+    pub fn ask(&mut self, cx: &mut Context) {
+        let Some(question) = self.question.as_ref().filter(|_| self.waiting.is_some()) else { return };
+        if self.asking.due(cx.now, cx.pace.heartbeat) {
+            for to in cx.ways_abroad().into_iter().filter(|to| !question.answers.contains_key(&to.site)) {
+                cx.send_lasting(to, Lasting::Ask(question.id));
+            }
+        }
+    }
+
+    pub fn told(&mut self, cx: &mut Context, from: SiteId, id: u64, past: Past) {
+        let Past { published, cut, topology_version, revoked, revoked_before } = past;
+        let Some(question) = self.question.as_mut().filter(|question| question.id == id) else { return };
+        if question.answers.contains_key(&from) {
+            return;
+        }
+        // The node takes this in before the next round is judged.
+        let revocations = Policy { revoked, revoked_before, ..Policy::default() };
+        cx.send(cx.me, Message::Access(Box::new(Notice::Policy(revocations.into()))));
+        // A flush can return before word of the cut that published it has left the site.
+        let own = cut.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me.site);
+        self.goal.join(&Cut { lanes: own.map(|(&lane, it)| (lane, it.clone())).collect(), ..Cut::default() });
+        self.goal.join(&published);
+        self.topology_version = self.topology_version.max(topology_version);
+        question.answers.insert(from, cut);
     }
 }

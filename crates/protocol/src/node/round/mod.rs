@@ -3,9 +3,10 @@
 pub mod adoption;
 pub mod balance;
 pub mod briefings;
-mod catch_up;
+pub mod catch_up;
 pub mod census;
 pub mod closure;
+pub mod elsewhere;
 pub mod flushes;
 pub mod gate;
 pub mod outlook;

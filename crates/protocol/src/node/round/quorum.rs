@@ -1,46 +1,46 @@
-//! Whose word counts in a round. A node that has just started may have lost what it once stored, so its
-//! word is taken only when there is no majority without it.
+//! Whose word counts in a round. A node that has started may be on an old disk, so it knows nothing of what
+//! the site has published until it has caught up.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use plait_model::{CutName, NodeId};
 
 use super::roster::Roster;
 use crate::node::context::Context;
-use crate::wire::round::Witness;
-use crate::{Now, ms};
-
-/// When too few nodes count, the cutter waits this long for all before a majority with data will do,
-/// and longer if none has any.
-const GRACE: Duration = ms(3000);
-const GRACE_WITHOUT_DATA: Duration = ms(10_000);
+use crate::wire::round::{Presence, Witness};
 
 pub type Voters = BTreeMap<NodeId, Witness>;
 
-#[derive(Default)]
 pub struct Quorum {
-    short_since: Option<Now>,
+    /// A majority, of which a majority must store the cut.
+    pub voters: Voters,
+    /// Those that have caught up meet every majority, so one of them has each cut that was ever published.
+    pub is_current: bool,
+    /// How many have ever stored a cut.
+    pub with_data: usize,
+}
+
+/// Whether any majority of the site has one of so many nodes.
+pub fn meet_every_majority(cx: &Context, nodes: usize) -> bool {
+    nodes + cx.majority() > cx.members().count()
 }
 
 impl Quorum {
-    /// `None` unless there are enough.
-    pub fn voters(&mut self, cx: &Context, roster: &Roster, round: CutName) -> Option<Voters> {
-        let (reports, majority) = (roster.reports_to(round), cx.majority());
-        let counting = reports.clone().filter(|(_, it)| it.counts);
-        if counting.clone().count() >= majority {
-            self.short_since = None;
-            return Some(counting.map(|(node, it)| (node, it.witness)).collect());
-        }
-        let all: Voters = reports.clone().map(|(node, it)| (node, it.witness)).collect();
-        if all.len() < majority {
+    /// `None` while the round should wait for more reports.
+    pub fn of(cx: &Context, roster: &Roster, round: CutName) -> Option<Self> {
+        let reports = roster.reports_to(round);
+        let (all, current) = (reports.clone().count(), reports.clone().filter(|(_, it)| it.counts).count());
+        let is_current = meet_every_majority(cx, current);
+        // A node that is only slow may spare the site from asking another.
+        let up = || roster.attendees.keys().filter(|&&node| roster.presence(node) == Presence::Up).count();
+        if all < cx.majority() || (!is_current && all < up()) {
             return None;
         }
-        let with_data = reports.filter(|(_, it)| it.has_data).count();
-        let waited = cx.now - *self.short_since.get_or_insert(cx.now);
-        let enough = all.len() == roster.attendees.len()
-            || (with_data >= majority && waited > GRACE)
-            || (with_data == 0 && waited > GRACE_WITHOUT_DATA);
-        enough.then_some(all)
+        let voting = reports.clone().filter(|(_, it)| it.counts || current < cx.majority());
+        Some(Self {
+            voters: voting.map(|(node, it)| (node, it.witness)).collect(),
+            is_current,
+            with_data: reports.filter(|(_, it)| it.has_data).count(),
+        })
     }
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use plait_model::{Cut, LaneId, NodeId, Offset, SiteId};
 
 use super::briefings::Underway;
-use super::catch_up::{self, Approach};
 use super::roster::Roster;
 use crate::node::context::Context;
 use crate::node::cuts::descends;
@@ -37,8 +36,6 @@ pub struct OtherSite {
     acknowledged: u64,
     underway: Underway,
     pub cut: Arc<Cut>,
-    /// The way to the first of its cuts that this cutter heard of.
-    catch_up: Option<Approach>,
     /// The newest that any of its digests had.
     pub topology: TopologyStamp,
     /// Its cuts that ours does not cover yet, with when each arrived.
@@ -128,22 +125,7 @@ impl Sites {
             });
         }
         other.uncovered.push_back((cx.now, digest.cut.clone()));
-        other.catch_up.get_or_insert_with(|| Approach::to(digest.cut.clone()));
         Arc::make_mut(&mut other.cut).join(&digest.cut);
-    }
-
-    /// Whether a wholly empty site that has got to `cut` need wait for no other.
-    pub fn is_caught_up(&mut self, cx: &Context, cut: &Cut) -> bool {
-        let awaited = cx.other_sites().filter(|site| {
-            let reachable = self.is_reachable(cx.now, site.id);
-            match self.others.get_mut(&site.id) {
-                Some(OtherSite { catch_up: Some(catch_up), reminder, .. }) => {
-                    catch_up.goes_on(cx, cut, reminder.is_some()) && reachable
-                }
-                _ => cx.now <= self.since + catch_up::GRACE,
-            }
-        });
-        awaited.count() == 0
     }
 
     /// Gives `cut` the names of forgotten cuts that it covers, since sessions know their views by name.
@@ -184,7 +166,7 @@ impl Sites {
         roster: &Roster,
         term: u64,
         quorate: bool,
-        cut: &Arc<Cut>,
+        (cut, is_published): (&Arc<Cut>, bool),
         complete: bool,
     ) {
         self.note_progress(cut);
@@ -206,6 +188,7 @@ impl Sites {
                 term,
                 quorate,
                 cut: cut.clone(),
+                is_published,
                 complete,
                 forgotten: other.has_forgotten.then(|| other.covered.clone()),
                 bar: (news.since == 0).then(|| cx.floor.pledge.bar.clone()),

@@ -7,6 +7,7 @@ use plait_model::status::*;
 use plait_model::topology::{Lost, Member, Site};
 use plait_model::{Cut, LaneId, LogId, Offset, Ranges, ShardId};
 
+use super::catch_up::CatchUp;
 use super::census::Census;
 use super::roster::Roster;
 use super::sites::{OtherSite, Sites};
@@ -57,6 +58,7 @@ pub fn describe(
     roster: &Roster,
     sites: &Sites,
     stragglers: &Stragglers,
+    catch_up: &CatchUp,
     cut: &Cut,
     publishing: bool,
 ) -> Status {
@@ -73,12 +75,19 @@ pub fn describe(
     let heard =
         |site: &Site| site.members().filter(|&(node, _)| roster.presence(node) != Presence::Up).count() < 2;
     let shortages = Census::of_active(cx, roster, Presence::Up).shortages(cx, cut);
-    let missing = missing(cx, roster, sites, written, &held_back, &needs);
+    let mut ends = written;
+    for (&lane, goal) in &catch_up.goal.lanes {
+        let end = ends.entry(lane).or_default();
+        *end = goal.upto.max(*end);
+    }
+    let missing = missing(cx, roster, sites, ends, &held_back, &needs);
     Status {
         site: cx.site().name.clone(),
         cutter: cx.topology.node_name(cx.me),
         topology_version: cx.topology.version,
         publishing,
+        waiting: catch_up.waiting,
+        unshown: Vec::new(),
         caught_up: publishing
             && held_back.is_empty()
             && links.iter().all(level)

@@ -33,13 +33,6 @@ impl Tickets {
         self.serving.values().any(|want| want.admit)
     }
 
-    /// This round serves nobody, and the next serves all. If only some nodes of an empty site came to count,
-    /// the failure of one could leave it without a majority.
-    pub fn put_off(&mut self) {
-        self.serving.append(&mut self.queued);
-        self.queued = std::mem::take(&mut self.serving);
-    }
-
     pub fn take_served(&mut self) -> BTreeMap<NodeId, Ticket> {
         let serving = std::mem::take(&mut self.serving).into_iter();
         let served: BTreeMap<_, _> = serving.map(|(node, want)| (node, want.ticket)).collect();

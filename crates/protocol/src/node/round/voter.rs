@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use plait_model::cut::Elsewhere;
 use plait_model::disk::{Job, JobId};
 use plait_model::ids::later;
 use plait_model::{Cut, CutName, LaneId, NodeId, Offset, Time};
@@ -40,6 +41,7 @@ struct Followed {
     /// The step of its directory that this node has.
     step: u64,
     quorate: bool,
+    waiting: bool,
     recalled_all: bool,
     heard: Now,
     card_sent: Option<Arc<Card>>,
@@ -66,6 +68,8 @@ pub struct Voter {
     sent: Ticket,
     followed: Option<Followed>,
     may_nudge: bool,
+    /// An operator is vouching for the site's disks.
+    pub is_vouched: bool,
     saving: VecDeque<(JobId, Route, CutName)>,
     /// The site's clock at a known moment.
     clock: Option<(Time, Now)>,
@@ -87,6 +91,7 @@ impl Voter {
             sent: first_ticket,
             followed: None,
             may_nudge: false,
+            is_vouched: false,
             saving: VecDeque::new(),
             clock: None,
             current_at: cx.now,
@@ -112,12 +117,17 @@ impl Voter {
             .is_some_and(|followed| followed.quorate && cx.now < followed.heard + cx.pace.suspicion)
     }
 
+    /// Whether the site gives no views because it cannot know what it has published.
+    pub fn site_is_waiting(&self, cx: &Context) -> bool {
+        self.is_quorate(cx) && self.followed.as_ref().is_some_and(|followed| followed.waiting)
+    }
+
     /// Whether waiting would bring back no more of the site's past than the published cut has.
     pub fn has_recalled_all(&self) -> bool {
         self.followed.as_ref().is_some_and(|followed| followed.recalled_all)
     }
 
-    /// Whether other nodes of the site may well have newer cuts.
+    /// Whether other nodes of the site may well have newer cuts, or get rounds that this one cannot.
     pub fn is_stale(&self, cx: &Context) -> bool {
         cx.now > self.current_at + cx.pace.suspicion * 3
     }
@@ -181,6 +191,7 @@ impl Voter {
                 term,
                 step: 0,
                 quorate: false,
+                waiting: false,
                 recalled_all: false,
                 heard: cx.now,
                 card_sent: None,
@@ -190,10 +201,13 @@ impl Voter {
         else {
             return;
         };
-        (followed.quorate, followed.heard) = (poll.quorate, cx.now);
+        (followed.quorate, followed.waiting, followed.heard) = (poll.quorate, poll.waiting, cx.now);
         (self.may_nudge, self.site_topology) = (!poll.busy, poll.topology);
         self.clock = poll.clock.map(|time| (time, cx.now)).or(self.clock);
-        let current = poll.quorate && poll.published.is_some_and(|name| cx.cuts.publish(name));
+        let current = poll.quorate
+            && !poll.waiting
+            && !poll.unheard.contains(&cx.me)
+            && poll.published.is_some_and(|name| cx.is_caught_up() && cx.cuts.publish(name));
         if current {
             self.current_at = cx.now;
         }
@@ -223,7 +237,8 @@ impl Voter {
         followed.step >= news.upto
     }
 
-    pub fn report(&mut self, cx: &mut Context, route: Route, round: CutName, progress: Progress) {
+    pub fn report(&mut self, cx: &mut Context, route: Route, poll: &Poll, progress: Progress) {
+        let round = poll.round;
         let Progress { offers, indexed, card, tails } = progress;
         let listed = cx.directory.listings().get(&cx.me).is_some_and(|listing| *listing.card == card);
         let card = match self.followed.as_mut().filter(|followed| followed.term == round.term) {
@@ -237,9 +252,12 @@ impl Voter {
             witness: self.witness,
             counts: self.counts(),
             has_data: self.has_data(),
+            is_vouched: self.is_vouched,
+            policy: poll.policy.is_some_and(|digest| digest != cx.policy_digest).then(|| cx.policy.clone()),
             want: self.want(),
             wants_outlook: cx.lookout.is_wanted(cx.now),
             known: (!cutter_has_it).then(|| cx.cuts.known.clone()),
+            elsewhere: (!cutter_has_it).then(|| cx.cuts.elsewhere.clone()),
             offers,
             indexed,
             index_wait: cx.pressure.own,
@@ -263,6 +281,7 @@ impl Voter {
         name: CutName,
         base: Option<CutName>,
         change: Arc<Cut>,
+        elsewhere: Option<Arc<Elsewhere>>,
     ) {
         let cut = match base.map(|base| cx.cuts.get(base)) {
             None => change,
@@ -273,6 +292,10 @@ impl Voter {
                 Arc::new(cut)
             }
         };
+        if let Some(elsewhere) = elsewhere {
+            Arc::make_mut(&mut cx.cuts.elsewhere).join(&elsewhere);
+            cx.submit(Job::SaveElsewhere(cx.cuts.elsewhere.clone()));
+        }
         cx.cuts.insert(name, cut);
         let id = cx.next_id();
         self.saving.push_back((id, route, name));
@@ -289,12 +312,14 @@ impl Voter {
     }
 
     pub fn publish(&mut self, cx: &mut Context, route: Route, name: CutName, ticket: Option<Ticket>) {
-        if cx.cuts.publish(name) {
-            self.served =
-                self.served.max(ticket.filter(|ticket| (self.first_ticket..=self.drawn).contains(ticket)));
+        let ticket = ticket.filter(|ticket| (self.first_ticket..=self.drawn).contains(ticket));
+        // An earlier round may have counted on what this node's last process had stored.
+        if (self.counts() || ticket.is_some()) && cx.cuts.publish(name) {
+            self.served = self.served.max(ticket);
             cx.wake_now();
         } else if cx.cuts.get(name).is_none() {
             route.direct().send(cx, ToCutter::LacksCut);
         }
+        assert_eq!(self.counts(), cx.is_caught_up(), "a node votes and answers from the same moment");
     }
 }

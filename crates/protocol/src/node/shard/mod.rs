@@ -163,8 +163,8 @@ impl Shards {
 
     fn observe_lags(&mut self, cx: &Context) {
         self.lags.retain(|shard, _| self.slots.contains_key(shard));
-        // No replica is ready before the node has a published cut.
-        for (&shard, slot) in self.slots.iter().filter(|_| cx.cuts.published.is_some()) {
+        // No replica is ready before the node has been sent a cut.
+        for (&shard, slot) in self.slots.iter().filter(|_| cx.cuts.has_any()) {
             let lacking = match slot {
                 Slot::Open(replica) => (!replica.ready).then(|| replica.lacking(&cx.cuts.known)),
                 Slot::Opening | Slot::Failed(_) => Some(u64::MAX),

@@ -235,7 +235,7 @@ impl Replica {
         for query in self.parked.extract_if(.., |query| now > query.arrived + PARKED_FOR) {
             cx.send(query.asker.0, Message::Answered { id: query.asker.1, answers: Err(Unanswered::Unable) });
         }
-        if cx.cuts.published.is_none() {
+        if !cx.cuts.has_any() {
             return;
         }
         let (known, prompt) = (cx.cuts.known.clone(), cx.now < self.goal.1 + READY_LAG);

@@ -34,7 +34,9 @@ impl Reading {
 
     /// Fixes the view, unless no published cut is recent enough yet.
     pub fn choose_view(&mut self, cx: &Context, voter: &Voter) -> bool {
-        if let Some(least) = self.early.as_ref().map(Sighting::least) {
+        if !cx.is_caught_up() {
+            return false;
+        } else if let Some(least) = self.early.as_ref().map(Sighting::least) {
             return self.choose_early_view(cx, voter, &least);
         }
         let since = self.earlier_cut().map(|since| cx.cuts.refer(since));

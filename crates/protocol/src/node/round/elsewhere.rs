@@ -1,0 +1,70 @@
+//! What other sites have published. The cutter hears of it, has its site store it, and tells it to a site that asks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::cut::Elsewhere;
+use plait_model::{Cut, SiteId};
+
+use super::sites::Sites;
+use crate::ms;
+use crate::node::context::Context;
+use crate::node::pace::Every;
+use crate::wire::lasting::{Lasting, Past};
+
+/// Each save is one more sync at every node.
+const SAVE_EVERY: Duration = ms(250);
+const ANNOUNCE_EVERY: Duration = ms(1000);
+
+pub struct Heard {
+    all: Elsewhere,
+    /// As of the cutter's last proposal.
+    pub proposed: Arc<Elsewhere>,
+    saving: Every,
+    announcing: Every,
+}
+
+impl Heard {
+    pub fn new(cx: &Context) -> Self {
+        let (proposed, saving, announcing) = Default::default();
+        Self { all: Elsewhere::clone(&cx.cuts.elsewhere), proposed, saving, announcing }
+    }
+
+    pub fn join(&mut self, other: &Elsewhere) {
+        self.all.join(other);
+    }
+
+    pub fn published(&mut self, site: SiteId, cut: &Cut) {
+        self.all.note(site, cut);
+    }
+
+    /// What the next proposal should add, if anything is due.
+    pub fn take_change(&mut self, cx: &Context) -> Option<Arc<Elsewhere>> {
+        (self.all != *self.proposed && self.saving.due(cx.now, SAVE_EVERY)).then(|| {
+            let earlier = std::mem::replace(&mut self.proposed, Arc::new(self.all.clone()));
+            Arc::new(self.all.change_from(&earlier))
+        })
+    }
+
+    /// The answer to `site`, from a cutter that has got to `cut`.
+    pub fn past_of(&self, cx: &Context, site: SiteId, cut: &Arc<Cut>) -> Past {
+        Past {
+            published: self.all.0.get(&site).cloned().unwrap_or_default(),
+            cut: cut.clone(),
+            topology_version: cx.topology.version,
+            revoked: cx.policy.revoked.clone(),
+            revoked_before: cx.policy.revoked_before.clone(),
+        }
+    }
+
+    /// A site that sends no digests may run another wire version, and then gets none either.
+    pub fn announce(&mut self, cx: &mut Context, sites: &Sites, published: &Arc<Cut>) {
+        if self.announcing.due(cx.now, ANNOUNCE_EVERY) {
+            for to in cx.ways_abroad() {
+                if !sites.is_reachable(cx.now, to.site) {
+                    cx.send_lasting(to, Lasting::Published(published.clone()));
+                }
+            }
+        }
+    }
+}
