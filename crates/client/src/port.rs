@@ -108,7 +108,7 @@ impl Port {
     pub(crate) fn call(self: &Arc<Self>, call: Call, timeout: Duration) -> Calling {
         let (waiter, awaited) = oneshot::channel();
         let id = self.act(|machine, now| machine.call(now, call, now.saturating_add(timeout), waiter));
-        Calling { port: self.clone(), id: Some(id), awaited }
+        Calling::new(self, Some(id), awaited)
     }
 
     /// Waits until all operations so far are acknowledged.
@@ -166,6 +166,13 @@ pub(crate) struct Calling {
     /// Until it has ended.
     id: Option<CallId>,
     awaited: Awaited,
+}
+
+impl Calling {
+    /// Without an `id`, the machine has answered already.
+    pub(crate) fn new(port: &Arc<Port>, id: Option<CallId>, awaited: Awaited) -> Self {
+        Self { port: port.clone(), id, awaited }
+    }
 }
 
 impl Future for Calling {

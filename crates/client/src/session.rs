@@ -245,6 +245,9 @@ impl Session {
             return Ok(());
         }
         let result = self.publish().await;
+        if result.is_ok() {
+            self.unlock_all().await;
+        }
         self.port().end(closed);
         result
     }

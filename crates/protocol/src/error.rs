@@ -62,6 +62,10 @@ pub enum Error {
     NotDirectory(Path),
     #[error("{0:?} exists already")]
     Exists(Path),
+    /// The session was silent for too long, or most of a lock's nodes have restarted. Its writes fail until it
+    /// gives the lock up.
+    #[error("a lock has expired, and another session may have it")]
+    LockLost,
     #[error("{0:?} leads through too many symbolic links")]
     LinkLoop(Path),
     #[error("{0:?} leads through a symbolic link that leaves the container")]

@@ -205,6 +205,7 @@ impl<'a> Forger<'a> {
             more: self.pick(8)? == 7,
             source: if self.pick(8)? == 7 { self.deps()?.whole } else { None },
             snapshot: self.pick(16)? == 15,
+            locks: Vec::new(),
         })
     }
 

@@ -19,6 +19,7 @@ mod hurry;
 mod io;
 mod lane;
 mod ledger;
+mod locks;
 mod lookout;
 mod pace;
 mod placement;

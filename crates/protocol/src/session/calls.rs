@@ -21,6 +21,7 @@ impl<W> Calling<W> {
     pub fn is_prompt(&self) -> bool {
         match &self.call {
             Call::Read { at, .. } | Call::ReadEarly { at, .. } => matches!(at, At::Latest | At::Pinned(_)),
+            Call::Lock(_) => true,
             _ => false,
         }
     }
@@ -39,7 +40,7 @@ impl<W> Session<W> {
         self.next_id
     }
 
-    fn start_call(&mut self, now: Now, call: Call, deadline: Now, waiter: Option<W>) {
+    pub(super) fn start_call(&mut self, now: Now, call: Call, deadline: Now, waiter: Option<W>) {
         self.begin_waiting(now);
         self.next_id += 1;
         let (id, basis, call) = (self.next_id, self.past.basis(), self.past.adapt(call));
@@ -53,13 +54,14 @@ impl<W> Session<W> {
     /// Forgets a call whose caller has gone, and gives back its waiter.
     pub fn cancel(&mut self, id: CallId) -> Option<W> {
         let calling = self.calls.remove(&id)?;
+        self.locks.withdraw(&calling.call);
         if self.link == Link::Up {
             self.requests.push_back(Request::Cancel(id));
         }
         calling.waiter
     }
 
-    pub(super) fn answered(&mut self, now: Now, id: CallId, result: Result<Response, Error>) {
+    pub(super) fn answered(&mut self, now: Now, id: CallId, mut result: Result<Response, Error>) {
         let Some(calling) = self.calls.remove(&id) else { return };
         if self.outbox.is_empty() {
             self.trouble = None;
@@ -70,6 +72,7 @@ impl<W> Session<W> {
                 self.past.collapse(view.cut.clone());
             }
         }
+        self.lock_answered(now, &calling.call, &mut result);
         match (calling.waiter, result) {
             (Some(waiter), result) => {
                 self.events.push_back(Event::Done(

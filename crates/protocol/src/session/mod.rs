@@ -6,6 +6,7 @@
 mod calls;
 mod early;
 mod leases;
+mod locks;
 mod outbox;
 mod past;
 mod patience;
@@ -23,6 +24,7 @@ use plait_model::{Container, OrderKey, Piece, SessionId, Time};
 use self::calls::Calling;
 pub use self::leases::Lease;
 use self::leases::Leases;
+use self::locks::Locks;
 use self::outbox::Outbox;
 pub use self::past::{Horizon, Past};
 use self::patience::{Patience, Verdict};
@@ -65,6 +67,7 @@ pub struct Session<W> {
     past: Past,
     outbox: Outbox,
     leases: Leases,
+    locks: Locks<W>,
     patience: Patience,
     /// The site's clock at a known moment.
     clock: (Time, Now),
@@ -105,6 +108,7 @@ impl<W> Session<W> {
             past,
             outbox: Outbox::default(),
             leases: Leases::default(),
+            locks: Locks::default(),
             patience: Patience::default(),
             clock: (0, Now::ZERO),
             losses: 0,
@@ -129,7 +133,11 @@ impl<W> Session<W> {
 
     /// Whether it waits for anything, and so needs a connection and ticks.
     pub fn is_busy(&self) -> bool {
-        self.opening.is_some() || !self.outbox.is_empty() || !self.calls.is_empty() || !self.leases.is_empty()
+        self.opening.is_some()
+            || !self.outbox.is_empty()
+            || !self.calls.is_empty()
+            || !self.leases.is_empty()
+            || !self.locks.is_empty()
     }
 
     /// Whether it has seen anything that its log does not name yet.
@@ -198,6 +206,7 @@ impl<W> Session<W> {
     pub fn end(&mut self, error: Error) {
         let waiters = (self.opening.take().map(|(waiter, _)| waiter).into_iter())
             .chain(self.waiting.drain(..).map(|waiting| waiting.waiter))
+            .chain(self.locks.end())
             .chain(std::mem::take(&mut self.calls).into_values().filter_map(|calling| calling.waiter));
         self.events.extend(waiters.map(|waiter| Event::Done(waiter, Err(error.clone()))));
         // A forked process may still carry on from this past.
@@ -243,6 +252,7 @@ impl<W> Session<W> {
             Reply::Leave => self.leave("no node of the site would serve the session"),
             Reply::Rejected(error) => self.end(error),
         }
+        self.release_locks(now);
     }
 
     fn welcomed(&mut self, now: Now, welcome: Welcome) {
@@ -263,6 +273,7 @@ impl<W> Session<W> {
 
     pub fn tick(&mut self, now: Now) {
         self.expire(now);
+        self.tend_locks(now);
         self.tend_leases(now);
         if self.link == Link::Down || !self.is_busy() {
             return;

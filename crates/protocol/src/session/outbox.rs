@@ -25,6 +25,8 @@ pub struct Outbox {
     /// The present log has been tied to the session's earlier ones.
     chained: bool,
     bytes: usize,
+    /// An operation that changes a file has been acknowledged.
+    pub has_edited: bool,
 }
 
 fn cost(op: &Op) -> usize {
@@ -83,6 +85,7 @@ impl Outbox {
         if count == 0 || self.queue[count - 1].op.more {
             return false;
         }
+        self.has_edited = self.has_edited || self.queue.range(..count).any(|it| !it.op.edits.is_empty());
         self.bytes -= self.queue.drain(..count).map(|queued| cost(&queued.op)).sum::<usize>();
         self.sent -= count;
         true
@@ -117,6 +120,11 @@ impl Outbox {
             }
         }
         Some(dropped)
+    }
+
+    /// Gives up on all operations, and returns what they depend on.
+    pub fn clear(&mut self) -> Deps {
+        std::mem::replace(self, Self { has_edited: self.has_edited, ..Self::default() }).deps()
     }
 
     /// What the unacknowledged operations depend on.

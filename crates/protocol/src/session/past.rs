@@ -120,6 +120,11 @@ impl Past {
         response.decided_by.iter().for_each(|&position| self.see(position));
     }
 
+    /// The session may have been shown anything that its present cut has.
+    pub(super) fn expect_news(&mut self) {
+        self.horizon.news = self.horizon.views;
+    }
+
     fn see(&mut self, position: Position) {
         let log = (position.lane, position.log);
         let known = self.last.is_some_and(|last| last.same_log(&position) && position.end <= last.end)

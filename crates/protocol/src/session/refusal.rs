@@ -51,6 +51,7 @@ impl<W> Session<W> {
                 self.fail_waiting(|_| true, &Error::Expired(reason.clone()));
                 return self.end(Error::Ended(reason));
             }
+            Error::LockLost if self.outlasts_refusals => (error.to_string(), |_| Error::LockLost),
             Error::Denied(_) => return self.end(error),
             _ => {
                 return self
@@ -62,7 +63,7 @@ impl<W> Session<W> {
             return self.end(Error::EndedNoSpace(format!("{in_doubt}, so the session has ended")));
         }
         self.fail_waiting(|_| true, &same_kind(in_doubt));
-        self.past.restore(std::mem::take(&mut self.outbox).deps());
+        self.past.restore(self.outbox.clear());
         self.leave(&reason);
     }
 }

@@ -13,6 +13,7 @@ impl<W> Calling<W> {
             }
             Call::Read { .. } => "a read",
             Call::Flush { .. } => "another site to confirm the writes",
+            Call::Lock(_) => "a majority's word on a lock",
             Call::Gather => "the site to publish all that it has acknowledged",
             _ => "an answer from the site",
         }

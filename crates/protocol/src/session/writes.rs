@@ -51,6 +51,10 @@ impl<W> Session<W> {
         if let Some(error) = self.ended.as_ref().or(self.refusing.as_ref().filter(|_| has_data)) {
             return self.events.push_back(Event::Done(waiter, Err(error.clone())));
         }
+        let locks = match self.locks.guarding(drafts.peek()) {
+            Ok(locks) => locks,
+            Err(error) => return self.events.push_back(Event::Done(waiter, Err(error))),
+        };
         self.begin_waiting(now);
         let idle = self.outbox.is_empty();
         if idle {
@@ -71,6 +75,7 @@ impl<W> Session<W> {
                 vouchers,
                 source: lease.as_ref().and_then(Lease::cut),
                 snapshot,
+                locks: locks.clone(),
             });
             self.leases.hold_for(self.next_id, lease);
         }

@@ -12,6 +12,7 @@ use plait_model::status::Status;
 use plait_model::{Change, Container, Cut, CutName, Deps, Path, Piece, Position, Time, Topology, View};
 use serde::{Deserialize, Serialize};
 
+use super::locks::{Grant, LockCall, Ruling};
 use crate::Error;
 use crate::early::{Early, EarlyCut};
 
@@ -70,6 +71,8 @@ pub struct Op {
     pub snapshot: bool,
     /// For the blocks that the edits name, in order, if the node gave any.
     pub vouchers: Vec<Voucher>,
+    /// It is refused unless the session still has these.
+    pub locks: Vec<Grant>,
 }
 
 impl Op {
@@ -166,6 +169,7 @@ pub enum Call {
     /// Answered at a published cut with all that the site has acknowledged in the container. The session
     /// then depends on the whole of it.
     Gather,
+    Lock(LockCall),
     Status,
     Topology,
     /// Replaces the topology with its next version.
@@ -284,5 +288,6 @@ pub enum Value {
     Topology(Topology),
     Policy(Box<Policy>),
     Usage(Option<(Quota, Usage)>),
+    Lock(Ruling),
     Written(bool),
 }

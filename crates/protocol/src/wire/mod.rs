@@ -5,6 +5,7 @@ pub mod access;
 pub mod client;
 pub mod floor;
 pub mod lasting;
+pub mod locks;
 pub mod peer;
 pub mod round;
 pub mod roundup;

@@ -5,6 +5,7 @@ use plait_model::access::Right;
 use plait_model::query::Detail;
 
 use crate::wire::client::{Call, Op, Read};
+use crate::wire::locks::{LockCall, Span, Telling};
 
 /// Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,10 +30,17 @@ impl From<Option<Right>> for Need {
 pub fn of_call(call: &Call) -> Need {
     match call {
         Call::Read { read, .. } | Call::ReadEarly { read, .. } => of_read(read),
-        Call::Usage => Need::Read,
+        Call::Lock(LockCall::Tell(_, telling)) => of_telling(telling),
+        Call::Usage | Call::Lock(LockCall::Check(_) | LockCall::Test(..) | LockCall::Pause(_)) => Need::Read,
         Call::Flush { .. } | Call::Gather | Call::Status | Call::Topology => Need::Nothing,
         Call::Reconfigure(_) | Call::Policy | Call::Amend(_) => Need::Admin,
     }
+}
+
+/// A reader may take shared locks.
+fn of_telling(Telling { held, want, wrote, .. }: &Telling) -> Need {
+    let is_exclusive = held.iter().chain(want).any(|span: &Span| span.exclusive);
+    if is_exclusive || wrote.is_some() { Need::Write } else { Need::Read }
 }
 
 fn of_read(read: &Read) -> Need {

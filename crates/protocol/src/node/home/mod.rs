@@ -42,6 +42,7 @@ use super::context::Context;
 use super::floor::Leases;
 use super::io::{ConnId, Principal};
 use super::lane::keeper::Keepers;
+use super::locks::{Locks, Turn};
 use super::refusal::Refusal;
 use super::round::voter::Voter;
 use crate::Error;
@@ -65,6 +66,7 @@ pub struct Home {
     reads: Reads,
     errands: Errands,
     gatherings: Gatherings,
+    locks: Locks,
     bereaved: Bereaved,
     referrals: Referrals,
 }
@@ -81,6 +83,7 @@ impl Home {
             reads,
             errands,
             gatherings: Gatherings::default(),
+            locks: Locks::new(cx),
             bereaved,
             referrals: Referrals::default(),
         }
@@ -95,6 +98,7 @@ impl Home {
             || self.reads.is_congested(conn)
             || self.errands.is_congested(conn)
             || self.gatherings.is_congested(conn)
+            || self.locks.is_congested(conn)
     }
 
     pub fn container(&self, conn: ConnId) -> Option<&Container> {
@@ -118,12 +122,14 @@ impl Home {
         self.clients.remove(&conn);
         self.openings.forget(conn);
         self.writes.forget(conn);
+        self.locks.forget(conn);
         self.leases.orphan(conn);
         self.cancel(caller::all_on(conn));
     }
 
     fn cancel(&mut self, callers: std::ops::RangeInclusive<Caller>) {
         self.reads.cancel(callers.clone());
+        self.locks.cancel(callers.clone());
         self.gatherings.cancel(callers.clone());
         self.errands.cancel(callers);
     }
@@ -137,14 +143,11 @@ impl Home {
                 client.ticket = opening.then(|| voter.draw_ticket(cx));
                 self.openings.begin(cx, voter, conn, machine, client.ticket);
             }
-            (Request::Write(op), Some((session, container))) => {
-                self.writes.open_log(conn, *session, container, &client.principal);
-                self.writes.write(cx, conn, op);
-            }
+            (Request::Write(op), Some(_)) => self.submit(cx, conn, Turn::Write(op)),
             (Request::Lease(claim, age), Some(_)) => {
                 self.leases.renew(cx, conn, client.principal.name.clone(), claim, age)
             }
-            (Request::Resume, Some(_)) => self.writes.resume(conn),
+            (Request::Resume, Some(_)) => self.submit(cx, conn, Turn::Resume),
             (Request::Call { id, basis, call }, Some(_)) => self.call(cx, voter, (conn, id), basis, call),
             (Request::Cancel(id), Some(_)) => self.cancel((conn, id)..=(conn, id)),
             _ => cx
@@ -154,9 +157,22 @@ impl Home {
 
     /// Refuses the operation when its turn comes.
     pub fn refuse(&mut self, cx: &mut Context, conn: ConnId, op: Op, refusal: Refusal) {
-        if let Some(Client { principal, session: Some((session, container)), .. }) = self.clients.get(&conn) {
-            self.writes.open_log(conn, *session, container, principal);
-            self.writes.refuse(cx, conn, op, refusal);
+        self.submit(cx, conn, Turn::Refuse(op, refusal));
+    }
+
+    fn submit(&mut self, cx: &mut Context, conn: ConnId, turn: Turn) {
+        let Some(Client { principal, session: Some(holder), .. }) = self.clients.get(&conn) else { return };
+        self.writes.open_log(conn, holder.0, &holder.1, principal);
+        if let Some(turn) = self.locks.pass(cx, conn, holder, turn) {
+            self.take_turn(cx, conn, turn);
+        }
+    }
+
+    fn take_turn(&mut self, cx: &mut Context, conn: ConnId, turn: Turn) {
+        match turn {
+            Turn::Write(op) => self.writes.write(cx, conn, op),
+            Turn::Refuse(op, refusal) => self.writes.refuse(cx, conn, op, refusal),
+            Turn::Resume => self.writes.resume(conn),
         }
     }
 
@@ -164,7 +180,7 @@ impl Home {
         if let Err(error) = self.reads.abridger.restore(cx, &mut call) {
             return cx.finish(caller, Err(error));
         }
-        let Some(Client { principal, session: Some((_, container)), ticket }) =
+        let Some(Client { principal, session: Some((session, container)), ticket }) =
             self.clients.get_mut(&caller.0)
         else {
             return;
@@ -182,6 +198,9 @@ impl Home {
             }
             Call::Flush { position, losses } => self.errands.flush(cx, caller, position, losses),
             Call::Gather => self.gatherings.begin(cx, caller, basis, container.clone()),
+            Call::Lock(call) => {
+                self.locks.call(cx, voter, &(*session, container.clone()), caller, basis, call)
+            }
             Call::Status => self.errands.status(cx, voter, caller),
             Call::Topology => self.errands.topology(cx, caller),
             // The guard answers these.
@@ -201,7 +220,11 @@ impl Home {
                 self.reads.fetched(cx, from, id, blocks)
             }
             Message::Flushed(id) if from.site != cx.me.site => self.errands.flushed(cx, id),
-            Message::Roundup(answer) => self.gatherings.receive(cx, from, &answer),
+            Message::Roundup(answer) => {
+                self.gatherings.receive(cx, from, &answer);
+                self.locks.rounded_up(cx, from, &answer);
+            }
+            Message::Locks(message) => self.locks.receive(cx, from, message),
             Message::Status(status) => self.errands.got_status(cx, &status),
             Message::Time { id, time } => self.openings.heard_time(cx, voter, from, id, time),
             _ => {}
@@ -210,6 +233,9 @@ impl Home {
 
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter, keepers: &mut Keepers) {
         self.openings.advance(cx, voter);
+        for (conn, turn) in self.locks.advance(cx, voter) {
+            self.take_turn(cx, conn, turn);
+        }
         self.writes.advance(cx, keepers, voter.clock(cx));
         if let Some((id, container, at, read)) = cx.own_reads.asked.take() {
             let reading =
@@ -231,6 +257,7 @@ impl Home {
         }
         self.openings.tick(cx, voter);
         self.writes.tick(cx);
+        self.locks.tick(cx);
         self.reads.tick(cx, voter);
         self.errands.tick(cx, voter);
         let joined = self.newcomers.arrived(cx);

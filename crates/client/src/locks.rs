@@ -1,0 +1,154 @@
+//! Locks and exclusive creation, which hold across all sessions of a site.
+//!
+//! While a session holds a lock on a file, each of its writes first asks whether it still does, and fails with
+//! [`Error::LockLost`] if not. Callers within one session do not exclude each other from such a lock.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use plait_model::{Attrs, CutName, Path};
+use plait_protocol::Error;
+use plait_protocol::wire::client::{At, Call, Read, Response, Value};
+use plait_protocol::wire::locks::{Grant, LockCall, LockKey, LockKind, Ruling, Span, Version};
+use tokio::sync::oneshot;
+
+use crate::port::{self, Calling, Machine, unexpected};
+use crate::{Result, Session};
+
+fn ruling(response: Response) -> Result<Ruling> {
+    if let Value::Lock(ruling) = response.value { Ok(ruling) } else { Err(unexpected()) }
+}
+
+/// The sole right to create a path, which was free when this was granted. Writes to it fail if that right is lost.
+/// Dropping this gives it up, once the writes so far are acknowledged.
+pub struct Claim {
+    session: Session,
+    grant: Grant,
+}
+
+impl Claim {
+    /// Succeeds only if nobody else has had the right in the meantime.
+    pub async fn release(self) -> Result<()> {
+        self.session.unlock(self.grant.key, Vec::new()).await
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        if self.session.port().inspect(|machine| machine.holds(self.grant)) {
+            drop(self.session.unlock(self.grant.key, Vec::new()));
+        }
+    }
+}
+
+impl Session {
+    fn attempt(&self, key: LockKey, want: Span) -> (Calling, Version) {
+        let (waiter, awaited) = oneshot::channel();
+        let deadline = self.port().now().saturating_add(self.0.timeout);
+        let (id, version) =
+            self.port().act(|machine, now| machine.lock(now, key, want, deadline, waiter)).unzip();
+        (Calling::new(self.port(), id, awaited), version.unwrap_or(0))
+    }
+
+    /// Waits for a random while before another attempt at a lock, and longer after more of them.
+    pub async fn back_off(&self, attempts: u32) -> Result<()> {
+        self.call(Call::Lock(LockCall::Pause(attempts))).await.map(drop)
+    }
+
+    /// Repeats `attempt` until it has an outcome.
+    async fn persist<T, F: Future<Output = Result<Option<T>>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+        let (deadline, mut attempts) = (self.port().now().saturating_add(self.0.timeout), 0);
+        while self.port().now() < deadline {
+            if let Some(outcome) = attempt().await? {
+                return Ok(outcome);
+            }
+            self.back_off(attempts).await?;
+            attempts += 1;
+        }
+        Err(Error::Unavailable("time ran out while another session contended for the lock".into()))
+    }
+
+    async fn conflict(&self, ask: impl Fn() -> Calling) -> Result<Option<Span>> {
+        self.persist(|| async {
+            Ok(match ruling(ask().await?)? {
+                Ruling::Yes { .. } => Some(None),
+                Ruling::Busy(span) => Some(Some(span)),
+                Ruling::Again | Ruling::Lost => None,
+            })
+        })
+        .await
+    }
+
+    /// Adds `span` to what the session holds of a lock, or returns another session's that is in the way. Later
+    /// views have all that earlier holders wrote.
+    pub async fn try_lock(&self, key: LockKey, span: Span) -> Result<Option<Span>> {
+        self.conflict(|| self.attempt(key, span).0).await
+    }
+
+    /// What [`Self::try_lock`] would return. It takes nothing.
+    pub async fn test_lock(&self, key: LockKey, span: Span) -> Result<Option<Span>> {
+        self.conflict(|| self.call(Call::Lock(LockCall::Test(key, span)))).await
+    }
+
+    /// Gives up all of a lock but `keep`, which it must hold, once the writes so far are acknowledged. That happens
+    /// even if the result is dropped.
+    pub fn unlock(&self, key: LockKey, keep: Vec<Span>) -> impl Future<Output = Result<()>> + use<> {
+        let (session, (waiter, awaited)) = (self.clone(), oneshot::channel());
+        let deadline = self.port().now().saturating_add(self.0.timeout);
+        self.port().act(|machine, now| machine.unlock(now, key, keep, deadline, waiter));
+        async move { port::outcome(awaited.await).map(|_| drop(session)) }
+    }
+
+    /// Gives up all locks and claims, so that nobody has to wait for their leases.
+    pub async fn unlock_all(&self) {
+        let keys = self.port().inspect(Machine::lock_keys);
+        futures::future::join_all(keys.into_iter().map(|key| self.unlock(key, Vec::new()))).await;
+    }
+
+    /// Succeeds only if the next holders of the session's locks will see all that it has had acknowledged.
+    pub async fn confirm_locks(&self) -> Result<()> {
+        let grants = self.port().inspect(Machine::grants)?;
+        let check = |grant: Grant| async move {
+            let checked = self.conflict(|| self.call(Call::Lock(LockCall::Check(grant)))).await;
+            // Another caller may just have unlocked it.
+            if self.port().inspect(|machine| machine.holds(grant)) { checked.map(drop) } else { Ok(()) }
+        };
+        try_join_all(grants.into_iter().map(check)).await.map(drop)
+    }
+
+    /// Fails with [`Error::Exists`] if there is something at `path`. Waits while another caller has a claim to it.
+    pub async fn claim(&self, path: impl AsRef<[u8]>) -> Result<Claim> {
+        self.check_writable()?;
+        let path = &Path::file(path)?;
+        let key = LockKey::new(LockKind::Name, path);
+        let look = || async {
+            let read = Read::Stat(vec![path.clone()]);
+            match self.call(Call::Read { at: At::Latest, read }).await? {
+                Response { value: Value::Stats(stats), mark, .. } if matches!(stats[..], [None]) => Ok(mark),
+                Response { value: Value::Stats(_), .. } => Err(Error::Exists(path.clone())),
+                _ => Err(unexpected()),
+            }
+        };
+        self.persist(|| async {
+            let (granting, version) = self.attempt(key, Span::whole(true));
+            let claim = Claim { session: self.clone(), grant: Grant { key, version } };
+            // The look does not wait for the grant, since its cut is nearly always late enough.
+            let (looked_at, granted) = futures::join!(look(), granting);
+            let looked_at = looked_at?;
+            let Ruling::Yes { enough } = ruling(granted?)? else { return Ok(None) };
+            let covers =
+                |cut: &CutName| looked_at.is_some_and(|at| at.term == cut.term && at.round >= cut.round);
+            if !enough.iter().all(covers) {
+                look().await?;
+            }
+            Ok(Some(claim))
+        })
+        .await
+    }
+
+    /// Like [`Self::put_with`], but of all sessions of the site that create a path at once, only one succeeds.
+    pub async fn create(&self, path: impl AsRef<[u8]>, data: impl Into<Bytes>, attrs: Attrs) -> Result<()> {
+        let claim = self.claim(&path).await?;
+        self.put_with(path, data, attrs).await?;
+        claim.release().await
+    }
+}

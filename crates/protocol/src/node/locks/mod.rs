@@ -1,0 +1,277 @@
+//! Locks that hold across a site.
+//!
+//! Each has a panel of up to five nodes, and whoever has a majority of their votes holds it. Every write of a holder
+//! is put to the panel before it enters a lane. A lease only decides when others may ask the panel to end a hold.
+
+mod fence;
+mod panels;
+mod poll;
+mod polls;
+mod table;
+mod voter;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::cut::keep_highest;
+use plait_model::ids::DAY;
+use plait_model::{Container, CutName, NodeId, SessionId, path};
+
+use self::fence::Fence;
+pub use self::fence::Turn;
+use self::panels::Panels;
+use self::polls::{Asker, Decision, Polls};
+use self::voter::LockVoter;
+use super::caller::{self, Caller};
+use super::context::Context;
+use super::io::ConnId;
+use super::round::voter::Voter;
+use crate::wire::TopologyStamp;
+use crate::wire::client::{Basis, Response, Value};
+use crate::wire::locks::*;
+use crate::wire::round::Ticket;
+use crate::wire::roundup::Roundup;
+use crate::{Error, Now};
+
+/// Whose request it is.
+pub type Holder = (SessionId, Container);
+
+enum Stage {
+    /// With the basis of a session that wants something.
+    Polling(Option<(Basis, Option<Ticket>)>),
+    /// The lock is granted, and the answer waits for a cut with what earlier holders wrote.
+    Granted {
+        basis: Basis,
+        ticket: Option<Ticket>,
+        legacy: Legacy,
+        floors: Vec<CutName>,
+    },
+    Pausing(Now),
+}
+
+pub struct Locks {
+    /// Worked out when they are first needed, and again for each topology.
+    panels: Option<(TopologyStamp, Arc<Panels>)>,
+    voter: LockVoter,
+    polls: Polls,
+    calls: BTreeMap<Caller, Stage>,
+    fences: BTreeMap<ConnId, (Holder, Fence)>,
+}
+
+fn lock_of((session, container): &Holder, key: LockKey) -> (LockId, SessionId) {
+    ((key.kind, path::hash(container.as_str(), &key.path.to_le_bytes())), *session)
+}
+
+fn rule(cx: &mut Context, caller: Caller, ruling: Ruling) {
+    cx.finish(caller, Ok(Value::Lock(ruling).into()));
+}
+
+impl Locks {
+    pub fn new(cx: &Context) -> Self {
+        let (panels, polls, calls, fences) = Default::default();
+        Self { panels, voter: LockVoter::new(cx), polls, calls, fences }
+    }
+
+    fn panels(&mut self, cx: &mut Context) -> Arc<Panels> {
+        if let Some((_, panels)) = self.panels.as_ref().filter(|(stamp, _)| *stamp == cx.topology_stamp) {
+            return panels.clone();
+        }
+        let panels = Arc::new(Panels::new(cx));
+        if let Some((_, old)) = self.panels.replace((cx.topology_stamp, panels.clone()))
+            && old.checksum != panels.checksum
+        {
+            self.voter.leave(cx, old);
+            self.polls.restart_all(cx, &panels);
+        }
+        panels
+    }
+
+    pub fn is_congested(&self, conn: ConnId) -> bool {
+        self.fences.get(&conn).is_some_and(|(_, fence)| fence.is_congested())
+            || self.calls.range(caller::all_on(conn)).nth(4 * MOST_LOCKS).is_some()
+    }
+
+    pub fn call(
+        &mut self,
+        cx: &mut Context,
+        voter: &mut Voter,
+        holder: &Holder,
+        caller: Caller,
+        basis: Basis,
+        call: LockCall,
+    ) {
+        let mut wanting = None;
+        let (key, question) = match call {
+            LockCall::Pause(attempts) => {
+                let longest = Duration::from_micros(500 << attempts.min(8));
+                let until = cx.now + longest.mul_f64((cx.random() % 1024) as f64 / 1024.0);
+                self.calls.insert(caller, Stage::Pausing(until));
+                return cx.wake_at(until);
+            }
+            LockCall::Tell(_, telling) if telling.held.len() > MOST_SPANS => {
+                let reason = format!("a lock may have {MOST_SPANS} ranges");
+                return cx.finish(caller, Err(Error::Invalid(reason)));
+            }
+            LockCall::Tell(key, telling) => {
+                wanting = telling.want.map(|_| (basis.fresh.then(|| voter.draw_ticket(cx)), basis));
+                (key, Question::Tell { telling, expired: Vec::new() })
+            }
+            LockCall::Check(grant) => (grant.key, Question::Check { granted: grant.version, time: 0 }),
+            LockCall::Test(key, span) => (key, Question::Test(span)),
+        };
+        let panels = self.panels(cx);
+        self.calls.insert(caller, Stage::Polling(wanting.map(|(ticket, basis)| (basis, ticket))));
+        self.polls.begin(cx, &panels, Asker::Call(caller), lock_of(holder, key), question);
+    }
+
+    pub fn cancel(&mut self, callers: RangeInclusive<Caller>) {
+        if self.calls.extract_if(callers.clone(), |_, _| true).count() > 0 {
+            self.polls.cancel(|asker| matches!(asker, Asker::Call(caller) if callers.contains(&caller)));
+        }
+    }
+
+    pub fn forget(&mut self, conn: ConnId) {
+        if self.fences.remove(&conn).is_some() {
+            self.polls.cancel(|asker| matches!(asker, Asker::Writes(other, _) if other == conn));
+        }
+    }
+
+    /// Gives the turn back, unless it has to wait. Then [`Self::advance`] does.
+    pub fn pass(
+        &mut self,
+        cx: &mut Context,
+        conn: ConnId,
+        (session, container): &Holder,
+        turn: Turn,
+    ) -> Option<Turn> {
+        if !self.fences.contains_key(&conn) && !matches!(&turn, Turn::Write(op) if !op.locks.is_empty()) {
+            return Some(turn);
+        }
+        self.fences
+            .entry(conn)
+            .or_insert_with(|| ((*session, container.clone()), Fence::default()))
+            .1
+            .push(turn);
+        cx.wake_now();
+        None
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: LockMessage) {
+        let panels = self.panels(cx);
+        match message {
+            _ if from.site != cx.me.site => {}
+            LockMessage::Asks(asks) => self.voter.asked(cx, &panels, from, asks),
+            LockMessage::Votes { helped, floor, votes } => {
+                self.polls.voted(cx, &panels, (from, helped, floor), votes)
+            }
+            LockMessage::Recover { id, panels: theirs } if theirs == panels.checksum => {
+                self.voter.help(cx, &panels, from, id)
+            }
+            LockMessage::Recover { .. } => {}
+            LockMessage::Recovered { id, informed, holds } => {
+                self.voter.helped(cx, (from, id), informed, holds)
+            }
+        }
+    }
+
+    pub fn rounded_up(&mut self, cx: &mut Context, from: NodeId, answer: &Roundup) {
+        self.voter.roundup.iter_mut().for_each(|roundup| roundup.receive(cx, from, answer));
+    }
+
+    /// Gives the turns that have waited and may now go to their logs.
+    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) -> Vec<(ConnId, Turn)> {
+        if self.panels.is_none() && self.calls.is_empty() && self.fences.is_empty() {
+            return Vec::new();
+        }
+        let (panels, mut turns) = (self.panels(cx), Vec::new());
+        self.voter.advance(cx, &panels, voter);
+        for (asker, decision) in std::mem::take(&mut self.polls.decided) {
+            match asker {
+                Asker::Call(caller) => self.decided(cx, caller, decision),
+                Asker::Writes(conn, grant) => {
+                    self.fences.entry(conn).and_modify(|(_, fence)| fence.answered(grant, decision));
+                }
+            }
+        }
+        self.calls.retain(|&caller, stage| !finish(cx, voter, caller, stage));
+        self.fences.retain(|&conn, (holder, fence)| {
+            turns.extend(fence.take_turns().into_iter().map(|turn| (conn, turn)));
+            let (grants, time) = fence.next_questions();
+            // The next holder's writes sort after this, and a wild time will be refused anyway.
+            let time = time.min(voter.clock(cx).max(cx.cuts.known.time).saturating_add(DAY));
+            for grant in grants {
+                let question = Question::Check { granted: grant.version, time };
+                self.polls.begin(
+                    cx,
+                    &panels,
+                    Asker::Writes(conn, grant),
+                    lock_of(holder, grant.key),
+                    question,
+                );
+            }
+            turns.extend(fence.take_turns().into_iter().map(|turn| (conn, turn)));
+            !fence.is_empty()
+        });
+        self.polls.send(cx);
+        turns
+    }
+
+    fn decided(&mut self, cx: &mut Context, caller: Caller, decision: Decision) {
+        let Some(Stage::Polling(wanting)) = self.calls.remove(&caller) else { return };
+        match (decision, wanting) {
+            (Decision::Yes(mut legacy, floors), Some((basis, ticket))) => {
+                keep_highest(&mut legacy.wrote);
+                self.calls.insert(caller, Stage::Granted { basis, ticket, legacy, floors });
+            }
+            (Decision::Yes(..), None) => rule(cx, caller, Ruling::Yes { enough: Vec::new() }),
+            (Decision::No(ruling), _) => rule(cx, caller, ruling),
+            (Decision::Failed(error), _) => cx.finish(caller, Err(error)),
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.voter.tick(cx);
+        if self.panels.is_some() {
+            let panels = self.panels(cx);
+            self.polls.tick(cx, &panels);
+        }
+    }
+}
+
+/// Answers the call if it waits for nothing more, and says whether it has.
+fn finish(cx: &mut Context, voter: &Voter, caller: Caller, stage: &mut Stage) -> bool {
+    let result = match stage {
+        Stage::Polling(_) => return false,
+        Stage::Pausing(until) if cx.now < *until => {
+            cx.wake_at(*until);
+            return false;
+        }
+        Stage::Pausing(_) => Ok(Value::Nothing.into()),
+        Stage::Granted { basis, ticket, legacy, floors } => {
+            let suits = |(_, cut): &&(CutName, Arc<plait_model::Cut>)| {
+                ticket.is_none_or(|ticket| voter.is_served(ticket))
+                    && floors.iter().all(|&floor| cut.covers_name(floor))
+                    && legacy.wrote.iter().all(|&position| cut.contains(position))
+            };
+            let response = cx.cuts.published.as_ref().filter(suits).and_then(|&(name, _)| {
+                let enough = if legacy.wrote.is_empty() { floors.clone() } else { vec![name] };
+                cx.cuts.respond(basis, Value::Lock(Ruling::Yes { enough }))
+            });
+            match response {
+                Some(response) => {
+                    let (time, decided_by) =
+                        (response.time.max(legacy.time), std::mem::take(&mut legacy.wrote));
+                    Ok(Response { time, decided_by, ..response })
+                }
+                None if voter.is_stale(cx) => Err(Error::Unavailable(
+                    "the site publishes no cuts without a majority of its nodes".into(),
+                )),
+                None => return false,
+            }
+        }
+    };
+    cx.finish(caller, result);
+    true
+}

@@ -1,0 +1,227 @@
+//! The holds that one voter has agreed to. They are only in memory.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use plait_model::{Cut, SessionId};
+
+use crate::wire::locks::*;
+use crate::{Now, ms};
+
+/// An ended hold stays this long, for its session's repeated and late messages.
+const LINGER: Duration = ms(5000);
+/// A hold that nobody renews or contests expires after this.
+const ABANDONED: Duration = ms(600_000);
+/// Past this many holds the voter agrees to no new ones.
+const MOST_HOLDS: usize = 4 << 20;
+/// Expired holds stay, to refuse their sessions however late they come back, until there are this many.
+const MOST_EXPIRED: usize = 1 << 16;
+const MOST_CONFLICTS: usize = 16;
+
+struct Entry {
+    hold: Hold,
+    heard: Now,
+    /// No want of the session up to this version counts.
+    void_upto: Version,
+    /// It has expired, and stands in the way until the roundup with this number has found what it wrote.
+    settled_by: u64,
+}
+
+#[derive(Default)]
+pub struct Table {
+    entries: BTreeMap<(LockId, SessionId), Entry>,
+    /// The time for which the node has run. A pause of its own expires nobody.
+    pub clock: Now,
+    /// The number of the next roundup to begin, of the last that has ended, and of the last that is needed.
+    pub next_roundup: u64,
+    pub last_roundup: u64,
+    pub needed_roundup: u64,
+}
+
+impl Table {
+    fn entry(&mut self, lock: LockId, session: SessionId) -> &mut Entry {
+        let new = Entry { hold: Hold::default(), heard: self.clock, void_upto: 0, settled_by: 0 };
+        self.entries.entry((lock, session)).or_insert(new)
+    }
+
+    fn others(&self, lock: LockId, session: SessionId) -> impl Iterator<Item = (SessionId, &Entry)> {
+        let all = self.entries.range((lock, 0)..=(lock, SessionId::MAX));
+        all.map(|(&(_, other), entry)| (other, entry)).filter(move |(other, _)| *other != session)
+    }
+
+    fn knows(&self, lock: LockId, session: SessionId, granted: Version) -> bool {
+        let grants = self.entries.get(&(lock, session)).and_then(|entry| entry.hold.grants);
+        grants.is_some_and(|(first, last)| (first..=last).contains(&granted))
+    }
+
+    pub fn vote(&mut self, lock: LockId, session: SessionId, question: Question) -> Verdict {
+        match question {
+            Question::Tell { telling, expired } => {
+                expired.into_iter().for_each(|(other, version)| self.expire(lock, other, version));
+                self.tell(lock, session, telling)
+            }
+            Question::Adopt(telling) => {
+                self.adopt(lock, session, telling);
+                Verdict::NotYet
+            }
+            Question::Check { granted, time } if self.knows(lock, session, granted) => {
+                let (clock, entry) = (self.clock, self.entry(lock, session));
+                if entry.hold.spans.is_empty() {
+                    return Verdict::Unknown;
+                }
+                (entry.heard, entry.hold.time) = (clock, entry.hold.time.max(time));
+                Verdict::Yes(Legacy::default())
+            }
+            Question::Check { .. } => Verdict::Unknown,
+            Question::Test(span) => {
+                let conflicts = self.conflicts(lock, session, span);
+                if conflicts.is_empty() {
+                    Verdict::Yes(Legacy::default())
+                } else {
+                    Verdict::Conflicts(conflicts)
+                }
+            }
+        }
+    }
+
+    fn conflicts(&self, lock: LockId, session: SessionId, want: Span) -> Vec<Conflict> {
+        let conflict = |(session, entry): (SessionId, &Entry)| {
+            let span = *entry.hold.spans.iter().find(|span| span.conflicts(&want))?;
+            let has_expired = self.clock > entry.heard + LEASE;
+            Some(Conflict { session, version: entry.hold.version, span, has_expired })
+        };
+        self.others(lock, session).filter_map(conflict).take(MOST_CONFLICTS).collect()
+    }
+
+    fn tell(&mut self, lock: LockId, session: SessionId, telling: Telling) -> Verdict {
+        let Telling { version, granted, held, want, wrote } = telling;
+        let is_known = granted.is_none_or(|granted| self.knows(lock, session, granted));
+        if self.entries.len() >= MOST_HOLDS && !self.entries.contains_key(&(lock, session)) {
+            return Verdict::NotYet;
+        }
+        let verdict = match want {
+            _ if !is_known => Verdict::Unknown,
+            Some(want) => self.judge(lock, session, want),
+            None => Verdict::Yes(Legacy::default()),
+        };
+        let (clock, entry) = (self.clock, self.entry(lock, session));
+        if version < entry.hold.version || version <= entry.void_upto {
+            // The session has said more since.
+            return if want.is_some() && is_known { Verdict::NotYet } else { verdict };
+        } else if want.is_some() && entry.hold.grants.is_some_and(|(_, last)| last == version) {
+            return verdict;
+        }
+        let hold = &mut entry.hold;
+        (hold.version, hold.wrote) = (version, wrote.or(hold.wrote));
+        if !is_known {
+            hold.spans.retain(|_| !held.is_empty());
+            return verdict;
+        }
+        (entry.heard, hold.spans) = (clock, held);
+        if let (Some(want), Verdict::Yes(_)) = (want, &verdict) {
+            let first = hold.grants.filter(|_| granted.is_some()).map_or(version, |(first, _)| first);
+            hold.grants = Some((first, version));
+            hold.spans.push(want);
+        }
+        verdict
+    }
+
+    fn judge(&self, lock: LockId, session: SessionId, want: Span) -> Verdict {
+        let conflicts = self.conflicts(lock, session, want);
+        if !conflicts.is_empty() {
+            return Verdict::Conflicts(conflicts);
+        }
+        let mut legacy = Legacy::default();
+        for (other, Entry { hold, void_upto, settled_by, heard }) in self.others(lock, session) {
+            if *settled_by > self.last_roundup {
+                return Verdict::NotYet;
+            }
+            legacy.wrote.extend(hold.wrote);
+            legacy.time = legacy.time.max(hold.time);
+            if hold.expired && self.clock < *heard + ABANDONED {
+                legacy.expired.push((other, *void_upto));
+            }
+        }
+        Verdict::Yes(legacy)
+    }
+
+    fn adopt(&mut self, lock: LockId, session: SessionId, telling: Telling) {
+        let Telling { version, granted, mut held, want, wrote } = telling;
+        let Some(granted) = want.map(|_| version).or(granted) else { return };
+        let (clock, entry) = (self.clock, self.entry(lock, session));
+        if version >= entry.hold.version && granted > entry.void_upto {
+            held.extend(want);
+            let (grants, wrote) = (Some((granted, granted)), wrote.or(entry.hold.wrote));
+            (entry.heard, entry.hold) = (clock, Hold { version, grants, spans: held, wrote, ..entry.hold });
+        }
+    }
+
+    /// Ends a session's hold for good, unless it has been heard of within its lease.
+    fn expire(&mut self, lock: LockId, session: SessionId, version: Version) {
+        let (clock, roundup, entry) = (self.clock, self.next_roundup, self.entry(lock, session));
+        if entry.hold.spans.is_empty() {
+            (entry.void_upto, entry.hold.expired) = (entry.void_upto.max(version), true);
+        } else if clock > entry.heard + LEASE {
+            entry.expire(version, roundup);
+            self.needed_roundup = roundup;
+        }
+    }
+
+    /// Takes over what another voter knows.
+    pub fn merge(&mut self, lock: LockId, session: SessionId, theirs: Hold) {
+        let entry = self.entry(lock, session);
+        let (time, is_void) = (entry.hold.time.max(theirs.time), theirs.expired && theirs.spans.is_empty());
+        if is_void {
+            entry.void_upto = entry.void_upto.max(theirs.version);
+        }
+        let rank = |hold: &Hold| (hold.grants.map(|(_, last)| last), hold.version);
+        let has_ended = |hold: &Hold, other: &Hold| hold.spans.is_empty() && hold.version > other.version;
+        if has_ended(&theirs, &entry.hold)
+            || (rank(&theirs) > rank(&entry.hold) && !has_ended(&entry.hold, &theirs))
+        {
+            entry.hold = theirs;
+        }
+        entry.hold.time = time;
+        if entry.hold.grants.is_none_or(|(first, _)| first <= entry.void_upto) && entry.void_upto > 0 {
+            entry.expire(0, 0);
+        }
+    }
+
+    pub fn holds(&self) -> impl Iterator<Item = (LockId, SessionId, &Hold)> {
+        self.entries.iter().map(|(&(lock, session), entry)| (lock, session, &entry.hold))
+    }
+
+    /// Forgets the ended holds whose writes are in `floor`, and expires the abandoned ones.
+    pub fn sweep(&mut self, floor: &Cut) {
+        let mut expired = self.entries.values().filter(|entry| entry.hold.expired).count();
+        self.entries.retain(|_, entry| {
+            let silence = self.clock - entry.heard;
+            if silence > ABANDONED && !entry.hold.expired {
+                entry.expire(0, self.next_roundup);
+                self.needed_roundup = self.next_roundup;
+            }
+            // A write that is still not published by then never will be.
+            entry.hold.wrote.take_if(|wrote| floor.contains(*wrote) || silence > ABANDONED);
+            let Hold { spans, wrote, .. } = &entry.hold;
+            if !spans.is_empty()
+                || wrote.is_some()
+                || silence < LINGER
+                || entry.settled_by > self.last_roundup
+            {
+                return true;
+            }
+            let stays = entry.hold.expired && (expired <= MOST_EXPIRED || silence < ABANDONED);
+            expired -= usize::from(entry.hold.expired && !stays);
+            stays
+        });
+    }
+}
+
+impl Entry {
+    fn expire(&mut self, version: Version, roundup: u64) {
+        let hold = &mut self.hold;
+        hold.version = hold.version.max(version);
+        (hold.grants, hold.spans, hold.expired) = (None, Vec::new(), true);
+        (self.void_upto, self.settled_by) = (hold.version, self.settled_by.max(roundup));
+    }
+}

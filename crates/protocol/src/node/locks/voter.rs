@@ -1,0 +1,192 @@
+//! A node's votes on locks. It stores none, so after a start or a change of the site's nodes it first asks the others
+//! what they have granted, and finds a cut with all that earlier holders wrote. It does so when it is first asked.
+//!
+//! What no other node can tell it is lost. The holder is then known to no majority, and so can write no more.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use plait_model::{Cut, CutName, NodeId, SessionId};
+
+use super::panels::{self, Panels};
+use super::table::Table;
+use crate::node::context::Context;
+use crate::node::pace::Every;
+use crate::node::round::voter::Voter;
+use crate::node::roundup::Roundup;
+use crate::wire::locks::*;
+use crate::wire::peer::{Channel, Message, RequestId};
+use crate::{Now, ms};
+
+struct Recovery {
+    id: RequestId,
+    began: Now,
+    asking: Every,
+    /// Who has answered, and whether it was informed.
+    heard: BTreeMap<NodeId, bool>,
+}
+
+enum Phase {
+    Unasked,
+    Recovering(Recovery),
+    /// From the end of the roundup with this number.
+    Voting(u64),
+}
+
+pub struct LockVoter {
+    phase: Phase,
+    table: Table,
+    /// The panels under which it last voted, until it votes under the present ones.
+    former: Option<Arc<Panels>>,
+    helped: u64,
+    /// The last recovery of each node that it has helped.
+    helping: BTreeMap<NodeId, RequestId>,
+    /// What it was asked before it could vote.
+    waiting: Vec<(NodeId, Vec<Ask>)>,
+    pub roundup: Option<Roundup>,
+    floor: Option<(CutName, Arc<Cut>)>,
+    /// The floor trails the published cut by a second or two, so that nearly every view covers it.
+    next_floor: Option<(CutName, Arc<Cut>)>,
+    sweeping: Every,
+    ticked: Now,
+}
+
+impl LockVoter {
+    pub fn new(cx: &Context) -> Self {
+        let (mut table, helping, waiting, sweeping): (Table, _, _, _) = Default::default();
+        table.next_roundup = 1;
+        Self {
+            phase: Phase::Unasked,
+            table,
+            former: None,
+            helped: cx.incarnation,
+            helping,
+            waiting,
+            roundup: None,
+            floor: None,
+            next_floor: None,
+            sweeping,
+            ticked: cx.now,
+        }
+    }
+
+    fn is_voting(&self) -> bool {
+        matches!(self.phase, Phase::Voting(from) if from <= self.table.last_roundup)
+    }
+
+    pub fn leave(&mut self, cx: &mut Context, panels: Arc<Panels>) {
+        if matches!(self.phase, Phase::Voting(_)) {
+            self.former = Some(panels);
+        }
+        self.phase = Phase::Unasked;
+        // The holds that it has may soon be nowhere else.
+        if self.former.is_some() {
+            self.recover(cx);
+        }
+    }
+
+    fn recover(&mut self, cx: &mut Context) {
+        let (asking, heard) = Default::default();
+        self.phase = Phase::Recovering(Recovery { id: cx.next_id(), began: self.table.clock, asking, heard });
+        cx.wake_now();
+    }
+
+    pub fn asked(&mut self, cx: &mut Context, panels: &Panels, from: NodeId, mut asks: Vec<Ask>) {
+        const MOST_WAITING: usize = 1024;
+        asks.retain(|ask| ask.panels == panels.checksum);
+        if matches!(self.phase, Phase::Unasked) {
+            self.recover(cx);
+        }
+        let Some((floor, _)) = self.floor.as_ref().filter(|_| self.is_voting()) else {
+            return self.waiting.extend((self.waiting.len() < MOST_WAITING).then_some((from, asks)));
+        };
+        let vote =
+            |ask: Ask| Vote { id: ask.id, verdict: self.table.vote(ask.lock, ask.session, ask.question) };
+        let votes = asks.into_iter().map(vote).collect();
+        cx.send(from, Message::Locks(LockMessage::Votes { helped: self.helped, floor: *floor, votes }));
+        if self.table.needed_roundup > self.table.last_roundup {
+            cx.wake_now();
+        }
+    }
+
+    pub fn help(&mut self, cx: &mut Context, panels: &Panels, to: NodeId, id: RequestId) {
+        if self.helping.insert(to, id) != Some(id) {
+            self.helped = self.helped.wrapping_add(1);
+        }
+        // Its roundup will stand in for what ended holds wrote.
+        let theirs = self.table.holds().filter(|(lock, ..)| panels.of(*lock).contains(&to));
+        let mut holds: Vec<_> = theirs.map(|(lock, session, hold)| (lock, session, hold.clone())).collect();
+        holds.iter_mut().for_each(|(.., hold)| hold.wrote = None);
+        let informed = matches!(self.phase, Phase::Voting(_)) || self.former.is_some();
+        cx.send_on(to, Channel::Bulk, Message::Locks(LockMessage::Recovered { id, informed, holds }));
+    }
+
+    pub fn helped(
+        &mut self,
+        cx: &mut Context,
+        (from, id): (NodeId, RequestId),
+        informed: bool,
+        holds: Vec<(LockId, SessionId, Hold)>,
+    ) {
+        if let Phase::Recovering(recovery) = &mut self.phase
+            && recovery.id == id
+            && recovery.heard.insert(from, informed).is_none()
+        {
+            holds.into_iter().for_each(|(lock, session, hold)| self.table.merge(lock, session, hold));
+            cx.wake_now();
+        }
+    }
+
+    /// Whether it has heard of every grant that it can hope to.
+    fn has_recovered(&self, cx: &Context, panels: &Panels, recovery: &Recovery) -> bool {
+        let count = |panel: &[NodeId], test: &dyn Fn(Option<bool>) -> bool| {
+            let members = panel.iter().filter(|&&node| cx.topology.member(node).is_some());
+            members.filter(|node| test(recovery.heard.get(node).copied())).count()
+        };
+        let relevant = |panel: &&Vec<NodeId>| self.former.is_some() || panel.contains(&cx.me);
+        let is_settled = |panel: &Vec<NodeId>| {
+            let (silent, informed) = (count(panel, &|it| it.is_none()), count(panel, &|it| it == Some(true)));
+            let majority = panels::majority(panel);
+            let is_down = |node: &NodeId| recovery.heard.contains_key(node) || !cx.directory.is_up(*node);
+            // Silent nodes that are a majority could go on renewing a lease. Fewer can only outlast one.
+            let may_give_up =
+                self.table.clock > recovery.began + LEASE || (informed == 0 && panel.iter().all(is_down));
+            silent == 0 || panel.len() - informed < majority || (silent < majority && may_give_up)
+        };
+        self.former.as_deref().unwrap_or(panels).all.iter().filter(relevant).all(is_settled)
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, panels: &Panels, voter: &mut Voter) {
+        if matches!(&self.phase, Phase::Recovering(recovery) if self.has_recovered(cx, panels, recovery)) {
+            self.table.needed_roundup = self.table.next_roundup;
+            (self.phase, self.former) = (Phase::Voting(self.table.next_roundup), None);
+        }
+        if let Phase::Recovering(Recovery { id, asking, heard, .. }) = &mut self.phase
+            && asking.due(cx.now, cx.pace.heartbeat * 2)
+        {
+            for node in cx.members().filter(|node| !heard.contains_key(node)).collect::<Vec<_>>() {
+                cx.send(node, Message::Locks(LockMessage::Recover { id: *id, panels: panels.checksum }));
+            }
+        }
+        if self.roundup.take_if(|roundup| roundup.advance(cx, voter)).is_some() {
+            self.table.last_roundup = self.table.next_roundup - 1;
+            (self.floor, self.next_floor) = (cx.cuts.published.clone(), None);
+            for (from, asks) in std::mem::take(&mut self.waiting) {
+                self.asked(cx, panels, from, asks);
+            }
+        }
+        if self.roundup.is_none() && self.table.needed_roundup > self.table.last_roundup {
+            self.table.next_roundup += 1;
+            self.roundup = Some(Roundup::new(cx, None));
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.table.clock += (cx.now - std::mem::replace(&mut self.ticked, cx.now)).min(ms(250));
+        if self.is_voting() && self.sweeping.due(cx.now, ms(1000)) {
+            let next = std::mem::replace(&mut self.next_floor, cx.cuts.published.clone());
+            self.floor = next.or(self.floor.take());
+            self.floor.iter().for_each(|(_, cut)| self.table.sweep(cut));
+        }
+    }
+}

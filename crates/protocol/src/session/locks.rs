@@ -1,0 +1,272 @@
+//! A session's locks. It alone knows what it holds, and tells all of that each time, under a rising version.
+//!
+//! Its writes name the locks that it holds when they are queued, so a lock is given up only once those are settled.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use plait_model::{Path, path};
+
+use super::{Draft, Event, Outcome, Session};
+use crate::wire::client::{Call, CallId, Response, Seq, Value};
+use crate::wire::locks::*;
+use crate::{Error, Now, ms};
+
+const RENEW_EVERY: Duration = ms(2000);
+
+#[derive(Default)]
+struct Holding {
+    version: Version,
+    granted: Option<Version>,
+    held: Vec<Span>,
+    /// Whether the call with the present version asks for more.
+    wants: bool,
+    is_lost: bool,
+    due: Now,
+}
+
+struct Release<W> {
+    key: LockKey,
+    /// What was held, and still is until the operations up to `after` are settled.
+    was: Vec<Span>,
+    after: Seq,
+    deadline: Now,
+    waiter: W,
+}
+
+pub(super) struct Locks<W> {
+    holdings: BTreeMap<LockKey, Holding>,
+    releases: VecDeque<Release<W>>,
+    last_version: Version,
+}
+
+impl<W> Default for Locks<W> {
+    fn default() -> Self {
+        Self { holdings: BTreeMap::new(), releases: VecDeque::new(), last_version: 0 }
+    }
+}
+
+impl<W> Locks<W> {
+    pub fn is_empty(&self) -> bool {
+        self.holdings.is_empty()
+    }
+
+    /// Gives up all, and returns the callers that were waiting.
+    pub fn end(&mut self) -> impl Iterator<Item = W> + use<W> {
+        self.holdings.clear();
+        std::mem::take(&mut self.releases).into_iter().map(|release| release.waiter)
+    }
+
+    fn grants<'a>(holdings: impl Iterator<Item = (&'a LockKey, &'a Holding)>) -> Result<Vec<Grant>, Error> {
+        let grant = |(&key, holding): (_, &Holding)| {
+            let version = holding.granted.filter(|_| !holding.is_lost);
+            version.map(|version| Grant { key, version }).ok_or(Error::LockLost)
+        };
+        holdings.filter(|(_, holding)| !holding.held.is_empty()).map(grant).collect()
+    }
+
+    fn on_files(&self) -> impl Iterator<Item = (&LockKey, &Holding)> {
+        self.holdings.range(..LockKey { kind: LockKind::Name, path: 0 })
+    }
+
+    /// What a change has to name: every lock on a file, and that on the name which it makes.
+    pub fn guarding(&self, draft: Option<&Draft>) -> Result<Vec<Grant>, Error> {
+        let Some(edit) = draft.and_then(|draft| draft.edits.first()).filter(|_| !self.is_empty()) else {
+            return Ok(Vec::new());
+        };
+        // The first edit of a directory's rename may be to something in it.
+        let above =
+            path::ancestors(edit.path.as_bytes()).filter(|_| draft.is_some_and(|it| it.lease.is_some()));
+        let names = above.filter_map(|dir| Path::dir(dir).ok()).chain([edit.path.clone()]);
+        let claims =
+            names.filter_map(|name| self.holdings.get_key_value(&LockKey::new(LockKind::Name, &name)));
+        Self::grants(self.on_files().chain(claims))
+    }
+
+    fn telling(&self, key: LockKey) -> Telling {
+        let Holding { version, granted, held, .. } = &self.holdings[&key];
+        let pending =
+            self.releases.iter().filter(|release| release.key == key).flat_map(|release| &release.was);
+        let mut held: Vec<_> = held.iter().chain(pending).copied().collect();
+        held.sort_unstable();
+        held.dedup();
+        Telling { version: *version, granted: *granted, held, want: None, wrote: None }
+    }
+
+    /// Moves on to a state that overrides all earlier ones, and any want among them.
+    fn revise(&mut self, key: LockKey) -> &mut Holding {
+        self.last_version += 1;
+        let holding = self.holdings.entry(key).or_default();
+        (holding.version, holding.wants) = (self.last_version, false);
+        holding
+    }
+
+    /// The call is over, with no grant. Some voters may have agreed to it.
+    pub fn withdraw(&mut self, call: &Call) {
+        if let Call::Lock(LockCall::Tell(key, Telling { version, want: Some(_), .. })) = call
+            && self.holdings.get(key).is_some_and(|holding| holding.version == *version)
+        {
+            self.revise(*key).due = Now::ZERO;
+        }
+    }
+}
+
+impl<W> Session<W> {
+    /// Makes one attempt to add `want` to what it holds, and returns the call with the version of the grant, if any.
+    pub fn lock(
+        &mut self,
+        now: Now,
+        key: LockKey,
+        want: Span,
+        deadline: Now,
+        waiter: W,
+    ) -> Option<(CallId, Version)> {
+        let holding = self.locks.holdings.get(&key);
+        let spans = holding.map_or(0, |_| self.locks.telling(key).held.len());
+        let result = match holding {
+            _ if self.ended.is_some() => Err(self.ended.clone()?),
+            Some(holding) if holding.is_lost && !holding.held.is_empty() => Err(Error::LockLost),
+            Some(holding)
+                if holding.wants || holding.is_lost || (key.kind == LockKind::Name && spans > 0) =>
+            {
+                Ok(Outcome::Response(Box::new(Value::Lock(Ruling::Again).into())))
+            }
+            _ if spans >= MOST_SPANS || (holding.is_none() && self.locks.holdings.len() >= MOST_LOCKS) => {
+                Err(Error::Invalid(format!(
+                    "a session may hold {MOST_LOCKS} locks, with {MOST_SPANS} ranges in each"
+                )))
+            }
+            _ => {
+                self.begin_waiting(now);
+                let holding = self.locks.revise(key);
+                (holding.wants, holding.due) = (true, holding.due.max(now).min(now + RENEW_EVERY));
+                let telling = Telling { want: Some(want), ..self.locks.telling(key) };
+                let version = telling.version;
+                return Some((
+                    self.call(now, Call::Lock(LockCall::Tell(key, telling)), deadline, waiter),
+                    version,
+                ));
+            }
+        };
+        self.events.push_back(Event::Done(waiter, result));
+        None
+    }
+
+    /// Gives up all of a lock but `keep`, which it holds, once the writes so far are settled.
+    pub fn unlock(&mut self, now: Now, key: LockKey, keep: Vec<Span>, deadline: Now, waiter: W) {
+        let Some(holding) = self.locks.holdings.get_mut(&key) else {
+            let result = self.ended.clone().map_or(Ok(Outcome::Acknowledged(None)), Err);
+            return self.events.push_back(Event::Done(waiter, result));
+        };
+        let (was, after) = (std::mem::replace(&mut holding.held, keep), self.outbox.last().unwrap_or(0));
+        self.locks.releases.push_back(Release { key, was, after, deadline, waiter });
+        self.release_locks(now);
+    }
+
+    /// Whether it holds something that it was granted under this version.
+    pub fn holds(&self, grant: Grant) -> bool {
+        let holding = self.locks.holdings.get(&grant.key);
+        holding.is_some_and(|holding| holding.granted == Some(grant.version) && !holding.held.is_empty())
+    }
+
+    /// The locks on files that it holds. An error if it has lost one.
+    pub fn grants(&self) -> Result<Vec<Grant>, Error> {
+        Locks::<W>::grants(self.locks.on_files())
+    }
+
+    /// All locks of which a voter may know.
+    pub fn lock_keys(&self) -> Vec<LockKey> {
+        self.locks.holdings.keys().copied().collect()
+    }
+
+    pub(super) fn release_locks(&mut self, now: Now) {
+        let first_open = self.outbox.first().unwrap_or(Seq::MAX);
+        while let Some(Release { key, deadline, waiter, .. }) =
+            self.locks.releases.pop_front_if(|it| it.after < first_open)
+        {
+            self.locks.revise(key);
+            let telling = Telling {
+                wrote: self.past.last().filter(|_| self.outbox.has_edited),
+                ..self.locks.telling(key)
+            };
+            self.tell(now, key, telling, deadline, Some(waiter));
+        }
+    }
+
+    fn tell(&mut self, now: Now, key: LockKey, telling: Telling, deadline: Now, waiter: Option<W>) {
+        let Some(holding) = self.locks.holdings.get_mut(&key) else { return };
+        holding.due = now + RENEW_EVERY;
+        if telling.held.is_empty() {
+            (holding.granted, holding.is_lost) = (None, false);
+        }
+        self.start_call(now, Call::Lock(LockCall::Tell(key, telling)), deadline, waiter);
+    }
+
+    pub(super) fn tend_locks(&mut self, now: Now) {
+        self.release_locks(now);
+        let due = self.locks.holdings.iter().filter(|(_, holding)| holding.due <= now);
+        for key in due.map(|(&key, _)| key).collect::<Vec<_>>() {
+            self.renew(now, key);
+        }
+    }
+
+    fn renew(&mut self, now: Now, key: LockKey) {
+        let Some(holding) = self.locks.holdings.get_mut(&key) else { return };
+        holding.due = now + RENEW_EVERY;
+        match (holding.wants, holding.granted) {
+            _ if holding.is_lost => {}
+            (false, _) => self.tell(now, key, self.locks.telling(key), now + RENEW_EVERY, None),
+            (true, Some(version)) => self.start_call(
+                now,
+                Call::Lock(LockCall::Check(Grant { key, version })),
+                now + RENEW_EVERY,
+                None,
+            ),
+            (true, None) => {}
+        }
+    }
+
+    /// Takes in the answer to a call, and makes it what the caller should hear.
+    pub(super) fn lock_answered(&mut self, now: Now, call: &Call, result: &mut Result<Response, Error>) {
+        let (key, granted, telling) = match call {
+            Call::Lock(LockCall::Tell(key, telling)) => (*key, telling.granted, Some(telling)),
+            Call::Lock(LockCall::Check(grant)) => (grant.key, Some(grant.version), None),
+            _ => return,
+        };
+        let ruling = match result {
+            Ok(Response { value: Value::Lock(ruling), .. }) => ruling,
+            _ => &mut Ruling::Again,
+        };
+        let mut holding = self.locks.holdings.get_mut(&key);
+        if let Some(holding) = holding.as_mut().filter(|it| *ruling == Ruling::Lost && it.granted == granted)
+        {
+            holding.is_lost = granted.is_some();
+        }
+        let current =
+            holding.filter(|holding| telling.is_some_and(|telling| telling.version == holding.version));
+        match (telling.and_then(|telling| telling.want), current, &*ruling) {
+            (Some(want), Some(holding), Ruling::Yes { .. }) => {
+                holding.held.extend((!holding.held.contains(&want)).then_some(want));
+                (holding.granted, holding.due) = (Some(holding.version), now + RENEW_EVERY);
+                self.locks.revise(key);
+                if key.kind != LockKind::Name {
+                    self.past.expect_news();
+                }
+            }
+            (Some(_), Some(_), _) => {
+                self.locks.revise(key);
+                self.renew(now, key);
+            }
+            (Some(_), None, Ruling::Yes { .. }) => *ruling = Ruling::Again,
+            (None, Some(holding), _) if holding.granted.is_none() && !holding.wants => {
+                if self.locks.releases.iter().all(|release| release.key != key) {
+                    self.locks.holdings.remove(&key);
+                }
+            }
+            _ => {}
+        }
+        if matches!(result, Ok(Response { value: Value::Lock(Ruling::Lost), .. })) {
+            *result = Err(Error::LockLost);
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! The messages of locks. A session tells its home node what it holds and wants, and the home node puts that to
+//! the few nodes that vote on the lock.
+
+use std::time::Duration;
+
+use plait_model::{CutName, Path, Position, SessionId, Time, path};
+use serde::{Deserialize, Serialize};
+
+use super::peer::RequestId;
+use crate::ms;
+
+/// A holder that a voter has not heard from for this long may lose its lock to another.
+pub const LEASE: Duration = ms(10_000);
+/// The most locks that a session may hold, and the most spans in each.
+pub const MOST_LOCKS: usize = 4096;
+pub const MOST_SPANS: usize = 1024;
+
+/// Locks of different kinds never conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LockKind {
+    /// As `flock` takes.
+    File,
+    /// As `fcntl` takes.
+    Bytes,
+    /// Held while a path is created exclusively.
+    Name,
+}
+
+/// A lock within a container.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LockKey {
+    pub kind: LockKind,
+    pub path: u64,
+}
+
+impl LockKey {
+    pub fn new(kind: LockKind, path: &Path) -> Self {
+        Self { kind, path: path::hash("", path.as_bytes()) }
+    }
+}
+
+/// The bytes from `first` to `last`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Span {
+    pub first: u64,
+    pub last: u64,
+    pub exclusive: bool,
+}
+
+impl Span {
+    pub const fn whole(exclusive: bool) -> Self {
+        Self { first: 0, last: u64::MAX, exclusive }
+    }
+
+    pub fn overlaps(&self, other: &Span) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+
+    pub fn conflicts(&self, other: &Span) -> bool {
+        self.overlaps(other) && (self.exclusive || other.exclusive)
+    }
+}
+
+/// Numbers a session's states of its locks. They rise.
+pub type Version = u64;
+
+/// Names the last grant of a lock to a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Grant {
+    pub key: LockKey,
+    pub version: Version,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LockCall {
+    Tell(LockKey, Telling),
+    /// Whether the grant still stands. It renews the lease.
+    Check(Grant),
+    /// Whether another session holds something that conflicts.
+    Test(LockKey, Span),
+    /// Answered after a random while, which grows with the number of attempts so far.
+    Pause(u32),
+}
+
+/// All that a session has of a lock. It renews the lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Telling {
+    pub version: Version,
+    /// The version of its last grant, unless it has had none since it last held nothing.
+    pub granted: Option<Version>,
+    pub held: Vec<Span>,
+    pub want: Option<Span>,
+    /// Its last acknowledged write, which later holders must see.
+    pub wrote: Option<Position>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ruling {
+    /// With a want, the response's cut has all that earlier holders wrote.
+    Yes {
+        /// So has any cut that covers all of these.
+        enough: Vec<CutName>,
+    },
+    /// Another session holds this.
+    Busy(Span),
+    /// The votes were split.
+    Again,
+    /// No majority knows the grant.
+    Lost,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LockMessage {
+    Asks(Vec<Ask>),
+    Votes {
+        /// Changes whenever the voter helps another to start voting, whose earlier votes may then be void.
+        helped: u64,
+        /// A published cut with all that the holders wrote whom the voter has forgotten.
+        floor: CutName,
+        votes: Vec<Vote>,
+    },
+    /// From a node that is about to vote, to all others.
+    Recover {
+        id: RequestId,
+        panels: u32,
+    },
+    Recovered {
+        id: RequestId,
+        /// The sender has been voting, so it would know of grants.
+        informed: bool,
+        holds: Vec<(LockId, SessionId, Hold)>,
+    },
+}
+
+/// A lock within a site: its kind, and a hash of its container and path.
+pub type LockId = (LockKind, u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    pub id: RequestId,
+    /// A checksum of the site's nodes, from which the voters follow.
+    pub panels: u32,
+    pub lock: LockId,
+    pub session: SessionId,
+    pub question: Question,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// First the voter ends the holds in `expired`, unless it has heard of them lately.
+    Tell {
+        telling: Telling,
+        expired: Vec<(SessionId, Version)>,
+    },
+    /// A majority has agreed to this, so a voter that missed the grant takes it too.
+    Adopt(Telling),
+    /// With the latest time of the writes that wait for the answer.
+    Check {
+        granted: Version,
+        time: Time,
+    },
+    Test(Span),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vote {
+    pub id: RequestId,
+    pub verdict: Verdict,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Verdict {
+    Yes(Legacy),
+    Conflicts(Vec<Conflict>),
+    /// The voter does not know the grant, or has ended it.
+    Unknown,
+    /// Ask again later.
+    NotYet,
+}
+
+/// What a lock's other holders have left for the next.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Legacy {
+    pub wrote: Vec<Position>,
+    pub time: Time,
+    /// The holds that the voter has ended.
+    pub expired: Vec<(SessionId, Version)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Conflict {
+    pub session: SessionId,
+    pub version: Version,
+    pub span: Span,
+    pub has_expired: bool,
+}
+
+/// What a voter knows of one session and one lock.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Hold {
+    pub version: Version,
+    /// The versions of the first and the last want that it has agreed to, with no break between them.
+    pub grants: Option<(Version, Version)>,
+    pub spans: Vec<Span>,
+    pub wrote: Option<Position>,
+    /// No write that it has let through is later.
+    pub time: Time,
+    /// The lease ran out, and another session asked.
+    pub expired: bool,
+}
