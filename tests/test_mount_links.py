@@ -29,7 +29,9 @@ def test_all_names_show_every_change_and_the_site_stores_it_under_each(mount, ar
 
 @pytest.mark.parametrize("changed, other", ["ab", "ba"])
 @pytest.mark.parametrize("how, result", [("append", b"old new"), ("put", b" new")])
-def test_a_name_that_another_writer_changes_becomes_a_file_of_its_own(mount, arden, changed, other, how, result):
+def test_a_name_that_another_writer_changes_becomes_a_file_of_its_own(
+    mount, arden, changed, other, how, result
+):
     top = mount()
     (top / "a").write_text("old")
     os.link(top / "a", top / "b")
@@ -64,4 +66,7 @@ def test_a_file_without_a_name_gets_no_new_one(mount):
 def test_git_clones_within_a_mount(mount):
     script = """git init -q a; echo 1 > a/f; git -C a add f; git -C a -c user.name=t -c user.email=t commit -qm 1
         git clone -q a b; rm -r a; git -C b fsck --no-progress; cat b/f"""
-    assert subprocess.run(["sh", "-ec", script], cwd=mount(), check=True, stdout=subprocess.PIPE).stdout == b"1\n"
+    assert (
+        subprocess.run(["sh", "-ec", script], cwd=mount(), check=True, stdout=subprocess.PIPE).stdout
+        == b"1\n"
+    )

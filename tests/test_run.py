@@ -4,10 +4,11 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
-from harness import BINARY, PATIENCE, run
+from harness import BINARY, PATIENCE, eventually, run
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
 
@@ -49,6 +50,98 @@ def test_a_signal_reaches_the_command_and_its_last_words_are_saved(cluster, cont
         job.send_signal(signal.SIGTERM)
         assert job.wait(PATIENCE) == 7
     assert cluster.run("arden", "cat", f"{container}/last").stdout == b"bye\n"
+
+
+def test_it_waits_for_what_the_command_leaves_running(job):
+    job("arden", "(sleep 1; (sleep 1; echo late > out) &) >/dev/null 2>&1 &")
+    job("arden", "exec 3>> out; setsid sh -c 'sleep 1; echo daemon >&3' >/dev/null 2>&1 &")
+    assert job("arden", "cat out") == b"late\ndaemon\n"
+
+
+@pytest.mark.parametrize(
+    "start, code, message",
+    [
+        ("sleep 99", 125, b"is still running"),
+        ("setsid sleep 99 3> out", 125, b"open for writing"),
+        ("setsid sleep 99", 0, b""),
+    ],
+)
+def test_it_fails_if_a_writer_does_not_end_and_leaves_a_daemon_alone(
+    cluster, container, tmp_path, start, code, message
+):
+    command = ["sh", "-c", f'cd "$0"; echo kept > f; {start} >/dev/null 2>&1 & echo $!', tmp_path]
+    done = cluster.run("arden", "run", "--timeout", "5", container, tmp_path, "--", *command, code=None)
+    os.kill(int(done.stdout), signal.SIGKILL)
+    assert (done.returncode, message in done.stderr) == (code, True)
+    assert cluster.run("arden", "cat", f"{container}/f").stdout == b"kept\n"
+
+
+def test_it_does_not_wait_for_the_reader_of_its_own_output(cluster, container, tmp_path):
+    plait = [BINARY, "--config", cluster.config("arden"), "run", container, tmp_path, "--", "echo", "said"]
+    assert subprocess.check_output(["bash", "-c", 'exec "$@" > >(cat)', "-", *plait]) == b"said\n"
+
+
+def test_a_token_file_exists_only_after_a_success(job, tmp_path):
+    job("arden", "true", "--token-file", token := tmp_path / "token")
+    assert token.read_text().startswith("tok_")
+    job("arden", f"[ ! -e {token} ]; exit 3", "--token-file", token, code=3)
+    assert os.listdir(tmp_path) == ["a mount"]
+    assert job("arden", "true", "--token-file", "/dev/stdout").startswith(b"tok_")
+
+
+def test_a_flush_that_cannot_succeed_leaves_no_token_and_ends_at_a_signal(new_cluster, tmp_path):
+    cluster = new_cluster("--sites", "arden,brisk", "--rtt", "0")
+    (top := tmp_path / "top").mkdir()
+    cluster.dev("partition", "arden")
+    cluster.run("arden", "put", "-", "c/only-here", input=b"data")
+    step = ["run", "--flush", "--token-file", tmp_path / "token", "c", top]
+    cluster.run("arden", *step, "--timeout", "5", "--", "cat", top / "only-here", code=125)
+    with cluster.spawn(
+        "arden", *step, "--timeout", "1h", "--", "sh", "-c", 'echo > "$0/f"; echo', top
+    ) as job:
+        job.stdout.readline()
+        eventually(lambda: not os.path.ismount(top))
+        job.terminate()
+        assert job.wait(PATIENCE) == 125
+    assert os.listdir(tmp_path) == ["top"]
+
+
+@pytest.mark.parametrize("plait", [[BINARY], [sys.executable, "-m", "plait"]], ids=["binary", "python"])
+def test_the_command_has_the_callers_environment(cluster, container, tmp_path, plait):
+    env = {name: value for name, value in os.environ.items() if not name.startswith(("LC_", "LANG"))}
+    show = [
+        "sh",
+        "-c",
+        "env | sort; cat /proc/self/limits; ls /proc/self/fd; grep 'Sig[BI]' /proc/self/status",
+    ]
+    within = [*plait, "--config", cluster.config("arden"), "run", container, tmp_path, "--", *show]
+    outputs = [subprocess.check_output(["prlimit", "--nofile=1000:", *it], env=env) for it in (show, within)]
+    assert outputs[0] == outputs[1]
+
+
+def test_tmpdir_may_lie_in_the_mount(cluster, container, tmp_path):
+    script = (
+        "import tempfile; f = tempfile.TemporaryFile(buffering=0); f.write(b'x'); f.seek(0); print(f.read())"
+    )
+    command = ["run", container, tmp_path, "--", sys.executable, "-c", script]
+    assert cluster.run("arden", *command, env={**os.environ, "TMPDIR": tmp_path}).stdout == b"b'x'\n"
+
+
+def test_a_slurm_step_does_not_take_an_empty_token_for_none(cluster, container, tmp_path):
+    def step(**env):
+        path = f"{Path(BINARY).parent}:{os.environ['PATH']}"
+        env = {
+            **os.environ,
+            "PATH": path,
+            "PLAIT_CONFIG": cluster.config("arden"),
+            "SLURM_JOB_ID": "1",
+            **env,
+        }
+        command = ["bash", EXAMPLES / "slurm/step.sbatch", container, "echo", "ran"]
+        return subprocess.run(command, env=env, cwd=tmp_path, stdout=subprocess.PIPE).stdout
+
+    assert step() == step(AFTER=(tmp_path / "plait-1.token").read_text().strip()) == b"ran\n"
+    assert step(AFTER="") == b""
 
 
 def test_its_own_failures_have_their_own_codes(cluster, container, tmp_path):

@@ -31,6 +31,8 @@ pub struct Context {
     pub program: Program,
     /// From `--config` or `PLAIT_CONFIG`.
     pub config: Option<PathBuf>,
+    /// The limit with which the process was started.
+    pub open_files: Rlimit,
 }
 
 impl Context {
@@ -59,11 +61,11 @@ fn execute(program: Program, args: impl IntoIterator<Item = OsString>) -> anyhow
         }
     };
     // Every session is a socket, and the usual soft limit is 1,024.
-    let most = getrlimit(Resource::Nofile).maximum;
+    let open_files @ Rlimit { maximum: most, .. } = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
     // Once a process has threads, Linux stalls the one that outgrows its table of descriptors for tens of milliseconds.
     drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), most.unwrap_or(u64::MAX).min(1 << 14) as i32 - 1));
-    let code = cli.command.run(&Context { program, config: cli.config })?;
+    let code = cli.command.run(&Context { program, config: cli.config, open_files })?;
     io::stdout().flush()?;
     Ok(code)
 }

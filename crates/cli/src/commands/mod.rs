@@ -73,7 +73,7 @@ impl Command {
             Self::Quota(command) => block_on(command.run(&context.client_config()?))?,
             Self::Status(command) => block_on(command.run(&context.client_config()?))?,
             Self::Snapshot(command) => block_on(command.run(&context.client_config()?))?,
-            Self::Mount(command) => return command.run(&context.client_config()?),
+            Self::Mount(command) => return command.run(context),
             Self::Admin(command) => block_on(command.run())?,
             Self::Deploy(command) => command.run()?,
             Self::Node(command) => return command.run(context),

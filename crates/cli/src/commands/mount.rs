@@ -1,25 +1,35 @@
 //! `plait mount` and `plait run`.
 
-use std::ffi::OsString;
-use std::io::{self, IsTerminal};
-use std::os::unix::process::ExitStatusExt;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+mod job;
+mod token_file;
 
-use anyhow::{Context, Result};
+use std::ffi::OsString;
+use std::future::ready;
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, anyhow};
+use futures::FutureExt;
 use futures::stream::{self, Stream, StreamExt};
 use plait_client::Token;
 use plait_mount::{Mount, Options};
 use plait_net::config::ClientConfig;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Rlimit, Signal};
 use tokio::signal::unix::{SignalKind, signal};
 
+use self::job::{Job, killed_by};
+use self::token_file::TokenFile;
+use crate::Context;
 use crate::remote::{block_on_threads, parse_time};
 
 /// What `plait run` exits with if it could not mount, or the command succeeded and saving its output did not.
 const FAILED: u8 = 125;
 /// Enough for the connections of a long read.
 const WORKERS: usize = 6;
+/// How long saving goes on after a signal, which may have been meant for a command that has just ended.
+const GRACE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -47,13 +57,13 @@ pub struct Mounting {
     /// First wait until this site shows all that the token names
     #[arg(long, value_name = "TOKEN")]
     after: Option<Token>,
-    /// End only when the writes are on disk at another site too
+    /// End only when all that was written and read is on disk at another site too
     #[arg(long)]
     flush: bool,
-    /// At the end, write to this file a token that names all that was written and read
+    /// After a success, write to this file a token that names all that was written and read
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// How long to wait for the site, a token or a flush: seconds, or a time such as 5m
+    /// How long to wait for the site, a token, the last writers or a flush: seconds, or a time such as 5m
     #[arg(long, value_name = "TIME", default_value = "30", value_parser = parse_time)]
     timeout: Duration,
     /// Refuse all changes
@@ -68,41 +78,84 @@ pub struct Mounting {
 }
 
 impl Command {
-    pub fn run(self, config: &ClientConfig) -> Result<u8> {
+    pub fn run(self, context: &Context) -> Result<u8> {
         let log = tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
         log.with_env_filter("plait_mount=warn").init();
-        match self {
-            Self::Mount(mounting) => block_on_threads(WORKERS, mounting.serve(config)).map(|()| 0),
-            Self::Run { mounting, command } => Ok(block_on_threads(WORKERS, mounting.run(config, &command))
-                .unwrap_or_else(|error| complain(&error, FAILED))),
+        let (Self::Mount(mounting) | Self::Run { mounting, .. }) = &self;
+        // This comes first, so that no failure leaves an earlier run's token.
+        let token_file = mounting.token_file.as_deref().map(TokenFile::clear).transpose();
+        let config = context.client_config()?;
+        match &self {
+            Self::Mount(_) => block_on_threads(WORKERS, mounting.serve(&config, token_file?)).map(|()| 0),
+            Self::Run { command, .. } => {
+                let run = async { mounting.run(&config, token_file?, command, context.open_files).await };
+                Ok(block_on_threads(WORKERS, run).unwrap_or_else(|error| complain(&error, FAILED)))
+            }
         }
     }
 }
 
 impl Mounting {
     async fn mount(&self, config: &ClientConfig) -> Result<Mount> {
-        if let Some(file) = &self.token_file {
-            // Fails before the work is done, and leaves no earlier run's token behind.
-            write_token(file, "")?;
-        }
         let Self { timeout, read_only, allow_other, .. } = *self;
         let options = Options { timeout, after: self.after, read_only, allow_other };
         Ok(Mount::new(config, &self.container, &self.dir, options).await?)
     }
 
-    async fn finish(&self, mount: Mount) -> Result<()> {
-        let session = mount.finish().await?;
-        if let Some(file) = &self.token_file {
-            let token = tokio::time::timeout(self.timeout, session.token()).await;
-            write_token(file, &format!("{}\n", token.context("the site gave no token in time")??))?;
+    /// Waits until nothing can write any more that would be lost by unmounting.
+    async fn await_writers(&self, mount: &Mount, mut job: Option<Job>) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            let leftover = job.as_mut().map(Job::leftover).transpose()?.flatten();
+            let open = || mount.open_for_writing().map(|path| format!("{path:?} is still open for writing"));
+            let Some(writer) = leftover.map(|process| format!("{process} is still running")).or_else(open)
+            else {
+                return Ok(());
+            };
+            let timeout = self.timeout;
+            anyhow::ensure!(
+                began.elapsed() < timeout,
+                "{writer} after {timeout:?}, so the output may be incomplete"
+            );
+            tokio::time::sleep(Duration::from_millis(10)).await;
         }
-        if self.flush {
-            session.flush(self.timeout).await?;
-        }
-        Ok(())
     }
 
-    async fn serve(&self, config: &ClientConfig) -> Result<()> {
+    /// Unmounts, and saves what was written even if the writers do not end.
+    async fn finish(
+        &self,
+        mount: Mount,
+        job: Option<Job>,
+        token_file: Option<TokenFile>,
+        signals: impl Stream<Item = Signal> + Unpin,
+    ) -> Result<()> {
+        let stopped = || Err(anyhow!("a signal ended the wait, so the output may not be saved"));
+        // A scheduler only warns with the user's signals.
+        let stops = signals.filter(|signal| ready(![Signal::USR1, Signal::USR2].contains(signal)));
+        let mut stops = pin!(stops.chain(stream::pending()).peekable());
+        let written = tokio::select! {
+            biased;
+            written = self.await_writers(&mount, job) => written,
+            _ = stops.as_mut().peek() => stopped(),
+        };
+        let save = async {
+            let session = mount.finish().await?;
+            if self.flush {
+                session.flush(self.timeout).await?;
+            }
+            written?;
+            let Some(file) = token_file else { return Ok(()) };
+            let token = tokio::time::timeout(self.timeout, session.token()).await;
+            file.write(token.context("the site gave no token in time")??)
+        };
+        tokio::select! {
+            biased;
+            saved = save => saved,
+            () = stops.next().then(|_| tokio::time::sleep(GRACE)) => stopped(),
+        }
+    }
+
+    async fn serve(&self, config: &ClientConfig, token_file: Option<TokenFile>) -> Result<()> {
         let mut signals = signals()?;
         let mut mount = tokio::select! {
             mount = self.mount(config) => mount?,
@@ -112,50 +165,40 @@ impl Mounting {
             served = mount.unmounted() => served,
             Some(_) = signals.next() => Ok(()),
         };
-        self.finish(mount).await.and(served.map_err(Into::into))
+        let token_file = token_file.filter(|_| served.is_ok());
+        self.finish(mount, None, token_file, signals).await.and(served.map_err(Into::into))
     }
 
-    async fn run(&self, config: &ClientConfig, command: &[OsString]) -> Result<u8> {
+    async fn run(
+        &self,
+        config: &ClientConfig,
+        token_file: Option<TokenFile>,
+        command: &[OsString],
+        open_files: Rlimit,
+    ) -> Result<u8> {
         let mut signals = signals()?;
         let mount = tokio::select! {
             mount = self.mount(config) => mount?,
             Some(signal) = signals.next() => return Ok(killed_by(signal.as_raw())),
         };
-        let code = supervise(command, &self.dir, signals).await.unwrap_or_else(|error| {
-            let code = if error.kind() == io::ErrorKind::NotFound { 127 } else { 126 };
-            complain(&anyhow::Error::new(error).context(format!("cannot run {:?}", command[0])), code)
-        });
-        let finished = self.finish(mount).await;
+        let (code, job) = match Job::start(command, &self.dir, open_files) {
+            Ok(mut job) => {
+                let (code, was_signalled) = job.wait(&mut signals).await;
+                (code, (code == 0 || !was_signalled).then_some(job))
+            }
+            Err(error) => {
+                let code = if error.kind() == io::ErrorKind::NotFound { 127 } else { 126 };
+                (
+                    complain(
+                        &anyhow::Error::new(error).context(format!("cannot run {:?}", command[0])),
+                        code,
+                    ),
+                    None,
+                )
+            }
+        };
+        let finished = self.finish(mount, job, token_file.filter(|_| code == 0), signals).await;
         Ok(finished.map_or_else(|error| complain(&error, if code == 0 { FAILED } else { code }), |()| code))
-    }
-}
-
-/// Runs the command to its end, passing signals on, and returns its exit code.
-async fn supervise(
-    command: &[OsString],
-    dir: &Path,
-    mut signals: impl Stream<Item = Signal> + Unpin,
-) -> io::Result<u8> {
-    let (mut child, here) = (tokio::process::Command::new(&command[0]), std::env::current_dir()?);
-    if here.starts_with(dir.canonicalize()?) {
-        // Otherwise it would work in the local directory that the mount hides.
-        child.current_dir(here);
-    }
-    let mut child = child.args(&command[1..]).spawn()?;
-    loop {
-        tokio::select! {
-            status = child.wait() => {
-                let status = status?;
-                return Ok(status.signal().map_or(status.code().unwrap_or_default() as u8, killed_by));
-            }
-            Some(signal) = signals.next() => {
-                // A terminal sends its keys' signals to the command too.
-                let is_typed = io::stdin().is_terminal() && [Signal::INT, Signal::QUIT].contains(&signal);
-                if let Some(pid) = child.id().filter(|_| !is_typed).and_then(|pid| Pid::from_raw(pid as i32)) {
-                    let _ = kill_process(pid, signal);
-                }
-            }
-        }
     }
 }
 
@@ -172,14 +215,6 @@ fn signals() -> io::Result<impl Stream<Item = Signal> + Unpin> {
         status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
     let heeded = kinds.into_iter().filter(|kind| ignored.unwrap_or(0) >> (kind.as_raw() - 1) & 1 == 0);
     Ok(stream::select_all(heeded.map(listen).collect::<io::Result<Vec<_>>>()?))
-}
-
-fn killed_by(signal: i32) -> u8 {
-    128 + signal as u8
-}
-
-fn write_token(file: &Path, text: &str) -> Result<()> {
-    std::fs::write(file, text).with_context(|| format!("cannot write the token to {file:?}"))
 }
 
 fn complain(error: &anyhow::Error, code: u8) -> u8 {

@@ -1,0 +1,102 @@
+//! The command of `plait run`, and the processes that it leaves behind.
+
+use std::ffi::{OsStr, OsString};
+use std::io::{self, IsTerminal};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+
+use futures::stream::{Stream, StreamExt};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitOptions, getpid, getsid, kill_process, set_child_subreaper, setrlimit,
+    wait,
+};
+use tokio::signal::unix::{self, SignalKind};
+
+pub struct Job {
+    command: Pid,
+    code: Option<u8>,
+    /// The children that a shell gave this process, as for `plait run ... > >(tee log)`.
+    inherited: Vec<Pid>,
+    exits: unix::Signal,
+}
+
+impl Job {
+    /// The command gets the variables and the limit on open files with which this process was started.
+    pub fn start(words: &[OsString], dir: &Path, open_files: Rlimit) -> io::Result<Self> {
+        let (mut command, here) = (std::process::Command::new(&words[0]), std::env::current_dir()?);
+        if here.starts_with(dir.canonicalize()?) {
+            // Otherwise it would work in the local directory that the mount hides.
+            command.current_dir(here);
+        }
+        // Python, which may have started this program, has set `LC_CTYPE` since.
+        let variables = std::fs::read("/proc/self/environ")?;
+        let variables = variables.split(|&byte| byte == 0).filter_map(|pair| {
+            let (name, value) = pair.split_at(pair.iter().position(|&byte| byte == b'=')?);
+            Some((OsStr::from_bytes(name), OsStr::from_bytes(&value[1..])))
+        });
+        command.args(&words[1..]).env_clear().envs(variables);
+        // SAFETY: it makes one system call, and allocates nothing.
+        unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, open_files)?)) };
+
+        set_child_subreaper(Some(getpid()))?;
+        let (inherited, exits) = (children()?, unix::signal(SignalKind::child())?);
+        Ok(Self { command: Pid::from_child(&command.spawn()?), code: None, inherited, exits })
+    }
+
+    /// Waits for the command, passing signals on. Gives its exit code, and whether there was a signal.
+    pub async fn wait(&mut self, signals: &mut (impl Stream<Item = Signal> + Unpin)) -> (u8, bool) {
+        let mut was_signalled = false;
+        loop {
+            self.reap();
+            if let Some(code) = self.code {
+                return (code, was_signalled);
+            }
+            tokio::select! {
+                biased;
+                Some(signal) = signals.next() => {
+                    was_signalled = true;
+                    // A terminal sends its keys' signals to the command too.
+                    if !(io::stdin().is_terminal() && [Signal::INT, Signal::QUIT].contains(&signal)) {
+                        let _ = kill_process(self.command, signal);
+                    }
+                }
+                _ = self.exits.recv() => {}
+            }
+        }
+    }
+
+    /// A process that has outlived the command, other than a daemon, which has a session of its own.
+    pub fn leftover(&mut self) -> io::Result<Option<String>> {
+        let session = getsid(None)?;
+        let is_job = |child: &Pid| !self.inherited.contains(child) && getsid(Some(*child)) == Ok(session);
+        // One that has ended counts until it is reaped, by when its own children are listed here.
+        let leftover = children()?.into_iter().find(is_job).map(|child| {
+            let name = std::fs::read_to_string(format!("/proc/{child}/comm")).unwrap_or_default();
+            format!("{:?} (process {child})", name.trim_end())
+        });
+        self.reap();
+        Ok(leftover)
+    }
+
+    fn reap(&mut self) {
+        while let Ok(Some((child, status))) = wait(WaitOptions::NOHANG) {
+            if child == self.command && self.code.is_none() {
+                self.code = status
+                    .terminating_signal()
+                    .map(killed_by)
+                    .or(status.exit_status().map(|code| code as u8));
+            }
+        }
+    }
+}
+
+pub fn killed_by(signal: i32) -> u8 {
+    128 + signal as u8
+}
+
+/// Orphans go to the first thread, which also starts the command.
+fn children() -> io::Result<Vec<Pid>> {
+    let children = std::fs::read_to_string(format!("/proc/self/task/{}/children", getpid()))?;
+    Ok(children.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)).collect())
+}
