@@ -77,7 +77,7 @@ def test_ls(cli, arden):
     assert cli("ls", "-r", "@/a") == b"a/b/c\na/d\n"
     assert cli("ls", "-l", "@/a/b/c").split()[:3] == [b"file", b"0644", b"3"]
     assert [json.loads(line)["path"] for line in cli("ls", "--json", "@").splitlines()] == ["a", "e"]
-    assert cli("ls", "@-empty") == b""
+    assert "no write to the container" in cli("ls", "@-empty", code=1)
     assert "no such file" in cli("ls", "@/missing", code=1)
 
 

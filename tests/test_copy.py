@@ -1,15 +1,17 @@
 """`plait cp`, and the same copies from Python."""
 
+import contextlib
 import hashlib
 import os
 import pty
+import signal
 import socket
 import stat
 import subprocess
 import sys
 
 import pytest
-from harness import BINARY, PATIENCE, noise, paths
+from harness import BINARY, PATIENCE, eventually, noise, paths
 
 # PLAIT_TEST_LARGE_MIB=5000 makes it a test of many gigabytes.
 LARGE_MIB = int(os.environ.get("PLAIT_TEST_LARGE_MIB", 400))
@@ -168,3 +170,95 @@ def test_a_large_file_streams_in_bounded_memory(new_cluster, tmp_path):
         copy.unlink()
     print("peak MiB of put, cp and chunks:", peaks)
     assert max(peaks) < 200
+
+
+def test_metadata_travels_as_extended_attributes(cluster, container, arden, tree, tmp_path):
+    values = {"user.sample": b"NA12878", "user.digest": b"\xff\x00"}
+    marked = ["", "script", "empty", "sub/deep/large"]
+    for name in marked:
+        for key, value in values.items():
+            os.setxattr(tree / name, key, value)
+    (tree / "script").chmod(0o400)
+    cluster.run("arden", "cp", "-r", tree, f"plait://{container}/a")
+    cluster.run("arden", "cp", "-r", f"plait://{container}/a", f"plait://{container}-2/a")
+    assert not cluster.run("arden", "cp", "-r", f"plait://{container}-2/a", tmp_path / "copy").stderr
+    for path in (tmp_path / "copy" / name for name in marked):
+        assert {key: os.getxattr(path, key) for key in os.listxattr(path) if "user." in key} == values
+
+    arden.put("f", b"data", {"k" * 300: "no attribute has so long a name", "short": "kept"})
+    arden.close()
+    done = cluster.run("arden", "cp", f"plait://{container}/f", tmp_path)
+    assert b"metadata was not copied" in done.stderr
+    assert ((tmp_path / "f").read_bytes(), os.getxattr(tmp_path / "f", "user.short")) == (b"data", b"kept")
+
+
+def test_nothing_becomes_more_open_than_it_or_what_it_replaces_was(cluster, container, arden, tmp_path):
+    for name, mode in {"private": 0o600, "public/f": 0o644, "closed/f": 0o640}.items():
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_text("x")
+        (tmp_path / name).chmod(mode)
+    (tmp_path / "public").chmod(0o755)
+    arden.put_many([("public", b"x")])
+    arden.mkdir("dir", 0o700)
+    for name in "piped-over", "put-over", "copied-over", "shared-over", "dir/f":
+        arden.put(name, b"old", mode=0o600)
+    arden.close()
+    remote = f"plait://{container}"
+    for umask, *command in [
+        (0o022, "put", "private", f"{remote}/put"),
+        (0o022, "append", "private", f"{remote}/appended"),
+        (0o077, "put", "-", f"{remote}/piped"),
+        (0o077, "append", "-", f"{remote}/pipe-appended"),
+        (0o022, "put", "-", f"{remote}/piped-over"),
+        (0o022, "put", "public/f", f"{remote}/put-over"),
+        (0o022, "cp", "public/f", f"{remote}/copied-over"),
+        (0o022, "cp", f"{remote}/public", f"{remote}/shared-over"),
+        (0o022, "cp", "-r", "public", f"{remote}/dir"),
+        (0o022, "cp", f"{remote}/public", "closed/f"),
+    ]:
+        cluster.run("arden", *command, input=b"x", cwd=tmp_path, umask=umask)
+    modes = {it.path: it.mode for it in cluster.connect("arden", container).list(recursive=True)}
+    assert (modes.pop("public"), modes.pop("dir"), len(modes)) == (0o644, 0o700, 9)
+    assert modes == dict.fromkeys(modes, 0o600)
+    assert stat.S_IMODE((tmp_path / "closed/f").stat().st_mode) == 0o640
+
+
+def test_zeros_are_downloaded_as_holes(arden, tmp_path):
+    arden.write_at("f", 20 << 20, b"middle")
+    arden.truncate("f", 40 << 20)
+    arden.download("f", tmp_path / "f")
+    assert (tmp_path / "f").read_bytes() == arden.get("f")
+    assert (tmp_path / "f").stat().st_blocks * 512 < 4 << 20
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
+def test_an_interrupted_download_leaves_only_whole_files(cluster, container, arden, tmp_path, number):
+    arden.mkdir("d/private", 0o700)
+    for name in "abc":
+        arden.truncate(f"d/private/{name}", 1 << 50)
+    arden.close()
+    command = ["cp", "-r", f"plait://{container}/d", tmp_path]
+    with cluster.spawn("arden", *command, preexec_fn=lambda: signal.signal(number, signal.SIG_DFL)) as copy:
+        eventually(lambda: len(list(tmp_path.glob("private/.plait-partial-*"))) == 3)
+        copy.send_signal(number)
+        assert copy.wait(PATIENCE) == -number
+    assert list(tmp_path.rglob("*")) == [tmp_path / "private"]
+    assert stat.S_IMODE((tmp_path / "private").stat().st_mode) == 0o700
+
+
+def test_a_failure_that_shows_only_at_close_fails_the_download(cluster, container, arden, mount, tmp_path):
+    """A mount of a container that is over its quota reports that as NFS does."""
+    source = cluster.connect("arden", f"{container}-source")
+    source.put("f", noise(100_000))
+    source.close()
+    cluster.admin("quota", container, "--bytes", "10kB")
+    arden.put("f", b"the good copy")
+    arden.close()
+    root = mount()
+    assert b"uota" in cluster.run("arden", "cp", f"plait://{container}-source/f", root, code=1).stderr
+    assert {file.name: file.read_bytes() for file in root.iterdir()} == {"f": b"the good copy"}
+    with (root / "printed").open("wb", buffering=0) as output:
+        with cluster.spawn("arden", "cat", f"{container}-source/f", stdout=output) as cat:
+            assert cat.wait(PATIENCE) == 1
+        with contextlib.suppress(OSError):
+            output.close()

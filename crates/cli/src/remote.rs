@@ -14,6 +14,9 @@ use plait_model::path::NameError;
 use plait_model::snapshot::ContainerAt;
 use plait_net::config::ClientConfig;
 
+pub mod interrupt;
+use interrupt::Interrupted;
+
 pub const SCHEME: &str = "plait://";
 
 /// `CONTAINER/PATH` or `CONTAINER@SNAPSHOT/PATH`, with or without `plait://` before it.
@@ -40,6 +43,12 @@ impl Remote {
     /// Whether it can only mean a directory.
     pub fn is_dir(&self) -> bool {
         self.slash || self.path.is_root()
+    }
+
+    /// The path as it was written.
+    pub fn name(&self) -> Vec<u8> {
+        let slash = if self.slash && !self.path.is_root() { &b"/"[..] } else { b"" };
+        [self.path.as_bytes(), slash].concat()
     }
 
     /// The path, which must name a file.
@@ -88,6 +97,11 @@ pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 pub fn block_on_threads<T>(workers: usize, work: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     let outcome = runtime.block_on(work);
+    if let Some(interrupted) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Interrupted>()) {
+        // Blocking tasks delete the partial files that they hold. One that writes to a pipe may never end.
+        runtime.shutdown_timeout(Duration::from_secs(5));
+        interrupted.end_process();
+    }
     // A read of standard input may never return.
     runtime.shutdown_background();
     outcome

@@ -99,6 +99,9 @@ pub async fn with_progress<T>(work: impl AsyncFnOnce(&Progress) -> T) -> T {
     loop {
         if let Ok(outcome) = tokio::time::timeout(EVERY, &mut work).await {
             bar.finish_and_clear();
+            if let Some(warning) = progress.warning() {
+                eprintln!("plait: {warning}");
+            }
             return outcome;
         }
         let (files, bytes) = (progress.files(), progress.bytes());

@@ -79,11 +79,16 @@ impl Reader {
         }
     }
 
-    pub(crate) async fn locate(&self, names: &[Name]) -> Result<Vec<Result<Place>>> {
+    pub(crate) async fn locate_many(&self, names: &[Name]) -> Result<Vec<Result<Place>>> {
         match self.locate_plain(names).await? {
             Some(places) => Ok(places.into_iter().map(Ok).collect()),
             None => self.fixed().await?.follow_links(names).await,
         }
+    }
+
+    /// Where `name` leads, whether or not anything is there yet.
+    pub async fn locate(&self, name: impl AsRef<[u8]>, last: Last) -> Result<Place> {
+        self.locate_many(&[read_name(name.as_ref(), last)?]).await?.pop().ok_or_else(unexpected)?
     }
 
     /// Describes what `name` leads to, under its own path.
@@ -104,7 +109,7 @@ impl Reader {
         if let Some(hits) = names.iter().zip(stats).map(hit).collect() {
             return Ok(hits);
         }
-        let places = self.locate(&names).await?;
+        let places = self.locate_many(&names).await?;
         Ok(places.into_iter().zip(&names).map(|(place, name)| existing(place, name)).collect())
     }
 
@@ -131,7 +136,7 @@ impl Reader {
             }
         }
         let view = self.fixed().await?;
-        let place = view.locate(&names).await?.pop().ok_or_else(unexpected)?;
+        let place = view.locate_many(&names).await?.pop().ok_or_else(unexpected)?;
         view.download(file(place, name)?, offset, len).await
     }
 
@@ -153,7 +158,7 @@ impl Reader {
             }
             let missed = names.iter().zip(&contents).filter(|(_, content)| content.is_none());
             let missed: Vec<_> = missed.map(|(name, _)| name.clone()).collect();
-            let places = if missed.is_empty() { Vec::new() } else { view.locate(&missed).await? };
+            let places = if missed.is_empty() { Vec::new() } else { view.locate_many(&missed).await? };
             let files: Vec<_> =
                 places.into_iter().zip(&missed).map(|(place, name)| file(place, name)).collect();
             let more: Vec<_> = files.iter().flatten().cloned().collect();

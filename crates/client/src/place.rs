@@ -5,6 +5,7 @@
 use std::collections::HashSet;
 
 use plait_model::path::ancestors;
+use plait_model::query::Stat;
 use plait_model::{Kind, Path};
 use plait_protocol::Error;
 
@@ -93,12 +94,23 @@ impl Session {
         Ok(places)
     }
 
+    /// Where each name leads, for a writer that has rules of its own.
+    pub async fn look_up<N: AsRef<[u8]>>(
+        &self,
+        names: impl IntoIterator<Item = N>,
+        last: Last,
+    ) -> Result<Vec<Result<Place>>> {
+        let names: Vec<_> =
+            names.into_iter().map(|name| Name::parse(name.as_ref(), last)).collect::<Result<_>>()?;
+        self.look(&names).await
+    }
+
     async fn look(&self, names: &[Name]) -> Result<Vec<Result<Place>>> {
         self.check_writable()?;
         if names.is_empty() {
             return Ok(Vec::new());
         }
-        self.latest().locate(names).await
+        self.latest().locate_many(names).await
     }
 
     /// Deletes a file, a link or an empty directory. A missing one is no error.
@@ -121,20 +133,24 @@ impl Session {
     /// else replaces one.
     pub async fn mv(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
         let (from, to) = self.ends(from.as_ref(), to.as_ref(), Last::Keep).await?;
-        self.rename(from, to).await
+        self.rename(from.path, to.path).await
     }
 
     /// [`Self::copy`] by the rules of [`Self::mv`], except that a link at `to` stands for its target unless
-    /// `from` is a link too.
+    /// `from` is a link too. The copy is no more open to others than what it replaces.
     pub async fn cp(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
         let (from, to) = self.ends(from.as_ref(), to.as_ref(), Last::Follow).await?;
-        self.copy(from, to).await
+        self.copy(&from.path, &to.path).await?;
+        match to.narrow(from.attrs()).mode {
+            mode if mode == Some(from.mode) || from.last.is_none() => Ok(()),
+            mode => self.set_attrs(to.path, mode, None, Default::default()).await,
+        }
     }
 
-    async fn ends(&self, from: &[u8], to: &[u8], last: Last) -> Result<(Path, Path)> {
+    async fn ends(&self, from: &[u8], to: &[u8], last: Last) -> Result<(Stat, Place)> {
         self.check_writable()?;
         let names = [Name::parse(from, Last::Keep)?, Name::parse(to, Last::Keep)?, Name::parse(to, last)?];
-        let places: [_; 3] = self.latest().locate(&names).await?.try_into().map_err(|_| unexpected())?;
+        let places: [_; 3] = self.latest().locate_many(&names).await?.try_into().map_err(|_| unexpected())?;
         let ([from, to, _], [source, kept, followed]) = (names, places);
         let source = source?.stat.ok_or(Error::NotFound(from.path))?;
         let target = if matches!(source.kind, Kind::File | Kind::Directory) { followed? } else { kept? };
@@ -142,7 +158,7 @@ impl Session {
             (false, true) => Err(Error::IsDirectory(to.path)),
             (true, false) if target.stat.is_some() => Err(Error::NotDirectory(to.path)),
             (false, false) if to.slash => Err(Error::NotDirectory(to.path)),
-            _ => Ok((source.path, target.path)),
+            _ => Ok((source, target)),
         }
     }
 }

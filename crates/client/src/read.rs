@@ -56,6 +56,10 @@ impl Reader {
         self.view.as_ref().filter(|_| self.early.is_none())
     }
 
+    pub fn session(&self) -> &Session {
+        &self.session
+    }
+
     pub fn is_fixed(&self) -> bool {
         self.view.is_some()
     }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use plait_model::query::Stat;
-use plait_model::{Kind, Path};
+use plait_model::{Attrs, Kind, Path, mode};
 use plait_protocol::Error;
 
 use crate::Result;
@@ -31,6 +31,16 @@ pub struct Place {
 impl Place {
     pub fn is_dir(&self) -> bool {
         self.stat.as_ref().is_some_and(Stat::is_dir)
+    }
+
+    /// `attrs` for a copy that replaces what is here; see [`mode::narrow`].
+    pub fn narrow(&self, attrs: Attrs) -> Attrs {
+        match self.stat.as_ref().filter(|old| old.kind == attrs.kind && old.last.is_some()) {
+            Some(old) => {
+                Attrs { mode: Some(mode::narrow(attrs.mode.unwrap_or(old.mode), old.mode)), ..attrs }
+            }
+            None => attrs,
+        }
     }
 }
 

@@ -1,11 +1,14 @@
 //! Small files travel in batches, and each large one alone as a stream.
 
+use std::collections::HashSet;
+
 use futures::stream::{self, Stream};
 use futures::{StreamExt, TryStreamExt};
 use plait_client::{Bytes, Path, Reader, Stat};
 use plait_model::limits;
+use plait_model::path::ancestors;
 
-use crate::{Error, Result};
+use crate::{Error, Progress, Result};
 
 /// How many batches and streams are under way at once.
 pub const AT_ONCE: usize = 16;
@@ -37,16 +40,44 @@ pub fn divide<T>(files: impl IntoIterator<Item = T>, size: impl Fn(&T) -> u64) -
     work
 }
 
-/// Divides `top` and, if it is a directory, all below it.
-pub fn divide_tree(view: &Reader, top: Stat) -> Result<impl Stream<Item = Result<Work<Stat>>> + use<>> {
+/// `top` and, if it is a directory, all below it, in pages. A directory comes before what it holds.
+pub fn list_tree(
+    view: &Reader,
+    top: Stat,
+    progress: &Progress,
+) -> Result<impl Stream<Item = Result<Vec<Stat>>> + use<>> {
     let listing = top.is_dir().then(|| view.list(&top.path, true)).transpose()?;
-    let pages = stream::try_unfold(listing, |listing| async {
-        let Some(mut listing) = listing else { return Ok::<_, Error>(None) };
-        let page = listing.next_page().await?;
-        Ok((!page.is_empty()).then_some((page, Some(listing))))
-    });
-    let work = |page| stream::iter(divide(page, |stat: &Stat| stat.size)).map(Ok);
-    Ok(stream::iter([Ok(vec![top])]).chain(pages).map_ok(work).try_flatten())
+    let pages =
+        stream::try_unfold((listing, view.clone(), progress.clone()), |(listing, view, progress)| async {
+            let Some(mut listing) = listing else { return Ok::<_, Error>(None) };
+            let mut page = listing.next_page().await?;
+            if page.is_empty() {
+                return Ok(None);
+            }
+            for path in hidden(&view, &page).await? {
+                page.retain(|stat| stat.path != path);
+                let cause = format!("the file {path:?} is hidden by a directory of the same name");
+                progress.settle(Err(plait_client::Error::Invalid(cause).into()))?;
+            }
+            Ok(Some((page, (Some(listing), view, progress))))
+        });
+    Ok(stream::iter([Ok(vec![top])]).chain(pages))
+}
+
+pub fn divide_pages(pages: impl Stream<Item = Result<Vec<Stat>>>) -> impl Stream<Item = Result<Work<Stat>>> {
+    pages.map_ok(|page| stream::iter(divide(page, |stat| stat.size)).map(Ok)).try_flatten()
+}
+
+/// The files in a page of a recursive listing that have others below them.
+async fn hidden(view: &Reader, page: &[Stat]) -> Result<Vec<Path>> {
+    let above: HashSet<_> = page.iter().flat_map(|stat| ancestors(stat.path.as_bytes())).collect();
+    let files = page.iter().filter(|stat| !stat.is_dir()).map(|stat| stat.path.clone());
+    let (mut hidden, mut others): (Vec<_>, Vec<_>) = files.partition(|path| above.contains(path.as_bytes()));
+    // Only these can have something below them on a later page.
+    others.retain(|path| page.last().is_some_and(|last| last.path.as_bytes().starts_with(path.as_bytes())));
+    hidden
+        .extend(view.stat_many(others).await?.into_iter().flatten().filter(Stat::is_dir).map(|dir| dir.path));
+    Ok(hidden)
 }
 
 /// Pairs each file of a batch with its bytes.

@@ -4,20 +4,21 @@
 //! directory on the way is checked not to be one, and files arrive by a rename, which neither follows a
 //! link nor replaces a directory.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsStr;
-use std::fs::{self, Permissions};
+use std::fs::{self, DirBuilder, Metadata, Permissions};
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
 use plait_client::{Kind, Stat};
 use rustix::fs::{AtFlags, CWD, Mode, Timespec, Timestamps, UTIME_OMIT};
-use tempfile::{Builder, NamedTempFile};
+use tempfile::{Builder, TempPath};
 
-use crate::{Error, Result};
+use crate::sink::Partial;
+use crate::{Error, Progress, Result, metadata};
 
 /// Names a file until it is whole.
 const PARTIAL: &str = ".plait-partial-";
@@ -25,27 +26,33 @@ const PARTIAL: &str = ".plait-partial-";
 pub struct Destination {
     root: PathBuf,
     top: plait_client::Path,
-    /// A directory that was there before, such as `/tmp` or a home, keeps its own mode.
-    root_existed: bool,
     directories: Mutex<Directories>,
+    progress: Progress,
 }
 
 #[derive(Default)]
 struct Directories {
-    checked: HashSet<PathBuf>,
-    /// Those whose mode and mtime are set at the end, when nothing more is written into them.
-    unfinished: Vec<(PathBuf, Stat)>,
+    /// Each with its mode, if it was there before.
+    checked: HashMap<PathBuf, Option<u16>>,
+    /// Those whose attributes are set at the end, when nothing more is written into them.
+    unfinished: BTreeMap<PathBuf, Stat>,
+}
+
+fn mode_of(status: &Metadata) -> u16 {
+    (status.mode() & 0o7777) as u16
 }
 
 impl Destination {
     /// `root` is absolute, and becomes the copy of `top`.
-    pub fn new(root: PathBuf, top: &Stat) -> Result<Self> {
+    pub fn new(root: PathBuf, top: &Stat, progress: &Progress) -> Result<Self> {
         let root: PathBuf = root.components().collect();
         let parent = root.parent().unwrap_or(&root);
         fs::create_dir_all(parent).map_err(Error::at(parent))?;
-        let directories = Mutex::new(Directories { checked: [parent.into()].into(), unfinished: Vec::new() });
-        let destination = Self { root_existed: root.is_dir(), root, top: top.path.clone(), directories };
+        let checked = [(parent.into(), Some(0))].into();
+        let directories = Mutex::new(Directories { checked, ..Directories::default() });
+        let destination = Self { root, top: top.path.clone(), directories, progress: progress.clone() };
         if top.is_dir() {
+            destination.expect(top);
             destination.make_directory(&destination.root).map_err(Error::at(&destination.root))?;
         }
         Ok(destination)
@@ -55,37 +62,53 @@ impl Destination {
         stat.path.below(&self.top).map_or(self.root.clone(), |rest| self.root.join(OsStr::from_bytes(rest)))
     }
 
+    /// Notes a directory before anything in it is stored, so that it is never more open than its source.
+    pub fn expect(&self, stat: &Stat) {
+        if stat.is_dir() && stat.last.is_some() {
+            self.directories().unfinished.insert(self.locate(stat), stat.clone());
+        }
+    }
+
     pub fn store(&self, stat: &Stat, data: &[u8]) -> Result<()> {
         let path = self.locate(stat);
         match stat.kind {
             Kind::File => self.begin(&path).and_then(|mut file| {
                 file.write_all(data)?;
-                Self::complete(file, stat, &path)
+                self.complete(file, stat, &path)
             }),
             Kind::Symlink => self.make_special(&path, stat, |at| symlink(OsStr::from_bytes(data), at)),
             Kind::Fifo => self.make_special(&path, stat, |at| Ok(rustix::fs::mkfifoat(CWD, at, Mode::RUSR)?)),
-            Kind::Directory => self.make_directory(&path).map(|()| {
-                self.directories().unfinished.extend(stat.last.map(|_| (path.clone(), stat.clone())));
-            }),
+            Kind::Directory => self.make_directory(&path),
         }
         .map_err(Error::at(&path))
     }
 
-    /// An empty file beside `path`, which is deleted if it is dropped.
-    pub fn begin(&self, path: &Path) -> io::Result<NamedTempFile> {
-        Builder::new().prefix(PARTIAL).tempfile_in(self.make_parent(path)?)
+    /// An empty file beside `path`.
+    pub fn begin(&self, path: &Path) -> io::Result<Partial> {
+        Ok(Partial::new(Builder::new().prefix(PARTIAL).tempfile_in(self.make_parent(path)?)?.into_parts()))
     }
 
-    pub fn complete<F>(file: NamedTempFile<F>, stat: &Stat, path: &Path) -> io::Result<()> {
-        set_attributes(file.path(), stat)?;
-        Ok(file.persist(path).map(drop)?)
+    pub fn complete(&self, file: Partial, stat: &Stat, path: &Path) -> io::Result<()> {
+        self.install(file.close()?, stat, path)
     }
 
     pub fn finish(&self) -> Result<()> {
-        let mut unfinished = std::mem::take(&mut self.directories().unfinished);
-        unfinished.retain(|(path, _)| !self.root_existed || *path != self.root);
-        unfinished.sort_by(|(a, _), (b, _)| b.cmp(a));
-        unfinished.iter().try_for_each(|(path, stat)| set_attributes(path, stat).map_err(Error::at(path)))
+        let Directories { checked, unfinished } = std::mem::take(&mut *self.directories());
+        for (path, stat) in unfinished.iter().rev() {
+            match checked.get(path) {
+                // A destination that was there before, such as `/tmp` or a home, keeps its own attributes.
+                Some(Some(_)) if *path == self.root => {}
+                Some(&old) => self.set_attributes(path, path, stat, old).map_err(Error::at(path))?,
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn install(&self, partial: TempPath, stat: &Stat, path: &Path) -> io::Result<()> {
+        let old = fs::symlink_metadata(path).ok().filter(Metadata::is_file);
+        self.set_attributes(&partial, path, stat, old.as_ref().map(mode_of))?;
+        Ok(partial.persist(path)?)
     }
 
     fn make_special(
@@ -94,7 +117,8 @@ impl Destination {
         stat: &Stat,
         make: impl FnMut(&Path) -> io::Result<()>,
     ) -> io::Result<()> {
-        Self::complete(Builder::new().prefix(PARTIAL).make_in(self.make_parent(path)?, make)?, stat, path)
+        let partial = Builder::new().prefix(PARTIAL).make_in(self.make_parent(path)?, make)?;
+        self.install(partial.into_temp_path(), stat, path)
     }
 
     fn make_parent<'a>(&self, path: &'a Path) -> io::Result<&'a Path> {
@@ -103,38 +127,46 @@ impl Destination {
     }
 
     fn make_directory(&self, path: &Path) -> io::Result<()> {
-        let checked = &mut self.directories().checked;
-        let unchecked: Vec<_> = path.ancestors().take_while(|above| !checked.contains(*above)).collect();
+        let Directories { checked, unfinished } = &mut *self.directories();
+        let unchecked: Vec<_> = path.ancestors().take_while(|above| !checked.contains_key(*above)).collect();
         for path in unchecked.into_iter().rev() {
-            match fs::create_dir(path) {
+            let mode = unfinished.get(path).map_or(0o777, |stat| u32::from(stat.mode) | 0o700);
+            let old = match DirBuilder::new().mode(mode).create(path) {
+                Ok(()) => None,
                 Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
-                Err(_) if !fs::symlink_metadata(path)?.is_dir() => {
-                    let reason = format!("{path:?} is a file or a link, where the copy needs a directory");
-                    return Err(io::Error::new(io::ErrorKind::NotADirectory, reason));
-                }
-                _ => checked.insert(path.into()),
+                Err(_) => Some(fs::symlink_metadata(path)?),
             };
+            if old.as_ref().is_some_and(|old| !old.is_dir()) {
+                let reason = format!("{path:?} is a file or a link, where the copy needs a directory");
+                return Err(io::Error::new(io::ErrorKind::NotADirectory, reason));
+            }
+            checked.insert(path.into(), old.as_ref().map(mode_of));
         }
         Ok(())
+    }
+
+    /// Messages call `path` by its final `name`. `old` is the mode of what had that name.
+    fn set_attributes(&self, path: &Path, name: &Path, stat: &Stat, old: Option<u16>) -> io::Result<()> {
+        if let Err(cause) = metadata::write(path, &stat.meta) {
+            self.progress.note_stripped(Error::at(name)(cause));
+        }
+        // Owners are not copied, so a set-id bit would lend the downloader's rights to another's program.
+        let mode = stat.mode & if stat.is_dir() { 0o7777 } else { 0o777 };
+        if stat.kind != Kind::Symlink {
+            let mode = old.map_or(mode, |old| plait_model::mode::narrow(mode, old));
+            fs::set_permissions(path, Permissions::from_mode(mode.into()))?;
+        }
+        let (tv_sec, tv_nsec) = (stat.mtime.div_euclid(1_000_000_000), stat.mtime.rem_euclid(1_000_000_000));
+        let times = Timestamps {
+            last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
+            last_modification: Timespec { tv_sec, tv_nsec },
+        };
+        Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
     }
 
     fn directories(&self) -> MutexGuard<'_, Directories> {
         self.directories.lock().expect("no holder panics")
     }
-}
-
-fn set_attributes(path: &Path, stat: &Stat) -> io::Result<()> {
-    // Owners are not copied, so a set-id bit would lend the downloader's rights to another's program.
-    let kept = if stat.is_dir() { 0o7777 } else { 0o777 };
-    if stat.kind != Kind::Symlink {
-        fs::set_permissions(path, Permissions::from_mode(u32::from(stat.mode) & kept))?;
-    }
-    let (tv_sec, tv_nsec) = (stat.mtime.div_euclid(1_000_000_000), stat.mtime.rem_euclid(1_000_000_000));
-    let times = Timestamps {
-        last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
-        last_modification: Timespec { tv_sec, tv_nsec },
-    };
-    Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
 }
 
 #[cfg(test)]
@@ -150,7 +182,8 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let (root, outside) = (scratch.path().join("copy"), scratch.path().join("outside"));
         fs::create_dir(&outside).unwrap();
-        let destination = Destination::new(root.clone(), &stat("top", Kind::Directory)).unwrap();
+        let destination =
+            Destination::new(root.clone(), &stat("top", Kind::Directory), &Progress::default()).unwrap();
 
         destination.store(&stat("top/dir", Kind::Symlink), b"../outside").unwrap();
         assert!(destination.store(&stat("top/dir/file", Kind::File), b"x").is_err());

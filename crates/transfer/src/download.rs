@@ -10,7 +10,7 @@ use plait_client::{Kind, Reader, Stat};
 
 use crate::batch::{self, AT_ONCE, Work, blocking};
 use crate::destination::Destination;
-use crate::{Error, Progress, Result};
+use crate::{Error, Progress, Result, close};
 
 /// Copies `top`, as `view` shows it, to the local path `to`. Nothing outside `to` is written, whatever
 /// links the container or the destination holds.
@@ -19,12 +19,12 @@ pub async fn download(view: &Reader, top: Stat, to: &LocalPath, progress: &Progr
     let existing = tokio::fs::metadata(to).await.ok();
     if top.kind == Kind::File && existing.as_ref().is_some_and(|existing| !existing.is_file()) {
         let sink = tokio::fs::File::options().write(true).open(to).await.map_err(Error::at(to))?;
-        pour(view, &top, sink.into_std().await, to, progress).await?;
-        return progress.settle(Ok(()));
+        let sink = pour(view, &top, sink.into_std().await, to, progress).await?;
+        return close(sink).map_err(Error::at(to)).and_then(|()| progress.settle(Ok(())));
     }
     let follow = existing.is_some() && matches!(top.kind, Kind::File | Kind::Directory);
     let root = if follow { fs::canonicalize(to) } else { std::path::absolute(to) }.map_err(Error::at(to))?;
-    let destination = &Arc::new(Destination::new(root, &top)?);
+    let destination = &Arc::new(Destination::new(root, &top, progress)?);
     let store = |work: Work<Stat>| async {
         let destination = destination.clone();
         match work {
@@ -41,7 +41,9 @@ pub async fn download(view: &Reader, top: Stat, to: &LocalPath, progress: &Progr
             Work::Stream(stat) => progress.settle(store_stream(view, stat, destination, progress).await),
         }
     };
-    batch::divide_tree(view, top)?.try_for_each_concurrent(AT_ONCE, store).await?;
+    let pages = batch::list_tree(view, top, progress)?;
+    let pages = pages.inspect_ok(|page| page.iter().for_each(|stat| destination.expect(stat)));
+    batch::divide_pages(pages).try_for_each_concurrent(AT_ONCE, store).await?;
     let destination = destination.clone();
     blocking(move || destination.finish()).await?;
     progress.finish()
@@ -56,7 +58,7 @@ async fn store_stream(
     let path = destination.locate(&stat);
     let file =
         pour(view, &stat, destination.begin(&path).map_err(Error::at(&path))?, &path, progress).await?;
-    blocking(move || Destination::complete(file, &stat, &path).map_err(Error::at(&path))).await
+    blocking(move || destination.complete(file, &stat, &path).map_err(Error::at(&path))).await
 }
 
 async fn pour<W: Write + Send + 'static>(

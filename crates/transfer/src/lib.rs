@@ -1,15 +1,19 @@
 //! Copies of whole trees to, from and between containers, with many files under way at once.
 //!
-//! The destination becomes the copy of the source: a directory is merged into what is there. Kinds, modes
-//! and mtimes are kept. Each file appears whole or not at all, and none is ever held whole in memory.
+//! The destination becomes the copy of the source: a directory is merged into what is there. Kinds, modes,
+//! mtimes and metadata are kept, but nothing becomes more open to others than what it replaces, and a directory
+//! never takes a file's place nor the reverse. Each file appears whole or not at all, and none is ever held whole in memory.
 
 mod batch;
 mod destination;
 mod download;
 mod error;
 mod links;
+mod merge;
+mod metadata;
 mod progress;
 mod remote;
+mod sink;
 mod upload;
 
 pub use download::download;
@@ -17,4 +21,5 @@ pub use error::{Error, Result};
 pub use links::{open, resolve};
 pub use progress::Progress;
 pub use remote::{copy_between, remove_tree};
+pub use sink::close;
 pub use upload::{stage, upload};

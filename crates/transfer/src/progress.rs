@@ -17,6 +17,8 @@ struct Counters {
     bytes: AtomicU64,
     skipped: AtomicU64,
     errors: Mutex<Vec<Error>>,
+    /// How many files were copied without all of their metadata, and why the first was.
+    stripped: Mutex<Option<(u64, Error)>>,
 }
 
 impl Progress {
@@ -30,6 +32,19 @@ impl Progress {
 
     pub(crate) fn add_bytes(&self, bytes: usize) {
         self.0.bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// What to tell the user if metadata had to be left behind, as on a file system without extended attributes.
+    pub fn warning(&self) -> Option<String> {
+        let stripped = self.0.stripped.lock().expect("no holder panics");
+        let (count, first) = stripped.as_ref()?;
+        let others =
+            if *count > 1 { format!(" (and that of {} more files)", count - 1) } else { String::new() };
+        Some(format!("metadata was not copied: {first}{others}"))
+    }
+
+    pub(crate) fn note_stripped(&self, why: Error) {
+        self.0.stripped.lock().expect("no holder panics").get_or_insert((0, why)).0 += 1;
     }
 
     /// Counts one file. An error that concerns only that file is kept for the end; any other is returned.
@@ -58,8 +73,11 @@ impl Progress {
 }
 
 fn concerns_one_file(error: &Error) -> bool {
+    use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+
+    use plait_client::Error::{Invalid, IsDirectory, NotDirectory};
     match error {
-        Error::Local { cause, .. } => cause.kind() != std::io::ErrorKind::StorageFull,
-        error => matches!(error, Error::Remote(plait_client::Error::Invalid(_))),
+        Error::Local { cause, .. } => !matches!(cause.kind(), StorageFull | QuotaExceeded),
+        error => matches!(error, Error::Remote(Invalid(_) | IsDirectory(_) | NotDirectory(_))),
     }
 }

@@ -5,7 +5,8 @@ use plait_client::{Attrs, Bytes, Path, Prepared, Reader, Session, Stat, Write};
 use plait_model::Change;
 
 use crate::batch::{self, AT_ONCE, Work, blocking};
-use crate::{Progress, Result};
+use crate::merge::Merge;
+use crate::{Error, Progress, Result};
 
 /// Copies `top`, as `view` shows it, to `to` in the session's container.
 pub async fn copy_between(
@@ -15,48 +16,61 @@ pub async fn copy_between(
     to: &Path,
     progress: &Progress,
 ) -> Result<()> {
-    let from = &top.path.clone();
-    let target = |stat: &Stat| stat.path.below(from).map_or(Ok(to.clone()), |rest| to.join(rest));
+    let (from, merge) = (&top.path.clone(), &Merge::new(session, to, top.kind).await?);
+    let to = merge.top();
+    let target = |stat: &Stat| {
+        let path = stat.path.below(from).map_or(Ok(to.clone()), |rest| to.join(rest));
+        path.map_err(|error| Error::Remote(error.into()))
+    };
+    let copy_stream = async |stat: Stat| {
+        let path = target(&stat)?;
+        let attrs = merge.admit_one(&path, stat.attrs()).await?;
+        let (mut chunks, mut upload) = (view.download(&stat.path, 0, None).await?.chunks, session.upload());
+        while let Some(chunk) = chunks.try_next().await? {
+            progress.add_bytes(chunk.len());
+            upload.write(chunk).await?;
+        }
+        Ok(upload.commit(path, Write::Put(attrs)).await?.await?)
+    };
     let copy = |work: Work<Stat>| async {
         match work {
             Work::Batch(mut batch) => {
                 // An implicit directory stays implicit, and a container's root has no record.
                 batch.retain(|stat| stat.last.is_some() && !(to.is_root() && stat.path == *from));
-                let files = batch::fetch(view, batch).await?.into_iter().map(|(stat, data)| {
-                    Ok((target(&stat).map_err(plait_client::Error::from)?, stat.attrs(), data))
-                });
-                put_batch(session, files.collect::<Vec<_>>(), progress).await
+                let files = batch::fetch(view, batch).await?.into_iter();
+                let files = files.map(|(stat, data)| Ok((target(&stat)?, stat.attrs(), data)));
+                put_batch(merge, files.collect::<Vec<_>>(), progress).await
             }
-            Work::Stream(stat) => {
-                let path = target(&stat).map_err(plait_client::Error::from)?;
-                let (mut chunks, mut upload) =
-                    (view.download(&stat.path, 0, None).await?.chunks, session.upload());
-                while let Some(chunk) = chunks.try_next().await? {
-                    progress.add_bytes(chunk.len());
-                    upload.write(chunk).await?;
-                }
-                progress
-                    .settle(upload.commit(path, Write::Put(stat.attrs())).await?.await.map_err(Into::into))
-            }
+            Work::Stream(stat) => progress.settle(copy_stream(stat).await),
         }
     };
-    batch::divide_tree(view, top)?.try_for_each_concurrent(AT_ONCE, copy).await?;
+    batch::divide_pages(batch::list_tree(view, top, progress)?).try_for_each_concurrent(AT_ONCE, copy).await?;
     progress.finish()
 }
 
 /// Takes and compresses `files` on another thread, queues them all, then waits for their acknowledgements.
 pub(crate) async fn put_batch(
-    session: &Session,
+    merge: &Merge<'_>,
     files: impl IntoIterator<Item = Result<(Path, Attrs, Bytes)>> + Send + 'static,
     progress: &Progress,
 ) -> Result<()> {
     let prepare = |(path, attrs, data): (_, _, Bytes)| (path, attrs, data.len(), Prepared::new(data));
-    let files: Vec<_> = blocking(move || files.into_iter().map(|file| file.map(prepare)).collect()).await;
-    let mut queued = Vec::with_capacity(files.len());
-    for file in files {
+    let taken: Vec<_> = blocking(move || files.into_iter().map(|file| file.map(prepare)).collect()).await;
+    let (mut wanted, mut files) = (Vec::new(), Vec::new());
+    for file in taken {
         match file {
             Ok((path, attrs, len, data)) => {
-                queued.push((len, session.start_prepared(path, Write::Put(attrs), data).await?))
+                wanted.push((path.clone(), attrs));
+                files.push((path, len, data));
+            }
+            Err(error) => progress.settle(Err(error))?,
+        }
+    }
+    let mut queued = Vec::with_capacity(files.len());
+    for ((path, len, data), attrs) in files.into_iter().zip(merge.admit(wanted).await?) {
+        match attrs {
+            Ok(attrs) => {
+                queued.push((len, merge.session.start_prepared(path, Write::Put(attrs), data).await?))
             }
             Err(error) => progress.settle(Err(error))?,
         }

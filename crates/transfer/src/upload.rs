@@ -7,13 +7,14 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path as LocalPath, PathBuf};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use plait_client::{Attrs, Bytes, Kind, Path, Session, Upload, Write};
+use plait_client::{Attrs, Bytes, Kind, Meta, Path, Session, Upload, Write};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use walkdir::WalkDir;
 
 use crate::batch::{self, AT_ONCE, Work, blocking};
+use crate::merge::Merge;
 use crate::remote::put_batch;
-use crate::{Error, Progress, Result};
+use crate::{Error, Progress, Result, metadata};
 
 /// How many entries the walk finds at a time.
 const STRIDE: usize = 1024;
@@ -28,19 +29,20 @@ struct Entry {
 
 /// Copies the local file or directory `from` to `to`. Of all symbolic links, only `from` is followed.
 pub async fn upload(session: &Session, from: &LocalPath, to: &Path, progress: &Progress) -> Result<()> {
-    let (root, top) = (from.to_owned(), to.clone());
-    let metadata = tokio::fs::metadata(from).await.map_err(Error::at(from))?;
-    if !metadata.is_dir() {
-        Path::file(to).map_err(plait_client::Error::from)?;
+    let status = tokio::fs::metadata(from).await.map_err(Error::at(from))?;
+    let merge = &Merge::new(session, to, if status.is_dir() { Kind::Directory } else { Kind::File }).await?;
+    let (root, top, notes) = (from.to_owned(), merge.top().clone(), progress.clone());
+    if !status.is_dir() {
         // A pipe or a device that is named outright is read to its end.
-        let attrs = if metadata.is_file() { attrs(Kind::File, &metadata) } else { Attrs::default() };
+        let attrs =
+            if status.is_file() { attrs(Kind::File, from, &status, progress) } else { Attrs::default() };
         progress
-            .settle(put_stream(session, Entry { local: root, path: top, attrs, size: 0 }, progress).await)?;
+            .settle(put_stream(merge, Entry { local: root, path: top, attrs, size: 0 }, progress).await)?;
         return progress.finish();
     }
-    let walk = WalkDir::new(from.join("")).min_depth(usize::from(to.is_root())).into_iter();
+    let walk = WalkDir::new(from.join("")).min_depth(usize::from(top.is_root())).into_iter();
     let walk = walk.map(move |found| match found {
-        Ok(found) => describe(found.into_path(), &root, &top),
+        Ok(found) => describe(found.into_path(), &root, &top, &notes),
         Err(error) => {
             let path = error.path().unwrap_or(&root).into();
             Err(Error::Local { path, cause: error.into_io_error().unwrap_or(io::ErrorKind::Other.into()) })
@@ -57,16 +59,16 @@ pub async fn upload(session: &Session, from: &LocalPath, to: &Path, progress: &P
     work.try_for_each_concurrent(AT_ONCE, |work| async {
         match work {
             Work::Batch(batch) => {
-                put_batch(session, batch.into_iter().map(|entry| read(entry?)), progress).await
+                put_batch(merge, batch.into_iter().map(|entry| read(entry?)), progress).await
             }
-            Work::Stream(entry) => progress.settle(put_stream(session, entry?, progress).await),
+            Work::Stream(entry) => progress.settle(put_stream(merge, entry?, progress).await),
         }
     })
     .await?;
     progress.finish()
 }
 
-fn describe(local: PathBuf, root: &LocalPath, top: &Path) -> Result<Entry> {
+fn describe(local: PathBuf, root: &LocalPath, top: &Path, progress: &Progress) -> Result<Entry> {
     let metadata = fs::symlink_metadata(&local).map_err(Error::at(&local))?;
     let (kind, size) = match metadata.file_type() {
         kind if kind.is_file() => (Kind::File, metadata.len()),
@@ -79,12 +81,14 @@ fn describe(local: PathBuf, root: &LocalPath, top: &Path) -> Result<Entry> {
         [] => top.clone(),
         rest => top.join(rest).map_err(plait_client::Error::from)?,
     };
-    Ok(Entry { local, path, attrs: attrs(kind, &metadata), size })
+    Ok(Entry { attrs: attrs(kind, &local, &metadata, progress), local, path, size })
 }
 
-fn attrs(kind: Kind, metadata: &Metadata) -> Attrs {
-    let mtime = metadata.mtime().saturating_mul(1_000_000_000).saturating_add(metadata.mtime_nsec());
-    Attrs { kind, mode: Some((metadata.mode() & 0o7777) as u16), mtime: Some(mtime), ..Attrs::default() }
+fn attrs(kind: Kind, local: &LocalPath, status: &Metadata, progress: &Progress) -> Attrs {
+    let mtime = status.mtime().saturating_mul(1_000_000_000).saturating_add(status.mtime_nsec());
+    let meta = if kind == Kind::Symlink { Ok(Meta::new()) } else { metadata::read(local) };
+    let meta = meta.map_err(|cause| progress.note_stripped(Error::at(local)(cause))).unwrap_or_default();
+    Attrs { kind, mode: Some((status.mode() & 0o7777) as u16), mtime: Some(mtime), meta }
 }
 
 fn read(Entry { local, path, attrs, .. }: Entry) -> Result<(Path, Attrs, Bytes)> {
@@ -96,10 +100,11 @@ fn read(Entry { local, path, attrs, .. }: Entry) -> Result<(Path, Attrs, Bytes)>
     Ok((path, attrs, data.map_err(Error::at(&local))?.into()))
 }
 
-async fn put_stream(session: &Session, entry: Entry, progress: &Progress) -> Result<()> {
+async fn put_stream(merge: &Merge<'_>, entry: Entry, progress: &Progress) -> Result<()> {
+    let attrs = merge.admit_one(&entry.path, entry.attrs).await?;
     let file = tokio::fs::File::open(&entry.local).await.map_err(Error::at(&entry.local))?;
-    let staged = stage(session, file, &entry.local, progress).await?;
-    Ok(staged.commit(entry.path, Write::Put(entry.attrs)).await?.await?)
+    let staged = stage(merge.session, file, &entry.local, progress).await?;
+    Ok(staged.commit(entry.path, Write::Put(attrs)).await?.await?)
 }
 
 /// Reads `source` to its end into one write, which the caller commits. Errors call the source `name`.

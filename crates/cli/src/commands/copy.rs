@@ -6,10 +6,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use plait_client::{Error, Path, Reader, Session, Stat, View};
+use plait_client::{Error, Last, Path, Reader, Session, Stat, View};
 use plait_net::config::ClientConfig;
 
 use super::read::find;
+use crate::remote::interrupt;
 use crate::remote::{self, Remote, SCHEME, Writing};
 use crate::show::with_progress;
 
@@ -78,12 +79,14 @@ impl Command {
         let session = self.writing.opening.open(config, &from.container).await?;
         let (view, top) = self.source(&session, from).await?;
         let into = !top.is_dir() && (to.is_dir() || to.as_os_str().as_bytes().ends_with(b"/"));
-        let to = if into { to.join(OsStr::from_bytes(remote::file_name(&top.path))) } else { to.into() };
+        let to = if into { to.join(OsStr::from_bytes(remote::file_name(&from.path))) } else { to.into() };
         // The name came from the container, so a link that has it is replaced and not written through.
         if into && to.is_symlink() {
             std::fs::remove_file(&to).with_context(|| format!("cannot replace {to:?}"))?;
         }
-        Ok(with_progress(async |progress| plait_transfer::download(&view, top, &to, progress).await).await?)
+        let download =
+            with_progress(async |progress| plait_transfer::download(&view, top, &to, progress).await);
+        Ok(interrupt::unless_interrupted(download).await??)
     }
 
     async fn copy(&self, config: &ClientConfig, from: &Remote, session: &Session, to: &Remote) -> Result<()> {
@@ -93,10 +96,10 @@ impl Command {
             false => self.writing.opening.open(config, &from.container).await?,
         };
         let (view, top) = self.source(&source, from).await?;
-        let to = target(session, to, (!top.is_dir()).then(|| remote::file_name(&top.path))).await?;
+        let to = target(session, to, (!top.is_dir()).then(|| remote::file_name(&from.path))).await?;
         // Within a container a copy shares the stored bytes, unless it merges or reads an old cut.
         if within && self.cut.is_none() && !top.path.is_root() && !to.is_root() {
-            match session.copy(&top.path, &to).await {
+            match session.cp(&top.path, &to).await {
                 Err(Error::NotEmpty(_)) => {}
                 outcome => return Ok(outcome?),
             }
@@ -109,7 +112,7 @@ impl Command {
 
     async fn source(&self, session: &Session, from: &Remote) -> Result<(Reader, Stat)> {
         let view = self.writing.opening.view(session, self.cut.clone()).await?;
-        let top = find(&view, from).await?;
+        let top = find(&view, from, if self.recursive { Last::Keep } else { Last::Follow }).await?;
         ensure!(self.recursive || !top.is_dir(), "{:?} is a directory; use cp -r", top.path);
         Ok((view, top))
     }
@@ -118,7 +121,7 @@ impl Command {
 /// Where the copy goes. A single file, whose `name` is given, goes into a directory that `to` names.
 async fn target(session: &Session, to: &Remote, name: Option<&[u8]>) -> Result<Path> {
     let Some(name) = name else { return Ok(to.path.clone()) };
-    let into =
-        to.is_dir() || session.latest().stat_many([&to.path]).await?.iter().flatten().any(Stat::is_dir);
+    let into = to.is_dir()
+        || session.look_up([&to.path], Last::Follow).await?.iter().flatten().any(|it| it.is_dir());
     Ok(if into { to.path.join(name)? } else { to.path.clone() })
 }

@@ -3,11 +3,11 @@
 use std::io::{Write, stderr, stdout};
 use std::time::Duration;
 
-use anyhow::Result;
-use plait_client::{Error, Event, Followed, Reader, Stat, Token, View};
+use anyhow::{Result, ensure};
+use plait_client::{Error, Event, Followed, Last, Reader, Stat, Token, View};
 use plait_net::config::ClientConfig;
 
-use super::read::print_range;
+use super::read::{find, print};
 use crate::remote::{self, ANY_CONTAINER, Opening, Remote, parse_time};
 use crate::show::{self, Escaped};
 
@@ -62,13 +62,17 @@ impl Command {
             Self::Tail { remote, follow: false, lines, opening, .. } => {
                 let path = remote.file()?;
                 let view = opening.open(config, &remote.container).await?.view().await?;
-                let file =
-                    plait_transfer::resolve(&view, path).await?.ok_or(Error::NotFound(path.clone()))?;
-                print_range(&view, path, start_of_last_lines(&view, &file, lines).await?, None).await?;
+                let file = find(&view, &remote, Last::Follow).await?;
+                ensure!(!file.is_dir(), Error::IsDirectory(path.clone()));
+                let start = start_of_last_lines(&view, &file, lines).await?;
+                print(view.download(&file.path, start, None).await?).await?;
             }
             Self::Tail { remote, idle, opening, .. } => {
                 let path = remote.file()?;
-                let mut follow = opening.open(config, &remote.container).await?.follow(path)?;
+                let session = opening.open(config, &remote.container).await?;
+                let place = session.latest().locate(path, Last::Follow).await?;
+                ensure!(!place.is_dir(), Error::IsDirectory(path.clone()));
+                let mut follow = session.follow(place.path)?;
                 while let Some(followed) = follow.next(idle).await? {
                     match followed {
                         Followed::Data(data) => stdout().write_all(&data).and_then(|()| stdout().flush())?,
@@ -80,7 +84,8 @@ impl Command {
             }
             Self::Watch { remote, since, idle, json, opening } => {
                 let session = opening.open(config, &remote.container).await?;
-                let mut watch = session.watch(&remote.path)?;
+                let mut watch =
+                    session.watch(session.latest().locate(remote.name(), Last::Follow).await?.path)?;
                 if let Some(since) = since {
                     session.view_at(since.clone(), opening.timeout).await?;
                     watch = watch.since(&since);

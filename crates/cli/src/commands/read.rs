@@ -2,9 +2,9 @@
 
 use std::io::{BufWriter, Write, stdout};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::TryStreamExt;
-use plait_client::{Error, Kind, Path, Reader, Stat};
+use plait_client::{Download, Error, Kind, Last, Path, Reader, Stat};
 use plait_net::config::ClientConfig;
 
 use crate::remote::{Reading, Remote};
@@ -67,58 +67,71 @@ impl Command {
     pub async fn run(self, config: &ClientConfig) -> Result<()> {
         match self {
             Self::Cat { remote, offset, length, reading } => {
-                let path = remote.file()?;
-                print_range(&reading.open(config, &remote.container).await?, path, offset, length).await
+                let (path, view) = (remote.file()?, reading.open(config, &remote.container).await?);
+                let file = view.open(path, offset, length).await;
+                print(or_no_container(&view, &remote, file).await?).await
             }
             Self::Ls { remote, recursive, format, reading } => {
                 list(&reading.open(config, &remote.container).await?, &remote, recursive, &format).await
             }
             Self::Stat { remote, json, reading } => {
                 let view = reading.open(config, &remote.container).await?;
-                let stat = find(&view, &remote).await?;
+                let stat = find(&view, &remote, Last::Keep).await?;
                 if json { show::line(show::stat_json(&stat)) } else { describe(&view, &stat).await }
             }
         }
     }
 }
 
-/// Where a file and a directory share the path, a final `/` picks the directory.
-pub async fn find(view: &Reader, remote: &Remote) -> Result<Stat> {
-    let path = &remote.path;
-    if path.is_root() {
-        return Ok(Stat::implicit_dir(path.clone()));
-    }
-    match view.stat(path).await? {
-        stat if stat.is_dir() || !remote.slash => Ok(stat),
-        _ if view.list(path, false)?.next().await?.is_some() => Ok(Stat::implicit_dir(path.clone())),
-        _ => anyhow::bail!("{path:?} is not a directory"),
-    }
+/// What `remote` leads to. A container that was never written to is not an empty directory.
+pub async fn find(view: &Reader, remote: &Remote, last: Last) -> Result<Stat> {
+    let found = match remote.path.is_root() && !view.session().was_written().await? {
+        true => Err(Error::NotFound(Path::default())),
+        false => view.find(remote.name(), last).await,
+    };
+    or_no_container(view, remote, found).await
 }
 
-pub async fn print_range(view: &Reader, path: &Path, offset: u64, length: Option<u64>) -> Result<()> {
-    let mut chunks = plait_transfer::open(view, path, offset, length).await?.chunks;
-    while let Some(chunk) = chunks.try_next().await? {
+/// Blames a miss on the container's name if that is its cause.
+async fn or_no_container<T>(view: &Reader, remote: &Remote, found: Result<T, Error>) -> Result<T> {
+    if matches!(found, Err(Error::NotFound(_))) && !view.session().was_written().await? {
+        bail!("no such file or directory: this site has seen no write to the container {}", remote.container);
+    }
+    Ok(found?)
+}
+
+pub async fn print(mut file: Download) -> Result<()> {
+    while let Some(chunk) = file.chunks.try_next().await? {
         stdout().write_all(&chunk)?;
     }
     Ok(())
 }
 
+/// Like `ls` and `find`, it lists through a last link only in its plain form, and prints paths as they were named.
 async fn list(view: &Reader, remote: &Remote, recursive: bool, format: &Format) -> Result<()> {
-    let (mut listing, mut out) = (view.list(&remote.path, recursive)?, BufWriter::new(stdout()));
-    let (top, mut page) = futures::try_join!(view.stat_many([&remote.path]), listing.next_page())?;
-    match top.into_iter().flatten().next() {
-        Some(file) if !file.is_dir() && !remote.slash => format.print(&file, &mut out)?,
-        None if page.is_empty() && !remote.path.is_root() => {
-            return Err(Error::NotFound(remote.path.clone()).into());
+    let (mut top, mut out) = (find(view, remote, Last::Keep).await?, BufWriter::new(stdout()));
+    if top.kind == Kind::Symlink && !recursive && !format.long {
+        match view.find(&remote.path, Last::Follow).await {
+            Ok(target) if target.is_dir() => top = target,
+            Err(error) if !error.leads_nowhere() => return Err(error.into()),
+            _ => {}
         }
-        _ => {}
     }
-    while !page.is_empty() {
-        page.iter().try_for_each(|stat| format.print(stat, &mut out))?;
+    if !top.is_dir() {
+        format.print(&Stat { path: remote.path.clone(), ..top }, &mut out)?;
+        return Ok(out.flush()?);
+    }
+    let mut listing = view.list(&top.path, recursive)?;
+    while let page @ [_, ..] = &mut listing.next_page().await?[..] {
+        for stat in page {
+            if top.path != remote.path {
+                stat.path = remote.path.join(stat.path.below(&top.path).unwrap_or_default())?;
+            }
+            format.print(stat, &mut out)?;
+        }
         out.flush()?;
-        page = listing.next_page().await?;
     }
-    Ok(out.flush()?)
+    Ok(())
 }
 
 impl Format {
@@ -156,7 +169,7 @@ async fn describe(view: &Reader, stat: &Stat) -> Result<()> {
         mtime(stat),
     ))?;
     if stat.kind == Kind::Symlink {
-        let target = view.read(&stat.path, 0, Some(plait_model::limits::PATH as u64)).await?.data;
+        let target = view.read_link(&stat.path).await?;
         show::line(format_args!("target: {}", Escaped(&target)))?;
     }
     let pair = |(key, value): (&String, &String)| {

@@ -1,14 +1,17 @@
 //! `plait put`, `append`, `rm` and `mv`.
 
+use std::collections::BTreeMap;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use plait_client::{Attrs, Meta, Path, Session, Write};
+use plait_client::{Attrs, Error, Path, Place, Purpose, Session, Write};
 use plait_model::{Change, limits};
 use plait_net::config::ClientConfig;
+use rustix::fs::Mode;
 use tokio::fs::File;
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, timeout};
@@ -74,24 +77,34 @@ impl Command {
     pub async fn run(self, config: &ClientConfig) -> Result<()> {
         match self {
             Self::Put(source) => {
-                let (file, path, meta) = source.open()?;
-                let write = Write::Put(Attrs { meta, ..Attrs::default() });
-                let put = async |session: &Session| source.write_whole(session, file, &path, write).await;
+                let (file, name, attrs) = source.open()?;
+                let put = async |session: &Session| {
+                    let place = session.place(name, Purpose::File).await?;
+                    source.write_whole(session, file, &place.path, Write::Put(place.narrow(attrs))).await
+                };
                 source.writing.run(config, &source.remote.container, put).await
             }
             Self::Append { source, atomic } => {
-                let (file, path, meta) = source.open()?;
+                let (file, name, attrs) = source.open()?;
                 let append = async |session: &Session| {
+                    let Place { path, stat } = session.place(name, Purpose::File).await?;
+                    // An append creates a file that all may read.
+                    let mode = attrs.mode.filter(|mode| stat.is_none() && mode & 0o044 != 0o044);
+                    let mode = mode.map(|mode| mode & 0o044 | 0o600);
+                    let meta: BTreeMap<_, _> =
+                        attrs.meta.into_iter().map(|(key, value)| (key, Some(value))).collect();
+                    let set_attrs = async {
+                        if mode.is_some() || !meta.is_empty() {
+                            session.set_attrs(&path, mode, None, meta).await?;
+                        }
+                        Ok(())
+                    };
                     if atomic || file.metadata().await?.is_file() {
                         source.write_whole(session, file, &path, Write::Append).await?;
+                        set_attrs.await
                     } else {
-                        append_as_it_arrives(session, file, &path).await?;
+                        append_as_it_arrives(session, file, &path, set_attrs).await
                     }
-                    if !meta.is_empty() {
-                        let meta = meta.into_iter().map(|(key, value)| (key, Some(value))).collect();
-                        session.set_attrs(&path, None, None, meta).await?;
-                    }
-                    Ok(())
                 };
                 source.writing.run(config, &source.remote.container, append).await
             }
@@ -107,11 +120,13 @@ impl Command {
                 );
                 ensure!(!from.path.is_root(), "a container cannot be renamed; use cp -r, then rm -r");
                 let into = to.path.is_root() || to.slash && !from.slash;
-                let target = if into { to.path.join(remote::file_name(&from.path))? } else { to.path };
+                let target = if into {
+                    to.path.join(remote::file_name(&from.path))?.as_bytes().into()
+                } else {
+                    to.name()
+                };
                 writing
-                    .run(config, &from.container, async |session| {
-                        Ok(session.rename(&from.path, target).await?)
-                    })
+                    .run(config, &from.container, async |session| Ok(session.mv(from.name(), target).await?))
                     .await
             }
         }
@@ -120,7 +135,7 @@ impl Command {
 
 impl Source {
     /// Checks all that can be checked before any byte is read.
-    fn open(&self) -> Result<(File, Path, Meta)> {
+    fn open(&self) -> Result<(File, Path, Attrs)> {
         let (file, name) = match self.local.as_os_str() == "-" {
             true => (std::io::stdin().as_fd().try_clone_to_owned().map(Into::into), None),
             false => (std::fs::File::open(&self.local), self.local.file_name()),
@@ -131,9 +146,15 @@ impl Source {
             Some(name) if self.remote.is_dir() => self.remote.path.join(name.as_bytes())?,
             _ => self.remote.file()?.clone(),
         };
-        let attrs = Attrs { meta: self.meta.iter().cloned().collect(), ..Attrs::default() };
+        let status = file.metadata()?;
+        let mode = if name.is_some() && status.is_file() { status.mode() as u16 & 0o777 } else { 0o644 };
+        let attrs = Attrs {
+            mode: Some(mode & !umask()),
+            meta: self.meta.iter().cloned().collect(),
+            ..Attrs::default()
+        };
         Change::Put { attrs: attrs.clone(), pieces: Vec::new() }.check().map_err(anyhow::Error::msg)?;
-        Ok((file.into(), path, attrs.meta))
+        Ok((file.into(), path, attrs))
     }
 
     async fn write_whole(&self, session: &Session, file: File, path: &Path, write: Write) -> Result<()> {
@@ -145,10 +166,22 @@ impl Source {
     }
 }
 
+/// It can only be read by setting it, so no other thread may be creating a file.
+fn umask() -> u16 {
+    let mask = rustix::process::umask(Mode::all());
+    rustix::process::umask(mask);
+    mask.bits() as u16
+}
+
 /// Each append ends at the end of a line if it can, so that other writers' appends do not split one.
-async fn append_as_it_arrives(session: &Session, mut pipe: File, path: &Path) -> Result<()> {
+async fn append_as_it_arrives(
+    session: &Session,
+    mut pipe: File,
+    path: &Path,
+    after_first: impl Future<Output = Result<()>>,
+) -> Result<()> {
     let mut unfinished = Vec::new();
-    let mut first = true;
+    let mut after_first = Some(after_first);
     loop {
         let (mut upload, mut has_lines, mut ended) = (session.upload(), false, false);
         let mut since = (!unfinished.is_empty()).then(Instant::now);
@@ -166,16 +199,18 @@ async fn append_as_it_arrives(session: &Session, mut pipe: File, path: &Path) ->
                 has_lines = true;
             }
         }
-        if has_lines || first || !unfinished.is_empty() {
+        if has_lines || after_first.is_some() || !unfinished.is_empty() {
             if ended || !has_lines {
                 upload.write(std::mem::take(&mut unfinished).into()).await?;
             }
             upload.commit(path, Write::Append).await?.await?;
         }
+        if let Some(after_first) = after_first.take() {
+            after_first.await?;
+        }
         if ended {
             return Ok(());
         }
-        first = false;
     }
 }
 
@@ -185,16 +220,18 @@ async fn remove(session: &Session, remote: &Remote, recursive: bool) -> Result<(
     if path.is_root() && (*slash || !recursive) {
         bail!("this names the whole container; `plait rm -r {container}`, with no /, deletes all of it");
     }
-    if recursive {
-        return Ok(with_progress(async |progress| {
-            plait_transfer::remove_tree(session, path, progress).await
-        })
-        .await?);
+    if !recursive {
+        return match session.rm(remote.name()).await {
+            Err(error @ Error::NotEmpty(_)) => bail!("{error}; use rm -r"),
+            outcome => Ok(outcome?),
+        };
     }
-    let view = session.view().await?;
-    let is_dir = view.stat_many([path]).await?.pop().flatten().is_some_and(|stat| stat.is_dir());
-    if is_dir && view.list(path, false)?.next().await?.is_some() {
-        bail!("{path:?} is a directory that is not empty; use rm -r");
-    }
-    Ok(session.delete(path).await?)
+    let top = match path.is_root() {
+        true => path.clone(),
+        false => match session.place(remote.name(), Purpose::Removal).await {
+            Err(Error::NotFound(_)) => return Ok(()),
+            place => place?.path,
+        },
+    };
+    Ok(with_progress(async |progress| plait_transfer::remove_tree(session, &top, progress).await).await?)
 }

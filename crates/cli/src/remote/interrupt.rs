@@ -1,0 +1,58 @@
+//! Lets a command tidy up before a signal ends it.
+
+use std::{fmt, io};
+
+use anyhow::Result;
+use futures::{Stream, StreamExt, stream};
+use rustix::process::Signal;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// The number of the signal that stopped some work.
+#[derive(Debug)]
+pub struct Interrupted(i32);
+
+impl fmt::Display for Interrupted {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "stopped by signal {}", self.0)
+    }
+}
+
+impl Interrupted {
+    /// Dies of the signal, so that a shell's loop ends too.
+    pub fn end_process(&self) -> ! {
+        // SAFETY: the default action runs no code of this process.
+        unsafe {
+            libc::signal(self.0, libc::SIG_DFL);
+            libc::raise(self.0);
+        }
+        std::process::exit(128 + self.0)
+    }
+}
+
+/// The signals of these kinds from now on. Those that `nohup` or a shell had this process ignore stay ignored.
+pub fn signals(kinds: &[Signal]) -> io::Result<impl Stream<Item = Signal> + Unpin + use<>> {
+    let listen = |&kind: &Signal| {
+        let mut listener = signal(SignalKind::from_raw(kind.as_raw()))?;
+        Ok(stream::poll_fn(move |context| listener.poll_recv(context)).map(move |()| kind))
+    };
+    let heeded = kinds.iter().filter(|kind| !is_ignored(**kind));
+    Ok(stream::select_all(heeded.map(listen).collect::<io::Result<Vec<_>>>()?))
+}
+
+fn is_ignored(kind: Signal) -> bool {
+    // SAFETY: zeros are a valid `sigaction`, and without a new action the call only fills in the old one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(kind.as_raw(), std::ptr::null(), &mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
+/// Drops `work` and fails with [`Interrupted`] when a signal asks the process to end.
+pub async fn unless_interrupted<T>(work: impl Future<Output = T>) -> Result<T> {
+    let mut signals = signals(&[Signal::INT, Signal::TERM, Signal::HUP])?;
+    tokio::select! {
+        outcome = work => Ok(outcome),
+        Some(kind) = signals.next() => Err(anyhow::Error::msg(Interrupted(kind.as_raw()))),
+    }
+}
