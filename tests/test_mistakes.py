@@ -145,7 +145,9 @@ def test_a_mistyped_container_is_not_taken_for_an_empty_one(cluster, container, 
         ["cp", "-r", f"plait://{container}", tmp_path / "copy"],
         ["cp", "-r", f"plait://{container}", f"plait://{container}-2"],
     ]:
-        assert f"no write to the container {container}" in error("--config", cluster.config("arden"), *command)
+        assert f"no write to the container {container}" in error(
+            "--config", cluster.config("arden"), *command
+        )
     cluster.run("arden", "put", "-", f"{container}/f")
     cluster.run("arden", "rm", f"{container}/f")
     assert cluster.run("arden", "ls", container).stdout == b""

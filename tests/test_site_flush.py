@@ -1,8 +1,7 @@
 """The flush and the token that cover every session of a site, and flushes of what was only read."""
 
-import pytest
-
 import plait
+import pytest
 from harness import PATIENCE, noise
 
 

@@ -1,7 +1,6 @@
 """Reads, which sessions and views share."""
 
 import builtins
-import errno
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from typing import Self
@@ -10,7 +9,7 @@ from . import _args, _native
 from ._args import Path
 from ._records import Stat, decode
 from ._streams import Batched
-from .errors import ClosedError, InvalidError, _from_errno
+from .errors import ClosedError, InvalidError
 
 
 class Reading(ABC):
@@ -39,15 +38,11 @@ class Reading(ABC):
         self._reader().download_tree(_args.path(path), _args.local_path(local))
 
     def stat(self, path: Path, *, follow_symlinks: bool = False) -> Stat:
-        """Describes a file or a directory; where both have the path, the file.
+        """Describes a file or a directory, under the path that it has without links on the way.
 
-        With `follow_symlinks` it describes what the path leads to, whose own path is in the result.
+        With `follow_symlinks`, a path that is a link stands for what it leads to.
         """
-        name = _args.path(path)
-        stat = self._reader().resolve(name) if follow_symlinks else self._reader().stat_many([name])[0]
-        if stat is None:
-            raise _from_errno(errno.ENOENT, decode(name))
-        return stat
+        return self._reader().stat(_args.path(path), bool(follow_symlinks))
 
     def stat_many(self, paths: Iterable[Path]) -> builtins.list[Stat | None]:
         """Like `stat` for each path, with None for one that is missing."""
@@ -66,9 +61,8 @@ class Reading(ABC):
         A flat listing has the files and directories in it. A recursive one has all files, and the
         directories that were made explicitly.
         """
-        listing = self._reader().list(_args.path(prefix), bool(recursive))
-        # The first page fixes the cut, so it is read now.
-        return Batched(listing.next_page, listing.next_page())
+        listing, first = self._reader().list(_args.path(prefix), bool(recursive))
+        return Batched(listing.next_page, first)
 
 
 class View(Reading):

@@ -1,9 +1,10 @@
 """What reads return. The native module fills in each field of `Stat` and `Event` by name."""
 
 from dataclasses import dataclass
-from typing import Literal, TypeAlias
+from typing import Literal, NamedTuple, TypeAlias
 
 Kind: TypeAlias = Literal["file", "directory", "symlink", "fifo"]
+Purpose: TypeAlias = Literal["file", "link", "directory", "removal"]
 
 
 @dataclass(slots=True)
@@ -32,6 +33,17 @@ class Stat:
     @property
     def is_symlink(self) -> bool:
         return self.kind == "symlink"
+
+
+class Place(NamedTuple):
+    """Where a write belongs, once links are followed, and what is there."""
+
+    path: str
+    stat: Stat | None
+
+    @property
+    def mode(self) -> int | None:
+        return self.stat.mode if self.stat else None
 
 
 @dataclass(slots=True)

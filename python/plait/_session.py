@@ -11,9 +11,9 @@ from . import _args, _native
 from ._args import Data, Path
 from ._link import Link
 from ._reading import Reading, View
-from ._records import Event, Snapshot
+from ._records import Event, Place, Purpose, Snapshot, decode
 from ._streams import Batched, Follower, Writer
-from .errors import ConfigError, Error
+from .errors import ConfigError, Error, InvalidError, NotFoundError
 
 
 def connect(
@@ -33,11 +33,14 @@ def connect(
     With `early`, views show other sites' writes before their data has arrived, and reads fetch it. What
     the session then writes is published, and can be flushed, only once that data has come.
     """
+    return Session(load_config(config), container, timeout, early, after)
+
+
+def load_config(config: Path | None) -> _native.Config:
     config = os.environ.get("PLAIT_CONFIG") or None if config is None else config
     if config is None:
         raise ConfigError("name a client file, or set PLAIT_CONFIG")
-    token = None if after is None else _args.text("token", after)
-    return Session(_native.Config(_args.local_path(config)), container, timeout, early, token)
+    return _native.Config(_args.local_path(config))
 
 
 class Session(Reading):
@@ -60,10 +63,24 @@ class Session(Reading):
     ) -> None:
         self.site = config.site
         self.container = _args.text("container", container)
-        self._link = Link(config, container, _args.seconds(timeout), bool(early), after)
+        token = None if after is None else _args.text("token", after)
+        self._link = Link(config, container, _args.seconds(timeout), bool(early), token)
 
     def _reader(self) -> _native.Reader:
         return self._link.connection().latest()
+
+    def _places(self, paths: Iterable[Path], purpose: Purpose) -> builtins.list[Place]:
+        """Follows links, and refuses a path that has the wrong kind for `purpose`."""
+        found = self._link.connection().places(_args.paths(paths), purpose)
+        return [Place(decode(path), stat) for path, stat in found]
+
+    def _place(self, path: Path, purpose: Purpose) -> Place:
+        if purpose in ("file", "link") and not _args.path(path):
+            raise InvalidError('bad path "": it is empty')
+        return self._places([path], purpose)[0]
+
+    def _upload(self, path: str, attrs: _args.Attrs) -> _native.Upload:
+        return self._link.connection().upload(_args.path(path), attrs)
 
     def put(
         self,
@@ -95,7 +112,8 @@ class Session(Reading):
 
     def writer(self, path: Path, meta: Mapping[str, str] | None = None, *, mode: int | None = None) -> Writer:
         """Like `put`, through a file object, for data of any size."""
-        return Writer(self._link.connection().upload(_args.path(path), _args.attrs("file", meta, mode)))
+        attrs, place = _args.attrs("file", meta, mode), self._place(path, "file")
+        return Writer(self._upload(place.path, attrs), place.path)
 
     def upload(self, local: Path, path: Path) -> None:
         """Makes `path` a copy of a local file or directory of any size, with its modes, links and mtimes."""
@@ -103,7 +121,8 @@ class Session(Reading):
 
     def truncate(self, path: Path, size: int) -> None:
         """Cuts a file short or extends it with zeros. A missing one is created."""
-        self._link.connection().truncate(_args.path(path), _args.integer("size", size))
+        size = _args.integer("size", size)
+        self._link.connection().truncate(_args.path(self._place(path, "file").path), size)
 
     def delete(self, path: Path, *, recursive: bool = False) -> None:
         """Deletes a file or an empty directory; a missing one is no error.
@@ -111,9 +130,9 @@ class Session(Reading):
         With `recursive` it also deletes each file below the path, one by one.
         """
         if recursive:
-            self._link.connection().delete_tree(_args.path(path).removesuffix(b"/"))
+            self._link.connection().delete_tree(_args.path(path))
         else:
-            self.delete_many([path])
+            self._link.connection().delete(_args.path(path))
 
     def delete_many(self, paths: Iterable[Path]) -> None:
         """Deletes files in order, without waiting for each."""
@@ -128,13 +147,16 @@ class Session(Reading):
         self._link.connection().copy(_args.path(src), _args.path(dst))
 
     def mkdir(self, path: Path, mode: int | None = None) -> None:
-        """Makes a directory that exists even while it is empty. Like `put`, it replaces a file."""
-        name = _args.path(path).removesuffix(b"/")
-        self._link.connection().write(name, _args.attrs("directory", bits=mode), b"")
+        """Makes a directory that exists even while it is empty. One that is there keeps its attributes."""
+        bits, place = _args.mode(mode), self._place(path, "directory")
+        meta = place.stat.meta if place.stat else None
+        attrs = _args.attrs("directory", meta, place.mode if bits is None else bits)
+        self._link.connection().write(_args.path(place.path), attrs, b"")
 
     def symlink(self, target: Path, path: Path) -> None:
         """Makes `path` a symbolic link to `target`. The order is that of `os.symlink`."""
-        self._link.connection().write(_args.path(path), _args.attrs("symlink"), _args.path(target))
+        text, place = _args.path(target), self._place(path, "link")
+        self._link.connection().write(_args.path(place.path), _args.attrs("symlink"), text)
 
     def set_attrs(
         self,
@@ -146,7 +168,11 @@ class Session(Reading):
     ) -> None:
         """Changes the given attributes of a file, if it exists. A None in `meta` removes that key."""
         changes = _args.mode(mode), _args.mtime(mtime_ns), _args.meta(meta, removable=True)
-        self._link.connection().set_attrs(_args.path(path), *changes)
+        try:
+            found = self.stat(path, follow_symlinks=True)
+        except NotFoundError:
+            return
+        self._link.connection().set_attrs(_args.path(found.path), *changes)
 
     def flush(self, timeout: float | None = 30.0) -> None:
         """Waits until all that the session has written and seen is on disk at another site too.

@@ -4,10 +4,10 @@ import io
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator
-from types import TracebackType
 from typing import Any, TypeVar
 
 from . import _args, _native
+from ._saving import Attempt, SavedOnClose
 from .errors import ClosedError
 
 T = TypeVar("T")
@@ -25,7 +25,13 @@ class Batched(Iterator[T]):
         try:
             return self._ready.popleft()
         except IndexError:
+            pass
+        try:
             return self._refill()
+        except BaseException as error:
+            # An exception that is kept must not keep the iterator, whose view holds back freeing.
+            del self
+            raise error.with_traceback(None)  # noqa: B904
 
     def _refill(self) -> T:
         with self._lock:
@@ -58,15 +64,16 @@ class Follower(Batched[bytes]):
         self.restarts = 0
 
 
-class Writer(io.BufferedIOBase):
+class Writer(SavedOnClose, io.BufferedIOBase):
     """A file object whose bytes, however many, become one atomic write when it is closed.
 
-    Nothing is written if its `with` block raises, or if it is dropped without `close()`.
+    Nothing is written if its `with` block or a wrapper's raises, or if it is dropped without `close()`.
     """
 
-    def __init__(self, upload: _native.Upload) -> None:
+    def __init__(self, upload: _native.Upload, name: str) -> None:
         self._upload: _native.Upload | None = upload
         self._size = 0
+        self._attempt = Attempt(name)
 
     def writable(self) -> bool:
         return True
@@ -82,24 +89,10 @@ class Writer(io.BufferedIOBase):
     def tell(self) -> int:
         return self._size
 
-    def close(self) -> None:
-        """Commits the bytes, and returns once they are acknowledged."""
-        upload = self._upload
-        self.discard()
-        if upload:
-            upload.commit()
+    def _save(self) -> None:
+        if self._upload:
+            self._upload.commit()
 
-    def discard(self) -> None:
-        """Closes the writer, and leaves the file as it was."""
+    def _release(self) -> None:
         self._upload = None
-        super().close()
-
-    def __exit__(
-        self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
-    ) -> None:
-        if kind:
-            self.discard()
-        self.close()
-
-    def __del__(self) -> None:
-        self.discard()
+        io.BufferedIOBase.close(self)

@@ -16,8 +16,20 @@ class IsDirectoryError(Error, IsADirectoryError):
     """The path is a directory, and the call needs a file."""
 
 
+class NotDirectoryError(Error, NotADirectoryError):
+    """The path treats a file as a directory."""
+
+
+class LinkError(Error, OSError):
+    """The path leads through a loop of symbolic links, or through one that leaves the container."""
+
+
 class NotEmptyError(Error, OSError):
     """The directory has files in it."""
+
+
+class NoSnapshotError(Error, OSError):
+    """A `plait://` URL names a snapshot that this site lacks, so nothing is known of the files in it."""
 
 
 class ExistsError(Error, FileExistsError):
@@ -83,6 +95,8 @@ class LocalError(Error, OSError):
 _BY_ERRNO: dict[int, type[Error]] = {
     errno.ENOENT: NotFoundError,
     errno.EISDIR: IsDirectoryError,
+    errno.ENOTDIR: NotDirectoryError,
+    errno.ELOOP: LinkError,
     errno.ENOTEMPTY: NotEmptyError,
     errno.EEXIST: ExistsError,
     errno.EACCES: DeniedError,

@@ -92,6 +92,18 @@ impl Session {
         self.relocate(from.as_ref(), to.as_ref(), true).await
     }
 
+    /// Ends a move to another container: removes a file or a tree as the fixed `view` shows it, file by file.
+    /// A write that the view lacks stays.
+    pub async fn remove_seen(&self, view: &Reader, top: impl AsRef<[u8]>) -> Result<()> {
+        let top = Path::file(top)?;
+        let (mut below, mut queued) = (view.listing(top.clone(), true, Detail::Layout), Vec::new());
+        let mut top = view.layout(top).await?;
+        while let Some(file) = below.next_file().await?.or_else(|| top.take()) {
+            queued.push(self.start_change(file.stat.path, Change::MovedAway(file.moved)).await?);
+        }
+        futures::future::try_join_all(queued).await.map(drop)
+    }
+
     async fn relocate(&self, from: &[u8], to: &[u8], keep_source: bool) -> Result<()> {
         self.check_writable()?;
         let (from, to) = (Path::file(Path::dir(from)?)?, Path::file(Path::dir(to)?)?);

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::pin::pin;
 
 use futures::FutureExt;
-use plait_client::{Attrs, Bytes, ClientConfig, Error, Kind, Meta, Options, Path, Pending, Session, Write};
+use plait_client::{
+    Attrs, Bytes, ClientConfig, Error, Kind, Last, Meta, Options, Path, Pending, Purpose, Session, Write,
+};
 use plait_model::{Change, limits};
 use plait_transfer::Progress;
 use pyo3::prelude::*;
@@ -14,6 +16,7 @@ use pyo3::types::{PyBytes, PyIterator};
 use crate::blocking::{Owned, block, duration, runtime};
 use crate::errors::Raise;
 use crate::reader::Reader;
+use crate::records::{self, Record};
 use crate::streams::{Follow, Upload, Watch};
 
 /// A long `put_many` lets other threads and signal handlers run after this many bytes, which it may
@@ -150,8 +153,46 @@ impl Connection {
     fn delete_tree(&self, py: Python<'_>, path: &[u8]) -> PyResult<()> {
         let (session, progress) = (self.0.get(py)?, Progress::default());
         block(py, async {
-            plait_transfer::remove_tree(session, &Path::file(path).map_err(Error::from)?, &progress).await
+            let top = session.place(path, Purpose::Removal).await?.path;
+            plait_transfer::remove_tree(session, &top, &progress).await
         })
+    }
+
+    fn delete(&self, py: Python<'_>, path: &[u8]) -> PyResult<()> {
+        block(py, self.0.get(py)?.rm(path))
+    }
+
+    /// Where a write to each path belongs, and what is there.
+    fn places<'py>(
+        &self,
+        py: Python<'py>,
+        paths: Vec<Bound<'py, PyBytes>>,
+        purpose: &str,
+    ) -> PyResult<Vec<(Bound<'py, PyBytes>, Option<Record<'py>>)>> {
+        let purpose = match purpose {
+            "link" => Purpose::Link,
+            "directory" => Purpose::Directory,
+            "removal" => Purpose::Removal,
+            _ => Purpose::File,
+        };
+        let places = block(py, self.0.get(py)?.places(crate::reader::slices(&paths), purpose))?;
+        let fields = |place: plait_client::Place| {
+            let stat = place.stat.map(|stat| records::stat(py, stat)).transpose()?;
+            Ok((PyBytes::new(py, place.path.as_bytes()), stat))
+        };
+        places.into_iter().map(fields).collect()
+    }
+
+    fn copy_from(&self, py: Python<'_>, view: &Reader, src: &[u8], dst: &[u8]) -> PyResult<()> {
+        let (session, view, progress) = (self.0.get(py)?, view.inner(py)?, Progress::default());
+        block(py, async {
+            let (top, to) = (view.find(src, Last::Keep).await?, Path::file(dst).map_err(Error::from)?);
+            plait_transfer::copy_between(view, top, session, &to, &progress).await
+        })
+    }
+
+    fn remove_seen(&self, py: Python<'_>, view: &Reader, path: &[u8]) -> PyResult<()> {
+        block(py, self.0.get(py)?.remove_seen(view.inner(py)?, path))
     }
 
     fn truncate(&self, py: Python<'_>, path: &[u8], size: u64) -> PyResult<()> {
@@ -170,11 +211,11 @@ impl Connection {
     }
 
     fn rename(&self, py: Python<'_>, src: &[u8], dst: &[u8]) -> PyResult<()> {
-        block(py, self.0.get(py)?.rename(src, dst))
+        block(py, self.0.get(py)?.mv(src, dst))
     }
 
     fn copy(&self, py: Python<'_>, src: &[u8], dst: &[u8]) -> PyResult<()> {
-        block(py, self.0.get(py)?.copy(src, dst))
+        block(py, self.0.get(py)?.cp(src, dst))
     }
 
     fn upload(&self, py: Python<'_>, path: &[u8], how: Option<How>) -> PyResult<Upload> {
@@ -215,8 +256,7 @@ impl Connection {
     }
 
     fn latest(&self, py: Python<'_>) -> PyResult<Reader> {
-        let session = self.0.get(py)?;
-        Ok(Reader::new(session, session.latest()))
+        Ok(Reader::new(self.0.get(py)?.latest()))
     }
 
     fn view(&self, py: Python<'_>, cut: Option<&str>, timeout: f64) -> PyResult<Reader> {
@@ -227,7 +267,7 @@ impl Connection {
                 None => session.view().await,
             }
         });
-        Ok(Reader::new(session, view?))
+        Ok(Reader::new(view?))
     }
 
     fn create_snapshot(&self, py: Python<'_>, name: &str) -> PyResult<SnapshotFields> {
@@ -239,8 +279,7 @@ impl Connection {
     }
 
     fn snapshot(&self, py: Python<'_>, name: &str) -> PyResult<Reader> {
-        let session = self.0.get(py)?;
-        Ok(Reader::new(session, block(py, session.snapshot(name))?))
+        block(py, self.0.get(py)?.snapshot(name)).map(Reader::new)
     }
 
     fn delete_snapshot(&self, py: Python<'_>, name: &str) -> PyResult<()> {
@@ -257,6 +296,10 @@ impl Connection {
 
     fn follow(&self, py: Python<'_>, path: &[u8]) -> PyResult<Follow> {
         self.0.get(py)?.follow(path).map(Follow::new).map_err(|error| error.raise(py))
+    }
+
+    fn was_written(&self, py: Python<'_>) -> PyResult<bool> {
+        block(py, self.0.get(py)?.was_written())
     }
 
     fn status_json(&self, py: Python<'_>) -> PyResult<String> {

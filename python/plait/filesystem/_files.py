@@ -1,69 +1,147 @@
 """Open files."""
 
-from collections.abc import Callable
+import errno
+import io
 from typing import Any
 
 from fsspec.spec import AbstractBufferedFile
 
-from .._reading import View
-from .._session import Session
-from .._streams import Writer
+from .. import _args, _native
+from .._records import Place
+from .._saving import Attempt, SavedOnClose, warn_unsaved
+from ..errors import ClosedError, Error, InvalidError, IsDirectoryError, _from_errno
+from ._base import Base
+from ._listings import describe
+from ._sessions import SharedSession
 
 
 class ReadFile(AbstractBufferedFile):
-    """Reads the file as it was when it was opened."""
+    """Reads the file as it was when it was opened, also in a process that unpickles it."""
 
-    def __init__(self, fs: Any, details: dict[str, Any], view: View, path: str, **options: Any) -> None:
-        self._view, self._path, self._details = view, path, details
-        super().__init__(fs, details["name"], "rb", **options)
+    def __init__(self, fs: Base, name: str, cut: str | None = None, **options: Any) -> None:
+        session, path = fs._locate(name)
+        self._view = session.view(cut, fs._timeout)
+        try:
+            stat = self._view.stat(path, follow_symlinks=True)
+            if stat.is_dir:
+                raise _from_errno(errno.EISDIR, path)
+            self._path, self._details, self._options = stat.path, describe(stat, name), options
+            super().__init__(fs, name, "rb", **{**options, "size": stat.size})
+        except BaseException:
+            self._view.close()
+            raise
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return self._view.get(self._path, start, max(0, end - start))
+
+    def readline(self, size: int | None = -1) -> bytes:
+        start = self.tell()
+        line: bytes = super().readline()[: None if size is None or size < 0 else size]
+        self.seek(start + len(line))
+        return line
+
+    def readlines(self, hint: int = -1) -> list[bytes]:
+        return io.IOBase.readlines(self, hint) if hint > 0 else io.BytesIO(self.read()).readlines()
 
     def close(self) -> None:
         super().close()
         self._view.close()
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _reopen, (self.fs, self.path, self._view.cut, self.tell(), self._options)
 
-class WriteFile(AbstractBufferedFile):
+
+def _reopen(fs: Base, name: str, cut: str, position: int, options: dict[str, Any]) -> ReadFile:
+    file = ReadFile(fs, name, cut, **options)
+    file.seek(position)
+    return file
+
+
+def new_place(session: SharedSession, path: str) -> Place:
+    """The place for a file that must not exist yet."""
+    try:
+        place = session._place(path, "link")
+    except IsDirectoryError:
+        raise _from_errno(errno.EEXIST, path) from None
+    if place.stat:
+        raise _from_errno(errno.EEXIST, path)
+    return place
+
+
+class WriteFile(SavedOnClose, AbstractBufferedFile):
     """Replaces the file atomically when it is closed or, in a transaction, committed."""
 
-    def __init__(
-        self, fs: Any, name: str, writer: Writer, settle: Callable[[], None], **options: Any
-    ) -> None:
-        self._writer, self._settle = writer, settle
-        super().__init__(fs, name, "wb", **options)
+    _upload: _native.Upload | None = None
+    is_complete = False
+    """It was closed after a good write."""
+    was_dropped = False
+
+    def __init__(self, fs: Base, name: str, mode: str, bits: int | None = None, **options: Any) -> None:
+        self.session, path = fs._locate(name)
+        self.place = new_place(self.session, path) if mode == "xb" else self.session._place(path, "file")
+        # A file that is written again keeps its mode, and a copy never widens it.
+        old = self.place.mode
+        bits = old if bits is None else bits if old is None else bits & old
+        super().__init__(fs, name, mode, **options)
+        self._upload = self.session._upload(self.place.path, _args.attrs("file", bits=bits))
+        self._attempt = Attempt(name)
 
     def _upload_chunk(self, final: bool = False) -> None:
-        self._writer.write(self.buffer.getvalue())
-        if final and self.autocommit:
+        if self._upload is None:
+            raise ClosedError("the file is closed")
+        self._upload.write(self.buffer.getvalue())
+
+    def _save(self) -> None:
+        if not self.forced:
+            self.flush(force=True)
+        self.is_complete = True
+        if self.autocommit:
             self.commit()
 
+    def _dealloc_warn(self, wrapper: object) -> None:
+        self.was_dropped = not self.closed
+        super()._dealloc_warn(wrapper)
+
+    def _release(self) -> None:
+        self.closed = True
+        if not self.is_complete or self.autocommit:
+            self._upload = None
+
     def commit(self) -> None:
-        if not self._writer.closed:
-            self._writer.close()
-            self._settle()
+        if not self.closed and not self.is_complete:
+            self.close()
+        if self._upload is None:
+            return
+        try:
+            # Much time may have passed since the file was opened.
+            if self.mode == "xb":
+                new_place(self.session, self.place.path)
+            elif self.session._place(self.place.path, "file").path != self.place.path:
+                raise InvalidError(f"{self.path!r} was not saved: its path has become a link")
+            self._upload.commit()
+        finally:
+            self._upload = None
+        self.fs._settle(self.session)
 
     def discard(self) -> None:
-        self._writer.discard()
-        self.closed = True
+        self.is_complete = False
+        super().discard()
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        if kind:
-            self.discard()
-        self.close()
+    def __hash__(self) -> int:
+        return id(self)
 
 
 class AppendFile(AbstractBufferedFile):
     """Makes one append, which followers see at once, of each flush and of each full block."""
 
-    def __init__(
-        self, fs: Any, name: str, session: Session, path: str, settle: Callable[[], None], **options: Any
-    ) -> None:
-        self._session, self._path, self._settle = session, path, settle
+    _was_dropped = False
+
+    def __init__(self, fs: Base, name: str, **options: Any) -> None:
+        self._session, path = fs._locate(name)
+        self._place = self._session._place(path, "file")
         super().__init__(fs, name, "ab", **options)
         # As for a local file, the position starts at the end, which tells a writer to leave out its header.
-        self.loc = found.size if (found := session.stat_many([path])[0]) else 0
+        self.loc = self._place.stat.size if self._place.stat else 0
 
     def flush(self, force: bool = False) -> None:
         if self.closed:
@@ -72,7 +150,22 @@ class AppendFile(AbstractBufferedFile):
         data = self.buffer.getvalue()
         self.buffer.seek(0)
         self.buffer.truncate()
-        if data or (force and self.loc == 0):
-            self._session.append(self._path, data)
-        if force:
-            self._settle()
+        try:
+            if data or (force and self.loc == 0):
+                self._session.append(self._place.path, data)
+            if force:
+                self.fs._settle(self._session)
+        except Error as error:
+            if not self._was_dropped:
+                raise
+            warn_unsaved(self.path, str(error))
+
+    def _dealloc_warn(self, _wrapper: object) -> None:
+        self._was_dropped = True
+
+    def __del__(self) -> None:
+        self._dealloc_warn(self)
+        self.close()
+
+    def __hash__(self) -> int:
+        return id(self)

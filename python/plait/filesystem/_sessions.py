@@ -1,13 +1,47 @@
 """The sessions behind file systems."""
 
+import errno
 import os
 import weakref
 
-from .._session import Session, connect
+from .. import _args
+from .._reading import View
+from .._session import Session, load_config
+from ..errors import NoSnapshotError, NotFoundError
+
+
+class SharedSession(Session):
+    """A file system's session. Its token and its flush cover the container's other writers at this site too,
+    since a library such as Dask spreads one job's writes over many processes.
+    """
+
+    _is_known = False
+
+    def token(self) -> str:
+        return self.site_token()
+
+    def flush(self, timeout: float | None = 30.0) -> None:
+        self.flush_site(timeout)
+
+    def _check_known(self) -> None:
+        """Refuses a container that nobody has written to or made, which is likely to be a typing error."""
+        if not (self._is_known or self._link.connection().was_written()):
+            reason = f"nothing has been written to this container, as far as {self.site} knows"
+            raise NotFoundError(errno.ENOENT, reason, self.container)
+        self._is_known = True
+
+    def _copy_from(self, view: View, source: str, target: str) -> None:
+        """Copies a file or a tree from a view of another container."""
+        self._link.connection().copy_from(view._reader(), _args.path(source), _args.path(target))
+
+    def _remove_seen(self, view: View, path: str) -> None:
+        """Removes a file or a tree as `view` shows it, and no write that the view lacks."""
+        self._link.connection().remove_seen(view._reader(), _args.path(path))
+
 
 _Key = tuple[str | None, str | None, float, str]
 # fsspec makes a file system for each thread. They share sessions, so that a process reads its own writes.
-_shared: "weakref.WeakValueDictionary[_Key, Session]" = weakref.WeakValueDictionary()
+_shared: "weakref.WeakValueDictionary[_Key, SharedSession]" = weakref.WeakValueDictionary()
 
 
 class DefaultConfig:
@@ -26,15 +60,22 @@ class Sessions:
         named = self._default_config if config is None else config
         self._config = None if named is None else os.path.abspath(named)
         self._after, self._timeout = after, timeout
-        self._held: dict[str, Session] = {}
+        self._held: dict[str, SharedSession] = {}
 
-    def on(self, container: str) -> Session:
+    def on(self, container: str) -> SharedSession:
         key = (self._config, self._after, self._timeout, container)
         session = _shared.get(key)
         if session is None or session.closed:
-            opened = connect(self._config, container, self._after, timeout=self._timeout)
+            opened = self._connect(container)
             if session is not None:
                 _shared[key] = opened
             session = _shared.setdefault(key, opened)
         self._held[container] = session
         return session
+
+    def _connect(self, container: str) -> SharedSession:
+        try:
+            return SharedSession(load_config(self._config), container, self._timeout, after=self._after)
+        except NotFoundError as error:
+            # zarr takes a FileNotFoundError for a chunk that was never written, and reads zeros.
+            raise NoSnapshotError(error.strerror) from None

@@ -1,0 +1,68 @@
+"""From names to sessions and paths."""
+
+import os
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Any
+
+from fsspec import AbstractFileSystem
+from fsspec.utils import stringify_path
+
+from .._session import Session
+from ._sessions import DefaultConfig, Sessions, SharedSession
+
+
+class DirectoryName(str):
+    """A name that ended in `/`. fsspec needs that stripped, and it must still not pass for a file's."""
+
+
+class Base(AbstractFileSystem):
+    protocol = "plait"
+    # fsspec reuses an instance whose options are equal, and the variable is one of them.
+    _default_config = DefaultConfig()
+    _extra_tokenize_attributes = ("_default_config",)
+
+    def __init__(
+        self,
+        config: str | os.PathLike[str] | None = None,
+        after: str | None = None,
+        flush: bool = False,
+        timeout: float = 30.0,
+        **options: Any,
+    ) -> None:
+        super().__init__(**options)
+        self._sessions = Sessions(config, after, timeout)
+        self._flush, self._timeout = flush, timeout
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        if isinstance(path, list):
+            return [cls._strip_protocol(it) for it in path]
+        name = super()._strip_protocol(path)
+        has_slash = isinstance(path, DirectoryName) or stringify_path(path).endswith("/")
+        return DirectoryName(name) if has_slash else name
+
+    def session(self, container: str) -> Session:
+        """The session that this file system uses for `container`.
+
+        Its `token` and `flush` cover all that any process at this site has written to the container.
+        """
+        return self._sessions.on(container)
+
+    def _locate(self, name: str) -> tuple[SharedSession, str]:
+        name = self._strip_protocol(name)
+        container, _, path = name.partition("/")
+        return self._sessions.on(container), f"{path}/" if path and isinstance(name, DirectoryName) else path
+
+    def _grouped(self, names: Iterable[str]) -> dict[SharedSession, dict[str, str]]:
+        """For each container's session, the path that each name has there."""
+        groups: dict[SharedSession, dict[str, str]] = defaultdict(dict)
+        for name in names:
+            session, path = self._locate(name)
+            groups[session][name] = path
+        return groups
+
+    def _settle(self, session: Session) -> None:
+        if self._flush:
+            Session.flush(session, self._timeout)  # Only its own writes.
+        session.publish()

@@ -1,0 +1,158 @@
+"""What exists. Unlike fsspec's own methods, these never take an error for a missing file."""
+
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime
+from typing import Any, TypeAlias
+
+from .._reading import Reading
+from .._records import Stat
+from ..errors import InvalidError, LinkError, NotDirectoryError, NotFoundError
+from ._base import Base
+
+Info: TypeAlias = dict[str, Any]
+
+MISSING = (NotFoundError, NotDirectoryError)
+
+
+def check_depth(maxdepth: int | None) -> None:
+    if maxdepth is not None and maxdepth < 1:
+        raise InvalidError("maxdepth must be at least 1")
+
+
+class Listings(Base):
+    def _stat(self, name: str, follow: bool) -> Stat:
+        session, path = self._locate(name)
+        if not path:
+            session._check_known()
+        return session.stat(path, follow_symlinks=follow)
+
+    def _kind(self, name: str, follow: bool = True) -> str | None:
+        try:
+            return self._stat(name, follow).kind
+        except (*MISSING, LinkError):
+            return None
+
+    def info(self, path: str, **_: Any) -> Info:
+        stat, name = self._stat(path, follow=False), self._strip_protocol(path)
+        if not stat.is_symlink:
+            return describe(stat, name)
+        with self._locate(path)[0].view() as view:
+            return _describe_at(view, view.stat(stat.path), name, must_lead=True)
+
+    def exists(self, path: str, **_: Any) -> bool:
+        return self._kind(path) is not None
+
+    def lexists(self, path: str, **_: Any) -> bool:
+        return self._kind(path, follow=False) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._kind(path) == "file"
+
+    def isdir(self, path: str) -> bool:
+        return self._kind(path) == "directory"
+
+    def islink(self, path: str) -> bool:
+        return self._kind(path, follow=False) == "symlink"
+
+    def modified(self, path: str) -> datetime:
+        return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
+
+    def _below(self, path: str, recursive: bool) -> tuple[Info, list[Info]]:
+        """Describes `path`, and what lies below it, at one cut."""
+        (session, inner), name = self._locate(path), self._strip_protocol(path)
+        with session.view() as view:
+            top = view.stat(inner, follow_symlinks=True)
+            skip = len(top.path) + 1 if top.path else 0
+            stats = list(view.list(top.path, recursive)) if top.is_dir else []
+            below = [_describe_at(view, stat, f"{name}/{stat.path[skip:]}") for stat in stats]
+        return describe(top, name), below
+
+    def ls(self, path: str, detail: bool = True, **_: Any) -> list[Info] | list[str]:
+        self._locate(path)[0]._check_known()
+        top, found = self._below(path, recursive=False)
+        if top["type"] != "directory":
+            found = [self.info(path)]
+        return found if detail else [info["name"] for info in found]
+
+    def find(
+        self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: Any
+    ) -> dict[str, Info] | list[str]:
+        check_depth(maxdepth)
+        self._locate(path)[0]._check_known()
+        try:
+            top, below = self._below(path, recursive=maxdepth != 1)
+        except MISSING:
+            return {} if detail else []
+        found = {info["name"]: info for info in [top, *below]}
+        for info in below:
+            parent = info["name"]
+            # A directory also takes the place of a file that a plain put has left on its path.
+            while found.get(parent := parent.rpartition("/")[0], {}).get("type") != "directory":
+                found[parent] = describe(Stat(parent, "directory", 0, 0, 0o755, {}), parent)
+        deepest = top["name"].count("/") + (maxdepth or float("inf"))
+        names = sorted(
+            name
+            for name, info in found.items()
+            if name.count("/") <= deepest and (withdirs or info["type"] != "directory")
+        )
+        return {name: found[name] for name in names} if detail else names
+
+    def walk(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        topdown: bool = True,
+        on_error: str | Callable[[OSError], None] = "omit",
+        detail: bool = False,
+        **_: Any,
+    ) -> Iterator[tuple[str, Any, Any]]:
+        """Like `os.walk`, it does not enter a link to a directory. It omits only what is missing."""
+        check_depth(maxdepth)
+        top = str(self._strip_protocol(path))
+        self._locate(path)[0]._check_known()
+        try:
+            listing: Any = self.ls(path)
+        except OSError as error:
+            if callable(on_error):
+                on_error(error)
+            elif on_error == "raise" or not isinstance(error, MISSING):
+                raise
+            return
+        entries = {info["name"][len(top) + 1 :]: info for info in listing}
+        dirs: Any = {name: info for name, info in entries.items() if info["type"] == "directory"}
+        files: Any = {name: info for name, info in entries.items() if name not in dirs}
+        if not detail:
+            dirs, files = list(dirs), list(files)
+        if topdown:
+            yield top, dirs, files
+        for name in dirs if maxdepth != 1 else ():
+            if not entries[name]["islink"]:
+                yield from self.walk(f"{top}/{name}", maxdepth and maxdepth - 1, topdown, on_error, detail)
+        if not topdown:
+            yield top, dirs, files
+
+    def du(
+        self, path: str, total: bool = True, maxdepth: int | None = None, withdirs: bool = False, **_: Any
+    ) -> int | dict[str, int]:
+        found: Any = self.find(path, maxdepth, withdirs, detail=True)
+        sizes: dict[str, int] = {name: info["size"] for name, info in found.items()}
+        return sum(sizes.values()) if total else sizes
+
+
+def describe(stat: Stat, name: str) -> Info:
+    kind = {"symlink": "link", "fifo": "other"}.get(stat.kind, stat.kind)
+    details = {"size": stat.size, "type": kind, "mtime": stat.mtime, "mode": stat.mode, "meta": stat.meta}
+    return {"name": str(name), **details, "islink": stat.is_symlink}
+
+
+def _describe_at(view: Reading, stat: Stat, name: str, must_lead: bool = False) -> Info:
+    """As for local files, a link has the type and size of what it leads to."""
+    if not stat.is_symlink:
+        return describe(stat, name)
+    link = {"islink": True, "destination": view.readlink(stat.path)}
+    try:
+        stat = view.stat(stat.path, follow_symlinks=True)
+    except (*MISSING, LinkError):
+        if must_lead:
+            raise
+    return describe(stat, name) | link

@@ -1,0 +1,188 @@
+"""Copies, moves and deletes. They act at once, also in a transaction."""
+
+import errno
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from .._records import Stat
+from .._session import Session
+from ..errors import InvalidError, _from_errno
+from ._listings import check_depth
+from ._patterns import ends_in_slash, is_one, named, pair_up
+from ._sessions import SharedSession
+from ._writes import Writes
+
+
+class Move(NamedTuple):
+    """Both paths are free of links."""
+
+    source: SharedSession
+    old: str
+    target: SharedSession
+    new: str
+
+
+class Moves(Writes):
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **options: Any,
+    ) -> None:
+        skips_missing = recursive if on_error is None else on_error != "raise"
+        for source, target in zip(*pair_up(self, path1, self, path2, recursive, maxdepth), strict=True):
+            try:
+                self.cp_file(source, target, **options)
+            except FileNotFoundError:
+                if not skips_missing or self.exists(source):
+                    raise
+
+    def cp_file(self, path1: str, path2: str, **_: Any) -> None:
+        (source, src), (target, dst) = self._locate(path1), self._locate(path2)
+        stat = source.stat(src, follow_symlinks=True)
+        if stat.is_dir:
+            return self.makedirs(path2, exist_ok=True)
+        place = target._place(dst, "file")
+        if source is target:
+            target.copy(stat.path, place.path)
+        else:
+            with source.view() as view:
+                target._copy_from(view, stat.path, place.path)
+        self._settle(target)
+
+    def mv(
+        self, path1: Any, path2: Any, recursive: bool = True, maxdepth: int | None = None, **_: Any
+    ) -> None:
+        """As `shutil.move`, for each source. All are checked first, and each is atomic within a container."""
+        moves = [move for ends in self._ends(path1, path2) if (move := self._plan(*ends, maxdepth))]
+        _check_apart(moves)
+        for source, old, target, new in moves:
+            if source is target:
+                source.rename(old, new)
+            else:
+                with source.view() as view:
+                    target._copy_from(view, old, new)
+                    self._settle(target)
+                    # No site may show the removal, or outlive this one with it, without the copy.
+                    source.wait_for(Session.token(target), self._timeout)
+                    source._remove_seen(view, old)
+        for session in {move.source for move in moves}:
+            self._settle(session)
+
+    def _ends(self, sources: Any, target: Any) -> Iterator[tuple[str, str, bool]]:
+        """Each source with its new name, and whether it may replace a file there."""
+        if not is_one(target):
+            sources = sorted(named(self, sources)) if is_one(sources) else list(sources)
+            if len(sources) != len(target):
+                raise InvalidError(f"there are {len(sources)} sources and {len(target)} targets")
+            yield from ((source, name, True) for source, name in zip(sources, target, strict=True))
+            return
+        top = self._strip_protocol(target)
+        for given in [sources] if is_one(sources) else sources:
+            if not (matches := named(self, given)):
+                raise _from_errno(errno.ENOENT, given)
+            plain = self._strip_protocol(given)
+            is_plain = is_one(sources) and self._strip_protocol(list(matches)) == [plain]
+            if is_plain and (top == plain or not (ends_in_slash(target) or self._is_folder(top))):
+                yield given, top, True
+                continue
+            for source, name in matches.items():
+                if not any(above in matches for above in _above(source.rstrip("/"))):
+                    yield source, f"{top}/{name}" if name else top, False
+
+    def _is_folder(self, name: str) -> bool:
+        return "/" not in name or self.isdir(name)
+
+    def _plan(self, name: str, new_name: str, may_replace: bool, maxdepth: int | None) -> Move | None:
+        (source, src), (target, dst) = self._locate(name), self._locate(new_name)
+        old, stat = source._place(src, "removal")
+        if stat is None:
+            raise _from_errno(errno.ENOENT, name)
+        if stat.is_dir and maxdepth is not None:
+            raise InvalidError(f"{name!r} is a directory, which moves whole; leave out maxdepth")
+        new, there = target._place(dst, "removal")
+        if source is target and new == old and may_replace:
+            return None
+        if there and not may_replace:
+            raise _from_errno(errno.EEXIST, new_name)
+        if there and there.is_dir and (not stat.is_dir or next(target.list(new), None)):
+            raise _from_errno(errno.ENOTEMPTY if stat.is_dir else errno.EISDIR, new_name)
+        if (stat.is_dir and there and not there.is_dir) or (not stat.is_dir and dst.endswith("/")):
+            raise _from_errno(errno.ENOTDIR, new_name)
+        if source is target and there and self._leads_to(source, stat, new):
+            raise InvalidError(f"{name!r} is a link to {new_name!r}, which the move would destroy")
+        return Move(source, old, target, new)
+
+    def _leads_to(self, session: SharedSession, link: Stat, path: str) -> bool:
+        name = f"{session.container}/{link.path}"
+        return link.is_symlink and self.exists(name) and self._stat(name, follow=True).path == path
+
+    def rmdir(self, path: str) -> None:
+        session, inner = self._locate(path)
+        if inner and not self._stat(str(self._strip_protocol(path)), follow=False).is_dir:
+            raise _from_errno(errno.ENOTDIR, path)
+        if self.ls(path):
+            raise _from_errno(errno.ENOTEMPTY, path)
+        if inner:
+            session.delete(inner)
+            self._settle(session)
+
+    def rm_file(self, path: str) -> None:
+        self._remove([path], recursive=False, maxdepth=None)
+
+    def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        """Like `Session.delete`, it takes a missing file for no error, and removes a link itself."""
+        check_depth(maxdepth)
+        names = [name for given in ([path] if is_one(path) else path) for name in named(self, given)]
+        self._remove(names, recursive, maxdepth)
+
+    def _remove(self, names: list[str], recursive: bool, maxdepth: int | None) -> None:
+        doomed = {}
+        for session, group in self._grouped(names).items():
+            if "" in group.values() and next(session.list(), None):
+                hint = f"to empty it, remove '{session.container}/*'"
+                raise InvalidError(f"{session.container!r} is a whole container; {hint}")
+            doomed[session] = places = session._places(filter(None, group.values()), "removal")
+            for place in places:
+                if place.stat and place.stat.is_dir and not recursive:
+                    raise _from_errno(errno.EISDIR, place.path)
+        for session, places in doomed.items():
+            session.delete_many(path for path, stat in places if not (stat and stat.is_dir))
+            for top in (path for path, stat in places if stat and stat.is_dir):
+                if maxdepth is None:
+                    session.delete(top, recursive=True)
+                else:
+                    session.delete_many(_down_to(session, top, maxdepth))
+            self._settle(session)
+
+
+def _above(path: str) -> Iterator[str]:
+    while path := path.rpartition("/")[0]:
+        yield path
+
+
+def _down_to(session: SharedSession, top: str, depth: int) -> list[str]:
+    """`top` and what lies at most `depth` below it, except the directories of anything deeper."""
+    paths = [top, *(stat.path for stat in session.list(top, recursive=True))]
+    deep = {path for path in paths if path.count("/") > top.count("/") + depth}
+    kept = deep | {above for path in deep for above in _above(path)}
+    return [path for path in reversed(paths) if path not in kept]
+
+
+def _check_apart(moves: list[Move]) -> None:
+    """Refuses moves of which one would carry off, replace or land in what it or another one moves."""
+    ends = [
+        f"{session.container}/{path}"
+        for move in moves
+        for session, path in ((move.source, move.old), (move.target, move.new))
+    ]
+    all_ends, seen = set(ends), set()
+    for end in ends:
+        if end in seen:
+            raise InvalidError(f"the move uses {end!r} twice")
+        if outer := next((above for above in _above(end) if above in all_ends), None):
+            raise InvalidError(f"the move takes both {outer!r} and {end!r}, which is inside it")
+        seen.add(end)

@@ -1,0 +1,79 @@
+"""Which paths a caller's names stand for. A name that exists is never a pattern."""
+
+import errno
+import os
+from glob import escape, has_magic
+from typing import Any
+
+from fsspec.utils import other_paths, stringify_path
+
+from ..errors import NotFoundError, _from_errno
+from ._base import DirectoryName
+from ._listings import check_depth
+
+
+def is_one(names: Any) -> bool:
+    return isinstance(names, str | os.PathLike)
+
+
+def _is_pattern(fs: Any, name: str) -> bool:
+    return has_magic(name) and not fs.lexists(str(name))
+
+
+def ends_in_slash(name: Any) -> bool:
+    return isinstance(name, DirectoryName) or stringify_path(name).endswith("/")
+
+
+def expand(fs: Any, names: Any, recursive: bool, maxdepth: int | None) -> list[str]:
+    """fsspec's `expand_path`, for reading."""
+    check_depth(maxdepth)
+    found: set[str] = set()
+    for name in map(fs._strip_protocol, [names] if is_one(names) else names):
+        tops, depth = [name], maxdepth
+        if _is_pattern(fs, name):
+            tops, depth = fs.glob(name, maxdepth=maxdepth), maxdepth and maxdepth - 1
+            found.update(tops)
+        if not recursive:
+            found.update(tops)
+        elif depth != 0:
+            found.update(path for top in tops for path in fs.find(top, maxdepth=depth, withdirs=True))
+    if not found:
+        raise _from_errno(errno.ENOENT, str(names))
+    return sorted(found)
+
+
+def pair_up(
+    source_fs: Any, source: Any, target_fs: Any, target: Any, recursive: bool, maxdepth: int | None
+) -> tuple[list[str], list[str]]:
+    """The sources and the targets of a copy, by fsspec's rules."""
+    if not is_one(source) and not is_one(target):
+        return list(source), list(target)
+    paths, into = expand(source_fs, source, recursive, maxdepth), False
+    if is_one(source):
+        if not recursive or maxdepth is not None:
+            paths = [path for path in paths if not source_fs.isdir(path)]
+        if not paths:
+            return [], []
+        if _is_pattern(source_fs, source_fs._strip_protocol(source)):
+            into = len(paths) == 1
+        elif is_one(target) and not stringify_path(source).endswith("/"):
+            into = ends_in_slash(target) or target_fs.isdir(target)
+    return paths, other_paths(paths, target_fs._strip_protocol(target), into, flatten=not is_one(source))
+
+
+def named(fs: Any, name: str) -> dict[str, str]:
+    """What a move or a delete may touch, each with the name that it would have in another directory.
+
+    zarr and mappings delete keys that may be missing, so `s[1]` and `HLA-A*02` must match no neighbour. Only
+    a part that starts with `*` is a pattern.
+    """
+    name = fs._strip_protocol(name)
+    parts = name.split("/")
+    if not _is_pattern(fs, name):
+        return {name + "/" * ends_in_slash(name): parts[-1]}
+    wild = [number for number, part in enumerate(parts) if part.startswith("*")]
+    pattern = "/".join(part if number in wild else escape(part) for number, part in enumerate(parts))
+    matches = fs.glob(pattern + "/" * ends_in_slash(name)) if wild else []
+    if not matches and pattern != name:
+        raise NotFoundError(errno.ENOENT, "No such file; for a pattern, pass the result of glob()", str(name))
+    return {match: "/".join(match.split("/")[wild[0] :]) for match in matches}

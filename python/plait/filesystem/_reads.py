@@ -1,0 +1,126 @@
+"""Reading files."""
+
+import os
+from collections import defaultdict
+from typing import Any, TypeAlias
+
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.implementations.local import LocalFileSystem
+from fsspec.utils import isfilelike
+
+from ..errors import Error, IsDirectoryError
+from ._files import ReadFile
+from ._listings import MISSING, Listings
+from ._patterns import expand, is_one, pair_up
+
+Bound: TypeAlias = int | None
+
+NO_FILE = (*MISSING, IsDirectoryError)
+
+
+class Reads(Listings):
+    def expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any
+    ) -> list[str]:
+        return expand(self, path, recursive, maxdepth)
+
+    def cat_file(self, path: str, start: Bound = None, end: Bound = None, **options: Any) -> bytes:
+        if options.get("compression"):
+            with self.open(path, **options) as unpacked:
+                return bytes(unpacked.read()[start:end])
+        session, inner = self._locate(path)
+        if inner and (span := _span(start, end)):
+            return session.get(inner, *span)
+        with ReadFile(self, path) as file:
+            return bytes(file._fetch_range(*slice(start, end).indices(file.size)[:2]))
+
+    def cat_ranges(
+        self,
+        paths: list[str],
+        starts: list[Bound] | Bound,
+        ends: list[Bound] | Bound,
+        max_gap: int | None = None,
+        on_error: str = "return",
+        **options: Any,
+    ) -> list[bytes | Error]:
+        """Files of one container that want the same range are read in one batch."""
+        starts, ends = (
+            bound if isinstance(bound, list) else [bound] * len(paths) for bound in (starts, ends)
+        )
+        wanted = list(zip(paths, zip(starts, ends, strict=True), strict=True))
+        by_range = defaultdict(list)
+        for name, bounds in wanted:
+            by_range[bounds].append(name)
+        found: dict[tuple[str, tuple[Bound, Bound]], bytes | None] = {}
+        for bounds, names in by_range.items():
+            if (span := _span(*bounds)) and not options.get("compression"):
+                for session, group in self._grouped(it for it in names if self._locate(it)[1]).items():
+                    contents = session.get_many(group.values(), *span)
+                    found.update(zip(((name, bounds) for name in group), contents, strict=True))
+
+        def outcome(name: str, bounds: tuple[Bound, Bound]) -> bytes | Error:
+            try:
+                content = found.get((name, bounds))
+                return self.cat_file(name, *bounds, **options) if content is None else content
+            except NO_FILE as error:
+                # Callers take an error that is returned or omitted for a missing file.
+                if on_error == "raise":
+                    raise
+                return error
+
+        return [outcome(*item) for item in wanted]
+
+    def cat(
+        self,
+        path: str | list[str],
+        recursive: bool = False,
+        on_error: str = "raise",
+        start: Bound = None,
+        end: Bound = None,
+        **options: Any,
+    ) -> bytes | dict[str, bytes | Error]:
+        names = self.expand_path(path, recursive=recursive)
+        if (
+            is_one(path)
+            and names == [self._strip_protocol(path)]
+            and not (recursive and self.isdir(names[0]))
+        ):
+            return self.cat_file(names[0], start, end, **options)
+        found = {}
+        for name, content in zip(names, self.cat_ranges(names, start, end, **options), strict=True):
+            if recursive and isinstance(content, IsDirectoryError):
+                continue
+            if isinstance(content, Error) and on_error == "raise":
+                raise content
+            if isinstance(content, bytes) or on_error != "omit":
+                found[name] = content
+        return found
+
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        pairs = pair_up(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
+        super().get(*pairs, callback=callback, **options)
+
+    def get_file(self, rpath: str, lpath: Any = None, *args: Any, **options: Any) -> None:
+        """A new local file is no easier to read than the original."""
+        if lpath is not None and not isfilelike(lpath) and not options.get("outfile"):
+            stat = self._stat(rpath, follow=True)
+            if not stat.is_dir and not os.path.lexists(lpath):
+                os.makedirs(os.path.dirname(os.path.abspath(lpath)), exist_ok=True)
+                os.close(os.open(lpath, os.O_CREAT | os.O_WRONLY, stat.mode & 0o777 | 0o200))
+        super().get_file(rpath, lpath, *args, **options)
+
+
+def _span(start: Bound, end: Bound) -> tuple[int, int | None] | None:
+    """The offset and length of a range, unless it counts from the file's end."""
+    start = start or 0
+    if start < 0 or (end or 0) < 0:
+        return None
+    return start, None if end is None else max(0, end - start)

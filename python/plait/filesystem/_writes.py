@@ -1,0 +1,136 @@
+"""Writing files and making directories. Each call looks first, to follow links and refuse the wrong kind."""
+
+import errno
+import os
+import stat
+import time
+from typing import Any
+
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.core import get_compression
+from fsspec.implementations.local import LocalFileSystem
+
+from .._args import Data
+from ..errors import InvalidError, _from_errno
+from ._compression import wrap_compressors
+from ._files import AppendFile, ReadFile, WriteFile
+from ._patterns import pair_up
+from ._reads import Reads
+from ._transaction import CheckedTransaction, refuse_nesting
+
+DEFAULT_MODE = 0o644
+
+
+class Writes(Reads):
+    transaction_type = CheckedTransaction
+
+    def start_transaction(self) -> Any:
+        if self._intrans:
+            raise refuse_nesting()
+        return super().start_transaction()
+
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        # fsspec looks the name up only once the file is open.
+        compression = get_compression(self._strip_protocol(path), compression)
+        return super().open(path, mode, block_size, cache_options, compression, **options)
+
+    def _open(self, path: str, mode: str = "rb", **options: Any) -> ReadFile | WriteFile | AppendFile:
+        if mode == "rb":
+            return ReadFile(self, path, **options)
+        wrap_compressors()
+        if mode in ("wb", "xb"):
+            return WriteFile(self, path, mode, **options)
+        if mode == "ab" and options.get("autocommit", True):
+            return AppendFile(self, path, **options)
+        raise InvalidError(f"the mode {mode!r} is not supported{' in a transaction' if mode == 'ab' else ''}")
+
+    def pipe_file(self, path: str, value: Data, mode: str = "overwrite", **options: Any) -> None:
+        self.pipe({path: value}, mode=mode, **options)
+
+    def pipe(
+        self, path: str | dict[str, Data], value: Any = None, mode: str = "overwrite", **options: Any
+    ) -> None:
+        files = path if isinstance(path, dict) else {path: value}
+        if self._intrans or mode != "overwrite" or options.get("compression"):
+            for name, content in files.items():
+                with self.open(name, _open_mode(mode), **options) as file:
+                    file.write(content)
+            return
+        placed = {
+            session: list(zip(session._places(group.values(), "file"), group, strict=True))
+            for session, group in self._grouped(files).items()
+        }
+        for session, places in placed.items():
+            usual = (None, DEFAULT_MODE)
+            session.put_many((place.path, files[name]) for place, name in places if place.mode in usual)
+            for place, name in places:
+                if place.mode not in usual:
+                    session.put(place.path, files[name], mode=place.mode)
+            self._settle(session)
+
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        pairs = pair_up(LocalFileSystem(), lpath, self, rpath, recursive, maxdepth)
+        super().put(*pairs, callback=callback, **options)
+
+    def put_file(
+        self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
+    ) -> None:
+        """The file is no easier to read than the original, or than the one that it replaces."""
+        local = os.stat(lpath)
+        if stat.S_ISDIR(local.st_mode):
+            return self.makedirs(rpath, exist_ok=True)
+        callback.set_size(local.st_size)
+        with (
+            open(lpath, "rb") as source,
+            self.open(rpath, _open_mode(mode), bits=local.st_mode & 0o777) as target,
+        ):
+            while block := source.read(self.blocksize):
+                callback.relative_update(target.write(block))
+
+    def touch(self, path: str, truncate: bool = True, **_: Any) -> None:
+        if truncate:
+            return self.pipe_file(path, b"")
+        session, inner = self._locate(path)
+        if self.exists(path):
+            session.set_attrs(inner, mtime_ns=time.time_ns())
+        else:
+            # Unlike a put, it keeps a file that somebody makes meanwhile.
+            session.append(session._place(inner, "file").path, b"")
+        self._settle(session)
+
+    def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
+        if not create_parents and "/" in (parent := self._parent(path)):
+            self._stat(f"{parent}/", follow=True)
+        self.makedirs(path)
+
+    def makedirs(self, path: str, exist_ok: bool = False) -> None:
+        session, inner = self._locate(path)
+        if not inner:
+            session._is_known = True  # A container needs no making.
+        elif (place := session._place(inner, "directory")).stat is None:
+            session.mkdir(place.path)
+            self._settle(session)
+        elif not exist_ok:
+            raise _from_errno(errno.EEXIST, path)
+
+
+def _open_mode(mode: str) -> str:
+    if mode not in ("overwrite", "create"):
+        raise InvalidError(f"mode must be 'overwrite' or 'create', not {mode!r}")
+    return "xb" if mode == "create" else "wb"
