@@ -6,6 +6,7 @@ use plait_model::status::Status;
 use plait_model::{NodeId, SiteId};
 
 use crate::client::TIMEOUT;
+use crate::oracle::Excuse;
 use crate::{Conditions, Sim};
 
 impl Sim {
@@ -22,14 +23,18 @@ impl Sim {
         }
     }
 
-    /// Requires that a write beside each of `nodes` can be flushed, if they are at several sites, and is
-    /// then read beside all the others.
+    /// Requires that a write, a rename and a snapshot beside each of `nodes` can be flushed, if they are at
+    /// several sites, and that the file is then read beside all the others.
     pub async fn hand_around(&self, nodes: &[NodeId]) {
         let attempt = async || {
             let clients = try_join_all(nodes.iter().map(|&node| self.open(node))).await?;
             try_join_all(clients.iter().map(async |writer| {
-                let (path, data) = (format!("probe/{}", writer.beside), format!("{:?}", self.now()));
-                writer.put(&path, data.clone()).await?;
+                let [draft, path] = ["draft", "probe"].map(|dir| format!("{dir}/{}", writer.beside));
+                writer.put(&draft, format!("{:?}", self.now())).await?;
+                writer.rename(&draft, &path).await?;
+                let snapshot = format!("probe{}", self.random(0..u64::MAX));
+                writer.session.create_snapshot(&snapshot).await?;
+                writer.session.delete_snapshot(&snapshot).await?;
                 if nodes.iter().any(|node| node.site != writer.beside.site) {
                     writer.flush(TIMEOUT).await?;
                 }
@@ -54,41 +59,24 @@ impl Sim {
         let sites = self.world().sites();
         let healed = self.now();
         self.rescue_sites().await;
-        self.insist("convergence", async || self.converged(&sites).await).await;
+        self.insist("convergence", async || self.converged(&sites, false).await).await;
         self.world().recovery = self.now() - healed;
         self.repair_all().await;
-        self.insist("convergence", async || self.converged(&sites).await).await;
+        self.insist("convergence", async || self.converged(&sites, true).await).await;
     }
 
-    /// Does for the sites what the limits of the promises leave to an operator.
+    /// Calls the operator if injected faults have left work that only an operator can do: a last copy is gone, or
+    /// the one site that is left cannot know its own past, or has yet to get the past of the cluster.
     pub(crate) async fn rescue_sites(&self) {
-        self.rescue_new_sites().await;
-        self.comes_true(TIMEOUT, |world| !world.has_a_backup_on_trial()).await;
-        let sites = self.world().sites();
-        for site in sites {
-            self.insist("a backup's missing records", async || self.give_up_on_backups(site).await).await;
-        }
-    }
-
-    /// A backup does not bring back a rename of which every other copy is gone. The status must list it.
-    async fn give_up_on_backups(&self, site: SiteId) -> Result<(), String> {
-        let given_up = self.world().backups_given_up(site);
-        if given_up.is_empty() {
-            return Ok(());
-        }
-        let mut status = self.status_of(site).await?;
-        status
-            .missing
-            .retain(|gap| given_up.iter().any(|(lane, at)| gap.lane == lane.to_string() && gap.from == *at));
-        self.declare_lost(&status).await;
-        Err(format!("{given_up:?}"))
-    }
-
-    /// A new site serves no reads below the bar. If the only site that had those bytes is destroyed first,
-    /// it takes an operator.
-    async fn rescue_new_sites(&self) {
-        if self.world().has_lost_part_of_a_bar() {
-            self.world().faults.count("new site left below the bar");
+        let is_needed = {
+            let world = self.world();
+            let is_in_doubt = matches!(world.sites()[..], [site] if world.oracle.has_held(Excuse::Reads(site), world.now()));
+            world.oracle.has_lost_data()
+                || is_in_doubt
+                || (world.has_only_added_sites() && !world.oracle.has_flushed_data())
+        };
+        if is_needed {
+            self.world().faults.count("operator called");
             self.repair_all().await;
         }
     }
@@ -100,40 +88,44 @@ impl Sim {
         for site in listed.iter().filter(|site| !site.retired && !sites.contains(&site.id)) {
             self.retire(site.id).await;
         }
-        for &site in &sites {
-            self.insist("repair", async || self.repaired(site).await).await;
-        }
+        let repaired = async || {
+            // One site's gap can hold up another.
+            let mut result = Ok(());
+            for &site in &sites {
+                result = result.and(self.repaired(site).await);
+            }
+            result
+        };
+        self.insist("repair", repaired).await;
     }
 
-    async fn converged(&self, sites: &[SiteId]) -> Result<(), String> {
-        let open = async |&site| self.open(self.any_node_of(site)).await?.session.view().await;
+    async fn converged(&self, sites: &[SiteId], repaired: bool) -> Result<(), String> {
+        let open = async |&site| {
+            let client = self.open(self.any_node_of(site)).await?;
+            Ok::<_, Error>((client.session.view().await?, client))
+        };
         let readers = try_join_all(sites.iter().map(open)).await.map_err(|error| error.to_string())?;
-        let views: Vec<_> = readers.iter().filter_map(|reader| reader.view().cloned()).collect();
-        self.world().oracle.unconverged(&views).map_or(Ok(()), Err)?;
-        let read_all = readers.iter().zip(&views).map(async |(reader, view)| {
-            let files = reader.list("", true)?.collect().await?;
-            let paths = files.iter().map(|file| &file.path);
-            let mut result = reader.get_many(paths.clone()).await;
-            let is_kept = |path: &&_| !self.world().oracle.may_have_freed(view, path);
-            if matches!(result, Err(Error::Unavailable(_))) && !paths.clone().all(|path| is_kept(&path)) {
-                result = reader.get_many(paths.filter(is_kept).collect::<Vec<_>>()).await;
-            }
-            match result {
-                Err(Error::Lost(_)) if !self.world().topology.lost.is_empty() => Ok(()),
-                result => result.map(drop),
-            }
+        let views: Vec<_> = readers.iter().filter_map(|(reader, _)| reader.view().cloned()).collect();
+        self.world().oracle.unconverged(&views, repaired).map_or(Ok(()), Err)?;
+        let read_all = readers.iter().zip(&views).map(async |((reader, client), view)| {
+            let files = client.list(reader, "", true).await?;
+            try_join_all(files.iter().map(async |file| match client.get_many(reader, &[&file.path]).await {
+                Err(error) => match (&error, self.world().oracle.has_lost_bytes(view, &file.path)) {
+                    (Error::Lost(_), (true, _)) | (Error::Unavailable(_), (_, true)) => Ok(()),
+                    _ => Err(error),
+                },
+                Ok(_) => Ok(()),
+            }))
+            .await
         });
         try_join_all(read_all).await.map(drop).map_err(|error: Error| error.to_string())
     }
 
-    /// The status, having declared lost what it lists of a retired site. A gap in a lane that was still growing
+    /// The status, having declared lost what it lists, if anything is really gone. A gap in a lane that was still growing
     /// can take 10 s to be listed.
     pub(crate) async fn tend(&self, site: SiteId) -> Result<Status, String> {
         let status = self.status_of(site).await?;
-        let has_lost_a_site = self.world().topology.sites.iter().any(|site| site.retired);
-        if has_lost_a_site {
-            self.declare_lost(&status).await;
-        }
+        self.declare_lost(&status).await;
         Ok(status)
     }
 

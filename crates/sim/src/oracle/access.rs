@@ -4,12 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::access::{Policy, Subject};
-use plait_model::{NodeId, Time};
+use plait_model::{Cut, NodeId, Position, Time};
 use plait_protocol::Error;
 use plait_protocol::node::{ConnId, Input};
-use plait_protocol::wire::client::{Call, Reply, Request};
+use plait_protocol::wire::client::{Call, Reply, Request, Response, Value};
 
 use super::Oracle;
+use super::history::OpSet;
 
 #[derive(Default)]
 pub struct Credentials {
@@ -17,6 +18,14 @@ pub struct Credentials {
     /// What each connection has asked its node to revoke.
     asked: BTreeMap<ConnId, Vec<Subject>>,
     confirmed: BTreeSet<(NodeId, Subject)>,
+    /// Those of them that the node's present disk began without.
+    taken_back: BTreeSet<(NodeId, Subject)>,
+    /// Where such nodes have acknowledged writes of those holders.
+    unshown: Vec<(Position, (NodeId, Subject))>,
+    /// Writes that a node may have acknowledged before it had caught up.
+    pub(super) unchecked: OpSet,
+    /// The holders that an operator has begun to revoke.
+    revoked: BTreeSet<Subject>,
     /// When the secrets that each node has were made, and all that it has ever had.
     secrets: BTreeMap<NodeId, (BTreeSet<Time>, BTreeSet<Time>)>,
 }
@@ -32,6 +41,7 @@ impl Credentials {
         match input {
             Input::Connected(conn, who) => _ = self.holders.insert(*conn, Subject::Client(who.name.clone())),
             Input::Request(conn, Request::Call { call: Call::Amend(policy), .. }) => {
+                self.revoked.extend(policy.revoked_before.keys().cloned());
                 self.asked.insert(*conn, policy.revoked_before.keys().cloned().collect());
             }
             _ => {}
@@ -41,12 +51,22 @@ impl Credentials {
 
 impl Oracle {
     pub fn check_access(&mut self, node: NodeId, conn: ConnId, reply: &Reply) {
-        let Credentials { holders, asked, confirmed, secrets } = &mut self.credentials;
+        let Credentials { holders, asked, confirmed, taken_back, unshown, secrets, .. } =
+            &mut self.credentials;
         let Some(holder) = holders.get(&conn) else { return };
+        let ban = (node, holder.clone());
         match reply {
+            Reply::Acked { position, .. } if taken_back.contains(&ban) => unshown.push((*position, ban)),
+            Reply::Welcome(_)
+            | Reply::Done {
+                result: Ok(Response { mark: None, value: Value::Nothing | Value::Status(_), .. }),
+                ..
+            } if taken_back.contains(&ban) => {}
             Reply::Welcome(_) | Reply::Acked { .. } | Reply::Done { result: Ok(_), .. } => {
-                let is_revoked = confirmed.contains(&(node, holder.clone()));
-                assert!(!is_revoked, "access: {node} has revoked {holder:?}, yet sent {reply:?}");
+                assert!(
+                    !confirmed.contains(&ban),
+                    "access: {node} has revoked {holder:?}, yet sent {reply:?}"
+                );
             }
             Reply::Rejected(Error::Denied(_)) => self.checks.count("revoked sessions"),
             Reply::Refused { error: error @ Error::Denied(_), .. } => {
@@ -61,13 +81,47 @@ impl Oracle {
         }
     }
 
-    /// A node with another disk must learn its revocations again from whichever nodes it reaches, so it is
-    /// held to those that all other `disks` have.
-    pub fn policy_lost(&mut self, disks: &BTreeMap<NodeId, &Policy>) {
-        self.credentials.confirmed.retain(|(node, subject)| {
+    pub(super) fn check_nothing_revoked_shows(&self, cut: &Cut) {
+        let Credentials { confirmed, unshown, .. } = &self.credentials;
+        let shown = unshown.iter().find(|(at, ban)| confirmed.contains(ban) && cut.contains(*at));
+        assert_eq!(shown, None, "access: a cut shows what was written after the revocation");
+    }
+
+    /// Writes that may stay unshown: those that nobody had checked when their user was revoked, and their effects.
+    pub(super) fn may_be_withheld(&self) -> OpSet {
+        let (Credentials { unchecked, revoked, .. }, mut withheld) = (&self.credentials, OpSet::default());
+        for (id, op) in self.history.ops.iter().enumerate().filter(|_| !revoked.is_empty()) {
+            let is_revoked = || revoked.contains(&Subject::Client(self.sessions[op.session].user.clone()));
+            let is_unchecked = op.returned.is_none() || unchecked.has(id);
+            if (is_unchecked && is_revoked())
+                || op.causes.iter().any(|&cause| withheld.has(cause)) && is_revoked()
+            {
+                withheld.insert(id);
+            }
+        }
+        withheld
+    }
+
+    /// The node is about to lose a disk that has `policy`.
+    pub fn policy_goes(&mut self, node: NodeId, policy: &Policy) {
+        self.credentials
+            .confirmed
+            .extend(policy.revoked_before.keys().map(|subject| (node, subject.clone())));
+    }
+
+    /// A node with another disk must learn its revocations again from the rest of its site or from any other site.
+    /// So it is held to those that all other `disks` have, or all at other sites.
+    pub fn policies_changed(&mut self, disks: &BTreeMap<NodeId, &Policy>) {
+        let Credentials { confirmed, taken_back, .. } = &mut self.credentials;
+        confirmed.retain(|ban @ (node, subject)| {
             let lacking = disks.iter().filter(|(_, policy)| !policy.revoked_before.contains_key(subject));
             let lacking: Vec<_> = lacking.map(|(node, _)| node).collect();
-            lacking.len() == 1 || !lacking.contains(&node)
+            if !lacking.contains(&node) {
+                return true;
+            }
+            taken_back.insert(ban.clone());
+            lacking.len() == 1
+                || (self.sites.len() > 1 && lacking.iter().all(|other| other.site == node.site))
         });
     }
 }

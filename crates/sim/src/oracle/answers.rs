@@ -3,20 +3,14 @@
 use std::collections::BTreeMap;
 
 use plait_model::query::Stat;
-use plait_model::{OrderKey, Path, View};
+use plait_model::{Path, View};
 use plait_protocol::Now;
 use plait_protocol::early::EarlyCut;
 use plait_protocol::wire::client::{At, Call, CallId, Read, Response, Value};
 
+use super::files::Summary;
 use super::history::{OpId, OpSet};
 use super::{Oracle, SessionNumber, Sight};
-
-/// What the checkers compare of a file: its size and its last operation.
-pub type Summary = (u64, OrderKey);
-
-fn summary(stat: &Stat) -> Option<Summary> {
-    stat.last.map(|last| (stat.size, last))
-}
 
 /// The words of a file in order of value. Writers fill each append with a word of its own.
 fn sorted_words(bytes: &[u8]) -> Vec<&[u8]> {
@@ -67,20 +61,21 @@ impl Oracle {
         session.causes.extend(seen);
         session.causes.sort_unstable();
         session.causes.dedup();
+        session.answers.push(shown.clone());
         match read {
-            Read::View if let Some((from, to)) = session.renaming.take() => {
-                session.planned = Some((from, to, shown))
+            Read::View if let Some(relocation) = session.renaming.take() => {
+                session.planned = Some((relocation, shown))
             }
             Read::Growth { .. } => session.followed = Some(sight),
             _ => {}
         }
     }
 
-    fn summary_at(&self, path: &Path, shown: &OpSet) -> Option<Summary> {
-        self.files.state_at(path, shown).stat()
+    pub(super) fn summary_at(&self, path: &Path, shown: &OpSet) -> Option<Summary> {
+        self.files.state_at(path, shown).summary()
     }
 
-    fn files_at(&self, dir: &Path, shown: &OpSet) -> BTreeMap<Path, Summary> {
+    pub(super) fn files_at(&self, dir: &Path, shown: &OpSet) -> BTreeMap<Path, Summary> {
         let files = self.files.at_or_below(dir);
         files.filter_map(|path| Some((path.clone(), self.summary_at(path, shown)?))).collect()
     }
@@ -91,7 +86,7 @@ impl Oracle {
         let mut seen = Vec::new();
         let mut compare = |path: &Path, stat: Option<&Stat>| {
             assert_eq!(
-                stat.and_then(summary),
+                stat.and_then(Summary::of),
                 self.summary_at(path, shown),
                 "same bytes: the state of {path:?}"
             );
@@ -159,7 +154,7 @@ impl Oracle {
     pub fn watched(&mut self, dir: &Path, reached: &Sight, known: &BTreeMap<Path, Stat>) {
         self.checks.count("watch steps");
         let known: BTreeMap<_, _> =
-            known.iter().filter_map(|(path, it)| Some((path.clone(), summary(it)?))).collect();
+            known.iter().filter_map(|(path, it)| Some((path.clone(), Summary::of(it)?))).collect();
         assert_eq!(known, self.files_at(dir, &self.shown_in(reached)), "watch: what lies in {dir:?}");
     }
 
@@ -172,17 +167,29 @@ impl Oracle {
         assert_eq!(sorted_words(given), sorted_words(&bytes), "follow: the appends of {path:?}");
     }
 
-    /// What keeps these views, one of each site, from being the end state: they must all show the same,
-    /// with every write that was flushed, or acknowledged at a site that still exists.
-    pub fn unconverged(&self, views: &[View]) -> Option<String> {
+    /// What keeps these views, one of each site, from being the end state. They must all show the same, with
+    /// every write that was flushed, or acknowledged at a site that still exists. Once an operator has
+    /// `repaired` the cluster, they must show every acknowledged write of which a copy is left.
+    pub fn unconverged(&self, views: &[View], repaired: bool) -> Option<String> {
         let shown: Vec<_> = views.iter().map(|view| self.shown(view)).collect();
-        let flushed = self.flushed.iter().filter(|&op| !self.history.ops[op].is_lost());
-        let mut due =
-            flushed.chain(self.acknowledged_before(Now::MAX)).chain(shown.iter().flat_map(OpSet::iter));
+        let (survives, withheld) = (self.survivors(), self.may_be_withheld());
+        let is_left = |&op: &OpId| {
+            let is_confirmed = self.history.ops[op].returned.is_some() || self.confirmed.ever_flushed.has(op);
+            repaired && is_confirmed && !withheld.has(op) && survives(op)
+        };
+        let mut due = (self.confirmed.flushed.iter().map(|&(op, _)| op))
+            .chain(self.acknowledged_before(Now::MAX))
+            .chain((0..self.history.ops.len()).filter(is_left))
+            .chain(shown.iter().flat_map(OpSet::iter));
         due.find_map(|op| {
-            let (site, op) = (shown.iter().position(|shown| !shown.has(op))?, &self.history.ops[op]);
+            let site = shown.iter().position(|shown| !shown.has(op))?;
+            let (flushed, op) = (self.confirmed.ever_flushed.has(op), &self.history.ops[op]);
+            let kind = if op.borrowed.is_some() { "rename or copy" } else { "write" };
             let places: Vec<_> = op.attempts.iter().map(|attempt| attempt.last).collect();
-            Some(format!("{:?} at {places:?} does not show in {:?}", op.key, views[site]))
+            Some(format!(
+                "the {kind} {:?} at {places:?} (flushed: {flushed}) does not show in {:?}",
+                op.key, views[site]
+            ))
         })
     }
 }

@@ -5,13 +5,13 @@ use std::ops::Range;
 
 use plait_model::batch::Batch;
 use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, SiteId, Topology};
-use plait_protocol::Now;
+
 use plait_protocol::wire::client::{Reply, Response};
 use plait_protocol::wire::peer::Message;
 
-use super::Oracle;
+use plait_protocol::wire::round::ToVoter;
 
-type Holdings = BTreeMap<LaneId, Ranges>;
+use super::Oracle;
 
 #[derive(Default)]
 pub struct Copies {
@@ -23,10 +23,6 @@ pub struct Copies {
     synced: BTreeMap<(SiteId, LaneId), BTreeMap<NodeId, Ranges>>,
     /// How far each lane has been found sealed at each site.
     sealed: BTreeMap<(SiteId, LaneId), Offset>,
-    /// What each node's present disk has synced.
-    held: BTreeMap<NodeId, Holdings>,
-    /// What earlier disks held, and until when.
-    former: Vec<(NodeId, Holdings, Now)>,
 }
 
 impl Copies {
@@ -37,16 +33,21 @@ impl Copies {
         }
     }
 
-    pub fn has_lost_a_disk(&self, site: SiteId) -> bool {
-        self.former.iter().any(|(node, ..)| node.site == site)
+    pub fn machine(&self, node: NodeId) -> &str {
+        &self.machines[&node]
     }
 
-    /// Whether a disk of the site has held the range at some time from `since` on.
-    pub fn held_since(&self, site: SiteId, lane: LaneId, range: &Range<Offset>, since: Now) -> bool {
-        let former =
-            self.former.iter().filter(|&&(.., until)| until >= since).map(|(node, held, _)| (node, held));
-        let mut disks = self.held.iter().chain(former).filter(|(node, _)| node.site == site);
-        disks.any(|(_, held)| held.get(&lane).is_some_and(|ranges| ranges.covers(range)))
+    pub fn synced(&mut self, node: NodeId, lane: LaneId, range: Range<Offset>) {
+        self.synced.entry((node.site, lane)).or_default().entry(node).or_default().insert(range);
+    }
+
+    /// Where the batches end that any node of the site has ever synced.
+    pub fn ever_at(&self, site: SiteId) -> impl Iterator<Item = (LaneId, Offset)> {
+        let is_there = move |&(lane, end): &(LaneId, Offset)| {
+            let mut holders = self.synced.get(&(site, lane)).into_iter().flatten();
+            holders.any(|(_, ranges)| ranges.covers(&(end - 1..end)))
+        };
+        self.batches.iter().map(|(&(lane, _), &end)| (lane, end)).filter(is_there)
     }
 }
 
@@ -55,28 +56,14 @@ impl Oracle {
         for batch @ Batch { header, .. } in batches {
             match self.copies.batches.insert((header.lane, header.start), header.end()) {
                 None => {
-                    self.history.stored(batch);
-                    self.note_records(batch);
+                    self.history.stored(batch, |id| {
+                        let session = self.sessions.iter().rfind(|session| session.id == id);
+                        session.map(|session| session.causes.clone()).unwrap_or_default()
+                    });
                 }
                 Some(end) => assert_eq!(end, header.end(), "one author: two batches at {header:?}"),
             }
         }
-    }
-
-    pub fn synced(&mut self, node: NodeId, lane: LaneId, range: Range<Offset>) {
-        self.copies
-            .synced
-            .entry((node.site, lane))
-            .or_default()
-            .entry(node)
-            .or_default()
-            .insert(range.clone());
-        self.copies.held.entry(node).or_default().entry(lane).or_default().insert(range);
-    }
-
-    pub fn disk_replaced(&mut self, node: NodeId, older: Option<Holdings>) {
-        let former = self.copies.held.insert(node, older.unwrap_or_default());
-        self.copies.former.push((node, former.unwrap_or_default(), self.now));
     }
 
     pub fn copies_due(&self, site: SiteId, lane: LaneId) -> usize {
@@ -98,6 +85,10 @@ impl Oracle {
 
     fn lost_until(&self, lane: LaneId, at: Offset) -> Option<Offset> {
         self.lost.iter().find(|lost| lost.lane == lane && lost.range.contains(&at)).map(|lost| lost.range.end)
+    }
+
+    pub fn is_declared(&self, lane: LaneId, at: Offset) -> bool {
+        self.lost_until(lane, at).is_some()
     }
 
     /// Whether all batches before `upto` are stored at the site, or declared lost.
@@ -132,7 +123,9 @@ impl Oracle {
         match message {
             Message::ToVoter(message) | Message::Spread { message, .. } => {
                 self.check_proposal(from, message);
-                self.follow_round(from.site, message);
+                if let ToVoter::Poll(poll) = message {
+                    self.freshness.terms.entry(poll.round.term).or_insert(self.now);
+                }
             }
             Message::Shipped { run, .. } if from.site != to.site => {
                 let end = run.verify().last().map_or(run.start, |batch| batch.header.end());

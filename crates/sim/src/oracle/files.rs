@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use plait_model::{OrderKey, Path};
+use plait_model::query::Stat;
+use plait_model::{Attrs, Kind, Meta, OrderKey, Path, Ranges};
 
 use super::history::{OpId, OpSet};
 
@@ -15,12 +16,36 @@ pub enum Effect {
     WriteAt(usize, Bytes),
     Truncate(usize),
     Delete,
+    /// A mode, a time, and a value or none for one key of the metadata.
+    SetAttrs(Option<u16>, Option<i64>, (String, Option<String>)),
+    /// The same through an open file, which began with this key.
+    ToFile(OrderKey, Box<Effect>),
 }
 
 enum Entry {
-    Effect(Effect),
+    /// Only a put has attributes.
+    Effect(Effect, Attrs),
     /// A rename took everything up to its view's last put or delete, and these operations.
     MovedAway(Option<OrderKey>, Vec<OrderKey>),
+}
+
+/// What the checkers compare of a file, beside its bytes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Summary {
+    size: u64,
+    last: OrderKey,
+    put: Option<OrderKey>,
+    mode: u16,
+    mtime: i64,
+    meta: Meta,
+}
+
+impl Summary {
+    /// `None` for a directory.
+    pub fn of(stat: &Stat) -> Option<Self> {
+        let Stat { size, mode, mtime, ref meta, last, lineage, .. } = *stat;
+        Some(Self { size, last: last?, put: lineage.put, mode, mtime, meta: meta.clone() })
+    }
 }
 
 /// A path at one view.
@@ -28,20 +53,39 @@ enum Entry {
 pub struct State<'a> {
     /// What makes up the file, in order. Empty if there is none.
     writes: Vec<(OrderKey, OpId, &'a Effect)>,
+    /// Those that its put gave it.
+    attrs: Option<&'a Attrs>,
     /// The last delete, if it hides something.
     delete: Option<OpId>,
+    /// Changes of attributes since then that found no file.
+    idle: Vec<OrderKey>,
 }
 
 impl State<'_> {
-    /// The size and the last operation, if the file exists.
-    pub fn stat(&self) -> Option<(u64, OrderKey)> {
-        let size = self.writes.iter().fold(0, |size, (.., effect)| match effect {
-            Effect::Put(data) | Effect::Append(data) => size + data.len(),
-            Effect::WriteAt(offset, data) => size.max(offset + data.len()),
-            Effect::Truncate(size) => *size,
-            Effect::Delete => 0,
-        });
-        self.writes.last().map(|&(key, ..)| (size as u64, key))
+    /// `None` unless the file exists.
+    pub fn summary(&self) -> Option<Summary> {
+        let (put, last) = (self.attrs.and(Some(self.writes.first()?.0)), self.writes.last()?.0);
+        let Attrs { mode, mtime: given, meta, .. } = self.attrs.cloned().unwrap_or_default();
+        let mode = mode.unwrap_or(Kind::File.default_mode());
+        let mut file = Summary { size: 0, last, put, mode, mtime: 0, meta };
+        for &(key, _, effect) in &self.writes {
+            let (size, time) = (file.size as usize, key.time as i64);
+            let (size, mtime) = match effect {
+                Effect::Put(data) => (data.len(), given.unwrap_or(time)),
+                Effect::Append(data) => (size + data.len(), time),
+                Effect::WriteAt(offset, data) => (size.max(offset + data.len()), time),
+                Effect::Truncate(size) => (*size, time),
+                Effect::SetAttrs(mode, mtime, (name, value)) => {
+                    file.mode = mode.unwrap_or(file.mode);
+                    file.meta.remove(name);
+                    file.meta.extend(value.clone().map(|value| (name.clone(), value)));
+                    (size, mtime.unwrap_or(file.mtime))
+                }
+                Effect::Delete | Effect::ToFile(..) => unreachable!("the fold keeps neither"),
+            };
+            (file.size, file.mtime) = (size as u64, mtime);
+        }
+        Some(file)
     }
 
     pub fn bytes(&self) -> Vec<u8> {
@@ -54,10 +98,34 @@ impl State<'_> {
                     bytes[*offset..][..data.len()].copy_from_slice(data);
                 }
                 Effect::Truncate(size) => bytes.resize(*size, 0),
-                Effect::Delete => bytes.clear(),
+                _ => {}
             }
         }
         bytes
+    }
+
+    /// The parts of the data of `op` that later writes have neither covered nor cut off.
+    pub fn left_of(&self, op: OpId) -> Ranges {
+        let (mut left, mut start, mut size) = (Ranges::default(), 0, 0);
+        for &(_, writer, effect) in &self.writes {
+            let (at, len) = match effect {
+                Effect::Put(data) | Effect::Append(data) => (size, data.len() as u64),
+                Effect::WriteAt(offset, data) => (*offset as u64, data.len() as u64),
+                Effect::Truncate(to) => {
+                    size = *to as u64;
+                    left.remove(size..u64::MAX);
+                    continue;
+                }
+                _ => continue,
+            };
+            size = size.max(at + len);
+            left.remove(at..at + len);
+            if writer == op {
+                start = at;
+                left.insert(at..at + len);
+            }
+        }
+        left.iter().map(|range| range.start - start..range.end - start).collect()
     }
 
     pub fn writers(&self) -> impl Iterator<Item = OpId> {
@@ -68,33 +136,42 @@ impl State<'_> {
 #[derive(Default)]
 pub struct Files(BTreeMap<Path, BTreeMap<OrderKey, (OpId, Entry)>>);
 
+/// A rename or a copy, of a file or a directory.
+#[derive(Clone)]
+pub struct Relocation {
+    pub from: Path,
+    pub to: Path,
+    pub keeps_source: bool,
+}
+
 impl Files {
-    pub fn add(&mut self, path: Path, key: OrderKey, op: OpId, effect: Effect) {
-        self.0.entry(path).or_default().insert(key, (op, Entry::Effect(effect)));
+    pub fn add(&mut self, path: Path, key: OrderKey, op: OpId, effect: Effect, attrs: Attrs) {
+        self.0.entry(path).or_default().insert(key, (op, Entry::Effect(effect, attrs)));
     }
 
-    /// Adds a rename of a file or a directory, as `view` shows it.
-    pub fn add_rename(&mut self, from: &Path, to: &Path, view: &OpSet, key: OrderKey, op: OpId) {
+    /// Adds a relocation of what `view` shows.
+    pub fn relocate(&mut self, relocation: &Relocation, view: &OpSet, key: OrderKey, op: OpId) {
+        let Relocation { from, to, keeps_source } = relocation;
         for path in self.at_or_below(from).cloned().collect::<Vec<_>>() {
             let state = self.state_at(&path, view);
-            if state.stat().is_some() {
-                // The last put counts even if an earlier rename took it, which shows if that one is declared lost.
-                let shown: Vec<_> =
-                    self.entries(&path).filter(|&(_, op, _)| view.has_at(op, &path)).collect();
-                let through = shown.iter().filter_map(|&(key, _, entry)| match entry {
-                    Entry::Effect(Effect::Put(_) | Effect::Delete) => Some(key),
-                    Entry::Effect(_) => None,
-                    Entry::MovedAway(through, _) => *through,
-                });
-                let is_seen = |key: &OrderKey| {
-                    state.writes.iter().any(|(last, ..)| last.session == key.session && key <= last)
-                };
-                let moved = Entry::MovedAway(
-                    through.max(),
-                    shown.iter().map(|&(key, ..)| key).filter(is_seen).collect(),
-                );
-                let target = path.below(from).map_or(Ok(to.clone()), |rest| to.join(rest));
-                self.add(target.expect("the path is short"), key, op, Effect::Put(state.bytes().into()));
+            let Some(Summary { mode, mtime, meta, .. }) = state.summary() else { continue };
+            // The last put counts even if an earlier rename took it, which shows if that one is declared lost.
+            let shown: Vec<_> = self.entries(&path).filter(|&(_, op, _)| view.has_at(op, &path)).collect();
+            let through = shown.iter().filter_map(|&(key, _, entry)| match entry {
+                Entry::Effect(Effect::Put(_) | Effect::Delete, _) => Some(key),
+                Entry::Effect(..) => None,
+                Entry::MovedAway(through, _) => *through,
+            });
+            let is_seen = |key: &OrderKey| {
+                let mut applied = state.writes.iter().map(|(key, ..)| key).chain(&state.idle);
+                applied.any(|last| last.session == key.session && key <= last)
+            };
+            let moved =
+                Entry::MovedAway(through.max(), shown.iter().map(|&(key, ..)| key).filter(is_seen).collect());
+            let target = path.below(from).map_or(Ok(to.clone()), |rest| to.join(rest));
+            let attrs = Attrs { kind: Kind::File, mode: Some(mode), mtime: Some(mtime), meta };
+            self.add(target.expect("the path is short"), key, op, Effect::Put(state.bytes().into()), attrs);
+            if !keeps_source {
                 self.0.entry(path).or_default().insert(key, (op, moved));
             }
         }
@@ -122,16 +199,23 @@ impl Files {
         };
         let mut state = State::default();
         for &(key, op, entry) in entries.iter().filter(|&&(key, ..)| !is_moved(key)) {
-            match entry {
-                Entry::MovedAway(..) => {}
-                Entry::Effect(Effect::Delete) => {
-                    let hides = state.delete.is_some() || !state.writes.is_empty();
-                    state = State { writes: Vec::new(), delete: hides.then_some(op) };
+            let Entry::Effect(effect, attrs) = entry else { continue };
+            let began = state.writes.first().map(|&(key, ..)| key);
+            match effect {
+                Effect::Delete => {
+                    let hides = state.delete.is_some() || began.is_some();
+                    state = State { delete: hides.then_some(op), ..State::default() };
                 }
-                Entry::Effect(put @ Effect::Put(_)) => {
-                    state = State { writes: vec![(key, op, put)], delete: None };
+                Effect::Put(_) => {
+                    state = State { writes: vec![(key, op, effect)], attrs: Some(attrs), ..State::default() };
                 }
-                Entry::Effect(effect) => state.writes.push((key, op, effect)),
+                Effect::ToFile(born, effect) => {
+                    if began.is_some_and(|began| began <= *born) && !is_moved(*born) {
+                        state.writes.push((key, op, effect));
+                    }
+                }
+                Effect::SetAttrs(..) if began.is_none() => state.idle.push(key),
+                _ => state.writes.push((key, op, effect)),
             }
         }
         state

@@ -1,77 +1,89 @@
-//! What a new session must see, and the two ways in which replaced disks can make a site forget it.
+//! What a new session must see, what a new write must win over, and the one way in which a site may forget either.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::{Cut, CutName, SiteId};
+use plait_model::{Cut, CutName, SiteId, Time};
 use plait_protocol::Now;
-use plait_protocol::wire::round::ToVoter;
 
-use super::Oracle;
 use super::history::{OpId, OpSet};
+use super::{Excuse, Oracle};
 use crate::ms;
 
-/// How long a cutter must wait for all nodes before it takes the word of one that has just started.
-const GRACE: Duration = ms(3000);
+/// A write wins over those that were published at its site this long before it started.
+const WINS_AFTER: Duration = ms(1000);
+
+#[derive(Default)]
+struct Site {
+    /// What its sessions have been shown as published, and when first.
+    published: BTreeMap<OpId, Now>,
+    /// Each other site has been told, on the disks that it has now, what was published before this time.
+    told: BTreeMap<SiteId, Now>,
+    /// What was in the cuts of disks that have been taken away since it last caught up.
+    taken_back: OpSet,
+}
 
 #[derive(Default)]
 pub struct Freshness {
-    /// What sessions at each site have been shown as published.
-    pub published: BTreeMap<SiteId, OpSet>,
-    /// What the cuts had that older disks replaced, and the part of it that most disks then lacked.
-    rolled_back: BTreeMap<SiteId, (OpSet, OpSet)>,
+    sites: BTreeMap<SiteId, Site>,
     /// When each term began.
     pub terms: BTreeMap<u64, Now>,
 }
 
+impl Freshness {
+    fn site(&mut self, site: SiteId) -> &mut Site {
+        self.sites.entry(site).or_default()
+    }
+
+    /// What sessions at the site had been shown as published by `time`.
+    pub fn published(&self, site: SiteId, time: Now) -> impl Iterator<Item = OpId> {
+        let published = self.sites.get(&site).into_iter().flat_map(|site| &site.published);
+        published.filter(move |(_, at)| **at <= time).map(|(&op, _)| op)
+    }
+}
+
 impl Oracle {
-    /// How many of `cuts` have each operation.
-    fn holders(&self, cuts: &[Arc<Cut>]) -> impl Fn(OpId) -> usize + use<> {
-        let known: Vec<_> = cuts.iter().map(|cut| self.within(&cut.clone().into())).collect();
-        move |op| known.iter().filter(|known| known.has(op)).count()
-    }
-
-    fn forget(&mut self, site: SiteId, is_forgotten: impl Fn(OpId) -> bool) {
-        let sessions = self.sessions.iter_mut().filter(|it| it.site == site).map(|it| &mut it.fresh);
-        for due in sessions.chain(self.freshness.published.get_mut(&site)) {
-            due.retain(|op| !is_forgotten(op));
-        }
-    }
-
     /// Taken as it leaves the node, since it may arrive after the site has lost its disks.
     pub(super) fn note_published(&mut self, site: SiteId, name: CutName) {
         let shown = self.within(&self.cuts[&name].clone().into());
-        self.freshness.published.entry(site).or_default().extend(shown.iter());
+        let published = &mut self.freshness.site(site).published;
+        shown.iter().for_each(|op| _ = published.entry(op).or_insert(self.now));
     }
 
-    /// An older disk has taken the place of one that had `cut`.
-    pub fn cut_went_back(&mut self, site: SiteId, cut: Arc<Cut>) {
-        let had = self.within(&cut.into());
-        self.freshness.rolled_back.entry(site).or_default().0.extend(had.iter());
+    pub(super) fn note_told(&mut self, site: SiteId, others: &[SiteId], until: Now) {
+        self.freshness.site(site).told.extend(others.iter().map(|&other| (other, until)));
     }
 
-    /// A site cannot know that it published what two or more `lost` disks had in their cuts, and none `left` has.
-    pub fn cuts_lost(&mut self, site: SiteId, lost: &[Arc<Cut>], left: &[Arc<Cut>], majority: usize) {
-        let (disks, lost, left) = (left.len(), self.holders(lost), self.holders(left));
-        self.forget(site, |op| left(op) == 0 && lost(op) >= 2);
-        if let Some((rolled_back, outvoted)) = self.freshness.rolled_back.get_mut(&site) {
-            outvoted.extend(rolled_back.iter().filter(|&op| disks - left(op) >= majority));
+    /// A disk of the site that had `cut` has been taken away.
+    pub(super) fn cut_went_back(&mut self, site: SiteId, cut: Option<Arc<Cut>>) {
+        let had = self.within(&cut.unwrap_or_default().into());
+        self.freshness.site(site).taken_back.extend(had.iter());
+        self.freshness.sites.values_mut().for_each(|other| _ = other.told.remove(&site));
+    }
+
+    pub(super) fn caught_up(&mut self, site: SiteId) {
+        self.freshness.site(site).taken_back = OpSet::default();
+    }
+
+    /// The site has too few sound nodes to know what it had published, and may go by any one other site's word.
+    pub(super) fn forget_the_untold(&mut self, id: SiteId) {
+        let Site { published, told, taken_back } = self.freshness.site(id);
+        if taken_back.iter().next().is_none() {
+            return;
+        }
+        let others = self.sites.iter().filter(|&&other| other != id);
+        let told = others.map(|other| told.get(other).copied()).min().flatten();
+        published.retain(|&op, &mut at| !taken_back.has(op) || told.is_some_and(|told| at < told));
+        for session in self.sessions.iter_mut().filter(|it| it.site == id) {
+            session.fresh.retain(|op| published.contains_key(&op));
+            session.restored_at = Some(self.now);
         }
     }
 
-    /// Nothing tells an older disk from one that missed the last rounds. So a cutter that has waited in vain
-    /// for the other nodes may publish without what most disks lack.
-    pub(super) fn follow_round(&mut self, site: SiteId, message: &ToVoter) {
-        let Freshness { rolled_back, terms, .. } = &mut self.freshness;
-        match message {
-            ToVoter::Poll(poll) => _ = terms.entry(poll.round.term).or_insert(self.now),
-            ToVoter::Publish { name, .. } if self.now > terms[&name.term] + GRACE => {
-                let Some((_, outvoted)) = rolled_back.get(&site).cloned() else { return };
-                let published = self.within(&self.cuts[name].clone().into());
-                self.forget(site, |op| outvoted.has(op) && !published.has(op));
-            }
-            _ => {}
-        }
+    /// The time that a write has to exceed which started at `began`, at a site that has been sound since.
+    pub(super) fn time_to_beat(&self, site: SiteId, began: Now) -> Option<Time> {
+        let before = began.checked_sub(WINS_AFTER).filter(|_| !self.has_held(Excuse::Reads(site), began))?;
+        self.freshness.published(site, before).map(|op| self.history.ops[op].key.time).max()
     }
 }

@@ -1,11 +1,10 @@
 //! Every operation that a session has sent: what came before it, and where it was stored.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use plait_model::batch::{Batch, Part};
 use plait_model::topology::Lost;
-use plait_model::{Change, LaneId, Offset, OrderKey, Path, Piece, Position, codec};
+use plait_model::{Block, Change, OrderKey, Path, Piece, Position, SessionId, codec};
 use plait_protocol::Now;
 use plait_protocol::wire::client::Seq;
 
@@ -64,6 +63,13 @@ pub struct Record {
     pub path: Path,
     pub at: Position,
     pub lost: bool,
+    pub pieces: Vec<Piece>,
+}
+
+impl Record {
+    pub fn blocks(&self) -> impl Iterator<Item = Block> {
+        self.pieces.iter().filter_map(Piece::block)
+    }
 }
 
 /// An operation in one log. A resent one has several, and a large rename spans several chunks.
@@ -74,8 +80,6 @@ pub struct Attempt {
     /// Whether any of its records is.
     pub lost: bool,
     pub records: Vec<Record>,
-    /// Its batches and the blocks that it names.
-    pub bytes: Vec<(LaneId, Range<Offset>)>,
 }
 
 pub struct Op {
@@ -89,6 +93,8 @@ pub struct Op {
     pub refused: bool,
     /// Its caller was told that it changed nothing.
     pub void: bool,
+    /// For a rename or a copy, the blocks that it asked to name.
+    pub borrowed: Option<BTreeSet<Block>>,
     /// When its caller was told that it is safe.
     pub returned: Option<Now>,
 }
@@ -107,46 +113,58 @@ impl Op {
 pub struct History {
     pub ops: Vec<Op>,
     pub by_key: BTreeMap<OrderKey, OpId>,
+    /// Chunks without records, each with what its session had written and seen.
+    links: Vec<(Position, Vec<OpId>)>,
+    /// What is declared lost, and its causal past, which nothing may be left to name as a cause.
+    pub orphans: OpSet,
 }
 
 impl History {
     /// Notes the operations in a batch that is written for the first time.
-    pub fn stored(&mut self, batch: &Batch) {
+    pub fn stored(&mut self, batch: &Batch, causes_of: impl Fn(SessionId) -> Vec<OpId>) {
         let (outline, lane, end) = (batch.outline(), batch.header.lane, batch.header.end());
         for chunk in outline.decode().expect("a batch decodes").chunks {
             let position = Position { lane, log: chunk.log, end };
+            if chunk.records.is_empty() {
+                self.links.push((position, causes_of(chunk.session)));
+            }
             for record in &chunk.records {
                 let op = &mut self.ops[self.by_key[&OrderKey { time: record.time, session: chunk.session }]];
                 assert!(!op.void, "refusal: {:?} was stored, though its caller was told otherwise", op.key);
                 if op.attempts.iter().all(|attempt| !attempt.first.same_log(&position)) {
-                    let (first, last, records, bytes) = (position, position, Vec::new(), Vec::new());
-                    op.attempts.push(Attempt { first, last, complete: false, lost: false, records, bytes });
+                    let (first, last, records) = (position, position, Vec::new());
+                    op.attempts.push(Attempt { first, last, complete: false, lost: false, records });
                 }
                 let attempt = op.attempts.iter_mut().find(|attempt| attempt.first.same_log(&position));
                 let attempt = attempt.expect("it was just added");
                 (attempt.last, attempt.complete) = (position, chunk.part != Part::More);
                 let path = Path::file(record.path).expect("a stored path is valid");
-                attempt.records.push(Record { path, at: position, lost: false });
-                attempt.bytes.push((lane, batch.header.start..end));
-                let mut change: Change = codec::decode(record.change, "change").expect("a change decodes");
-                for piece in change.pieces_mut().into_iter().flatten() {
-                    if let Piece::Data { block, .. } = *piece {
-                        attempt
-                            .bytes
-                            .push((block.lane, block.offset..block.offset + u64::from(block.stored)));
-                    }
-                }
+                let change: Change = codec::decode(record.change, "change").expect("a change decodes");
+                let record = Record { path, at: position, lost: false, pieces: change.pieces().into() };
+                let is_borrowed = |block| op.borrowed.as_ref().is_none_or(|blocks| blocks.contains(&block));
+                assert!(record.blocks().all(is_borrowed), "no copying: {:?} has copied its bytes", op.key);
+                attempt.records.push(record);
             }
         }
     }
 
+    pub fn records(&self) -> impl Iterator<Item = (OpId, &Record)> {
+        let attempts =
+            self.ops.iter().enumerate().flat_map(|(id, op)| op.attempts.iter().map(move |it| (id, it)));
+        attempts.flat_map(|(id, attempt)| attempt.records.iter().map(move |record| (id, record)))
+    }
+
     pub fn give_up(&mut self, lost: &Lost) {
+        let is_lost = |at: Position| at.lane == lost.lane && lost.range.contains(&(at.end - 1));
         for attempt in self.ops.iter_mut().flat_map(|op| &mut op.attempts) {
             for record in &mut attempt.records {
-                record.lost |= record.at.lane == lost.lane && lost.range.contains(&(record.at.end - 1));
+                record.lost |= is_lost(record.at);
                 attempt.lost |= record.lost;
             }
         }
+        let linked = self.links.iter().filter(|(at, _)| is_lost(*at)).flat_map(|(_, causes)| causes).copied();
+        let past = self.causal_past((0..self.ops.len()).filter(|&op| self.ops[op].is_lost()).chain(linked));
+        self.orphans.extend(past);
     }
 
     /// `ops` and all their causes, but for those that were dropped.

@@ -6,11 +6,15 @@
 mod access;
 mod answers;
 mod copies;
+mod disks;
+mod durable;
 mod early;
 mod files;
 mod floors;
 mod fresh;
+mod health;
 mod history;
+mod results;
 mod sessions;
 mod views;
 
@@ -18,17 +22,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use plait_model::topology::Lost;
-use plait_model::{Cut, CutName, SiteId, Topology};
+use plait_model::{Cut, CutName, NodeId, SiteId, Topology};
 use plait_protocol::Now;
 
 use self::access::Credentials;
 use self::copies::Copies;
+pub use self::disks::Contents;
+use self::disks::Disks;
+use self::durable::Confirmed;
 pub use self::early::Sight;
-pub use self::files::Effect;
 use self::files::Files;
+pub use self::files::{Effect, Relocation};
 use self::floors::Floors;
 use self::fresh::Freshness;
-use self::history::{History, OpSet};
+use self::health::Health;
+pub use self::health::{Excuse, Faults, REVIEW_EVERY};
+use self::history::History;
 use self::sessions::Session;
 pub use self::sessions::{Past, SessionNumber};
 use crate::Tally;
@@ -38,6 +47,9 @@ pub struct Oracle {
     pub now: Now,
     pub checks: Tally,
     copies: Copies,
+    disks: Disks,
+    confirmed: Confirmed,
+    health: Health,
     history: History,
     files: Files,
     floors: Floors,
@@ -48,8 +60,11 @@ pub struct Oracle {
     cuts: BTreeMap<CutName, Arc<Cut>>,
     /// The join of each site's.
     newest: BTreeMap<SiteId, Arc<Cut>>,
-    /// What flushes have vouched for.
-    flushed: OpSet,
+    /// The sites that are neither retired nor destroyed.
+    sites: Vec<SiteId>,
+    members: BTreeMap<SiteId, BTreeSet<NodeId>>,
+    /// The topology has only one site that is not retired.
+    is_alone: bool,
     destroyed: BTreeSet<SiteId>,
     lost: Vec<Lost>,
 }
@@ -57,23 +72,32 @@ pub struct Oracle {
 impl Oracle {
     pub fn configured(&mut self, topology: &Topology) {
         self.copies.configured(topology);
-        for lost in &topology.lost[self.lost.len()..] {
-            self.history.give_up(lost);
-            let affected = self
-                .sessions
-                .iter_mut()
-                .filter(|session| session.site == lost.lane.author().site || session.early);
-            affected.for_each(|session| session.released = true);
+        let live = topology.live_sites().filter(|site| !self.destroyed.contains(&site.id));
+        self.sites = live.map(|site| site.id).collect();
+        self.is_alone = topology.live_sites().count() == 1;
+        self.members = topology.sites.iter().map(|site| (site.id, site.member_ids().collect())).collect();
+        let is_gone = |node: &&NodeId| topology.member(**node).is_none() || !self.sites.contains(&node.site);
+        for node in self.disks.present.keys().filter(is_gone).copied().collect::<Vec<_>>() {
+            self.struck(node);
+            self.swap_disk(node, None);
         }
-        self.lost.clone_from(&topology.lost);
+        if topology.lost.len() > self.lost.len() {
+            topology.lost[self.lost.len()..].iter().for_each(|lost| self.history.give_up(lost));
+            self.lost.clone_from(&topology.lost);
+            self.check_declaration();
+        }
     }
 
-    pub fn site_destroyed(&mut self, site: SiteId) {
+    pub fn site_destroyed(&mut self, site: SiteId, topology: &Topology) {
         self.destroyed.insert(site);
+        self.configured(topology);
     }
 
-    pub fn has_lost_a_disk(&self, site: SiteId) -> bool {
-        self.copies.has_lost_a_disk(site)
+    /// The node's disk, which had `cut`, is replaced by `other`.
+    pub fn disk_replaced(&mut self, node: NodeId, cut: Option<Arc<Cut>>, other: Contents) {
+        self.cut_went_back(node.site, cut);
+        self.started(node);
+        self.swap_disk(node, Some(other));
     }
 
     pub fn is_destroyed(&self, site: SiteId) -> bool {

@@ -4,16 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plait_model::status::Status;
-use plait_model::{Change, OrderKey, Path, SessionId, SiteId, Time, View};
+use plait_model::{Attrs, OrderKey, Path, Piece, SessionId, SiteId, Time, View};
 use plait_protocol::wire::client::{self as wire, Call, CallId, Reply, Request};
 use plait_protocol::{Error, Now};
 
 use super::history::{Op, OpId, OpSet};
-use super::{Effect, Oracle, Sight};
+use super::{Effect, Excuse, Oracle, Relocation, Sight};
 use crate::ms;
 
-/// A node welcomes a session without a majority's time only after this long.
-const GOES_AHEAD_AFTER: Duration = ms(4000);
 /// How old the news behind "caught up" may be.
 const STATUS_SLACK: Duration = ms(5000);
 
@@ -27,13 +25,12 @@ pub struct Past {
 }
 
 pub struct Session {
-    id: SessionId,
+    pub id: SessionId,
+    pub user: String,
     pub site: SiteId,
     opened: Now,
-    /// Data of its site was declared lost, so its operations may show without their causes.
-    pub released: bool,
     pub early: bool,
-    /// When all of its site got older disks under it or an ancestor, unless it has had a view since.
+    /// When its site last could not know its own past, under it or an ancestor, unless it has had a view since.
     pub restored_at: Option<Now>,
     /// Its last operation, and what it has seen since.
     pub causes: Vec<OpId>,
@@ -48,26 +45,40 @@ pub struct Session {
     /// Each with the views and writes that it must cover.
     pub calls: BTreeMap<CallId, (Call, OpSet, OpSet)>,
     /// Writes that are queued and not yet sent, by their time.
-    intents: BTreeMap<Time, (Path, Effect)>,
-    /// A rename that has yet to read its view, and one that has.
-    pub renaming: Option<(Path, Path)>,
-    pub planned: Option<(Path, Path, OpSet)>,
+    intents: BTreeMap<Time, (Path, Effect, Attrs)>,
+    /// What each of its answers showed.
+    pub answers: Vec<OpSet>,
+    /// A rename or copy that has yet to read its view, and one that has.
+    pub renaming: Option<Relocation>,
+    pub planned: Option<(Relocation, OpSet)>,
     last_time: Time,
     /// The view of the last answer to a follower.
     pub followed: Option<Sight>,
 }
 
+fn blocks_of(op: &wire::Op) -> impl Iterator<Item = plait_model::Block> {
+    op.edits.iter().flat_map(|edit| edit.change.pieces()).filter_map(Piece::block)
+}
+
 impl Oracle {
-    pub fn open(&mut self, id: SessionId, site: SiteId, parent: Option<SessionNumber>) -> SessionNumber {
+    pub fn open(
+        &mut self,
+        id: SessionId,
+        user: &str,
+        site: SiteId,
+        parent: Option<SessionNumber>,
+    ) -> SessionNumber {
         self.checks.count("sessions");
-        let fresh = self.freshness.published.get(&site).cloned().unwrap_or_default();
+        let mut fresh = OpSet::default();
+        fresh.extend(self.freshness.published(site, self.now));
         let (causes, viewed) = parent.map(|parent| self.bequest(parent)).unwrap_or_default();
         let (own, calls, intents, renaming, planned, followed) = Default::default();
         self.sessions.push(Session {
             id,
             site,
             opened: self.now,
-            released: false,
+            user: user.into(),
+            answers: Vec::new(),
             early: false,
             restored_at: parent.and_then(|parent| self.sessions[parent].restored_at),
             causes,
@@ -96,28 +107,25 @@ impl Oracle {
         (past.collect(), viewed)
     }
 
-    /// All nodes of the site get older disks.
-    pub fn site_restored(&mut self, site: SiteId) {
-        self.sessions.iter_mut().filter(|it| it.site == site).for_each(|it| it.restored_at = Some(self.now));
-    }
-
     pub fn predates_a_restore(&self, session: SessionNumber) -> bool {
         self.sessions[session].restored_at.is_some()
     }
 
     pub fn opened(&mut self, session: SessionNumber) {
-        let session = &mut self.sessions[session];
-        if self.now < session.opened + GOES_AHEAD_AFTER {
+        let Session { site, opened, .. } = self.sessions[session];
+        if !self.has_held(Excuse::Reads(site), opened) {
+            let session = &mut self.sessions[session];
             session.above = session.fresh.iter().map(|op| self.history.ops[op].key.time).max().unwrap_or(0);
         }
     }
 
-    pub fn intends(&mut self, session: SessionNumber, time: Time, path: Path, effect: Effect) {
-        self.sessions[session].intents.insert(time, (path, effect));
+    pub fn intends(&mut self, session: SessionNumber, time: Time, path: Path, effect: Effect, attrs: Attrs) {
+        self.sessions[session].intents.insert(time, (path, effect, attrs));
     }
 
-    pub fn renames(&mut self, session: SessionNumber, paths: Option<(Path, Path)>) {
-        self.sessions[session].renaming = paths;
+    pub fn renames(&mut self, session: SessionNumber, relocation: Option<Relocation>) {
+        let session = &mut self.sessions[session];
+        session.renaming = relocation;
     }
 
     /// The time of the last operation that the session has sent.
@@ -132,6 +140,12 @@ impl Oracle {
             Request::Write(op) if !op.edits.is_empty() && op.time > session.last_time => {
                 self.first_sent(number, op)
             }
+            Request::Write(op)
+                if let Some(&id) =
+                    self.history.by_key.get(&OrderKey { time: op.time, session: session.id }) =>
+            {
+                self.history.ops[id].borrowed.iter_mut().for_each(|blocks| blocks.extend(blocks_of(op)));
+            }
             Request::Call { id, call, .. } => {
                 let new = || (call.clone(), session.viewed.clone(), session.own.clone());
                 session.calls.entry(*id).or_insert_with(new);
@@ -144,19 +158,20 @@ impl Oracle {
     fn first_sent(&mut self, number: SessionNumber, op: &wire::Op) {
         let (session, id) = (&mut self.sessions[number], self.history.ops.len());
         let key = OrderKey { time: op.time, session: session.id };
+        let mut borrowed = None;
         if op.snapshot {
             self.snapshot_sent(op, id);
-        } else if op.edits.iter().any(|edit| matches!(edit.change, Change::MovedAway(_))) || op.more {
-            let (from, to, view) = session.planned.take().expect("a rename reads a view first");
+        } else if let Some((path, effect, attrs)) = session.intents.remove(&op.time) {
+            self.files.add(path, key, id, effect, attrs);
+        } else {
+            let (relocation, view) = session.planned.take().expect("a rename reads a view first");
+            borrowed = Some(blocks_of(op).collect());
             let is_left = |(id, op): (OpId, &Op)| op.session == number && !view.has(id) && !op.is_dropped();
             assert!(
                 !self.history.ops.iter().enumerate().any(is_left),
                 "own writes: the rename {key:?} read too early"
             );
-            self.files.add_rename(&from, &to, &view, key, id);
-        } else {
-            let (path, effect) = session.intents.remove(&op.time).expect("a caller made the operation");
-            self.files.add(path, key, id, effect);
+            self.files.relocate(&relocation, &view, key, id);
         }
         let session = &mut self.sessions[number];
         let causes = std::mem::replace(&mut session.causes, vec![id]);
@@ -167,8 +182,17 @@ impl Oracle {
         session.last_time = op.time;
         self.history.by_key.insert(key, id);
         let (seq, attempts) = (op.seq, Vec::new());
-        let op =
-            Op { session: number, key, seq, causes, attempts, refused: false, void: false, returned: None };
+        let op = Op {
+            session: number,
+            key,
+            seq,
+            causes,
+            attempts,
+            borrowed,
+            refused: false,
+            void: false,
+            returned: None,
+        };
         self.history.ops.push(op);
     }
 
@@ -181,15 +205,15 @@ impl Oracle {
             Reply::Done { id, result: Ok(response) } => self.answered(session, *id, response),
             Reply::Rejected(error @ Error::Ended(_)) => {
                 self.checks.count("sessions ended by a loss");
-                let lost = self.copies.has_lost_a_disk(self.sessions[session].site);
+                let lost = self.disks.has_lost_one(self.sessions[session].site);
                 assert!(lost, "available: its site has all its disks, yet {error}");
             }
             _ => {}
         }
     }
 
-    /// The write with this time has returned to its caller.
-    pub fn returned(&mut self, session: SessionNumber, time: Time, result: &Result<(), Error>) {
+    /// The write with this time, which started at `began`, has returned to its caller.
+    pub fn returned(&mut self, session: SessionNumber, began: Now, time: Time, result: &Result<(), Error>) {
         let (key, site) =
             (OrderKey { time, session: self.sessions[session].id }, self.sessions[session].site);
         let id = self.history.by_key.get(&key).copied();
@@ -200,7 +224,18 @@ impl Oracle {
             let safe = places.into_iter().any(|place| self.is_sealed(site, place.lane, place.end));
             assert!(safe, "two machines: the write {key:?} returned before it was synced on two");
             self.sessions[session].own.extend(id);
-            id.into_iter().for_each(|id| self.history.ops[id].returned = Some(self.now));
+            let beaten = self.time_to_beat(site, began);
+            assert!(
+                beaten < Some(time),
+                "order: {key:?} loses to {beaten:?}, published a second before it started"
+            );
+            if let Some(id) = id {
+                self.history.ops[id].returned = Some(self.now);
+                self.note_acknowledged(id);
+                if self.has_held(Excuse::Unsound(site), began) {
+                    self.credentials.unchecked.insert(id);
+                }
+            }
         } else if let (Err(Error::NoSpace(_) | Error::OverQuota(_)), Some(op)) =
             (result, id.map(|id| &mut self.history.ops[id]))
         {
@@ -234,30 +269,22 @@ impl Oracle {
     }
 
     /// A flush that began with `past` has succeeded.
-    pub fn flushed(&mut self, session: SessionNumber, past: &Past, sites: impl Iterator<Item = SiteId>) {
+    pub fn flushed(&mut self, session: SessionNumber, past: &Past) {
         self.checks.count("flushes");
         let is_own = |op: &Op| op.session == session && !op.is_dropped();
         let written = self.history.causal_past(past.ops.iter().copied());
         let ops = self.history.causal_past(written.into_iter().filter(|&op| is_own(&self.history.ops[op])));
-        let has_all = |site| {
-            let held = |(lane, range): &_| self.copies.held_since(site, *lane, range, past.taken);
-            let has = |op: &Op| op.attempts.iter().any(|it| it.complete && it.bytes.iter().all(held));
-            ops.iter()
-                .map(|&op| &self.history.ops[op])
-                .all(|op| has(op) || self.sessions[op.session].released)
-        };
-        let safe = ops.is_empty() || sites.filter(|&site| site != self.sessions[session].site).any(has_all);
-        assert!(safe, "flush: no other site holds the causal past of session {}", self.sessions[session].id);
+        self.note_flushed(self.sessions[session].site, &ops, past.taken);
         self.check_early_flush(session, &ops);
-        self.flushed.extend(ops);
     }
 
-    /// The writes that returned before `time`, at sites that still exist.
+    /// The writes that returned before `time`, at sites that still exist, and that no fault has harmed.
     pub(super) fn acknowledged_before(&self, time: Now) -> impl Iterator<Item = OpId> {
-        (0..self.history.ops.len()).filter(move |&id| {
+        let withheld = self.may_be_withheld();
+        self.confirmed.acknowledged.iter().filter(move |&id| {
             let op = &self.history.ops[id];
             op.returned.is_some_and(|at| at < time)
-                && !op.is_lost()
+                && !withheld.has(id)
                 && !self.may_be_stranded(id)
                 && !self.is_destroyed(self.sessions[op.session].site)
         })

@@ -46,10 +46,9 @@ impl Oracle {
             if !shown.has(id) {
                 shown.insert_remnant(id, remnant);
             }
-            let lacking =
-                || op.causes.iter().find(|&&cause| !settled[cause]).map(|&it| &self.history.ops[it]);
+            let is_lacking = |&&cause: &&usize| !settled[cause] && !self.history.orphans.has(cause);
+            let lacking = || op.causes.iter().find(is_lacking).map(|&it| &self.history.ops[it]);
             if shown.has(id)
-                && !self.sessions[op.session].released
                 && let Some(cause) = lacking()
             {
                 let rule = if cause.session == op.session { "prefix" } else { "causal" };
@@ -65,7 +64,7 @@ impl Oracle {
     fn check_cut(&mut self, site: SiteId, cut: &Arc<Cut>) {
         self.checks.count("cuts");
         self.shown(&cut.clone().into());
-        self.check_nothing_dead_is_named(site, cut);
+        self.check_nothing_revoked_shows(cut);
         for (&lane, taken) in &cut.lanes {
             let sealed = self.is_sealed(site, lane, taken.upto);
             assert!(

@@ -3,7 +3,7 @@
 use plait_protocol::wire::peer::Message;
 
 use super::stage::Stage;
-use crate::ms;
+use crate::{Scope, ms};
 
 pub async fn run(stage: &Stage) {
     let sim = &stage.sim;
@@ -11,7 +11,7 @@ pub async fn run(stage: &Stage) {
         let sites = sim.world().sites();
         let (behind, all) = (sim.pick(&sites), sim.one_in(2));
         sim.world().faults.count("backlog between sites");
-        let fault = sim.world().lose(move |from, to, message| {
+        let fault = sim.world().lose_in(Scope::Backlog, move |from, to, message| {
             from.site != to.site && (all || to.site == behind) && matches!(message, Message::Shipped { .. })
         });
         let left = stage.end.saturating_sub(sim.now());

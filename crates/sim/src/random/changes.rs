@@ -4,7 +4,7 @@ use plait_model::topology::MemberState;
 use plait_model::{NodeId, SiteId};
 
 use super::stage::Stage;
-use crate::{Crash, Shape, ms};
+use crate::{Client, Crash, Shape, ms};
 
 pub async fn run(stage: &Stage) {
     let sim = &stage.sim;
@@ -12,7 +12,7 @@ pub async fn run(stage: &Stage) {
     sim.sleep(ms(sim.random(500..3000))).await;
     while stage.is_on() && sim.one_in(odds) {
         let node = stage.victim(None);
-        stage.troubling(node.site, change_cluster(stage, node)).await;
+        change_cluster(stage, node).await;
         sim.sleep(sim.a_while(ms(3000))).await;
     }
 }
@@ -29,25 +29,25 @@ async fn change_cluster(stage: &Stage, node: NodeId) {
             count("node added");
             sim.add_node(node.site).await;
         }
-        1 if dispensable && sim.world().can_lose_disk(node) => {
+        1 if dispensable => {
             count("dead node removed");
             sim.world().end_process(node, Crash::PowerLoss);
             sim.set_state(node, MemberState::Removed).await;
         }
         1 | 2 if dispensable => {
             count("node drained");
-            sim.drain(node).await;
-            if sim.world().can_spare(&[node]) {
-                count("drained node removed");
-                sim.set_state(node, MemberState::Removed).await;
-            } else {
-                sim.set_state(node, MemberState::Active).await;
+            let began = sim.now();
+            if sim.drain(node).await {
+                let world = sim.world();
+                let last = world.only_on(node).filter(|_| !world.oracle.has_been_damaged_since(began));
+                assert_eq!(last, None, "status: {node} is drained, yet has the last copy");
             }
+            count("drained node removed");
+            sim.set_state(node, MemberState::Removed).await;
         }
         3 if sites.len() < 4 => {
             count("site added");
-            let added = SiteId(sites_ever as u8);
-            stage.troubling(added, sim.add_site(Shape::of(sim.random(2..=3)))).await;
+            sim.add_site(Shape::of(sim.random(2..=3))).await;
         }
         4 | 5 if sites.len() > 1 && sites.len() == sites_ever => lose_site(stage, node.site).await,
         _ => {
@@ -57,20 +57,27 @@ async fn change_cluster(stage: &Stage, node: NodeId) {
     }
 }
 
-/// Destroys the site at the instant that a flush returns there.
-async fn lose_site(stage: &Stage, site: SiteId) {
+/// Destroys the site at the instant that a flush ends there: of a session at work, or of one that has read all.
+pub async fn lose_site(stage: &Stage, site: SiteId) {
     let sim = &stage.sim;
-    let client =
-        stage.clients.borrow().iter().rfind(|it| it.home().is_some_and(|home| home.site == site)).cloned();
-    if let Some(client) = client {
-        _ = client.flush(ms(1000)).await;
-    }
-    let nodes = sim.world().nodes_of(site);
-    if sim.world().can_spare(&nodes) {
-        sim.world().faults.count("site destroyed");
-        sim.world().destroy_site(site);
-        if sim.one_in(2) {
-            sim.retire(site).await;
-        }
+    let is_there = |client: &&Client| client.home().is_some_and(|home| home.site == site);
+    let at_work = stage.clients.borrow().iter().rfind(is_there).cloned().filter(|_| sim.one_in(2));
+    let flush = async {
+        let client = match at_work {
+            Some(client) => client,
+            None => {
+                let client = sim.open(sim.any_node_of(site)).await?;
+                client.list(&client.session.latest(), "", true).await?;
+                client.put("last", "words").await?;
+                client
+            }
+        };
+        client.flush(ms(1500)).await
+    };
+    sim.within(ms(2500), flush).await;
+    sim.world().faults.count("site destroyed");
+    sim.world().destroy_site(site);
+    if sim.one_in(2) && !stage.emphasis.eras {
+        sim.retire(site).await;
     }
 }

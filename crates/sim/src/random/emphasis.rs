@@ -15,6 +15,8 @@ pub struct Emphasis {
     pub retention: bool,
     pub early: bool,
     pub long: bool,
+    /// The faults are those of [`super::eras`], and renames are common. A fifth of all seeds have this.
+    pub eras: bool,
 }
 
 impl Emphasis {
@@ -22,6 +24,6 @@ impl Emphasis {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(32));
         let [large_renames, losses, retention, early, long] =
             [0.5, 0.7, 0.5, 0.3, 0.25].map(|share| seed >= EMPHATIC && rng.random_bool(share));
-        Self { large_renames, losses, retention, early, long }
+        Self { large_renames, losses, retention, early, long, eras: rng.random_ratio(1, 5) }
     }
 }

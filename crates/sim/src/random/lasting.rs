@@ -40,13 +40,9 @@ pub async fn run(sim: &Sim) {
         };
         sim.insist("recovery", restored).await;
     }
-    let (site, choice) = (sim.pick(&sites), sim.random(0..8));
-    if choice == CUT_OFF {
-        sim.comes_true(STEADY, has_caught_up_with_the_bar).await;
-    }
-    // A node with an empty disk counts towards no majority until a cut that it has stored is published.
-    let counts = sim.comes_true(STEADY, |world| world.has_admitted_every_disk(site)).await;
-    assert!(counts, "progress: a disk of {site:?} does not count");
+    let (site, choice) = (sim.pick(&sites), sim.random(0..10));
+    // A node that has started counts towards no majority until it has caught up.
+    sim.sleep(ms(2000)).await;
     let victim = sim.any_node_of(site);
     let rest: Vec<_> = sim.world().nodes_of(site).into_iter().filter(|&node| node != victim).collect();
     let Some(fault) = strike(sim, choice, victim, &rest, &mut sites) else { return };
@@ -58,15 +54,6 @@ pub async fn run(sim: &Sim) {
     let began = sim.now();
     sim.hand_around(&nodes).await;
     assert!(sim.now() < began + STEADY, "progress: a hand-off took {:?} with {fault}", sim.now() - began);
-}
-
-/// A site on older disks serves no reads from when it hears of the bar until it has fetched that much.
-fn has_caught_up_with_the_bar(world: &World) -> bool {
-    let nodes = world.nodes();
-    let bars = || nodes.iter().filter_map(|&node| Some(world.node(node)?.bar()));
-    let on_other_disks = nodes.iter().filter(|node| world.oracle.has_lost_a_disk(node.site));
-    let mut cuts = on_other_disks.filter_map(|&node| world.node(node)?.published());
-    cuts.all(|cut| bars().all(|bar| cut.covers(bar)))
 }
 
 /// Removes from `sites` one that the fault cuts off.
@@ -100,6 +87,19 @@ fn strike(
         3 if dispensable => {
             world.crawl(victim, peer, channel, ms(8000));
             Some("lasting: crawling stream")
+        }
+        4 if sites.len() > 1 && dispensable => {
+            let everyone = world.nodes();
+            everyone.iter().for_each(|&node| world.end_process(node, Crash::PowerLoss));
+            everyone.iter().filter(|&&node| node != victim).for_each(|&node| world.start(node));
+            Some("lasting: all restart but one node")
+        }
+        5 if sites.len() > 2 => {
+            let everyone = world.nodes();
+            everyone.iter().for_each(|&node| world.end_process(node, Crash::PowerLoss));
+            everyone.iter().filter(|node| node.site != victim.site).for_each(|&node| world.start(node));
+            sites.retain(|&site| site != victim.site);
+            Some("lasting: all restart but one site")
         }
         _ => dispensable.then(|| fault(&mut world, victim, rest)).map(|()| name),
     }

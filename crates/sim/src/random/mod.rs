@@ -3,6 +3,7 @@
 mod backlog;
 mod changes;
 mod emphasis;
+mod eras;
 mod lasting;
 mod nemesis;
 mod policy;
@@ -22,11 +23,13 @@ use crate::{Record, Shape, Sim, Trace, ms};
 
 fn shapes(seed: u64, emphasis: Emphasis) -> Vec<Shape> {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(!seed);
-    let large = rng.random_ratio(1, 40);
+    let large = rng.random_ratio(1, 40) && !emphasis.eras;
     let sites =
         if large { rng.random_range(1..=2) } else { [1, 2, 2, 2, 3, 3, 3, 4][rng.random_range(0..8)] };
+    let sites = if emphasis.eras && sites != 2 { 3 } else { sites };
     let shape = |site| {
         let nodes = match site {
+            _ if emphasis.eras && !rng.random_ratio(1, 8) => 3,
             0 if large => rng.random_range(26..=36),
             _ => [2, 3, 3, 3, 3, 3, 4, 4, 5, 7]
                 [rng.random_range(0..if sites > 2 && site > 0 { 7 } else { 10 })],
@@ -64,7 +67,9 @@ pub fn run(seed: u64, trace: Trace) -> Record {
         }
         let stage = Rc::new(Stage::new(&sim, seed % 4 == 1, emphasis));
         let actors = (0..sim.random(3..=7)).map(|_| workload::act(stage.clone()));
-        join4(join_all(actors), nemesis::run(&stage), backlog::run(&stage), policy::run(&stage)).await;
+        let faults =
+            async { if emphasis.eras { eras::run(&stage).await } else { nemesis::run(&stage).await } };
+        join4(join_all(actors), faults, backlog::run(&stage), policy::run(&stage)).await;
         if stage.guarded {
             policy::make_room(&sim).await;
         }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use plait_model::{NodeId, SiteId};
+use plait_model::NodeId;
 use plait_protocol::wire::peer::Channel;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use super::changes;
 use super::stage::Stage;
-use crate::{Conditions, Crash, Disk, Fullness, World, ms};
+use crate::{Conditions, Crash, Fullness, Scope, ms};
 
 const HOUR: i64 = 3_600_000_000_000;
 
@@ -28,7 +28,7 @@ enum Fault {
     EmptyDisk,
     OlderDisk,
     DiskReturns,
-    OlderSite,
+    OlderDisks,
     FlippedBits,
     DamagedIndex,
     Split,
@@ -65,7 +65,7 @@ const FAULTS: [(Fault, &str); 31] = [
     (EmptyDisk, "empty disk"),
     (OlderDisk, "older disk"),
     (DiskReturns, "disk replaced, and put back later"),
-    (OlderSite, "older disks at a whole site that is cut off"),
+    (OlderDisks, "older disks at many nodes"),
     (FlippedBits, "flipped bits"),
     (DamagedIndex, "damaged index"),
     (Split, "split inside a site"),
@@ -97,7 +97,7 @@ pub async fn run(stage: &Stage) {
     let mix: Vec<_> = FAULTS.into_iter().filter(chosen).collect();
     let nodes = sim.world().nodes();
     for node in nodes.into_iter().filter(|_| mix.iter().any(|&(fault, _)| fault == Clock) && sim.one_in(3)) {
-        step_clock(stage, node);
+        step_clock(stage, &[node]);
     }
     let inject = async |_| {
         sim.sleep(ms(sim.random(0..1500))).await;
@@ -107,10 +107,7 @@ pub async fn run(stage: &Stage) {
                 (sim.pick(&mix), stage.victim(writer.and_then(|writer| writer.home())));
             sim.world().faults.count(name);
             sim.world().note(format_args!("fault at {node}: {name}"));
-            match is_local(fault) {
-                true => stage.troubling(node.site, strike(stage, fault, node)).await,
-                false => stage.disturbing(strike(stage, fault, node)).await,
-            }
+            strike(stage, fault, node).await;
             sim.sleep(sim.a_while(ms(1500))).await;
         }
     };
@@ -119,9 +116,9 @@ pub async fn run(stage: &Stage) {
     sim.world().faults_until = ms(0);
 }
 
-fn step_clock(stage: &Stage, node: NodeId) {
+pub fn step_clock(stage: &Stage, nodes: &[NodeId]) {
     let skew = stage.sim.random(-5 * HOUR..5 * HOUR) >> stage.sim.pick(&[0, 0, 12]);
-    stage.sim.world().change(node, |conditions| conditions.skew = skew);
+    nodes.iter().for_each(|&node| stage.sim.world().change(node, |conditions| conditions.skew = skew));
 }
 
 async fn strike(stage: &Stage, fault: Fault, node: NodeId) {
@@ -176,21 +173,21 @@ async fn strike(stage: &Stage, fault: Fault, node: NodeId) {
         EmptyDisk | OlderDisk => {
             let older = (fault == OlderDisk).then(|| sim.world().back_up(node));
             sim.sleep(older.as_ref().map_or(ms(0), |_| sim.a_while(ms(2000)))).await;
-            swap_disk(&mut sim.world(), node, older);
+            sim.world().replace_disk(node, older);
             crash(&[node], Crash::PowerLoss).await
         }
         DiskReturns => {
             let taken_out = sim.world().back_up(node);
             for (disk, stays) in [(None, ms(sim.random(1500..5000))), (Some(taken_out), ms(0))] {
-                swap_disk(&mut sim.world(), node, disk);
+                sim.world().replace_disk(node, disk);
                 sim.world().start(node);
                 sim.sleep(stays).await;
             }
         }
-        OlderSite => restore_site(stage, node.site, lasting).await,
+        OlderDisks => roll_back(stage, node, lasting).await,
         FlippedBits => (0..sim.random(1..6)).for_each(|_| _ = sim.world().damage_a_batch(node)),
         DamagedIndex => sim.world().damage_index(node),
-        Clock => step_clock(stage, node),
+        Clock => step_clock(stage, &[node]),
         StoppedWriter | KilledWriter | ClientReset => {
             let is_there = |client: &&crate::Client| client.home() == Some(node);
             let Some(client) = stage.clients.borrow().iter().rfind(is_there).cloned() else { return };
@@ -229,34 +226,23 @@ async fn strike(stage: &Stage, fault: Fault, node: NodeId) {
     }
 }
 
-/// Stops the node, and gives it an older or an empty disk if the fault model allows.
-fn swap_disk(world: &mut World, node: NodeId, older: Option<Disk>) {
-    world.end_process(node, Crash::PowerLoss);
-    if world.can_lose_disk(node) && older.as_ref().is_none_or(|disk| world.can_put_back(node, disk)) {
-        world.replace_disk(node, older);
-    }
-}
-
-/// Gives all of a site's nodes the disks that they had some seconds before, and keeps it cut off for a while.
-async fn restore_site(stage: &Stage, site: SiteId, lasting: Duration) {
+/// Gives some or all nodes, of a site or of the cluster, the disks that they had some seconds before. Their
+/// clocks may be wrong then, and the site cut off.
+async fn roll_back(stage: &Stage, node: NodeId, lasting: Duration) {
     let sim = &stage.sim;
-    let nodes = sim.world().nodes_of(site);
+    let (odds, everywhere) = (sim.pick(&[1, 1, 2]), sim.one_in(4));
+    let mut nodes = sim.world().nodes();
+    nodes.retain(|other| (everywhere || other.site == node.site) && sim.one_in(odds));
     let disks: Vec<_> = nodes.iter().map(|&node| sim.world().back_up(node)).collect();
     sim.sleep(ms(sim.random(500..4000))).await;
-    let can_lose = |world: &World| {
-        world.nodes_of(site) == nodes
-            && world.has_shipped_all(site)
-            && !disks.iter().any(|disk| world.would_revive(disk))
-    };
-    if sim.comes_true(ms(1000), can_lose).await {
-        let apart = sim.world().isolate(site);
-        disks.iter().for_each(|disk| sim.world().note_backup(site, disk));
-        sim.world().oracle.site_restored(site);
-        nodes.iter().zip(disks).for_each(|(&node, disk)| sim.world().replace_disk(node, Some(disk)));
-        nodes.iter().for_each(|&node| sim.world().start(node));
-        sim.sleep(ms(2000) + lasting).await;
-        sim.world().heal(apart);
+    let apart = sim.one_in(2).then(|| sim.world().isolate(node.site));
+    if sim.one_in(2) {
+        step_clock(stage, &nodes);
     }
+    nodes.iter().zip(disks).for_each(|(&node, disk)| sim.world().replace_disk(node, Some(disk)));
+    nodes.iter().for_each(|&node| sim.world().start(node));
+    sim.sleep(ms(2000) + lasting).await;
+    sim.world().heal(apart.into_iter().flatten());
 }
 
 fn break_network(stage: &Stage, fault: Fault, node: NodeId, site: &[NodeId]) -> Vec<u64> {
@@ -276,9 +262,14 @@ fn break_network(stage: &Stage, fault: Fault, node: NodeId, site: &[NodeId]) -> 
         SiteCutOff => world.isolate(node.site).into(),
         WanLink => world.cut(site, &far).into(),
         WanOneWay => vec![world.cut_one_way(site, &far)],
-        Resets | WanResets => vec![world.lose(move |from, to, _| {
-            from.site == node.site && (to.site == from.site) == (fault == Resets) && rng.random_ratio(1, odds)
-        })],
+        Resets | WanResets => vec![world.lose_in(
+            if fault == Resets { Scope::Inside(node.site) } else { Scope::BetweenSites },
+            move |from, to, _| {
+                from.site == node.site
+                    && (to.site == from.site) == (fault == Resets)
+                    && rng.random_ratio(1, odds)
+            },
+        )],
         _ => Vec::new(),
     }
 }

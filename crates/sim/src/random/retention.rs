@@ -9,22 +9,15 @@ use crate::{Client, Sim, ms};
 pub async fn call(stage: &Stage, client: &Client, file: &str, other: &str) -> Result<()> {
     let (sim, session) = (&stage.sim, &client.session);
     let (name, long) = (format!("s{}", sim.random(0..2)), ms(sim.random(300..3500)));
-    let began = sim.now();
+
     match sim.random(0..12) {
         0..3 => match session.create_snapshot(&name).await {
             Err(Error::Unavailable(_)) if client.has_read_ahead() => Ok(()),
-            // A site that has restarted whole must hear from the others first.
-            Err(Error::Unavailable(why))
-                if why.contains("all nodes of the site have restarted")
-                    && !stage.was_calm_everywhere(began) =>
-            {
-                Ok(())
-            }
             result => result.map(drop),
         },
         3..6 => match session.snapshot(&name).await {
             Err(Error::Unavailable(_)) if client.awaits_a_backlog() => Ok(()),
-            snapshot => may_expire(snapshot?.get_many([file, other]).await.map(drop)),
+            snapshot => may_expire(client.get_many(&snapshot?, &[file, other]).await.map(drop)),
         },
         6 => match session.delete_snapshot(&name).await {
             Err(Error::Unavailable(_)) if client.awaits_a_backlog() => Ok(()),
@@ -33,7 +26,7 @@ pub async fn call(stage: &Stage, client: &Client, file: &str, other: &str) -> Re
         7..9 => {
             let view = session.view().await?;
             sim.sleep(long).await;
-            view.get_many([file, other]).await.map(drop)
+            client.get_many(&view, &[file, other]).await.map(drop)
         }
         9 if stage.heavy => client.put_slowly(file, stage.data(limits::BLOCK / 2), sim.sleep(long)).await,
         _ if file != other => {

@@ -1,20 +1,17 @@
 //! What the actors and the nemesis of one run share.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use plait_model::{NodeId, SiteId, View};
+use plait_model::{NodeId, View};
 use plait_protocol::Now;
 use plait_protocol::node::Principal;
 
 use super::emphasis::Emphasis;
 use crate::{Client, Conditions, Handoff, Sim, ms, users};
-
-/// How long after its last fault a site may still fail a call.
-const RECOVERY: Duration = ms(5000);
 
 pub struct Stage {
     pub sim: Sim,
@@ -37,10 +34,6 @@ pub struct Stage {
     pub clients: RefCell<Vec<Client>>,
     pub tokens: RefCell<Vec<Handoff>>,
     pub views: RefCell<Vec<View>>,
-    /// For each site, the faults inside it that are under way, and when the last one ended.
-    troubles: RefCell<BTreeMap<SiteId, (u32, Now)>>,
-    /// The same for faults anywhere.
-    disturbances: Cell<(u32, Now)>,
     words: Cell<u32>,
     /// Faults that wait to strike in the middle of a write.
     ambushes: RefCell<Vec<oneshot::Sender<Client>>>,
@@ -48,15 +41,17 @@ pub struct Stage {
 
 impl Stage {
     pub fn new(sim: &Sim, guarded: bool, emphasis: Emphasis) -> Self {
-        let (clients, tokens, views, troubles, words, ambushes) = Default::default();
+        let (clients, tokens, views, words, ambushes) = Default::default();
         let (sync, index) = (Duration::from_micros(sim.pick(&[700, 700, 5000, 30_000])), sim.a_while(ms(10)));
         let usual = Conditions { sync, index, ..Conditions::default() };
-        let heavy = sim.one_in(8) || emphasis.large_renames;
+        let heavy = (sim.one_in(8) && !emphasis.eras) || emphasis.large_renames;
         let nodes = sim.world().nodes();
         nodes.into_iter().for_each(|node| sim.world().change(node, |conditions| *conditions = usual));
         let stretch = if sim.one_in(16) || emphasis.long { 4 } else { 1 };
         let (end, think) =
             (ms(sim.random(2500..6000)) * stretch, ms(sim.pick(&[150, 400, 400, 1000])) * stretch);
+        let (end, think) =
+            if emphasis.eras { (ms(sim.random(7000..16_000)), ms(1500)) } else { (end, think) };
         let longest_fault = ms(4000) * stretch;
         Self {
             sim: sim.clone(),
@@ -72,8 +67,7 @@ impl Stage {
             clients,
             tokens,
             views,
-            troubles,
-            disturbances: Cell::default(),
+
             words,
             ambushes,
         }
@@ -134,37 +128,5 @@ impl Stage {
         self.words.set(self.words.get() + 1);
         let first = self.words.get();
         [&first.to_be_bytes()[..], &crate::noise(first.into(), 4 * (words - 1))].concat().into()
-    }
-
-    /// Runs a fault that may make calls at the site fail.
-    pub async fn troubling(&self, site: SiteId, fault: impl Future<Output = ()>) {
-        self.troubles.borrow_mut().entry(site).or_default().0 += 1;
-        self.disturbing(fault).await;
-        self.troubles.borrow_mut().entry(site).and_modify(|it| *it = (it.0 - 1, self.sim.now()));
-    }
-
-    /// Runs a fault that may make early sessions' reads fail, at any site.
-    pub async fn disturbing(&self, fault: impl Future<Output = ()>) {
-        self.disturbances.update(|(open, ended)| (open + 1, ended));
-        fault.await;
-        self.disturbances.update(|(open, _)| (open - 1, self.sim.now()));
-    }
-
-    /// Like [`Self::was_calm`], for all sites and the links between them.
-    pub fn was_calm_everywhere(&self, since: Now) -> bool {
-        let (world, (open, ended)) = (self.sim.world(), self.disturbances.get());
-        open == 0
-            && (ended.is_zero() || ended + RECOVERY < since)
-            && world.sites().len() == world.topology.sites.len()
-    }
-
-    /// Whether nothing has gone wrong inside the site from shortly before `since` until now.
-    pub fn was_calm(&self, site: SiteId, since: Now) -> bool {
-        let calm = self
-            .troubles
-            .borrow()
-            .get(&site)
-            .is_none_or(|&(open, ended)| open == 0 && ended + RECOVERY < since);
-        calm && self.sim.world().sites().contains(&site)
     }
 }

@@ -10,6 +10,7 @@ use plait_model::limits;
 
 use super::retention;
 use super::stage::Stage;
+use crate::oracle::Excuse;
 use crate::{Client, Effect, ms};
 
 /// Only ever gets whole words appended, for followers.
@@ -24,11 +25,12 @@ pub async fn act(stage: Rc<Stage>) {
         let parent = stage.clients.borrow().last().filter(|last| last.beside.site == site).cloned();
         let parent = parent.filter(|_| sim.one_in(6));
         let user = parent.as_ref().map_or_else(|| stage.user(), |parent| parent.principal.clone());
+        let beside = parent.as_ref().map_or_else(|| sim.any_node_of(site), |parent| parent.beside);
         let opened = match parent {
             Some(parent) => parent.fork().await,
             None => {
                 let early = stage.early && sim.one_in(2);
-                sim.open_as(sim.any_node_of(site), user.clone(), None, early).await
+                sim.open_as(beside, user.clone(), None, early).await
             }
         };
         match opened {
@@ -43,7 +45,10 @@ pub async fn act(stage: Rc<Stage>) {
                 select(pin!(actor.run()), pin!(second_thread)).await;
             }
             Err(Error::Denied(_)) if stage.is_revoked(&user) => sim.sleep(ms(20)).await,
-            Err(error) => assert!(!stage.was_calm(site, began), "available: no session at {site:?}: {error}"),
+            Err(error) => assert!(
+                sim.may_fail_to_write(beside, began),
+                "available: no session beside {beside}: {error}"
+            ),
         }
     }
 }
@@ -63,21 +68,38 @@ impl Actor {
                 break;
             }
             let (site, began) = (client.beside.site, sim.now());
-            match self.call().await {
+            let result = self.call().await;
+            let (may_fail, has_held) =
+                (client.may_fail(began), |excuse| sim.world().oracle.has_held(excuse, began));
+            sim.world().oracle.checks.count(if may_fail {
+                "calls that might have failed"
+            } else {
+                "calls that had to succeed"
+            });
+            match result {
                 Err(error) if error.is_ended() => break,
                 Err(Error::Denied(_)) if stage.is_revoked(&client.principal) => break,
                 // The oracle has checked that the node lacks the secret behind its vouchers.
                 Err(Error::Denied(why)) if why.contains("names bytes") => break,
                 Err(Error::OverQuota(_)) if stage.guarded => {}
-                // A backlog alone is no excuse.
-                Err(Error::Unavailable(_))
-                    if client.may_need_other_sites() && !stage.was_calm_everywhere(began) => {}
-                Err(error @ (Error::Unavailable(_) | Error::NoSpace(_))) => {
-                    assert!(!stage.was_calm(site, began), "available: a call at {site:?} failed: {error}");
+                Err(error @ Error::NoSpace(_)) => {
+                    let is_full = may_fail
+                        && sim.world().oracle.has_held(Excuse::Full(site), began.saturating_sub(ms(2000)));
+                    assert!(is_full, "available: a call at {site:?} failed: {error}");
+                }
+                Err(error @ Error::Unavailable(_)) => {
+                    assert!(
+                        may_fail || client.was_stopped_since(began),
+                        "available: a call beside {} failed: {error}",
+                        client.beside
+                    );
                 }
                 // The calls that reach for an old view on purpose do not pass this on.
                 Err(error @ Error::Expired(_)) => {
-                    assert!(client.was_stopped() || !stage.was_calm(site, began), "lease: {error}");
+                    assert!(
+                        client.was_stopped() || may_fail || has_held(Excuse::Unsound(site)),
+                        "lease: {error}"
+                    );
                 }
                 Err(
                     error @ (Error::Invalid(_) | Error::Lost(_) | Error::Denied(_) | Error::OverQuota(_)),
@@ -117,10 +139,48 @@ impl Actor {
         format!("{}/f{}", self.dir(), self.stage.sim.random(0..3))
     }
 
+    fn attributes(&self) -> Effect {
+        let sim = &self.stage.sim;
+        let (mode, mtime) =
+            (sim.one_in(2).then(|| sim.random(0..0o777)), sim.one_in(2).then(|| sim.random(0..1000)));
+        let value = sim.one_in(2).then(|| sim.random(0..1000).to_string());
+        Effect::SetAttrs(mode, mtime, (sim.pick(&["a", "b"]).into(), value))
+    }
+
+    /// Opens a file, as a mount does, and changes that file a while later.
+    async fn amend(&self) -> Result<()> {
+        let (Self { stage, client }, name) = (self, self.file());
+        let (sim, stats) =
+            (&stage.sim, client.stat_many(&client.session.latest(), std::slice::from_ref(&name)).await?);
+        let Some(born) = stats[0].as_ref().and_then(|stat| stat.lineage.put.or(stat.last)) else {
+            return Ok(());
+        };
+        sim.sleep(sim.a_while(ms(1000))).await;
+        let effect = sim.pick(&[self.attributes(), Effect::Truncate(sim.random(0..30))]);
+        client.write(&name, Effect::ToFile(born, effect.into())).await
+    }
+
+    async fn relocate(&self) -> Result<()> {
+        let Self { stage, client } = self;
+        let sim = &stage.sim;
+        let (from, to) = if sim.one_in(3) { (self.dir(), self.dir()) } else { (self.file(), self.file()) };
+        match sim.random(0..4) {
+            _ if from == to => Ok(()),
+            0 => client.copy(&from, &to).await,
+            1 => {
+                let queued = client.start(&self.file(), Effect::Put(stage.data(1))).await?;
+                let (put, renamed) = join(queued.acknowledged(), client.rename(&from, &to)).await;
+                put.and(renamed)
+            }
+            _ => client.rename(&from, &to).await,
+        }
+    }
+
     fn effect(&self) -> (String, Effect) {
         let (stage, sim) = (&self.stage, &self.stage.sim);
         let data = stage.data(sim.random(1..6));
-        match sim.random(0..20) {
+        match sim.random(0..22) {
+            20.. => (self.file(), self.attributes()),
             0 if stage.heavy => (self.file(), Effect::Put(stage.data(limits::BLOCK / 2 + 8))),
             0..6 => (self.file(), Effect::Put(data)),
             6..10 => (self.file(), Effect::Append(data)),
@@ -146,7 +206,7 @@ impl Actor {
         if let Err(error @ Error::Unavailable(_)) = &result {
             // Not even an early session's writes need another site.
             assert!(
-                !self.stage.was_calm(self.client.beside.site, began),
+                self.client.may_fail_to_write(began) || self.client.was_stopped_since(began),
                 "available: a write failed: {error}"
             );
         }
@@ -167,7 +227,10 @@ impl Actor {
     }
 
     async fn get(&self, reader: &Reader, files: &[String]) -> Result<()> {
-        self.client.unless_stranded(reader, files, 0, None, reader.get_many(files)).await.map(drop)
+        self.client
+            .unless_stranded(reader, files, 0, None, self.client.get_many(reader, files))
+            .await
+            .map(drop)
     }
 
     async fn call(&self) -> Result<()> {
@@ -176,38 +239,29 @@ impl Actor {
         let patience = sim.a_while(ms(3000));
         if stage.emphasis.large_renames && sim.one_in(8) {
             return self.large_rename().await;
+        } else if stage.emphasis.eras && sim.one_in(4) {
+            return self.relocate().await;
         } else if sim.one_in(10) || (stage.emphasis.retention && sim.one_in(3)) {
             return retention::call(stage, client, &self.file(), &self.file()).await;
         }
         match sim.random(0..100) {
             0..30 => self.pipeline(1).await,
             30..38 => self.pipeline(sim.random(2..6)).await,
-            38..58 => self.get(&reader, &[self.file()]).await,
+            38..42 => self.amend().await,
+            42..58 => self.get(&reader, &[self.file()]).await,
             58..62 => self.get(&reader, &[self.file(), self.file(), LOG.into()]).await,
             62..65 => {
                 let (file, offset, len) = (self.file(), sim.random(0..9), Some(sim.random(0..9)));
                 client
-                    .unless_stranded(&reader, &[&file], offset, len, reader.read(&file, offset, len))
+                    .unless_stranded(&reader, &[&file], offset, len, client.read(&reader, &file, offset, len))
                     .await
                     .map(drop)
             }
-            65..69 => reader.stat_many([self.file(), self.dir()]).await.map(drop),
+            65..69 => client.stat_many(&reader, &[self.file(), self.dir()]).await.map(drop),
             69..72 => {
-                reader.list(sim.pick(&[self.dir(), String::new()]), sim.one_in(2))?.collect().await.map(drop)
+                client.list(&reader, &sim.pick(&[self.dir(), String::new()]), sim.one_in(2)).await.map(drop)
             }
-            72..78 => match sim.pick(&[
-                (self.file(), self.file()),
-                (self.file(), self.file()),
-                (self.dir(), self.dir()),
-            ]) {
-                (from, to) if from != to && sim.one_in(3) => {
-                    let queued = client.start(&self.file(), Effect::Put(stage.data(1))).await?;
-                    let (put, renamed) = join(queued.acknowledged(), client.rename(&from, &to)).await;
-                    put.and(renamed)
-                }
-                (from, to) if from != to => client.rename(&from, &to).await,
-                _ => Ok(()),
-            },
+            72..78 => self.relocate().await,
             78..85 => client.flush(patience).await,
             85..89 => client.token().await.map(|token| stage.tokens.borrow_mut().push(token)),
             89..93 => {

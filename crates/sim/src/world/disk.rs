@@ -13,6 +13,8 @@ use plait_model::retained::Pledged;
 use plait_model::{Cut, LaneId, Offset, Ranges, Topology};
 use plait_protocol::Now;
 
+use crate::oracle::Contents;
+
 const CAPACITY: u64 = 100 << 30;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -47,14 +49,14 @@ pub struct Disk {
     pub(super) freed: u64,
     /// The end of each batch whose bits flipped and that has not been written since, and when they did.
     rotted: BTreeMap<Place, (Offset, Now)>,
+    /// What [`Self::keep`] has stored, and the oracle has yet to hear of.
+    pub(super) unreported: Vec<Batch>,
     pub(super) unsynced: VecDeque<Vec<Batch>>,
     cut: Option<(u64, Arc<Cut>)>,
     topology: Option<Arc<Topology>>,
     pledge: Option<(u64, Arc<Pledged>)>,
     pub(super) policy: Policy,
     pub(super) elsewhere: Elsewhere,
-    /// It is an older one, and its node has yet to decide which batches to give up.
-    pub(super) on_trial: bool,
 }
 
 pub fn range_of(batches: &[Batch]) -> (LaneId, Range<Offset>) {
@@ -93,23 +95,29 @@ impl Disk {
     }
 
     pub(super) fn has_sound(&self, place: Place) -> bool {
-        self.batches.contains_key(&place)
-            && !self.rotten.contains(&place)
-            && self.disowned(place.0).run_from(place.1) == place.1
+        self.batches.contains_key(&place) && !self.rotten.contains(&place)
     }
 
-    /// What its node has given up, and so counts as no copy.
-    pub(super) fn disowned(&self, lane: LaneId) -> Ranges {
-        self.pledge.as_ref().and_then(|(_, it)| it.disowned.get(&lane).cloned()).unwrap_or_default()
+    pub(super) fn contents(&self) -> Contents {
+        let mut contents = Contents::default();
+        for (place, batch @ Batch { header, .. }) in &self.batches {
+            contents.keep(batch);
+            if self.rotten.contains(place) {
+                contents.rot(header.lane, header.start..header.end());
+            }
+        }
+        contents
     }
 
     pub(super) fn cut(&self) -> Option<Arc<Cut>> {
         self.cut.as_ref().map(|(_, cut)| cut.clone())
     }
 
-    pub(super) fn rot(&mut self, place: Place, now: Now) {
+    pub(super) fn rot(&mut self, place: Place, now: Now) -> Range<Offset> {
+        let end = self.batches[&place].header.end();
         self.rotten.insert(place);
-        self.rotted.insert(place, (self.batches[&place].header.end(), now));
+        self.rotted.insert(place, (end, now));
+        place.1..end
     }
 
     /// When bits flipped in the batch around `offset`, unless it has been written again.
@@ -118,12 +126,14 @@ impl Disk {
         (offset < end).then_some(at)
     }
 
+    /// The only way in which a batch gets onto the disk, or changes there.
     pub(super) fn keep(&mut self, batches: &[Batch]) {
         for batch in batches {
             let place = (batch.header.lane, batch.header.start);
             self.rotten.remove(&place);
             self.rotted.remove(&place);
             self.batches.insert(place, batch.clone());
+            self.unreported.push(batch.clone());
         }
     }
 
@@ -169,15 +179,17 @@ impl Disk {
     /// Frees every byte that it may, however few, so that a wrong verdict shows.
     fn free(&mut self, Unnamed { lane, ranges, .. }: Unnamed) {
         let ranges = ranges.unused();
-        let batches = self.batches.range_mut((lane, 0)..(lane, ranges.end()));
+        let mut thinned = Vec::new();
+        let batches = self.batches.range((lane, 0)..(lane, ranges.end()));
         for (_, batch) in batches.filter(|(place, _)| !self.rotten.contains(place)) {
             let had = batch.remains();
             let left = had.without(&ranges);
             if left.bytes.len() < had.bytes.len() {
                 self.freed += (had.bytes.len() - left.bytes.len()) as u64;
-                *batch = Batch::thinned(&batch.outline(), &left);
+                thinned.push(Batch::thinned(&batch.outline(), &left));
             }
         }
+        self.keep(&thinned);
     }
 
     /// Does any job but a write. Reads of runs stop after `budget` bytes, if that is less than they ask.
@@ -221,7 +233,6 @@ impl Disk {
             }
             Job::SavePledge { id, pledge } => {
                 if self.pledge.as_ref().is_none_or(|&(newest, _)| newest < id) {
-                    self.on_trial &= !pledge.evidence.is_empty();
                     self.pledge = Some((id, pledge));
                 }
                 Some(Outcome::PledgeSaved { id })

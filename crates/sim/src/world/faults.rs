@@ -6,7 +6,6 @@ use plait_protocol::node::{Cpu, IndexOutcome, Input};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::disk::range_of;
 use super::index::Indexes;
 use super::{Conditions, Disk, World};
 
@@ -34,18 +33,19 @@ impl World {
             };
             if kept > 0 {
                 self.host(node).disk.keep(&batches[..kept]);
-                let (lane, range) = range_of(&batches[..kept]);
-                self.oracle.synced(node, lane, range);
+                self.report_kept(node);
             }
         }
         if crash == Crash::Kill {
             self.close_connections_of(node);
         }
+        self.review_faults();
     }
 
     pub fn set_paused(&mut self, node: NodeId, paused: bool) {
         self.note(format_args!("{node} is paused: {paused}"));
         self.host(node).process.iter_mut().for_each(|process| process.paused = paused);
+        self.review_faults();
         self.step(node, true);
     }
 
@@ -53,6 +53,7 @@ impl World {
         change(&mut self.host(node).conditions);
         let conditions = self.host(node).conditions;
         self.note(format_args!("{node} has {conditions:?}"));
+        self.review_faults();
     }
 
     /// Tells the node of its disk's space now, rather than within a second.
@@ -83,6 +84,8 @@ impl World {
 
     pub fn damage_index(&mut self, node: NodeId) {
         if let Some(shard) = self.host(node).indexes.damage() {
+            self.oracle.struck(node);
+            self.review_faults();
             self.deliver(node, Input::Index(shard, IndexOutcome::Failed));
         }
     }
@@ -94,52 +97,47 @@ impl World {
         disk
     }
 
-    /// Stops the node and gives it an older disk, or an empty one.
+    /// Stops the node and gives it an older disk, or an empty one, unless it is gone for good.
     pub fn replace_disk(&mut self, node: NodeId, older: Option<Disk>) {
+        if !self.nodes().contains(&node) {
+            return;
+        }
         self.end_process(node, Crash::PowerLoss);
         self.note(format_args!("{node} gets another disk, an older one: {}", older.is_some()));
-        self.oracle.disk_replaced(node, older.as_ref().map(Disk::held));
-        if let (Some(_), Some(cut)) = (&older, self.hosts[&node].disk.cut()) {
-            self.oracle.cut_went_back(node.site, cut);
-        }
-        let host = self.host(node);
-        host.lost_cuts.extend(host.disk.cut());
-        let on_trial = older.is_some();
-        (host.disk, host.indexes) = (older.unwrap_or_default(), Indexes::default());
-        host.disk.on_trial = on_trial;
-        let policies = self.nodes().into_iter().map(|node| (node, &self.hosts[&node].disk.policy)).collect();
-        self.oracle.policy_lost(&policies);
-        let (members, mut lost, mut left) = (self.nodes_of(node.site), Vec::new(), Vec::new());
-        for (other, host) in self.hosts.iter().filter(|(other, _)| other.site == node.site) {
-            lost.extend(host.lost_cuts.iter().cloned());
-            if members.contains(other) { &mut left } else { &mut lost }.extend(host.disk.cut());
-        }
-        // A wholly empty site catches up with the others first, if it reaches any.
-        if !left.is_empty() || self.is_cut_off(node.site) {
-            self.oracle.cuts_lost(node.site, &lost, &left, members.len() / 2 + 1);
-        }
+        self.faults.count(if older.is_some() { "disks rolled back" } else { "disks emptied" });
+        let (host, other) = (self.host(node), older.unwrap_or_default());
+        let contents = other.contents();
+        let former = std::mem::replace(&mut host.disk, other);
+        host.indexes = Indexes::default();
+        self.oracle.disk_replaced(node, former.cut(), contents);
+        self.oracle.policy_goes(node, &former.policy);
+        self.review_policies();
+        self.review_faults();
     }
 
-    /// For a script that gives a wiped site its earlier disks. No other site may show what they bring back.
-    pub fn let_name_freed_data(&mut self, site: SiteId) {
-        self.oracle.relapses(site);
+    pub(super) fn review_policies(&mut self) {
+        let policies = self.nodes().into_iter().map(|node| (node, &self.hosts[&node].disk.policy)).collect();
+        self.oracle.policies_changed(&policies);
     }
 
     pub fn destroy_site(&mut self, site: SiteId) {
         self.nodes_of(site).into_iter().for_each(|node| self.end_process(node, Crash::PowerLoss));
-        self.oracle.site_destroyed(site);
+        self.oracle.site_destroyed(site, &self.topology);
+        self.review_policies();
+        self.review_faults();
     }
 
     /// Flips bits in a batch that some other node has a sound copy of. Whether there was one.
     pub fn damage_a_batch(&mut self, node: NodeId) -> bool {
         let others: Vec<_> = self.nodes().into_iter().filter(|&other| other != node).collect();
         let place = self.hosts[&node].disk.sound().choose(&mut self.rng);
-        let Some(place) = place.filter(|&place| self.is_kept_by(&others, place)) else {
+        let Some(place) = place.filter(|&place| self.holders(&others, place).next().is_some()) else {
             return false;
         };
         self.note(format_args!("{node} has flipped bits at {place:?}"));
         let now = self.now();
-        self.host(node).disk.rot(place, now);
+        let range = self.host(node).disk.rot(place, now);
+        self.oracle.rotted(node, place.0, range);
         true
     }
 }

@@ -59,11 +59,11 @@ impl World {
 
     /// Stores the batch on the node whose turn it is, and on the next.
     fn plant(&mut self, site: SiteId, turn: usize, batch: Batch) {
-        let (header, batch, holders) = (batch.header, [batch], self.nodes_of(site));
+        let (batch, holders) = ([batch], self.nodes_of(site));
         self.oracle.written(&batch);
         for &holder in holders.iter().cycle().skip(turn % holders.len()).take(2) {
             self.host(holder).disk.keep(&batch);
-            self.oracle.synced(holder, header.lane, header.start..header.end());
+            self.report_kept(holder);
         }
     }
 

@@ -7,6 +7,7 @@ mod history;
 mod holdings;
 mod host;
 mod index;
+mod injected;
 mod net;
 mod shortcuts;
 mod stranded;
@@ -19,7 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use plait_model::{LaneId, NodeId, Offset, SiteId, Topology};
+use plait_model::{NodeId, SiteId, Topology};
 use plait_protocol::Now;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
@@ -29,12 +30,13 @@ pub use self::faults::Crash;
 pub use self::host::Conditions;
 use self::host::Host;
 use self::net::Net;
+pub use self::net::Scope;
 use self::stranded::Isolation;
 pub use self::trace::Trace;
 use self::trace::Tracer;
 use self::traffic::Traffic;
 use crate::Tally;
-use crate::oracle::Oracle;
+use crate::oracle::{Oracle, REVIEW_EVERY};
 
 pub struct World {
     agenda: Agenda,
@@ -49,8 +51,8 @@ pub struct World {
     pub retention: Duration,
     /// The sites that the cluster began with.
     first_sites: Vec<SiteId>,
-    /// The batches that a restored site has from its backup alone.
-    only_backed_up: Vec<(LaneId, Offset)>,
+    /// When the oracle was last told of the faults in force.
+    reviewed: Now,
     hosts: BTreeMap<NodeId, Host>,
     net: Net,
     isolation: Isolation,
@@ -74,7 +76,7 @@ impl World {
             topology: topology.clone(),
             retention,
             first_sites: topology.sites.iter().map(|site| site.id).collect(),
-            only_backed_up: Vec::new(),
+            reviewed: Now::ZERO,
             hosts: BTreeMap::new(),
             net: Net::default(),
             isolation: Isolation::default(),
@@ -93,9 +95,12 @@ impl World {
     pub fn configure(&mut self, topology: Topology) {
         self.oracle.configured(&topology);
         self.topology = topology;
+        let nodes = self.nodes();
+        nodes.iter().for_each(|&node| _ = self.hosts.entry(node).or_default());
         self.review_isolation();
-        for node in self.nodes() {
-            if self.hosts.entry(node).or_default().life == 0 {
+        self.review_policies();
+        for node in nodes {
+            if self.hosts[&node].life == 0 {
                 self.start(node);
             }
         }
@@ -114,6 +119,11 @@ impl World {
         let (alarm, timer) = oneshot::channel();
         self.agenda.after(after, Event::Timer(alarm));
         timer
+    }
+
+    /// Whether all sites that the cluster began with are gone.
+    pub(crate) fn has_only_added_sites(&self) -> bool {
+        self.sites().iter().all(|site| !self.first_sites.contains(site))
     }
 
     /// The sites that are neither retired nor destroyed.
@@ -153,6 +163,9 @@ impl World {
         while !std::mem::take(&mut self.task_woken) {
             let Some(event) = self.agenda.next().filter(|_| self.now() < limit) else { return false };
             self.oracle.now = self.now();
+            if self.now() >= self.reviewed + REVIEW_EVERY / 2 {
+                self.review_faults();
+            }
             match event {
                 Event::Timer(alarm) => self.task_woken = alarm.send(()).is_ok(),
                 Event::Arrival(pipe, packet) => self.arrive(pipe, packet),

@@ -483,7 +483,6 @@ fn nor_does_it_if_its_lane_was_an_orphan_already() {
                 lose_second_site(sim).await;
             } else {
                 wipe(sim, 1);
-                sim.world().let_name_freed_data(SiteId(1));
                 sim.world().heal_all();
             }
             floor_passes(sim, node(0, 0)).await;

@@ -334,7 +334,6 @@ async fn disks_from_before_a_wipe(sim: &Sim) -> Vec<(NodeId, Disk)> {
     sim.sleep(ms(100)).await;
     let disks = back_up(sim, 1);
     wipe(sim, 1);
-    sim.world().let_name_freed_data(SiteId(1));
     sim.world().heal(apart);
     delete(sim, HOME, "f").await;
     floor_passes(sim, HOME).await;

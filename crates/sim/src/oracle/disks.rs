@@ -1,0 +1,76 @@
+//! The bytes that each disk really has, whatever its node believes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use plait_model::batch::Batch;
+use plait_model::{LaneId, NodeId, Offset, Ranges, SiteId};
+use plait_protocol::Now;
+
+/// What one disk has synced.
+#[derive(Clone, Default)]
+pub struct Contents {
+    bytes: BTreeMap<LaneId, Ranges>,
+    /// Those whose bits have flipped, and that have not been written since.
+    rotten: BTreeMap<LaneId, Ranges>,
+}
+
+impl Contents {
+    /// Puts the batch in place of any earlier copy, and gives the sound bytes that only that copy had.
+    pub fn keep(&mut self, batch: &Batch) -> Ranges {
+        let Batch { header, .. } = batch;
+        let (bytes, whole) = (self.bytes.entry(header.lane).or_default(), header.start..header.end());
+        let freed = batch.remains().ranges.gaps(header.data());
+        let mut dropped: Ranges = freed.iter().flat_map(|range| bytes.within(range)).collect();
+        bytes.insert(whole.clone());
+        freed.iter().for_each(|range| bytes.remove(range));
+        if let Some(rotten) = self.rotten.get_mut(&header.lane) {
+            dropped = dropped.without(rotten);
+            rotten.remove(whole);
+        }
+        dropped
+    }
+
+    pub fn rot(&mut self, lane: LaneId, range: Range<Offset>) {
+        self.rotten.entry(lane).or_default().insert(range);
+    }
+
+    /// Whether it has the bytes as far as its node can tell without reading them.
+    pub fn seems_to_have(&self, lane: LaneId, range: &Range<Offset>) -> bool {
+        self.bytes.get(&lane).is_some_and(|bytes| bytes.covers(range))
+    }
+
+    pub fn has(&self, lane: LaneId, range: &Range<Offset>) -> bool {
+        self.seems_to_have(lane, range)
+            && self.rotten.get(&lane).is_none_or(|rotten| rotten.bytes_within(range.clone()) == 0)
+    }
+}
+
+#[derive(Default)]
+pub struct Disks {
+    pub present: BTreeMap<NodeId, Contents>,
+    /// Those that were taken away, and when.
+    pub former: Vec<(NodeId, Contents, Now)>,
+    /// When bits last flipped or a disk was taken away.
+    pub damaged: Option<Now>,
+}
+
+impl Disks {
+    /// The nodes that have a sound copy of the bytes.
+    pub fn holders(&self, lane: LaneId, range: &Range<Offset>) -> impl Iterator<Item = NodeId> {
+        self.present.iter().filter(move |(_, disk)| disk.has(lane, range)).map(|(&node, _)| node)
+    }
+
+    pub fn has_lost_one(&self, site: SiteId) -> bool {
+        self.former.iter().any(|(node, ..)| node.site == site)
+    }
+
+    /// Whether the site has had the bytes, or on a disk that was taken away from `since` on.
+    pub fn seemed_to_have(&self, site: SiteId, lane: LaneId, range: &Range<Offset>, since: Now) -> bool {
+        let former = self.former.iter().filter(|it| it.2 >= since).map(|(node, disk, _)| (node, disk));
+        self.present
+            .iter()
+            .chain(former)
+            .any(|(node, disk)| node.site == site && disk.seems_to_have(lane, range))
+    }
+}

@@ -1,0 +1,225 @@
+//! Nothing that was confirmed is given up. An injected fault may take the last copy of something. A node never may.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use plait_model::batch::Batch;
+use plait_model::{Block, Cut, LaneId, NodeId, Offset, Ranges, SiteId};
+use plait_protocol::Now;
+
+use super::Oracle;
+use super::disks::Contents;
+use super::history::{OpId, OpSet, Record};
+
+/// The confirmations that no injected fault has undone.
+#[derive(Default)]
+pub struct Confirmed {
+    /// Their records are on two machines, and the bytes that they name on one.
+    pub acknowledged: OpSet,
+    /// Each with a site that has flushed it. One other site has its records and those bytes.
+    pub flushed: BTreeSet<(OpId, SiteId)>,
+    /// All that was ever flushed.
+    pub ever_flushed: OpSet,
+}
+
+/// Whether some bytes of a lane are at hand.
+trait Has: Fn(LaneId, &Range<Offset>) -> bool {}
+impl<F: Fn(LaneId, &Range<Offset>) -> bool> Has for F {}
+
+impl Oracle {
+    /// The blocks of the record that a reader gets bytes from, if `shown` is all else that there is.
+    pub(super) fn live_blocks(&self, op: OpId, record: &Record, shown: &OpSet) -> Vec<Block> {
+        let left = self.files.state(&record.path, |other| other == op || shown.has(other)).left_of(op);
+        let mut at = 0;
+        let is_left = |piece: &&plait_model::Piece| {
+            at += piece.size();
+            left.bytes_within(at - piece.size()..at) > 0
+        };
+        record.pieces.iter().filter(is_left).filter_map(|piece| piece.block()).collect()
+    }
+
+    /// Whether all records of one attempt are at hand, and all bytes of theirs that `shown` does not supersede.
+    fn is_whole(&self, op: OpId, shown: &OpSet, has_record: impl Has, has_block: impl Has) -> bool {
+        let has_block = |block: Block| {
+            has_block(block.lane, &block.range()) || self.is_declared(block.lane, block.offset)
+        };
+        let has = |record: &Record| {
+            has_record(record.at.lane, &(record.at.end - 1..record.at.end))
+                && (record.blocks().all(has_block)
+                    || self.live_blocks(op, record, shown).into_iter().all(has_block))
+        };
+        self.history.ops[op].attempts.iter().any(|it| it.complete && !it.lost && it.records.iter().all(has))
+    }
+
+    /// All that any of these sites has ever taken into a cut.
+    fn reached(&self, is_asked: impl Fn(SiteId) -> bool) -> OpSet {
+        let mut cut = Cut::default();
+        self.newest.iter().filter(|(site, _)| is_asked(**site)).for_each(|(_, newest)| cut.join(newest));
+        self.passed(&cut)
+    }
+
+    pub(super) fn exists(&self, lane: LaneId, range: &Range<Offset>) -> bool {
+        self.disks.holders(lane, range).next().is_some()
+    }
+
+    /// Tells the operations of which the disks have a whole copy, between them.
+    pub(super) fn survivors(&self) -> impl Fn(OpId) -> bool {
+        let (shown, exists) = (self.reached(|_| true), |lane, range: &_| self.exists(lane, range));
+        move |op| self.is_whole(op, &shown, exists, exists)
+    }
+
+    fn safe_ones(&self) -> impl Fn(OpId) -> bool {
+        let shown = self.reached(|_| true);
+        let is_on_two = |lane, range: &_| {
+            let mut machines = self.disks.holders(lane, range).map(|node| self.copies.machine(node));
+            machines.next().is_some_and(|first| machines.any(|other| other != first))
+        };
+        move |op| self.is_whole(op, &shown, is_on_two, |lane, range: &_| self.exists(lane, range))
+    }
+
+    /// Tells whether a site other than the given one has an operation whole.
+    fn flushed_ones(&self) -> impl Fn(OpId, SiteId) -> bool {
+        let sites: Vec<_> = self.sites.iter().map(|&site| (site, self.reached(|it| it == site))).collect();
+        move |op, flusher| {
+            sites.iter().filter(|(site, _)| *site != flusher).any(|(site, shown)| {
+                let has = |lane, range: &_| self.disks.holders(lane, range).any(|node| node.site == *site);
+                self.is_whole(op, shown, has, has)
+            })
+        }
+    }
+
+    pub(super) fn note_acknowledged(&mut self, op: OpId) {
+        if self.safe_ones()(op) {
+            self.confirmed.acknowledged.insert(op);
+        } else {
+            let key = self.history.ops[op].key;
+            assert!(self.disks.damaged.is_some(), "kept: {key:?} was acknowledged, and names freed bytes");
+        }
+    }
+
+    /// A flush of `ops` that began at `began` has returned at `flusher`.
+    pub(super) fn note_flushed(&mut self, flusher: SiteId, ops: &[OpId], began: Now) {
+        let here = self.reached(|site| site == flusher);
+        let is_due =
+            |&&op: &&OpId| !self.history.orphans.has(op) || (here.has(op) && !self.history.ops[op].is_lost());
+        let ops: Vec<_> = ops.iter().filter(is_due).copied().collect();
+        let lacking = |site: SiteId| {
+            let shown = self.reached(|it| it == site);
+            let has = |lane, range: &_| self.disks.seemed_to_have(site, lane, range, began);
+
+            let lacking = ops.iter().find(|&&op| !self.is_whole(op, &shown, has, has));
+            lacking.map(|&op| (site, self.history.ops[op].key))
+        };
+        let others = self.sites.iter().chain(&self.destroyed).filter(|&&site| site != flusher);
+        if let Some(lacking) = others.map(|&site| lacking(site)).collect::<Option<Vec<_>>>() {
+            assert!(ops.is_empty(), "flush: no other site has the records and bytes: {lacking:?}");
+        }
+        let is_flushed = self.flushed_ones();
+        let new = ops.iter().map(|&op| (op, flusher)).filter(|it| !self.confirmed.flushed.contains(it));
+        let new: Vec<_> = new.filter(|&(op, _)| is_flushed(op, flusher)).collect();
+        drop(is_flushed);
+        self.confirmed.flushed.extend(new);
+        self.confirmed.ever_flushed.extend(ops.iter().copied());
+    }
+
+    /// The node has synced this form of a batch, on a disk that has `cut`.
+    pub fn kept(&mut self, node: NodeId, batch: &Batch, cut: Option<&Cut>) {
+        let lane = batch.header.lane;
+        self.copies.synced(node, lane, batch.header.start..batch.header.end());
+        let dropped = self.disks.present.entry(node).or_default().keep(batch);
+        if !dropped.is_empty() {
+            self.check_freeing(node, lane, &dropped, cut);
+        }
+    }
+
+    fn check_freeing(&mut self, node: NodeId, lane: LaneId, dropped: &Ranges, cut: Option<&Cut>) {
+        let is_hit = |block: &Block| {
+            block.lane == lane
+                && dropped.bytes_within(block.range()) > 0
+                && self.disks.holders(lane, &block.range()).all(|holder| holder.site != node.site)
+        };
+        let hit: Vec<_> =
+            self.history.records().filter(|(_, it)| it.blocks().any(|it| is_hit(&it))).collect();
+        if hit.is_empty() {
+            return;
+        }
+        let (is_safe, is_flushed) = (self.safe_ones(), self.flushed_ones());
+        let (shown, snapshots) = (self.reached(|site| site == node.site), self.snapshots_in(cut));
+        for (op, record) in hit {
+            let needs = |shown: &OpSet| self.live_blocks(op, record, shown).iter().any(is_hit);
+            let what = format_args!("{node} has freed {dropped:?} of {lane}, of {:?}", record.path);
+            let key = self.history.ops[op].key;
+            let is_shown = !record.lost && cut.is_some_and(|cut| cut.contains(record.at));
+            assert!(!is_shown || !needs(&shown), "freed: {what}, which its cut shows from {key:?}");
+            for (name, shown) in &snapshots {
+                assert!(!shown.has(op) || !needs(shown), "freed: {what}, which the snapshot {name:?} shows");
+            }
+            let was_safe = self.confirmed.acknowledged.has(op);
+            assert!(!was_safe || is_safe(op), "kept: {what}, the last copy for the acknowledged {key:?}");
+            for &(_, flusher) in self.confirmed.flushed.range((op, SiteId(0))..=(op, SiteId(u8::MAX))) {
+                assert!(is_flushed(op, flusher), "flush: {what}, and no other site has the flushed {key:?}");
+            }
+        }
+        drop((is_safe, is_flushed));
+        self.checks.count("a site's last copies freed");
+    }
+
+    /// The simulator has flipped bits in this batch.
+    pub fn rotted(&mut self, node: NodeId, lane: LaneId, range: Range<Offset>) {
+        self.disks.present.entry(node).or_default().rot(lane, range);
+        self.disks.damaged = Some(self.now);
+        self.review_confirmed();
+    }
+
+    /// The simulator has taken the node's disk away, and given it `other` or none.
+    pub(super) fn swap_disk(&mut self, node: NodeId, other: Option<Contents>) {
+        let former = self.disks.present.remove(&node).unwrap_or_default();
+        self.disks.present.extend(other.map(|other| (node, other)));
+        self.disks.former.push((node, former, self.now));
+        self.disks.damaged = Some(self.now);
+        self.review_confirmed();
+    }
+
+    /// An operator has declared ranges lost, which excuses nothing that a flush still covers.
+    pub(super) fn check_declaration(&mut self) {
+        let is_flushed = self.flushed_ones();
+        let lost = self.confirmed.flushed.iter().find(|&&(op, flusher)| !is_flushed(op, flusher));
+        assert_eq!(lost.map(|&(op, _)| self.history.ops[op].key), None, "flush: it was declared lost");
+        drop(is_flushed);
+        self.review_confirmed();
+    }
+
+    /// Takes off the product what an injected fault or an operator has just undone.
+    fn review_confirmed(&mut self) {
+        let mut confirmed = std::mem::take(&mut self.confirmed);
+        confirmed.acknowledged.retain(self.safe_ones());
+        let is_flushed = self.flushed_ones();
+        confirmed.flushed.retain(|&(op, flusher)| is_flushed(op, flusher));
+        drop(is_flushed);
+        self.confirmed = confirmed;
+    }
+
+    /// Whether the disks of `nodes` lack a batch that the site has synced, or bytes that it has shown and not
+    /// superseded. Only an injected fault can bring that about.
+    pub(super) fn is_beyond(&self, site: SiteId, is_at_hand: impl Fn(NodeId) -> bool) -> bool {
+        let has = |lane, range: &_| self.disks.holders(lane, range).any(&is_at_hand);
+        let mut batches = self.copies.ever_at(site).filter(|&(lane, end)| !self.is_declared(lane, end - 1));
+        let shown = self.reached(|it| it == site);
+        let is_bare = |op: OpId| !self.history.ops[op].is_lost() && !self.is_whole(op, &shown, has, has);
+        batches.any(|(lane, end)| !has(lane, &(end - 1..end))) || shown.iter().any(is_bare)
+    }
+
+    /// Whether injected faults have taken the last copy of something that a remaining site once had.
+    pub fn has_lost_data(&self) -> bool {
+        self.disks.damaged.is_some() && self.sites.iter().any(|&site| self.is_beyond(site, |_| true))
+    }
+
+    pub fn has_been_damaged_since(&self, time: Now) -> bool {
+        self.disks.damaged >= Some(time)
+    }
+
+    /// Whether any flush still binds the product.
+    pub fn has_flushed_data(&self) -> bool {
+        !self.confirmed.flushed.is_empty()
+    }
+}

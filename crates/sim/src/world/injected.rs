@@ -1,0 +1,62 @@
+//! Tells the oracle which faults are in force.
+
+use std::collections::BTreeSet;
+
+use plait_model::{NodeId, SiteId};
+
+use super::agenda::Pipe;
+use super::net::{Scope, WAN_BYTES_PER_S};
+use super::{Fullness, World};
+use crate::oracle::Faults;
+
+fn blame(faults: &mut Faults, from: &BTreeSet<NodeId>, to: &BTreeSet<NodeId>) {
+    let sites = |nodes: &BTreeSet<NodeId>| nodes.iter().map(|node| node.site).collect::<BTreeSet<_>>();
+    let at = |site: SiteId, nodes: &BTreeSet<NodeId>| -> Vec<_> {
+        nodes.iter().copied().filter(|node| node.site == site).collect()
+    };
+    for here in sites(from) {
+        for there in sites(to) {
+            if here == there {
+                faults.severed.extend(std::cmp::min_by_key(at(here, from), at(here, to), Vec::len));
+            } else {
+                faults.apart.extend([(here, there), (there, here)]);
+            }
+        }
+    }
+}
+
+impl World {
+    pub(super) fn review_faults(&mut self) {
+        let (mut faults, nodes) = (Faults::default(), BTreeSet::from_iter(self.nodes()));
+        let mut scopes: Vec<_> = self.net.filters.values().map(|(scope, _)| *scope).collect();
+        scopes.extend((self.net.wan_bytes_per_s < WAN_BYTES_PER_S).then_some(Scope::BetweenSites));
+        for scope in scopes {
+            match scope {
+                Scope::Inside(site) => faults.severed.extend(self.nodes_of(site)),
+                Scope::Backlog => faults.backlog = true,
+                Scope::Anywhere => blame(&mut faults, &nodes, &nodes),
+                Scope::BetweenSites => {
+                    let sites = self.sites();
+                    faults.apart.extend(sites.iter().flat_map(|&a| sites.iter().map(move |&b| (a, b))));
+                }
+            }
+        }
+        self.net.cuts.values().for_each(|(from, to)| blame(&mut faults, from, to));
+        for (pipe, _) in self.net.crawling.iter().filter(|(_, delay)| !delay.is_zero()) {
+            if let Pipe::Peer(from, to, _) = *pipe {
+                blame(&mut faults, &[from].into(), &[to].into());
+            }
+        }
+        for (&node, host) in self.hosts.iter().filter(|(node, _)| nodes.contains(node)) {
+            if host.process.as_ref().is_none_or(|process| process.paused) || host.conditions.is_slow() {
+                faults.ailing.insert(node);
+            }
+            if host.conditions.fullness != Fullness::Roomy {
+                faults.full.insert(node);
+            }
+        }
+        faults.ailing.extend(faults.severed.iter().chain(&faults.full));
+        self.reviewed = self.now();
+        self.oracle.review(&faults);
+    }
+}
