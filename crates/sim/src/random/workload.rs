@@ -10,6 +10,7 @@ use plait_model::limits;
 
 use super::retention;
 use super::stage::Stage;
+use crate::client::TIMEOUT;
 use crate::oracle::Excuse;
 use crate::{Client, Effect, ms};
 
@@ -53,6 +54,15 @@ pub async fn act(stage: Rc<Stage>) {
     }
 }
 
+/// Counts whether a call that begins now would be allowed to time out.
+async fn count_leeway(client: Client) {
+    let began = client.sim.now();
+    client.sim.sleep(TIMEOUT).await;
+    let what =
+        if client.may_fail(began) { "calls that might time out" } else { "calls that had to end in time" };
+    client.sim.world().oracle.checks.count(what);
+}
+
 struct Actor {
     stage: Rc<Stage>,
     client: Client,
@@ -68,14 +78,10 @@ impl Actor {
                 break;
             }
             let (site, began) = (client.beside.site, sim.now());
+            sim.spawn(count_leeway(client.clone()));
             let result = self.call().await;
             let (may_fail, has_held) =
                 (client.may_fail(began), |excuse| sim.world().oracle.has_held(excuse, began));
-            sim.world().oracle.checks.count(if may_fail {
-                "calls that might have failed"
-            } else {
-                "calls that had to succeed"
-            });
             match result {
                 Err(error) if error.is_ended() => break,
                 Err(Error::Denied(_)) if stage.is_revoked(&client.principal) => break,
