@@ -1,6 +1,5 @@
 """`plait cp`, and the same copies from Python."""
 
-import contextlib
 import hashlib
 import os
 import pty
@@ -12,6 +11,7 @@ import sys
 
 import pytest
 from harness import BINARY, PATIENCE, eventually, noise, paths
+from mounts import mounted
 
 # PLAIT_TEST_LARGE_MIB=5000 makes it a test of many gigabytes.
 LARGE_MIB = int(os.environ.get("PLAIT_TEST_LARGE_MIB", 400))
@@ -246,7 +246,7 @@ def test_an_interrupted_download_leaves_only_whole_files(cluster, container, ard
     assert stat.S_IMODE((tmp_path / "private").stat().st_mode) == 0o700
 
 
-def test_a_failure_that_shows_only_at_close_fails_the_download(cluster, container, arden, mount, tmp_path):
+def test_a_failure_that_shows_only_at_close_fails_the_download(cluster, container, arden, tmp_path):
     """A mount of a container that is over its quota reports that as NFS does."""
     source = cluster.connect("arden", f"{container}-source")
     source.put("f", noise(100_000))
@@ -254,11 +254,9 @@ def test_a_failure_that_shows_only_at_close_fails_the_download(cluster, containe
     cluster.admin("quota", container, "--bytes", "10kB")
     arden.put("f", b"the good copy")
     arden.close()
-    root = mount()
-    assert b"uota" in cluster.run("arden", "cp", f"plait://{container}-source/f", root, code=1).stderr
-    assert {file.name: file.read_bytes() for file in root.iterdir()} == {"f": b"the good copy"}
-    with (root / "printed").open("wb", buffering=0) as output:
-        with cluster.spawn("arden", "cat", f"{container}-source/f", stdout=output) as cat:
-            assert cat.wait(PATIENCE) == 1
-        with contextlib.suppress(OSError):
-            output.close()
+    with mounted(cluster, "arden", container, tmp_path, code=1) as root:
+        assert b"uota" in cluster.run("arden", "cp", f"plait://{container}-source/f", root, code=1).stderr
+        assert {file.name: file.read_bytes() for file in root.iterdir()} == {"f": b"the good copy"}
+        printing = ["sh", "-c", 'exec "$@" > printed', "sh", BINARY, "--config", cluster.config("arden")]
+        cat = subprocess.run([*printing, "cat", f"{container}-source/f"], cwd=root, capture_output=True)
+        assert cat.returncode == 1 and b"uota" in cat.stderr

@@ -1,11 +1,13 @@
 //! The `plait` command, as a library that both the binary and the Python package run.
 
 mod commands;
+mod interrupt;
 mod remote;
 mod show;
 
 use std::ffi::OsString;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use anyhow::Context as _;
@@ -67,6 +69,10 @@ fn execute(program: Program, args: impl IntoIterator<Item = OsString>) -> anyhow
     drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), most.unwrap_or(u64::MAX).min(1 << 14) as i32 - 1));
     let code = cli.command.run(&Context { program, config: cli.config, open_files })?;
     io::stdout().flush()?;
+    // NFS reports a full disk only to a `close`. The output may have been closed from the start.
+    if let Ok(output) = io::stdout().as_fd().try_clone_to_owned() {
+        plait_transfer::close(output).context("cannot write the output")?;
+    }
     Ok(code)
 }
 

@@ -14,8 +14,7 @@ use plait_model::path::NameError;
 use plait_model::snapshot::ContainerAt;
 use plait_net::config::ClientConfig;
 
-pub mod interrupt;
-use interrupt::Interrupted;
+use crate::interrupt::Interrupted;
 
 pub const SCHEME: &str = "plait://";
 

@@ -77,7 +77,7 @@ impl Link {
                 rejections = if tls::is_rejection(&error) { rejections + 1 } else { 0 };
                 if rejections >= self.nodes.len().min(2) {
                     return self.port.end(Error::Denied(format!(
-                        "{address} does not match this client file, whose `site` is {:?}: {}",
+                        "{address} does not match these credentials, whose `site` is {:?}: {}",
                         self.site,
                         tls::explain_rejection(&error)
                     )));

@@ -153,7 +153,11 @@ impl Session {
         let places: [_; 3] = self.latest().locate_many(&names).await?.try_into().map_err(|_| unexpected())?;
         let ([from, to, _], [source, kept, followed]) = (names, places);
         let source = source?.stat.ok_or(Error::NotFound(from.path))?;
-        let target = if matches!(source.kind, Kind::File | Kind::Directory) { followed? } else { kept? };
+        let target = match source.kind {
+            Kind::File => followed?,
+            Kind::Directory if followed.as_ref().is_ok_and(Place::is_dir) => followed?,
+            _ => kept?,
+        };
         match (source.is_dir(), target.is_dir()) {
             (false, true) => Err(Error::IsDirectory(to.path)),
             (true, false) if target.stat.is_some() => Err(Error::NotDirectory(to.path)),

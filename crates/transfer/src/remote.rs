@@ -44,7 +44,9 @@ pub async fn copy_between(
             Work::Stream(stat) => progress.settle(copy_stream(stat).await),
         }
     };
-    batch::divide_pages(batch::list_tree(view, top, progress)?).try_for_each_concurrent(AT_ONCE, copy).await?;
+    batch::divide_pages(batch::list_tree(view, top, progress)?)
+        .try_for_each_concurrent(AT_ONCE, copy)
+        .await?;
     progress.finish()
 }
 

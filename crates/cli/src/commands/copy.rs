@@ -10,7 +10,7 @@ use plait_client::{Error, Last, Path, Reader, Session, Stat, View};
 use plait_net::config::ClientConfig;
 
 use super::read::find;
-use crate::remote::interrupt;
+use crate::interrupt;
 use crate::remote::{self, Remote, SCHEME, Writing};
 use crate::show::with_progress;
 
