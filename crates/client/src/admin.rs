@@ -31,6 +31,23 @@ impl Session {
         }
     }
 
+    /// Whether the site has restarted, and gives no views until it has caught up with another.
+    ///
+    /// Puts, appends and deletes are acknowledged meanwhile. Look-ups, [`Self::publish`] and [`Self::close`]
+    /// wait, and fail at the time-out.
+    pub async fn site_is_waiting(&self) -> Result<bool> {
+        match self.call(Call::Time { is_first: false }).await?.value {
+            Value::Time { site_is_waiting } => Ok(site_is_waiting),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Gives the operator's word that the site's disks are current, so that it need not hear another site. It
+    /// takes administrative credentials, and holds only for the processes that run now.
+    pub async fn vouch(&self) -> Result<()> {
+        self.call(Call::Vouch).await.map(drop)
+    }
+
     /// The topology that the home node holds.
     pub async fn topology(&self) -> Result<Topology> {
         match self.call(Call::Topology).await?.value {

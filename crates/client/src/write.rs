@@ -208,6 +208,9 @@ impl Session {
             self.check_writable()?;
         }
         let _gate = self.0.gate.read().await;
+        if !draft.edits.is_empty() {
+            self.learn_time().await?;
+        }
         while !self.port().inspect(Machine::has_room)? {
             let room = self.port().room.notified();
             if !self.port().inspect(Machine::has_room)? {
@@ -215,6 +218,15 @@ impl Session {
             }
         }
         Ok(self.queue_now([draft], self.0.timeout))
+    }
+
+    /// Makes a write that starts now sort after all that was published a second ago.
+    pub(crate) async fn learn_time(&self) -> Result<()> {
+        let now = self.port().now();
+        match self.port().inspect(|machine| machine.time_call(now)) {
+            Some(call) => self.call(call).await.map(drop),
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn queue_now(

@@ -12,6 +12,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::access::Bearer;
 use crate::codec::{self, Damaged, as_bytes, checksum};
 use crate::{Deps, LaneId, LogId, Offset, SessionId, Time};
 
@@ -170,14 +171,25 @@ pub enum Part {
     Last,
 }
 
+/// Who opened a log.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Opener<'a> {
+    /// Only its first chunk says.
+    Unnamed,
+    Named(&'a str),
+    /// The node had not caught up with the revocations, so a cut takes the log only once a site that has finds
+    /// none for these credentials.
+    Unchecked(Box<Bearer>),
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Chunk<'a> {
     pub log: LogId,
     #[serde(with = "postcard::fixint::le")]
     pub session: SessionId,
     pub container: &'a str,
-    /// Who opened the log; given in its first chunk.
-    pub principal: Option<&'a str>,
+    #[serde(borrow)]
+    pub principal: Opener<'a>,
     /// The time of the chunk's last operation.
     pub time: Time,
     pub part: Part,

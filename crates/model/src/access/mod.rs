@@ -80,3 +80,19 @@ pub struct Credential {
     pub key: KeyId,
     pub terms: Terms,
 }
+
+/// As much of a client's credentials as tells whether they are revoked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bearer {
+    pub name: String,
+    pub key: KeyId,
+    pub issued: Time,
+}
+
+impl Bearer {
+    pub fn is_revoked(&self, policy: &Policy) -> bool {
+        let credential =
+            Credential { key: self.key, terms: Terms { issued: self.issued, ..Terms::default() } };
+        policy.revokes(&Subject::Client(self.name.clone()), &credential)
+    }
+}

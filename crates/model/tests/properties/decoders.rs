@@ -26,7 +26,7 @@ fn batch() -> impl Strategy<Value = Batch> {
             log: 1,
             session: 2,
             container: "c",
-            principal: None,
+            principal: plait_model::batch::Opener::Unnamed,
             time,
             part: Part::Whole,
             deps,

@@ -433,7 +433,8 @@ impl Cutter {
         self.wanted |= limits.will_rise && self.gate.is_holding();
         let mut base = Cut::clone(&self.base);
         self.adoption.adopt(cx, &self.sites, &mut base, ready);
-        let cut = closure::extend(&base, &offers, &cx.topology.lost, &cx.floor.pledge.bar);
+        let policy = self.catch_up.waiting.is_none().then_some(&*cx.policy);
+        let cut = closure::extend(&base, &offers, &cx.topology.lost, &cx.floor.pledge.bar, policy);
         self.adoption.review(cx, &self.sites, &cut, ready);
         self.base = Arc::new(cut);
     }

@@ -1,12 +1,13 @@
 //! A session's calls. Each is kept until it is answered, so that it can be put to the next node.
 
 use super::{Event, Link, Outcome, Session};
-use crate::wire::client::{At, Basis, Call, CallId, Read, Request, Response};
+use crate::wire::client::{At, Basis, Call, CallId, Read, Request, Response, Value};
 use crate::{Error, Now, ms};
 
 pub(super) struct Calling<W> {
     pub basis: Basis,
     pub call: Call,
+    pub since: Now,
     pub deadline: Now,
     /// `None` for the session's own fetch of a whole cut.
     pub waiter: Option<W>,
@@ -22,6 +23,7 @@ impl<W> Calling<W> {
         match &self.call {
             Call::Read { at, .. } | Call::ReadEarly { at, .. } => matches!(at, At::Latest | At::Pinned(_)),
             Call::Lock(_) => true,
+            Call::Time { .. } => true,
             _ => false,
         }
     }
@@ -44,7 +46,8 @@ impl<W> Session<W> {
         self.begin_waiting(now);
         self.next_id += 1;
         let (id, basis, call) = (self.next_id, self.past.basis(), self.past.adapt(call));
-        let calling = Calling { basis: Basis { whole: waiter.is_none(), ..basis }, call, deadline, waiter };
+        let calling =
+            Calling { basis: Basis { whole: waiter.is_none(), ..basis }, call, since: now, deadline, waiter };
         if self.link == Link::Up {
             self.requests.push_back(calling.request(id));
         }
@@ -68,6 +71,9 @@ impl<W> Session<W> {
         }
         if let Ok(response) = &result {
             self.past.read(&calling.basis, response);
+            if let Value::Time { site_is_waiting: false } = response.value {
+                self.heard_time(calling.since);
+            }
             if let (Call::Gather, Some(view)) = (&calling.call, &response.view) {
                 self.past.collapse(view.cut.clone());
             }

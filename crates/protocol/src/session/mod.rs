@@ -11,6 +11,7 @@ mod outbox;
 mod past;
 mod patience;
 mod refusal;
+mod time;
 mod timeouts;
 mod writes;
 
@@ -71,6 +72,10 @@ pub struct Session<W> {
     patience: Patience,
     /// The site's clock at a known moment.
     clock: (Time, Now),
+    /// It has a time as high as all that was published at about this moment.
+    timed: Option<Now>,
+    /// When it sent its last greeting.
+    greeted: Now,
     losses: u32,
     next_id: u64,
     opening: Option<(W, Now)>,
@@ -111,6 +116,8 @@ impl<W> Session<W> {
             locks: Locks::default(),
             patience: Patience::default(),
             clock: (0, Now::ZERO),
+            timed: None,
+            greeted: Now::ZERO,
             losses: 0,
             next_id: 0,
             opening: Some((opened, deadline)),
@@ -185,7 +192,7 @@ impl<W> Session<W> {
     }
 
     pub fn connected(&mut self, now: Now) {
-        (self.link, self.reached) = (Link::Greeting, true);
+        (self.link, self.reached, self.greeted) = (Link::Greeting, true, now);
         self.patience.connected(now);
         self.outbox.restart();
         self.requests = [Request::Hello(self.hello.clone())].into();
@@ -232,10 +239,14 @@ impl<W> Session<W> {
         self.patience.heard(now);
         match reply {
             Reply::Welcome(welcome) => self.welcomed(now, welcome),
-            Reply::Acked { seq, position, staged, vouchers, clock } => {
+            Reply::Acked { seq, position, staged, vouchers, clock, time } => {
                 self.clock = (clock, now);
                 self.patience.acknowledged(now);
-                if self.outbox.acknowledge(seq) {
+                if let Some(queued) = self.outbox.acknowledge(seq) {
+                    if let Some(time) = time {
+                        self.past.observe(time);
+                        self.heard_time(queued);
+                    }
                     (self.overdue, self.trouble) = (false, None);
                     self.past.acknowledged(position);
                     self.wake_acknowledged(&staged, &vouchers);
@@ -262,6 +273,9 @@ impl<W> Session<W> {
         self.renew_leases_now(now);
         self.clock = (welcome.clock, now);
         self.past.observe(welcome.time);
+        if !welcome.is_guess {
+            self.heard_time(self.greeted);
+        }
         self.patience.progress(now);
         self.events.push_back(Event::Nodes { nodes: welcome.nodes, nearer: welcome.nearer });
         if let Some((waiter, _)) = self.opening.take() {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use plait_model::{Deps, Position};
 
+use crate::Now;
 use crate::wire::client::{Op, Seq};
 
 /// A session stops taking writes while this much is unacknowledged.
@@ -13,6 +14,7 @@ const OVERHEAD: usize = 512;
 
 struct Queued {
     op: Op,
+    since: Now,
     /// How many logs may have stored it.
     attempts: u32,
 }
@@ -56,9 +58,9 @@ impl Outbox {
         self.queue.back().map(|queued| queued.op.seq)
     }
 
-    pub fn push(&mut self, op: Op) {
+    pub fn push(&mut self, now: Now, op: Op) {
         self.bytes += cost(&op);
-        self.queue.push_back(Queued { op, attempts: 0 });
+        self.queue.push_back(Queued { op, since: now, attempts: 0 });
     }
 
     /// A new connection is a new log, to which everything goes again.
@@ -79,16 +81,14 @@ impl Outbox {
     }
 
     /// Drops the operations up to `seq`, unless that is the middle of an atomic change, which a new
-    /// log would need whole.
-    pub fn acknowledge(&mut self, seq: Seq) -> bool {
+    /// log would need whole. Gives when the last of them was queued.
+    pub fn acknowledge(&mut self, seq: Seq) -> Option<Now> {
         let count = self.queue.partition_point(|queued| queued.op.seq <= seq).min(self.sent);
-        if count == 0 || self.queue[count - 1].op.more {
-            return false;
-        }
+        let since = self.queue.get(count.checked_sub(1)?).filter(|last| !last.op.more)?.since;
         self.has_edited = self.has_edited || self.queue.range(..count).any(|it| !it.op.edits.is_empty());
         self.bytes -= self.queue.drain(..count).map(|queued| cost(&queued.op)).sum::<usize>();
         self.sent -= count;
-        true
+        Some(since)
     }
 
     /// The present log stored nothing from `seq` on, so that goes out again.

@@ -12,6 +12,7 @@ impl<W> Calling<W> {
                 "a read that includes the session's own writes"
             }
             Call::Read { .. } => "a read",
+            Call::Time { .. } => "a node that can take a write",
             Call::Flush { .. } => "another site to confirm the writes",
             Call::Lock(_) => "a majority's word on a lock",
             Call::Gather => "the site to publish all that it has acknowledged",

@@ -65,18 +65,21 @@ impl<W> Session<W> {
             let more = drafts.peek().is_some();
             assert!(idle || !more, "a change in several parts must wait for earlier operations");
             self.next_id += 1;
-            self.outbox.push(Op {
-                seq: self.next_id,
-                time,
-                deps: self.past.take_deps(),
-                edits,
-                payload,
-                more,
-                vouchers,
-                source: lease.as_ref().and_then(Lease::cut),
-                snapshot,
-                locks: locks.clone(),
-            });
+            self.outbox.push(
+                now,
+                Op {
+                    seq: self.next_id,
+                    time,
+                    deps: self.past.take_deps(),
+                    edits,
+                    payload,
+                    more,
+                    vouchers,
+                    source: lease.as_ref().and_then(Lease::cut),
+                    snapshot,
+                    locks: locks.clone(),
+                },
+            );
             self.leases.hold_for(self.next_id, lease);
         }
         self.waiting.push_back(Waiting { seq: self.next_id, own: true, deadline, waiter });

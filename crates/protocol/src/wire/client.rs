@@ -170,6 +170,13 @@ pub enum Call {
     /// then depends on the whole of it.
     Gather,
     Lock(LockCall),
+    /// Asks for the highest time that is published. The first must be of this very moment; later ones may be
+    /// half a second old.
+    Time {
+        is_first: bool,
+    },
+    /// The site's disks are current. Answered once it gives views.
+    Vouch,
     Status,
     Topology,
     /// Replaces the topology with its next version.
@@ -193,6 +200,8 @@ pub enum Reply {
         /// One for each staged piece, if the session needs them to name those pieces.
         vouchers: Vec<Voucher>,
         clock: Time,
+        /// The highest time in the site's cut, once the node has caught up.
+        time: Option<Time>,
     },
     /// This operation and those after it were not stored. If `elsewhere`, another node may take them.
     Refused {
@@ -221,6 +230,8 @@ pub struct Welcome {
     pub clock: Time,
     /// The highest time in the site's published cut.
     pub time: Time,
+    /// The node could not find that out.
+    pub is_guess: bool,
     /// Some other live nodes of the site.
     pub nodes: Vec<String>,
     /// The first of them is on the client's machine, and this node is not.
@@ -284,6 +295,7 @@ pub enum Value {
     Changes(Pages<Event>),
     Replaced,
     Grew { data: Bytes, next: Option<GrowthCursor> },
+    Time { site_is_waiting: bool },
     Status(Box<Status>),
     Topology(Topology),
     Policy(Box<Policy>),

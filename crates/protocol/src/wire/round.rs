@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use plait_model::access::Policy;
+use plait_model::access::{Bearer, Policy};
 use plait_model::cut::Elsewhere;
 use plait_model::{Cut, CutName, Deps, LaneId, LogId, NodeId, Offset, Ranges, ShardId, SiteId, Time};
 use serde::{Deserialize, Serialize};
@@ -189,6 +189,8 @@ pub struct Need {
     pub end: Offset,
     pub deps: Deps,
     pub kind: NeedKind,
+    /// Credentials that must not be revoked.
+    pub unchecked: Option<Box<Bearer>>,
     /// A checksum of the name of the log's container, if the chunk shows it.
     pub container: Option<u32>,
 }

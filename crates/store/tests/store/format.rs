@@ -33,7 +33,7 @@ fn batches() -> Vec<Batch> {
             log: 4,
             session: 5,
             container: "halcyon",
-            principal: Some("ada"),
+            principal: plait_model::batch::Opener::Named("ada"),
             time: 6,
             part: Part::Whole,
             deps: Deps { positions: vec![Position { lane: LANE, log: 3, end: start }], whole: None },

@@ -32,8 +32,10 @@ pub fn of_call(call: &Call) -> Need {
         Call::Read { read, .. } | Call::ReadEarly { read, .. } => of_read(read),
         Call::Lock(LockCall::Tell(_, telling)) => of_telling(telling),
         Call::Usage | Call::Lock(LockCall::Check(_) | LockCall::Test(..) | LockCall::Pause(_)) => Need::Read,
-        Call::Flush { .. } | Call::Gather | Call::Status | Call::Topology => Need::Nothing,
-        Call::Reconfigure(_) | Call::Policy | Call::Amend(_) => Need::Admin,
+        Call::Flush { .. } | Call::Time { .. } | Call::Gather | Call::Status | Call::Topology => {
+            Need::Nothing
+        }
+        Call::Reconfigure(_) | Call::Vouch | Call::Policy | Call::Amend(_) => Need::Admin,
     }
 }
 

@@ -1,4 +1,4 @@
-//! Calls that a cutter has to answer: flushes (another site's), status and changes of topology.
+//! Calls that a cutter has to answer: flushes (another site's), status, vouching and changes of topology.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -14,6 +14,7 @@ use crate::node::round::voter::Voter;
 use crate::wire::TopologyStamp;
 use crate::wire::client::Value;
 use crate::wire::peer::{Errand, RequestId};
+use crate::wire::round::Ticket;
 use crate::{Error, Now, ms};
 
 const ASK_EVERY: std::time::Duration = ms(400);
@@ -29,6 +30,8 @@ enum Task {
         losses: u32,
     },
     Status,
+    /// Waits for a round that begins later. Until then the node's reports carry the operator's word.
+    Vouch(Ticket),
     /// Waits until the site's cutter has this topology.
     Spread(TopologyStamp),
 }
@@ -68,7 +71,7 @@ fn ask(cx: &mut Context, voter: Option<&Voter>, task: &Task, retry: bool) {
                 cx.send_errand(cutter, Errand::Status);
             }
         }
-        Task::Spread(_) => {}
+        Task::Spread(_) | Task::Vouch(_) => {}
     }
 }
 
@@ -100,6 +103,11 @@ impl Errands {
 
     pub fn status(&mut self, cx: &mut Context, voter: &Voter, caller: Caller) {
         self.start(cx, Some(voter), caller, Task::Status);
+    }
+
+    pub fn vouch(&mut self, cx: &mut Context, voter: &mut Voter, caller: Caller) {
+        let ticket = voter.draw_ticket(cx);
+        self.start(cx, None, caller, Task::Vouch(ticket));
     }
 
     pub fn topology(&self, cx: &mut Context, caller: Caller) {
@@ -156,10 +164,14 @@ impl Errands {
         );
     }
 
-    pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
+    pub fn tick(&mut self, cx: &mut Context, voter: &mut Voter) {
         self.finish_where(
             cx,
-            |task| matches!(task, Task::Spread(stamp) if voter.site_topology >= *stamp),
+            |task| match *task {
+                Task::Spread(stamp) => voter.site_topology >= stamp,
+                Task::Vouch(ticket) => voter.is_served(ticket),
+                _ => false,
+            },
             || Value::Nothing,
         );
         self.waiting.retain(|&caller, waiting| {
@@ -172,5 +184,6 @@ impl Errands {
             }
             going
         });
+        voter.is_vouched = self.waiting.values().any(|waiting| matches!(waiting.task, Task::Vouch(_)));
     }
 }

@@ -6,6 +6,7 @@ mod asker;
 mod bereaved;
 mod borrowing;
 mod carrier;
+mod clock;
 mod errands;
 mod fetcher;
 mod gathering;
@@ -201,6 +202,8 @@ impl Home {
             Call::Lock(call) => {
                 self.locks.call(cx, voter, &(*session, container.clone()), caller, basis, call)
             }
+            Call::Time { is_first } => self.openings.ask_time(cx, voter, caller, is_first),
+            Call::Vouch => self.errands.vouch(cx, voter, caller),
             Call::Status => self.errands.status(cx, voter, caller),
             Call::Topology => self.errands.topology(cx, caller),
             // The guard answers these.
@@ -210,7 +213,7 @@ impl Home {
     }
 
     /// Takes the answer to something that this node asked on a session's behalf.
-    pub fn receive(&mut self, cx: &mut Context, voter: &Voter, from: NodeId, message: Message) {
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
         match message {
             Message::Answered { id, answers } => self.reads.answered(cx, from, id, answers),
             Message::Fetched { id, blocks } => {
@@ -226,7 +229,7 @@ impl Home {
             }
             Message::Locks(message) => self.locks.receive(cx, from, message),
             Message::Status(status) => self.errands.got_status(cx, &status),
-            Message::Time { id, time } => self.openings.heard_time(cx, voter, from, id, time),
+            Message::Time { id, time } => self.openings.clock.heard(cx, from, id, time),
             _ => {}
         }
     }
@@ -255,7 +258,7 @@ impl Home {
         for conn in self.bereaved.review(cx, voter, self.reads.all()) {
             self.disconnected(conn);
         }
-        self.openings.tick(cx, voter);
+        self.openings.clock.tick(cx, voter);
         self.writes.tick(cx);
         self.locks.tick(cx);
         self.reads.tick(cx, voter);

@@ -1,51 +1,45 @@
-//! Welcomes new sessions with the site's time, so that their writes sort after all that is published.
-//!
-//! The time comes from the session's opening round or, if the cutter is slow, straight from a majority.
-//! With no majority the session goes ahead.
+//! Welcomes sessions, and tells them the site's time. See [`super::clock`].
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
+use plait_model::Time;
 use plait_model::topology::Member;
-use plait_model::{NodeId, Time};
 
+use super::clock::{Answer, Clock};
+use crate::Error;
+use crate::node::caller::Caller;
 use crate::node::context::Context;
 use crate::node::io::ConnId;
 use crate::node::round::voter::Voter;
-use crate::wire::client::{Reply, Welcome};
-use crate::wire::peer::{Message, RequestId};
+use crate::wire::client::{CallId, Reply, Response, Value, Welcome};
 use crate::wire::round::Ticket;
-use crate::{Now, ms};
 
 pub const NODES_NAMED: usize = 8;
-/// How long a session waits for a majority's time, once the cutter has proved slow.
-const GO_AHEAD_AFTER: Duration = ms(4000);
-
-struct Opening {
-    machine: String,
-    ticket: Ticket,
-    since: Now,
-}
-
-/// One question to all nodes, for the sessions that had opened by then.
-struct Survey {
-    id: RequestId,
-    since: Now,
-    repeated: Now,
-    conns: Vec<ConnId>,
-    heard: BTreeSet<NodeId>,
-    time: Time,
-}
 
 #[derive(Default)]
 pub struct Openings {
-    waiting: BTreeMap<ConnId, Opening>,
-    /// The lowest ticket among them.
-    lowest: Option<Ticket>,
-    survey: Option<Survey>,
+    /// The machines of the new sessions that wait for the time.
+    machines: BTreeMap<ConnId, String>,
+    pub clock: Clock,
 }
 
-fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, time: Time) {
+fn time_of(cx: &Context, answer: Answer) -> Time {
+    match answer {
+        Answer::Known(time) | Answer::Guess(time) => time.max(cx.cuts.known.time),
+        Answer::Waiting | Answer::Alone => cx.cuts.known.time,
+    }
+}
+
+fn tell_time(cx: &mut Context, caller: Caller, answer: Answer) {
+    let value = Value::Time { site_is_waiting: answer == Answer::Waiting };
+    let result = match answer {
+        Answer::Alone => Err(Error::Unavailable("no node could store it on two machines".into())),
+        _ => Ok(Response { time: time_of(cx, answer), ..value.into() }),
+    };
+    cx.finish(caller, result);
+}
+
+fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, answer: Answer) {
     let start = cx.random() as usize;
     let up = cx.ring(start).filter(|&(node, _)| node != cx.me && cx.directory.is_up(node));
     let others = up.clone().map(|(_, member)| member);
@@ -59,13 +53,13 @@ fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, time: T
         .filter(|_| cx.topology.member(cx.me).is_none_or(|me| !beside(&me)));
     let nodes =
         nearer.into_iter().chain(others).take(NODES_NAMED).map(|member| member.address.clone()).collect();
-    let (clock, time, losses) =
-        (voter.clock(cx), time.max(cx.cuts.known.time), cx.topology.lost.len() as u32);
+    let (clock, time, losses) = (voter.clock(cx), time_of(cx, answer), cx.topology.lost.len() as u32);
     cx.reply(
         conn,
         Reply::Welcome(Welcome {
             clock,
             time,
+            is_guess: !matches!(answer, Answer::Known(_)),
             nodes,
             nearer: nearer.is_some(),
             losses,
@@ -84,70 +78,37 @@ impl Openings {
         machine: String,
         ticket: Option<Ticket>,
     ) {
-        let Some(ticket) = ticket else { return welcome(cx, voter, conn, &machine, 0) };
-        self.waiting.insert(conn, Opening { machine, ticket, since: cx.now });
-        self.lowest.get_or_insert(ticket);
+        let Some(ticket) = ticket else { return welcome(cx, voter, conn, &machine, Answer::Guess(0)) };
+        self.machines.insert(conn, machine);
+        self.clock.ask(cx, (conn, None), ticket, true);
+    }
+
+    pub fn ask_time(&mut self, cx: &mut Context, voter: &mut Voter, (conn, id): Caller, is_first: bool) {
+        match self.clock.recent(cx, voter).filter(|_| !is_first) {
+            Some(answer) => tell_time(cx, (conn, id), answer),
+            None => {
+                let ticket = voter.draw_ticket(cx);
+                self.clock.ask(cx, (conn, Some(id)), ticket, is_first)
+            }
+        }
     }
 
     pub fn has(&self, conn: ConnId) -> bool {
-        self.waiting.contains_key(&conn)
+        self.machines.contains_key(&conn)
     }
 
     pub fn forget(&mut self, conn: ConnId) {
-        self.waiting.remove(&conn);
+        self.machines.remove(&conn);
+        self.clock.cancel((conn, None)..=(conn, Some(CallId::MAX)));
     }
 
     pub fn advance(&mut self, cx: &mut Context, voter: &Voter) {
-        if self.lowest.is_some_and(|ticket| voter.is_served(ticket)) {
-            for (conn, opening) in self.waiting.extract_if(.., |_, opening| voter.is_served(opening.ticket)) {
-                welcome(cx, voter, conn, &opening.machine, 0);
+        for ((conn, call), answer) in self.clock.take_answers(cx, voter) {
+            if let Some(id) = call {
+                tell_time(cx, (conn, id), answer);
+            } else if let Some(machine) = self.machines.remove(&conn) {
+                welcome(cx, voter, conn, &machine, answer);
             }
-            self.lowest = self.waiting.values().map(|opening| opening.ticket).min();
-        }
-    }
-
-    pub fn heard_time(&mut self, cx: &mut Context, voter: &Voter, from: NodeId, id: RequestId, time: Time) {
-        if let Some(survey) = self.survey.as_mut().filter(|survey| survey.id == id) {
-            survey.heard.insert(from);
-            survey.time = survey.time.max(time);
-            if survey.heard.len() >= cx.majority() {
-                self.end_survey(cx, voter);
-            }
-        }
-    }
-
-    fn end_survey(&mut self, cx: &mut Context, voter: &Voter) {
-        let Some(Survey { conns, time, .. }) = self.survey.take() else { return };
-        for (conn, opening) in conns.into_iter().filter_map(|conn| self.waiting.remove_entry(&conn)) {
-            welcome(cx, voter, conn, &opening.machine, time);
-        }
-    }
-
-    pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
-        let slow = |opening: &Opening| cx.now > opening.since + cx.pace.suspicion;
-        if self.survey.is_none() && self.waiting.values().any(slow) {
-            let (id, conns) = (cx.next_id(), self.waiting.keys().copied().collect());
-            self.survey = Some(Survey {
-                id,
-                since: cx.now,
-                repeated: Now::ZERO,
-                conns,
-                heard: BTreeSet::new(),
-                time: 0,
-            });
-        }
-        let Some(survey) = &mut self.survey else { return };
-        // One that came after this survey began must not wait for the whole of the next as well.
-        let (now, longest) = (cx.now, cx.pace.suspicion + GO_AHEAD_AFTER);
-        for (conn, opening) in self.waiting.extract_if(.., |_, opening| now > opening.since + longest) {
-            welcome(cx, voter, conn, &opening.machine, survey.time);
-        }
-        if cx.now > survey.since + GO_AHEAD_AFTER {
-            self.end_survey(cx, voter);
-        } else if cx.now > survey.repeated + cx.pace.suspicion {
-            survey.repeated = cx.now;
-            let unheard: Vec<_> = cx.members().filter(|node| !survey.heard.contains(node)).collect();
-            unheard.into_iter().for_each(|node| cx.send(node, Message::AskTime(survey.id)));
         }
     }
 }

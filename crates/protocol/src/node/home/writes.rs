@@ -1,7 +1,9 @@
 //! Sessions' writes: each is refused or appended to one of the node's two lanes, and then acknowledged.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use plait_model::access::Bearer;
 use plait_model::ids::DAY;
 use plait_model::{Change, Container, Cut, Deps, LaneId, Offset, SessionId, Time};
 
@@ -90,7 +92,9 @@ impl Writes {
         principal: &Principal,
     ) {
         self.writers.entry(conn).or_insert_with(|| {
-            let (id, principal) = (self.authors[0].new_log(), principal.name.as_str().into());
+            let (id, credential) = (self.authors[0].new_log(), &principal.credential);
+            let (name, key, issued) = (principal.name.clone(), credential.key, credential.terms.issued);
+            let principal = Arc::new(Bearer { name, key, issued });
             Writer::new(Log {
                 conn,
                 id,
@@ -177,6 +181,7 @@ impl Writes {
 
     pub fn advance(&mut self, cx: &mut Context, keepers: &mut Keepers, clock: Time) {
         self.clock = clock;
+        let time = cx.is_caught_up().then_some(cx.cuts.known.time);
         for (conn, op, refusal) in self.carrier.advance(cx, &mut self.authors) {
             self.take(cx, conn, op, refusal);
         }
@@ -187,7 +192,7 @@ impl Writes {
             for Ack { conn, seq, position, staged } in acks {
                 if let Some(writer) = self.writers.get_mut(&conn) {
                     writer.acknowledge(cx.now, seq, position);
-                    cx.reply(conn, Reply::Acked { seq, position, staged, vouchers: Vec::new(), clock });
+                    cx.reply(conn, Reply::Acked { seq, position, staged, vouchers: Vec::new(), clock, time });
                     if writer.refusal.is_some() || !writer.moving.is_empty() {
                         self.settle(cx, conn);
                     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use plait_model::batch::{BatchIndex, Part};
+use plait_model::batch::{BatchIndex, Chunk, Opener, Part};
 use plait_model::{Container, Cut, Deps, LaneId, LogId, Offset, Time, codec};
 
 use crate::wire::round::{Need, NeedKind, Offer};
@@ -27,7 +27,13 @@ pub fn needs_of(
     range: Range<Offset>,
     cut: &Cut,
 ) -> impl Iterator<Item = (LogId, Need)> {
-    let open = index.chunks.iter().filter(|chunk| chunk.part != Part::Whole || !cut.satisfies(&chunk.deps));
+    let unchecked = |chunk: &Chunk<'_>| match &chunk.principal {
+        Opener::Unchecked(bearer) => Some(bearer.clone()),
+        Opener::Unnamed | Opener::Named(_) => None,
+    };
+    let open = index.chunks.iter().filter(move |chunk| {
+        chunk.part != Part::Whole || !cut.satisfies(&chunk.deps) || unchecked(chunk).is_some()
+    });
     open.map(move |chunk| {
         let kind = match chunk.part {
             Part::Whole => NeedKind::Plain,
@@ -36,7 +42,17 @@ pub fn needs_of(
         };
         let is_snapshot = chunk.container == Container::snapshots().as_str();
         let container = (!is_snapshot).then(|| codec::checksum(chunk.container.as_bytes()));
-        (chunk.log, Need { from: range.start, end: range.end, deps: chunk.deps.clone(), kind, container })
+        (
+            chunk.log,
+            Need {
+                from: range.start,
+                end: range.end,
+                deps: chunk.deps.clone(),
+                kind,
+                unchecked: unchecked(chunk),
+                container,
+            },
+        )
     })
 }
 
@@ -46,6 +62,7 @@ fn unknown(range: Range<Offset>) -> Need {
         end: range.end,
         deps: Deps::default(),
         kind: NeedKind::Unknown,
+        unchecked: None,
         container: None,
     }
 }
@@ -81,7 +98,8 @@ impl Queue {
             if need.kind == NeedKind::Unknown {
                 need.from = need.from.max(reach);
             }
-            need.end > reach && !(need.kind == NeedKind::Plain && need.deps.is_empty())
+            need.end > reach
+                && !(need.kind == NeedKind::Plain && need.deps.is_empty() && need.unchecked.is_none())
         };
         let first = self.needs.front().map(|need| need.from);
         while self.needs.pop_front_if(|need| !is_open(need)).is_some() {}

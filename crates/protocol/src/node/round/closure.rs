@@ -1,5 +1,6 @@
 //! The largest causally closed cut within what is on offer.
 
+use plait_model::access::Policy;
 use plait_model::topology::Lost;
 use plait_model::{Cut, LaneCut, LaneId, LogId, Offset, Position};
 
@@ -14,6 +15,13 @@ fn is_met(cut: &Cut, lane: LaneId, log: LogId, need: &Need) -> bool {
     complete && cut.satisfies(&need.deps)
 }
 
+fn hold_back(cut: &mut Cut, base: &Cut, (lane, log, need): (LaneId, LogId, &Need)) {
+    let hold = need.from.max(base.reach(lane, log));
+    if cut.reach(lane, log) > hold {
+        cut.lanes.entry(lane).or_default().held.insert(log, hold);
+    }
+}
+
 /// Holds the log back before the need unless it is met. Whether the cut still takes its chunks.
 fn stays_open(cut: &mut Cut, base: &Cut, (lane, log, need): (LaneId, LogId, &Need)) -> bool {
     let hold = need.from.max(base.reach(lane, log));
@@ -22,7 +30,7 @@ fn stays_open(cut: &mut Cut, base: &Cut, (lane, log, need): (LaneId, LogId, &Nee
     }
     let met = is_met(cut, lane, log, need);
     if !met {
-        cut.lanes.entry(lane).or_default().held.insert(log, hold);
+        hold_back(cut, base, (lane, log, need));
     }
     met
 }
@@ -44,7 +52,14 @@ fn is_cut_short(
 
 /// Takes each offered lane up to its offset, then holds back logs until nothing lacks a dependency.
 /// `base` is closed and covers the cuts that the offers were made against. One offer for each lane.
-pub fn extend(base: &Cut, offers: &[(&Offer, Offset)], lost: &[Lost], bar: &Cut) -> Cut {
+/// `policy` is given once the site has caught up with the revocations.
+pub fn extend(
+    base: &Cut,
+    offers: &[(&Offer, Offset)],
+    lost: &[Lost],
+    bar: &Cut,
+    policy: Option<&Policy>,
+) -> Cut {
     let mut cut = base.clone();
     for &(offer, upto) in offers.iter().filter(|&&(_, upto)| upto > 0) {
         if !offer.withheld {
@@ -54,6 +69,13 @@ pub fn extend(base: &Cut, offers: &[(&Offer, Offset)], lost: &[Lost], bar: &Cut)
     }
     let needs =
         offers.iter().flat_map(|(offer, _)| offer.needs.iter().map(|(log, need)| (offer.lane, *log, need)));
+    for (lane, log, need) in needs.clone().filter(|&(lane, log, need)| base.reach(lane, log) < need.end) {
+        let is_barred =
+            need.unchecked.as_ref().is_some_and(|it| policy.is_none_or(|policy| it.is_revoked(policy)));
+        if is_barred {
+            hold_back(&mut cut, base, (lane, log, need));
+        }
+    }
     // An atomic change whose end is lost is held back last, so that nothing waits for it.
     let (cut_short, mut open): (Vec<_>, Vec<_>) = needs
         .filter(|&(lane, log, need)| base.reach(lane, log) < need.end)

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use plait_model::access::Bearer;
 use plait_model::retained::Pledge;
 use plait_model::status::*;
 use plait_model::topology::{Lost, Member, Site};
@@ -87,7 +88,7 @@ pub fn describe(
         topology_version: cx.topology.version,
         publishing,
         waiting: catch_up.waiting,
-        unshown: Vec::new(),
+        unshown: unshown(cx, &needs),
         caught_up: publishing
             && held_back.is_empty()
             && links.iter().all(level)
@@ -169,6 +170,18 @@ fn first_needs<'a>(roster: &'a Roster, cut: &Cut) -> Needs<'a> {
     first_needs
 }
 
+fn revoked<'a>(cx: &Context, need: &'a Need) -> Option<&'a Bearer> {
+    need.unchecked.as_deref().filter(|bearer| bearer.is_revoked(&cx.policy))
+}
+
+fn unshown(cx: &Context, first_needs: &Needs<'_>) -> Vec<Unshown> {
+    let describe = |(&(lane, log), need): (&(LaneId, LogId), &&Need)| {
+        let (principal, node) = (revoked(cx, need)?.name.clone(), cx.topology.node_name(lane.author()));
+        Some(Unshown { principal, node, lane: lane.to_string(), log })
+    };
+    first_needs.iter().filter_map(describe).take(MOST_LISTED).collect()
+}
+
 fn held_back(cx: &Context, first_needs: &Needs<'_>, stragglers: &Stragglers, cut: &Cut) -> Vec<HeldBack> {
     let awaited = |need: &Need| {
         let positions = need
@@ -189,7 +202,9 @@ fn held_back(cx: &Context, first_needs: &Needs<'_>, stragglers: &Stragglers, cut
     };
     // An atomic change without its last chunk is not acknowledged, and stays so if its writer has gone.
     let held = stragglers::holds(cut).filter(|&(lane, log, _)| {
-        first_needs.get(&(lane, log)).is_none_or(|need| need.kind != NeedKind::Unfinished)
+        first_needs
+            .get(&(lane, log))
+            .is_none_or(|need| need.kind != NeedKind::Unfinished && revoked(cx, need).is_none())
     });
     let describe = |(lane, log, at): (LaneId, _, _)| HeldBack {
         node: cx.topology.node_name(lane.author()),

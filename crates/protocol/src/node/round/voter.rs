@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use plait_model::cut::Elsewhere;
 use plait_model::disk::{Job, JobId};
@@ -75,6 +76,8 @@ pub struct Voter {
     clock: Option<(Time, Now)>,
     /// When the published cut was last known to be the newest.
     current_at: Now,
+    /// Drawn at the end of the last pause, after which old polls arrive.
+    resumed: Ticket,
     pub site_topology: TopologyStamp,
 }
 
@@ -95,6 +98,7 @@ impl Voter {
             saving: VecDeque::new(),
             clock: None,
             current_at: cx.now,
+            resumed: first_ticket,
             site_topology: (0, 0),
         }
     }
@@ -130,6 +134,15 @@ impl Voter {
     /// Whether other nodes of the site may well have newer cuts, or get rounds that this one cannot.
     pub fn is_stale(&self, cx: &Context) -> bool {
         cx.now > self.current_at + cx.pace.suspicion * 3
+    }
+
+    /// Whether it has all that was published `within` this time.
+    pub fn is_in_touch(&self, cx: &Context, within: Duration) -> bool {
+        self.is_served(self.resumed) && cx.now < self.current_at + within
+    }
+
+    pub fn paused(&mut self, cx: &mut Context) {
+        self.resumed = self.draw_ticket(cx);
     }
 
     pub fn clock(&self, cx: &Context) -> Time {

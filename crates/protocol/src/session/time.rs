@@ -1,0 +1,25 @@
+//! Keeps a session that only writes abreast of its site's time.
+//!
+//! Other clocks can be ahead of the site's, and its cuts then are too. So a session stamps a write only if it
+//! has lately heard the highest time that is published, from an acknowledgement or by asking.
+
+use std::time::Duration;
+
+use super::Session;
+use crate::wire::client::Call;
+use crate::{Now, ms};
+
+const RELIED_ON_FOR: Duration = ms(450);
+
+impl<W> Session<W> {
+    /// The call that must be answered before a write that starts now is queued, if any.
+    pub fn time_call(&self, now: Now) -> Option<Call> {
+        let is_recent = self.timed.is_some_and(|at| now < at + RELIED_ON_FOR);
+        (!is_recent && self.ended.is_none()).then_some(Call::Time { is_first: self.timed.is_none() })
+    }
+
+    /// An answer may have been on its way for long, so it counts from when it was `asked` for.
+    pub(super) fn heard_time(&mut self, asked: Now) {
+        self.timed = self.timed.max(Some(asked));
+    }
+}
