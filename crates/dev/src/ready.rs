@@ -32,16 +32,19 @@ pub fn greet(client: &ClientConfig, node: NodeId, address: &str) -> Result<()> {
     ask(async { Ok(Dialer::new(&client.identity).to_node(address, node).await.map(drop)?) })
 }
 
-/// Succeeds if the site answers a read and, when `linked`, hears every other site and can make snapshots.
+/// Succeeds if the site answers a read and hears every other site. Unless `linked`, it may wait for them instead.
 pub fn serves(client: &ClientConfig, linked: bool) -> Result<()> {
     ask(async {
         let session = Session::connect(client, CONTAINER).await?;
-        session.latest().stat_many(["probe"]).await?;
         let status = session.status().await?;
+        if let Some(waiting) = status.waiting {
+            ensure!(!linked, "{waiting}");
+            return Ok(());
+        }
+        session.latest().stat_many(["probe"]).await?;
         for link in status.links {
             ensure!(link.reachable || !linked, "it does not hear {}", link.site);
         }
-        ensure!(status.floor.sure || !linked, "it has yet to hear from every node");
         Ok(())
     })
 }

@@ -39,7 +39,7 @@ pub async fn serve(
     let mut meter = Meter::new(stream.credential().terms.expires);
     let (input, output) = tokio::io::split(stream);
     let (mut input, mut output) = (Reader::wary(input), Writer::new(output));
-    if let Some(reason) = version::foreign(&mut input).await? {
+    if let Err(reason) = version::read(&mut input, &[plait_protocol::wire::VERSION]).await? {
         return dismiss(input, output, Error::Invalid(reason)).await;
     }
     let (mut inputs, mut paused, mut waits, mut container) = (Vec::new(), false, 0, None);

@@ -20,9 +20,9 @@ const FIRST_SILENCE: Duration = Duration::from_secs(5);
 const BUFFERS: (usize, usize) = (64 << 10, 16);
 
 /// Starts a connection to another node.
-pub fn open<W: AsyncWrite + Unpin>(sink: W, opening: Opening) -> io::Result<Writer<W>> {
+pub fn open<W: AsyncWrite + Unpin>(sink: W, version: u32, opening: Opening) -> io::Result<Writer<W>> {
     let mut output = Writer::new(sink);
-    output.push(&wire::VERSION)?;
+    output.push(&version)?;
     output.push(&opening)?;
     Ok(output)
 }
@@ -30,6 +30,7 @@ pub fn open<W: AsyncWrite + Unpin>(sink: W, opening: Opening) -> io::Result<Writ
 /// Carries the rest of a connection between a node of this site and one of another.
 pub async fn pass_on(
     router: &Router,
+    version: u32,
     route: wire::Route,
     mut incoming: impl AsyncRead + AsyncWrite + Unpin,
 ) -> io::Result<()> {
@@ -37,7 +38,7 @@ pub async fn pass_on(
     let hops_left = route.hops_left.checked_sub(1).filter(|_| crosses && router.is_gateway());
     let hops_left = hops_left.ok_or_else(|| io::Error::other("this node is not a gateway on that route"))?;
     let mut onward = router.connect(router.hops(route.to, hops_left)).await?;
-    open(&mut onward, Opening::Routed(wire::Route { hops_left, ..route }))?.flush().await?;
+    open(&mut onward, version, Opening::Routed(wire::Route { hops_left, ..route }))?.flush().await?;
     copy_bidirectional_with_sizes(&mut incoming, &mut onward, BUFFERS.0, BUFFERS.1).await.map(drop)
 }
 

@@ -11,7 +11,7 @@ use plait_model::NodeId;
 use plait_net::frame::Reader;
 use plait_net::tls::{Acceptor, Identity, Peer, Stream, is_rejection};
 use plait_protocol::node::{Input, Principal};
-use plait_protocol::wire::{Opening, peer::Message};
+use plait_protocol::wire::{self, lasting, Opening, peer::Message};
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -115,14 +115,17 @@ async fn serve(
 pub async fn serve_node(shared: &Arc<Shared>, node: NodeId, mut stream: Stream) -> io::Result<()> {
     let (input, back) = tokio::io::split(&mut stream);
     let mut input = Reader::new(input);
-    if let Some(reason) = version::foreign(&mut input).await? {
-        // It dials again many times a second.
-        static REFUSED: AtomicU64 = AtomicU64::new(0);
-        if REFUSED.fetch_add(1, Relaxed).is_multiple_of(1000) {
-            tracing::warn!(%node, "{reason}");
+    let version = match version::read(&mut input, &[wire::VERSION, lasting::VERSION]).await? {
+        Ok(version) => version,
+        Err(reason) => {
+            // It dials again many times a second.
+            static REFUSED: AtomicU64 = AtomicU64::new(0);
+            if REFUSED.fetch_add(1, Relaxed).is_multiple_of(1000) {
+                tracing::warn!(%node, "{reason}");
+            }
+            return Ok(());
         }
-        return Ok(());
-    }
+    };
     let mut topologies = shared.router.topology.subscribe();
     // A removed node may still speak for itself, and so be told. It may no longer speak for others.
     let removal = async move {
@@ -130,17 +133,17 @@ pub async fn serve_node(shared: &Arc<Shared>, node: NodeId, mut stream: Stream) 
         Ok(())
     };
     match input.next().await? {
-        Some(Opening::Direct) => take_messages(shared, node, input).await,
+        Some(Opening::Direct) => take_messages(shared, node, version, input).await,
         Some(Opening::Routed(route)) if route.to == shared.router.me => tokio::select! {
             biased;
             ended = removal, if route.from != node => ended,
-            ended = take_messages(shared, route.from, input) => ended,
+            ended = take_messages(shared, route.from, version, input) => ended,
             error = gateway::beat(back) => Err(error),
         },
         Some(Opening::Routed(route)) => tokio::select! {
             biased;
             ended = removal, if route.from != node => ended,
-            ended = gateway::pass_on(&shared.router, route, tokio::io::join(input.into_rest(), back)) => ended,
+            ended = gateway::pass_on(&shared.router, version, route, tokio::io::join(input.into_rest(), back)) => ended,
         },
         Some(Opening::Spare) => {
             drop((input, back));
@@ -159,8 +162,15 @@ pub async fn serve_node(shared: &Arc<Shared>, node: NodeId, mut stream: Stream) 
 async fn take_messages(
     shared: &Arc<Shared>,
     node: NodeId,
+    version: u32,
     mut input: Reader<impl AsyncRead + Unpin>,
 ) -> io::Result<()> {
+    if version == lasting::VERSION {
+        while let Some(message) = input.next().await? {
+            shared.handle([Input::Peer(node, Message::Lasting(message))]);
+        }
+        return Ok(());
+    }
     let (mut inputs, mut caller) = (Vec::new(), Caller::default());
     while let Some(message) = input.next().await? {
         // Answers go by another connection, so the time since the last question stands in.

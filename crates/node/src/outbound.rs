@@ -10,7 +10,7 @@ use plait_model::{NodeId, Topology};
 use plait_net::frame::Writer;
 use plait_net::tls;
 use plait_protocol::wire::peer::{Channel, Message};
-use plait_protocol::wire::{Opening, Route};
+use plait_protocol::wire::{self, Opening, Route, lasting};
 use prometheus_client::metrics::counter::Counter;
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWrite};
@@ -124,6 +124,7 @@ async fn deliver(router: Arc<Router>, node: NodeId, hops: Vec<Hop>, mut queue: Q
 /// `Ok` once the link is no longer wanted.
 async fn carry(stream: tls::Stream, opening: Opening, first: Message, queue: &mut Queue) -> io::Result<()> {
     let (mut input, output) = tokio::io::split(stream);
+    let version = if matches!(first, Message::Lasting(_)) { lasting::VERSION } else { wire::VERSION };
     let ended = async {
         match opening {
             Opening::Routed(_) => gateway::hear_beats(input).await,
@@ -133,7 +134,7 @@ async fn carry(stream: tls::Stream, opening: Opening, first: Message, queue: &mu
     };
     tokio::select! {
         biased;
-        sent = send_all(gateway::open(output, opening)?, first, queue) => sent,
+        sent = send_all(gateway::open(output, version, opening)?, first, queue) => sent,
         error = ended => Err(error),
     }
 }
@@ -146,7 +147,11 @@ async fn send_all(
     let mut next = Some(first);
     while next.is_some() {
         while let Some(message) = next {
-            if let Err(error) = output.push(&message) {
+            let pushed = match &message {
+                Message::Lasting(message) => output.push(message),
+                message => output.push(message),
+            };
+            if let Err(error) = pushed {
                 tracing::warn!(%error, "dropped a message");
             }
             next = output.has_room().then(|| queue.ready()).flatten();

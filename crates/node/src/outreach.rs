@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use plait_model::NodeId;
 use plait_net::tls::Stream;
-use plait_protocol::wire::Opening;
+use plait_protocol::wire::{Opening, lasting};
 use tokio::io::AsyncReadExt;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -53,7 +53,8 @@ async fn keep_one_open(shared: Arc<Shared>, far: NodeId) {
 /// Returns a connection once `far` has taken it.
 async fn offer(router: &Router, far: NodeId) -> io::Result<Stream> {
     let mut stream = router.connect(router.hops(far, 0)).await?;
-    gateway::open(&mut stream, Opening::Spare)?.flush().await?;
+    // Whoever takes it says which version it speaks.
+    gateway::open(&mut stream, lasting::VERSION, Opening::Spare)?.flush().await?;
     stream.read_u8().await?;
     ring(&mut stream).await?;
     Ok(stream)

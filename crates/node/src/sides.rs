@@ -102,7 +102,7 @@ async fn run(shared: Arc<Shared>, node: NodeId) {
 
 async fn open(shared: &Shared, node: NodeId) -> io::Result<Stream> {
     let mut stream = shared.router.connect(shared.router.hops(node, 0)).await?;
-    gateway::open(&mut stream, Opening::Side)?.flush().await?;
+    gateway::open(&mut stream, plait_protocol::wire::VERSION, Opening::Side)?.flush().await?;
     Reader::new(&mut stream).next::<Help>().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
     Ok(stream)
 }

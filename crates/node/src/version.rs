@@ -8,12 +8,14 @@ use tokio::io::AsyncRead;
 
 use crate::metrics::COUNTERS;
 
-/// The other side's wire version, if it is not ours.
-pub async fn foreign(input: &mut Reader<impl AsyncRead + Unpin>) -> io::Result<Option<String>> {
-    let version = input.next::<u32>().await?.filter(|&version| version != wire::VERSION);
-    COUNTERS.foreign_versions.inc_by(version.is_some().into());
+/// The version that the other side speaks, or why that is not one of `known`.
+pub async fn read(input: &mut Reader<impl AsyncRead + Unpin>, known: &[u32]) -> io::Result<Result<u32, String>> {
     let ours = wire::VERSION;
-    Ok(version.map(|theirs| {
-        format!("this node speaks wire version {ours}, not {theirs}: the two run different releases of Plait")
-    }))
+    Ok(match input.next::<u32>().await? {
+        Some(theirs) if !known.contains(&theirs) => {
+            COUNTERS.foreign_versions.inc();
+            Err(format!("this node speaks wire version {ours}, not {theirs}: the two run different releases of Plait"))
+        }
+        version => Ok(version.unwrap_or(ours)),
+    })
 }

@@ -144,11 +144,16 @@ impl Cluster {
     }
 }
 
-async fn reach(dir: &Path, site: &Site) -> Result<Reached> {
+/// Opens an administrative session at one site.
+pub async fn connect(dir: &Path, site: &Site) -> Result<Session> {
     let mut config = ClientConfig::load(&deploy::admin_file(dir, &site.name))?;
     // The file lists the nodes that the site began with.
     config.nodes = site.members().map(|(_, member)| member.address.clone()).collect();
-    let session = remote::connect(&config, ANY_CONTAINER, PATIENCE).await?;
+    Ok(remote::connect(&config, ANY_CONTAINER, PATIENCE).await?)
+}
+
+async fn reach(dir: &Path, site: &Site) -> Result<Reached> {
+    let session = connect(dir, site).await?;
     Ok(Reached { name: site.name.clone(), topology: session.topology().await?, session })
 }
 

@@ -104,6 +104,13 @@ pub enum Command {
         #[command(flatten)]
         confirm: Confirm,
     },
+    /// Let a site that has restarted give views without hearing another, on your word that its disks are current
+    Vouch {
+        #[command(flatten)]
+        place: Place,
+        /// The site's name
+        site: String,
+    },
     /// Give up the ranges of a lane that `plait status` shows as missing
     DeclareLost {
         #[command(flatten)]
@@ -204,6 +211,7 @@ impl Command {
             Self::Retire { place, site, force, confirm } => {
                 sites::retire(Cluster::open(&place.dir).await?, &site, force, &confirm).await
             }
+            Self::Vouch { place, site } => sites::vouch(&place.dir, &site).await,
             Self::DeclareLost { place, lane, start, confirm } => {
                 sites::declare_lost(Cluster::open(&place.dir).await?, lane, start, &confirm).await
             }

@@ -1,13 +1,16 @@
 //! Changes to whole sites, and giving up data.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use plait_model::status::HeldBack;
 use plait_model::topology::{Lost, Site};
 use plait_model::{LaneId, Ranges, Topology};
+use plait_net::deploy::Deployment;
 
 use super::Confirm;
-use super::cluster::Cluster;
+use super::cluster::{self, Cluster};
 use crate::commands::status::held_back;
 use crate::show;
 
@@ -21,6 +24,13 @@ pub async fn set_shards(cluster: &mut Cluster, name: &str, count: u16) -> Result
     find(&mut topology, name)?.shards = count;
     cluster.change(topology).await?;
     show::line(format_args!("{name} is splitting its index {count} ways"))
+}
+
+pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
+    let mut topology = Deployment::open(dir)?.topology().clone();
+    let session = cluster::connect(dir, find(&mut topology, name)?).await?;
+    session.vouch().await.with_context(|| format!("{name} needs a majority of its nodes to give views"))?;
+    show::line(format_args!("{name} gives views"))
 }
 
 pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Confirm) -> Result<()> {

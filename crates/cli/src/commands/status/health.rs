@@ -94,7 +94,9 @@ impl Health {
 
 /// What keeps a job at this site from writing or from reading.
 fn failures(status: &Status, topology: &Topology) -> Vec<String> {
-    if !status.publishing {
+    if let Some(waiting) = status.waiting {
+        return vec![format!("it gives no views: {waiting}")];
+    } else if !status.publishing {
         return vec!["it publishes no cuts, which takes a majority of its nodes".into()];
     }
     let up = || status.nodes.iter().filter(|node| node.up);

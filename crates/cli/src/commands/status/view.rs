@@ -5,7 +5,7 @@ use plait_model::status::{HeldBack, LinkStatus, NodeStatus, Status};
 use plait_model::topology::MemberState;
 
 use super::floor;
-use crate::show::table;
+use crate::show::{Escaped, table};
 
 /// A larger site lists only the nodes that need attention.
 const ROWS: usize = 10;
@@ -19,6 +19,12 @@ pub fn describe(status: &Status, all: bool) -> String {
     }
     if !status.held_back.is_empty() {
         parts.push(held_back(status.held_back.iter().take(most)) + &rest(status.held_back.len(), most));
+    }
+    if !status.unshown.is_empty() {
+        let rows = status.unshown.iter().take(most).map(|log| {
+            [Escaped(log.principal.as_bytes()).to_string(), log.node.clone(), log.lane.clone(), log.log.to_string()]
+        });
+        parts.push(table(["UNSHOWN, AS REVOKED", "HOME", "LANE", "LOG"], rows) + &rest(status.unshown.len(), most));
     }
     if !status.missing.is_empty() {
         let gaps = status.missing.iter().take(most);
@@ -48,10 +54,11 @@ fn rest(count: usize, shown: usize) -> String {
 }
 
 fn summary(status: &Status) -> String {
-    let verdict = match (status.publishing, status.caught_up) {
-        (false, _) => "NOT PUBLISHING: views stand still until a majority of its nodes is up",
-        (true, true) => "caught up",
-        (true, false) => "not caught up",
+    let verdict = match (status.waiting, status.publishing, status.caught_up) {
+        (Some(waiting), ..) => &format!("NO VIEWS: {waiting}"),
+        (None, false, _) => "NOT PUBLISHING: views stand still until a majority of its nodes is up",
+        (None, true, true) => "caught up",
+        (None, true, false) => "not caught up",
     };
     let alone = if status.links.is_empty() {
         " (this is the only site, so there is nowhere to flush to)"
