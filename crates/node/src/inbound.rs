@@ -11,7 +11,7 @@ use plait_model::NodeId;
 use plait_net::frame::Reader;
 use plait_net::tls::{Acceptor, Identity, Peer, Stream, is_rejection};
 use plait_protocol::node::{Input, Principal};
-use plait_protocol::wire::{self, lasting, Opening, peer::Message};
+use plait_protocol::wire::{self, Opening, lasting, peer::Message};
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};

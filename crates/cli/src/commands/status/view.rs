@@ -22,9 +22,16 @@ pub fn describe(status: &Status, all: bool) -> String {
     }
     if !status.unshown.is_empty() {
         let rows = status.unshown.iter().take(most).map(|log| {
-            [Escaped(log.principal.as_bytes()).to_string(), log.node.clone(), log.lane.clone(), log.log.to_string()]
+            [
+                Escaped(log.principal.as_bytes()).to_string(),
+                log.node.clone(),
+                log.lane.clone(),
+                log.log.to_string(),
+            ]
         });
-        parts.push(table(["UNSHOWN, AS REVOKED", "HOME", "LANE", "LOG"], rows) + &rest(status.unshown.len(), most));
+        parts.push(
+            table(["UNSHOWN, AS REVOKED", "HOME", "LANE", "LOG"], rows) + &rest(status.unshown.len(), most),
+        );
     }
     if !status.missing.is_empty() {
         let gaps = status.missing.iter().take(most);
