@@ -110,6 +110,7 @@ impl Session {
         // The view must have all of the session's writes, or a pipelined one would stay behind.
         let gate = self.0.gate.write().await;
         self.port().drain(self.0.timeout).await?;
+        self.learn_time().await?;
         let view = self.view().await?;
         let Plan { mut drafts, .. } = plan(&view, &from, &to, keep_source).await?;
         drafts.iter_mut().for_each(|draft| draft.lease.clone_from(&view.lease));

@@ -40,7 +40,7 @@ impl World {
                 log,
                 session: log,
                 container: "",
-                principal: None,
+                principal: plait_model::batch::Opener::Unnamed,
                 time: 0,
                 part: Part::Whole,
                 deps: Deps { positions: chain.last().copied().into_iter().collect(), whole: None },

@@ -126,6 +126,10 @@ impl Client {
 
     /// A status names no container, but it may name other clients.
     pub fn redact(&self, status: &mut Status) {
+        for log in status.unshown.iter_mut().filter(|log| self.is_limited() && log.principal != self.who.name)
+        {
+            log.principal = "another client".into();
+        }
         for hold in status.floor.held_by.iter_mut().filter(|_| self.is_limited()) {
             if let HoldCause::Lease(holder) = &mut hold.cause
                 && *holder != self.who.name
