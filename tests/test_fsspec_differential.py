@@ -301,8 +301,35 @@ CALLS = {
     "walk": lambda s: list(s.fs.walk(s.name(), maxdepth=s.depth(), topdown=s.flag())),
     "write_text": lambda s: s.fs.write_text(s.name(), s.data().decode()),
 }
-ALIASES = ["cp", "delete", "disk_usage", "download", "listdir", "makedir", "mkdirs", "move", "read_bytes", "rename", "stat", "upload", "write_bytes", "start_transaction", "end_transaction"]
-TOUCH_NO_FILE = ["clear_instance_cache", "created", "current", "from_dict", "from_json", "invalidate_cache", "sign", "to_dict", "to_json", "unstrip_protocol"]
+ALIASES = [
+    "cp",
+    "delete",
+    "disk_usage",
+    "download",
+    "listdir",
+    "makedir",
+    "mkdirs",
+    "move",
+    "read_bytes",
+    "rename",
+    "stat",
+    "upload",
+    "write_bytes",
+    "start_transaction",
+    "end_transaction",
+]
+TOUCH_NO_FILE = [
+    "clear_instance_cache",
+    "created",
+    "current",
+    "from_dict",
+    "from_json",
+    "invalidate_cache",
+    "sign",
+    "to_dict",
+    "to_json",
+    "unstrip_protocol",
+]
 # These go file by file, so one that fails may have done some.
 PIECEMEAL = {"copy", "copy list", "get", "put"}
 

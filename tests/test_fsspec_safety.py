@@ -7,6 +7,7 @@ import io
 import os
 import pickle
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import numpy as np
@@ -389,6 +390,30 @@ def test_zarr_reads_no_zeros_for_what_it_cannot_reach(fs, container):
     session.symlink("/scratch/chunk", "z/c/0")
     with pytest.raises(plait.LinkError):
         zarr.open_array(f"plait://{container}/z", mode="r")[:]
+
+
+@pytest.mark.parametrize(
+    "create",
+    [
+        lambda fs, name, data: fs.pipe_file(name, data, mode="create"),
+        lambda fs, name, data: fs.session(name.split("/")[0]).create(name.split("/")[1], data),
+        lambda fs, name, data: (fs.mkdir(f"{name}.lock"), fs.pipe(name, data)),
+    ],
+)
+def test_one_of_many_creators_wins(fs, container, create):
+    # Other options give other sessions. Two threads share each.
+    rivals = [fsspec.filesystem("plait", timeout=PATIENCE + number // 2) for number in range(6)]
+
+    def wins(name, number):
+        with contextlib.suppress(FileExistsError):
+            create(rivals[number], name, data := b"%d" % number)
+            rivals[number].session(container).publish()
+            return data
+
+    with ThreadPoolExecutor(6) as pool:
+        for name in (f"{container}/{round}" for round in range(10)):
+            (winner,) = filter(None, pool.map(wins, [name] * 6, range(6)))
+            assert rivals[0].cat(name) == winner
 
 
 def test_a_pickled_file_keeps_its_version(fs, name):

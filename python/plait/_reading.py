@@ -1,6 +1,7 @@
 """Reads, which sessions and views share."""
 
 import builtins
+import warnings
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from typing import Self
@@ -35,7 +36,8 @@ class Reading(ABC):
 
     def download(self, path: Path, local: Path) -> None:
         """Makes `local` a copy of a file or directory of any size, with its modes, links and mtimes."""
-        self._reader().download_tree(_args.path(path), _args.local_path(local))
+        if warning := self._reader().download_tree(_args.path(path), _args.local_path(local)):
+            warnings.warn(warning, RuntimeWarning, stacklevel=2)
 
     def stat(self, path: Path, *, follow_symlinks: bool = False) -> Stat:
         """Describes a file or a directory, under the path that it has without links on the way.

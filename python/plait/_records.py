@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple, TypeAlias
 
 Kind: TypeAlias = Literal["file", "directory", "symlink", "fifo"]
 Purpose: TypeAlias = Literal["file", "link", "directory", "removal"]
+Occupant: TypeAlias = Literal["replace", "narrow", "refuse"]
 
 
 @dataclass(slots=True)

@@ -2,8 +2,10 @@
 
 import builtins
 import contextlib
+import errno
 import json
 import os
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Self
 
@@ -11,9 +13,9 @@ from . import _args, _native
 from ._args import Data, Path
 from ._link import Link
 from ._reading import Reading, View
-from ._records import Event, Place, Purpose, Snapshot, decode
+from ._records import Event, Occupant, Place, Purpose, Snapshot, decode
 from ._streams import Batched, Follower, Writer
-from .errors import ConfigError, Error, InvalidError, NotFoundError
+from .errors import ConfigError, Error, InvalidError, IsDirectoryError, NotFoundError, _from_errno
 
 
 def connect(
@@ -79,8 +81,16 @@ class Session(Reading):
             raise InvalidError('bad path "": it is empty')
         return self._places([path], purpose)[0]
 
-    def _upload(self, path: str, attrs: _args.Attrs) -> _native.Upload:
-        return self._link.connection().upload(_args.path(path), attrs)
+    def _new_place(self, path: Path) -> Place:
+        """The place for a file that must not exist yet."""
+        with contextlib.suppress(IsDirectoryError):
+            if (place := self._place(path, "link")).stat is None:
+                return place
+        raise _from_errno(errno.EEXIST, decode(_args.path(path)))
+
+    def _upload(self, path: str, attrs: _args.Attrs, occupant: Occupant) -> _native.Upload:
+        """`occupant` is what its commit does about a file that has the path by then."""
+        return self._link.connection().upload(_args.path(path), attrs, occupant)
 
     def put(
         self,
@@ -94,6 +104,15 @@ class Session(Reading):
         """Creates or replaces a whole file."""
         attrs = _args.attrs("file", meta, mode, mtime_ns)
         self._link.connection().write(_args.path(path), attrs, _args.data(data))
+
+    def create(
+        self, path: Path, data: Data, meta: Mapping[str, str] | None = None, *, mode: int | None = None
+    ) -> None:
+        """Like `put`, but raises FileExistsError if the path is taken. Of a site's sessions, only one wins."""
+        attrs, content = _args.attrs("file", meta, mode), _args.data(data)
+        upload = self._upload(self._new_place(path).path, attrs, "refuse")
+        upload.write(content)
+        upload.commit()
 
     def put_many(self, files: Iterable[tuple[Path, Data]] | Mapping[Any, Data]) -> None:
         """Puts (path, data) pairs in order, without waiting for each, and returns when all are acknowledged.
@@ -113,11 +132,12 @@ class Session(Reading):
     def writer(self, path: Path, meta: Mapping[str, str] | None = None, *, mode: int | None = None) -> Writer:
         """Like `put`, through a file object, for data of any size."""
         attrs, place = _args.attrs("file", meta, mode), self._place(path, "file")
-        return Writer(self._upload(place.path, attrs), place.path)
+        return Writer(self._upload(place.path, attrs, "narrow" if mode is None else "replace"), place.path)
 
     def upload(self, local: Path, path: Path) -> None:
         """Makes `path` a copy of a local file or directory of any size, with its modes, links and mtimes."""
-        self._link.connection().upload_tree(_args.local_path(local), _args.path(path))
+        if warning := self._link.connection().upload_tree(_args.local_path(local), _args.path(path)):
+            warnings.warn(warning, RuntimeWarning, stacklevel=2)
 
     def truncate(self, path: Path, size: int) -> None:
         """Cuts a file short or extends it with zeros. A missing one is created."""

@@ -17,7 +17,7 @@ use crate::blocking::{Owned, block, duration, runtime};
 use crate::errors::Raise;
 use crate::reader::Reader;
 use crate::records::{self, Record};
-use crate::streams::{Follow, Upload, Watch};
+use crate::streams::{Follow, Occupant, Upload, Watch};
 
 /// A long `put_many` lets other threads and signal handlers run after this many bytes, which it may
 /// have had to compress. A file counts as 4 KiB at least.
@@ -43,25 +43,33 @@ impl Config {
 #[pyclass(frozen, module = "plait._native")]
 pub struct Past(plait_client::Past);
 
+/// The kind, the mode, the mtime and the metadata.
+#[derive(FromPyObject)]
+pub struct AttrFields(String, Option<u16>, Option<i64>, Meta);
+
+impl From<AttrFields> for Attrs {
+    fn from(AttrFields(kind, mode, mtime, meta): AttrFields) -> Self {
+        let kind = match kind.as_str() {
+            "directory" => Kind::Directory,
+            "symlink" => Kind::Symlink,
+            _ => Kind::File,
+        };
+        Attrs { kind, mode, mtime, meta }
+    }
+}
+
 /// What a write does: `None` appends, an offset writes there, and attributes replace the file.
 #[derive(FromPyObject)]
 pub enum How {
-    Put(String, Option<u16>, Option<i64>, Meta),
+    Put(AttrFields),
     At(u64),
 }
 
-pub fn write(how: Option<How>) -> Write {
+fn write(how: Option<How>) -> Write {
     match how {
         None => Write::Append,
         Some(How::At(offset)) => Write::At(offset),
-        Some(How::Put(kind, mode, mtime, meta)) => {
-            let kind = match kind.as_str() {
-                "directory" => Kind::Directory,
-                "symlink" => Kind::Symlink,
-                _ => Kind::File,
-            };
-            Write::Put(Attrs { kind, mode, mtime, meta })
-        }
+        Some(How::Put(fields)) => Write::Put(fields.into()),
     }
 }
 
@@ -218,16 +226,26 @@ impl Connection {
         block(py, self.0.get(py)?.cp(src, dst))
     }
 
-    fn upload(&self, py: Python<'_>, path: &[u8], how: Option<How>) -> PyResult<Upload> {
+    fn upload(&self, py: Python<'_>, path: &[u8], attrs: AttrFields, occupant: &str) -> PyResult<Upload> {
         let path = Path::file(path).map_err(|error| Error::from(error).raise(py))?;
-        Ok(Upload::new(self.0.get(py)?.upload(), path, write(how)))
+        let occupant = match occupant {
+            "refuse" => Occupant::Refuse,
+            "narrow" => Occupant::Narrow,
+            _ => Occupant::Replace,
+        };
+        Ok(Upload::new(self.0.get(py)?, path, attrs.into(), occupant))
     }
 
-    fn upload_tree(&self, py: Python<'_>, local: PathBuf, path: &[u8]) -> PyResult<()> {
+    /// Gives a warning for the caller, if there is one.
+    fn upload_tree(&self, py: Python<'_>, local: PathBuf, path: &[u8]) -> PyResult<Option<String>> {
         let (session, progress) = (self.0.get(py)?, Progress::default());
         block(py, async {
+            if path.ends_with(b"/") && !local.is_dir() {
+                session.place(path, Purpose::File).await?;
+            }
             plait_transfer::upload(session, &local, &Path::dir(path).map_err(Error::from)?, &progress).await
-        })
+        })?;
+        Ok(progress.warning())
     }
 
     fn flush(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
@@ -287,7 +305,9 @@ impl Connection {
     }
 
     fn watch(&self, py: Python<'_>, prefix: &[u8], since: Option<&Reader>) -> PyResult<Watch> {
-        let watch = self.0.get(py)?.watch(prefix).map_err(|error| error.raise(py))?;
+        let session = self.0.get(py)?;
+        let watch =
+            block(py, async { session.watch(session.latest().locate(prefix, Last::Follow).await?.path) })?;
         Ok(Watch::new(match since.map(|since| since.view(py)).transpose()?.flatten() {
             Some(view) => watch.since(view),
             None => watch,
@@ -295,7 +315,14 @@ impl Connection {
     }
 
     fn follow(&self, py: Python<'_>, path: &[u8]) -> PyResult<Follow> {
-        self.0.get(py)?.follow(path).map(Follow::new).map_err(|error| error.raise(py))
+        let session = self.0.get(py)?;
+        let follow = block(py, async {
+            match session.latest().locate(Path::file(path)?, Last::Follow).await? {
+                place if place.is_dir() => Err(Error::IsDirectory(place.path)),
+                place => session.follow(place.path),
+            }
+        });
+        follow.map(Follow::new)
     }
 
     fn was_written(&self, py: Python<'_>) -> PyResult<bool> {

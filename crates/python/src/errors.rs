@@ -35,7 +35,7 @@ impl Raise for Error {
             Error::Ended(_) => "ClosedError",
             Error::EndedNoSpace(_) => "EndedNoSpaceError",
             Error::Local(_) => "LocalError",
-            Error::Expired(_) => "ExpiredError",
+            Error::Expired(_) | Error::LockLost => "ExpiredError",
             Error::NoSnapshot(_) => "NotFoundError",
             Error::SnapshotExists(_) => "ExistsError",
             _ => "Error",

@@ -127,11 +127,13 @@ impl Reader {
         block(py, self.0.get(py)?.open(path, offset, length)).map(Chunks::new)
     }
 
-    fn download_tree(&self, py: Python<'_>, path: &[u8], local: PathBuf) -> PyResult<()> {
+    /// Gives a warning for the caller, if there is one.
+    fn download_tree(&self, py: Python<'_>, path: &[u8], local: PathBuf) -> PyResult<Option<String>> {
         let (reader, progress) = (self.0.get(py)?, Progress::default());
         block(py, async {
             let view = reader.fixed().await?;
             plait_transfer::download(&view, view.find(path, Last::Keep).await?, &local, &progress).await
-        })
+        })?;
+        Ok(progress.warning())
     }
 }

@@ -1,7 +1,7 @@
 //! Reads and writes that take several calls. Threads that share one take turns.
 
 use futures::TryStreamExt;
-use plait_client::{Bytes, Download, Error, Followed, Path, Write};
+use plait_client::{Attrs, Bytes, Download, Error, Followed, Path, Purpose, Session, Write};
 use plait_model::limits;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -100,17 +100,28 @@ impl Chunks {
     }
 }
 
+/// What a commit does about a file that has the path already.
+#[derive(Clone, Copy)]
+pub enum Occupant {
+    Replace,
+    /// Replaces it, and does not widen its mode.
+    Narrow,
+    /// Fails, also if another session of the site is creating it at the same time.
+    Refuse,
+}
+
 /// A write that fails or is interrupted takes the upload with it, so that a part cannot be committed.
 #[pyclass(frozen, module = "plait._native")]
 pub struct Upload {
-    upload: Shared<Option<plait_client::Upload>>,
+    upload: Shared<Option<(Session, plait_client::Upload)>>,
     path: Path,
-    write: Write,
+    attrs: Attrs,
+    occupant: Occupant,
 }
 
 impl Upload {
-    pub fn new(upload: plait_client::Upload, path: Path, write: Write) -> Self {
-        Self { upload: shared(Some(upload)), path, write }
+    pub fn new(session: &Session, path: Path, attrs: Attrs, occupant: Occupant) -> Self {
+        Self { upload: shared(Some((session.clone(), session.upload()))), path, attrs, occupant }
     }
 }
 
@@ -131,16 +142,25 @@ impl Upload {
         let slot = self.upload.get(py)?;
         block(py, async {
             let mut slot = slot.lock().await;
-            let mut upload = slot.take().ok_or_else(spent)?;
-            feed(&mut upload, data).await.map(|()| *slot = Some(upload))
+            let (session, mut upload) = slot.take().ok_or_else(spent)?;
+            feed(&mut upload, data).await.map(|()| *slot = Some((session, upload)))
         })
     }
 
     fn commit(&self, py: Python<'_>) -> PyResult<()> {
         let slot = self.upload.get(py)?;
         block(py, async {
-            let upload = slot.lock().await.take().ok_or_else(spent)?;
-            upload.commit(&self.path, self.write.clone()).await?.await
+            let (session, upload) = slot.lock().await.take().ok_or_else(spent)?;
+            let attrs = self.attrs.clone();
+            if let Occupant::Refuse = self.occupant {
+                let claim = session.claim(&self.path).await?;
+                upload.commit(&self.path, Write::Put(attrs)).await?.await?;
+                return claim.release().await;
+            }
+            // Much time may have passed since the caller looked.
+            let place = session.place(&self.path, Purpose::File).await?;
+            let attrs = if let Occupant::Narrow = self.occupant { place.narrow(attrs) } else { attrs };
+            upload.commit(&place.path, Write::Put(attrs)).await?.await
         })
     }
 }

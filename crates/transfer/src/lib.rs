@@ -8,7 +8,6 @@ mod batch;
 mod destination;
 mod download;
 mod error;
-mod links;
 mod merge;
 mod metadata;
 mod progress;
@@ -18,7 +17,6 @@ mod upload;
 
 pub use download::download;
 pub use error::{Error, Result};
-pub use links::{open, resolve};
 pub use progress::Progress;
 pub use remote::{copy_between, remove_tree};
 pub use sink::close;

@@ -7,12 +7,10 @@ from typing import Any
 from fsspec.spec import AbstractBufferedFile
 
 from .. import _args, _native
-from .._records import Place
 from .._saving import Attempt, SavedOnClose, warn_unsaved
-from ..errors import ClosedError, Error, InvalidError, IsDirectoryError, _from_errno
+from ..errors import ClosedError, Error, _from_errno
 from ._base import Base
 from ._listings import describe
-from ._sessions import SharedSession
 
 
 class ReadFile(AbstractBufferedFile):
@@ -57,17 +55,6 @@ def _reopen(fs: Base, name: str, cut: str, position: int, options: dict[str, Any
     return file
 
 
-def new_place(session: SharedSession, path: str) -> Place:
-    """The place for a file that must not exist yet."""
-    try:
-        place = session._place(path, "link")
-    except IsDirectoryError:
-        raise _from_errno(errno.EEXIST, path) from None
-    if place.stat:
-        raise _from_errno(errno.EEXIST, path)
-    return place
-
-
 class WriteFile(SavedOnClose, AbstractBufferedFile):
     """Replaces the file atomically when it is closed or, in a transaction, committed."""
 
@@ -78,12 +65,11 @@ class WriteFile(SavedOnClose, AbstractBufferedFile):
 
     def __init__(self, fs: Base, name: str, mode: str, bits: int | None = None, **options: Any) -> None:
         self.session, path = fs._locate(name)
-        self.place = new_place(self.session, path) if mode == "xb" else self.session._place(path, "file")
-        # A file that is written again keeps its mode, and a copy never widens it.
-        old = self.place.mode
-        bits = old if bits is None else bits if old is None else bits & old
+        is_new = mode == "xb"
+        self.place = self.session._new_place(path) if is_new else self.session._place(path, "file")
         super().__init__(fs, name, mode, **options)
-        self._upload = self.session._upload(self.place.path, _args.attrs("file", bits=bits))
+        attrs = _args.attrs("file", bits=bits)
+        self._upload = self.session._upload(self.place.path, attrs, "refuse" if is_new else "narrow")
         self._attempt = Attempt(name)
 
     def _upload_chunk(self, final: bool = False) -> None:
@@ -113,11 +99,6 @@ class WriteFile(SavedOnClose, AbstractBufferedFile):
         if self._upload is None:
             return
         try:
-            # Much time may have passed since the file was opened.
-            if self.mode == "xb":
-                new_place(self.session, self.place.path)
-            elif self.session._place(self.place.path, "file").path != self.place.path:
-                raise InvalidError(f"{self.path!r} was not saved: its path has become a link")
             self._upload.commit()
         finally:
             self._upload = None

@@ -10,6 +10,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
 
+from .. import _args
 from .._args import Data
 from ..errors import InvalidError, _from_errno
 from ._compression import wrap_compressors
@@ -124,7 +125,10 @@ class Writes(Reads):
         if not inner:
             session._is_known = True  # A container needs no making.
         elif (place := session._place(inner, "directory")).stat is None:
-            session.mkdir(place.path)
+            if exist_ok:
+                session.mkdir(place.path)
+            else:
+                session._upload(place.path, _args.attrs("directory"), "refuse").commit()
             self._settle(session)
         elif not exist_ok:
             raise _from_errno(errno.EEXIST, path)
