@@ -108,7 +108,7 @@ class Session(Reading):
     def create(
         self, path: Path, data: Data, meta: Mapping[str, str] | None = None, *, mode: int | None = None
     ) -> None:
-        """Like `put`, but raises FileExistsError if the path is taken. Of a site's sessions, only one wins."""
+        """Like `put`, but raises FileExistsError if the path is taken, by any session at this site."""
         attrs, content = _args.attrs("file", meta, mode), _args.data(data)
         upload = self._upload(self._new_place(path).path, attrs, "refuse")
         upload.write(content)

@@ -98,9 +98,8 @@ class Moves(Writes):
 
     def _plan(self, name: str, new_name: str, may_replace: bool, maxdepth: int | None) -> Move | None:
         (source, src), (target, dst) = self._locate(name), self._locate(new_name)
-        old, stat = source._place(src, "removal")
-        if stat is None:
-            raise _from_errno(errno.ENOENT, name)
+        old = source._place(src, "removal").path
+        stat = source.stat(old)
         if stat.is_dir and maxdepth is not None:
             raise InvalidError(f"{name!r} is a directory, which moves whole; leave out maxdepth")
         new, there = target._place(dst, "removal")
@@ -150,8 +149,10 @@ class Moves(Writes):
                 if place.stat and place.stat.is_dir and not recursive:
                     raise _from_errno(errno.EISDIR, place.path)
         for session, places in doomed.items():
-            session.delete_many(path for path, stat in places if not (stat and stat.is_dir))
-            for top in (path for path, stat in places if stat and stat.is_dir):
+            # A site that is waiting to catch up describes nothing, so only a listing can tell.
+            trees = {path for path, stat in places if recursive and (stat is None or stat.is_dir)}
+            session.delete_many(place.path for place in places if place.path not in trees)
+            for top in sorted(trees):
                 if maxdepth is None:
                     session.delete(top, recursive=True)
                 else:
