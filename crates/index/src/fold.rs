@@ -111,6 +111,8 @@ pub struct Inode {
     pub kind: Kind,
     pub size: u64,
     mtime: i64,
+    /// See [`Stat::dated`].
+    dated: Time,
     mode: u16,
     pub meta: Meta,
     pub last: OrderKey,
@@ -125,13 +127,28 @@ pub struct Inode {
 impl Inode {
     fn new(kind: Kind, last: OrderKey) -> Self {
         let mode = kind.default_mode();
-        Self { kind, size: 0, mtime: 0, mode, meta: Meta::new(), last, put: None, writes: 0, digest: 0 }
+        Self {
+            kind,
+            size: 0,
+            mtime: 0,
+            dated: 0,
+            mode,
+            meta: Meta::new(),
+            last,
+            put: None,
+            writes: 0,
+            digest: 0,
+        }
     }
 
     pub fn into_stat(self, path: Path) -> Stat {
-        let Self { kind, size, mtime, mode, meta, last, put, digest, .. } = self;
+        let Self { kind, size, mtime, dated, mode, meta, last, put, digest, .. } = self;
         let lineage = Lineage { put, digest };
-        Stat { path, kind, size, mtime, mode, meta, last: Some(last), lineage }
+        Stat { path, kind, size, mtime, mode, meta, last: Some(last), lineage, dated }
+    }
+
+    fn date(&mut self, key: OrderKey) {
+        self.dated = if self.kind == Kind::Directory { key.time } else { 0 };
     }
 
     fn set_meta(&mut self, changes: BTreeMap<String, Option<String>>) {
@@ -168,6 +185,7 @@ impl State {
             Change::Put { attrs, .. } => {
                 let inode = self.inode.insert(Inode::new(attrs.kind, key));
                 inode.put = Some(key);
+                inode.date(key);
                 inode.mode = attrs.mode.unwrap_or(inode.mode);
                 inode.meta = std::mem::take(&mut attrs.meta);
                 mtime = attrs.mtime.unwrap_or(mtime);
@@ -181,7 +199,10 @@ impl State {
                 if let Some(inode) = &mut self.inode {
                     inode.last = key;
                     inode.mode = mode.unwrap_or(inode.mode);
-                    inode.mtime = mtime.unwrap_or(inode.mtime);
+                    if let Some(mtime) = *mtime {
+                        inode.mtime = mtime;
+                        inode.date(key);
+                    }
                     inode.set_meta(meta);
                 }
             }

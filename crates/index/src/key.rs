@@ -4,10 +4,20 @@
 //! hint     name | 0
 //! record   name | !time | !session | lane | log | end | length of what follows the name
 //! part     0 | the record's key | offset at which the part ends | 0
+//! void     1 0 0 | as in the void record's key
+//! below    2 | a directory's name | as in the key of a lane's first record below it
 //! ```
 
 use plait_model::codec::Damaged;
 use plait_model::{LaneId, LogId, Offset, OrderKey, Path, Position};
+
+/// Stands for a name in the rows that list void writes.
+pub const VOIDED: &[u8] = &[1, 0, 0];
+
+/// Stands for a directory's name, or the start of it, in the rows of the first writes below it.
+pub fn first_below(name: &[u8]) -> Vec<u8> {
+    [&[2], name].concat()
+}
 
 pub fn push_name(key: &mut Vec<u8>, container: &str, path: &[u8]) {
     key.extend_from_slice(container.as_bytes());

@@ -1,12 +1,13 @@
 //! One replica of one index shard. It stores every record that hashes to the shard, in any order of
 //! arrival, and answers queries at any view that its frontier covers.
 //!
-//! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `history`, `summaries`, `version`,
+//! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `folders`, `voided`, `history`, `summaries`, `version`,
 //! `record`, and then `fold`, `key` and `table`. docs/index.md has the stored format.
 
 mod content;
 mod error;
 mod fold;
+mod folders;
 mod history;
 mod key;
 mod priority;
@@ -22,6 +23,7 @@ mod tests;
 mod tuning;
 mod verdict;
 mod version;
+mod voided;
 
 pub use error::Error;
 pub use replica::Replica;

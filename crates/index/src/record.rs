@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use plait_model::change::Verb;
 use plait_model::codec::{self, Damaged};
 use plait_model::topology::Lost;
 use plait_model::{Block, Change, Cut, OrderKey, Piece, Position, View};
@@ -16,6 +17,22 @@ use crate::tuning::Tuning;
 
 const INLINE: u8 = 0;
 const IN_PARTS: u8 = 1;
+/// The flag of a row that only has the key of a record.
+pub const NO_CHANGE: u8 = 2;
+
+/// What the change in a record's row does.
+pub fn verb(value: &[u8]) -> Option<Verb> {
+    Verb::of(value.get(1..)?)
+}
+
+/// A record that has just been stored.
+#[derive(Clone, Copy)]
+pub struct Arrival<'a> {
+    pub name: &'a [u8],
+    pub key: OrderKey,
+    pub position: Position,
+    pub verb: Option<Verb>,
+}
 
 /// Adds the rows of the record with this key.
 pub fn store(rows: &mut Rows, key: &[u8], change: &[u8], tuning: &Tuning) {
@@ -56,7 +73,7 @@ impl Record {
     /// `None` for a change that does not decode or that names bytes outside a block. Tables have
     /// checksums, so it was written that way, and every replica passes over it alike.
     pub fn decode(key: OrderKey, position: Position, value: &[u8]) -> Option<Self> {
-        let (&flag, change) = value.split_first()?;
+        let (&flag, change) = value.split_first().filter(|(flag, _)| **flag != NO_CHANGE)?;
         let (change, to_file) = codec::decode::<Change>(change, "change").ok()?.split_file();
         let record = Self { key, change, to_file, position, resent: Vec::new(), in_parts: flag == IN_PARTS };
         record.change.pieces().iter().all(is_sound).then_some(record)
@@ -144,6 +161,12 @@ pub struct Sight<'a> {
     pub lost: &'a [Lost],
 }
 
+impl Sight<'_> {
+    pub fn has(&self, position: Position) -> bool {
+        self.view.contains(position) && !is_lost(self.lost, position)
+    }
+}
+
 pub fn is_lost(lost: &[Lost], position: Position) -> bool {
     let last = position.end.saturating_sub(1);
     lost.iter().any(|lost| lost.lane == position.lane && lost.range.contains(&last))
@@ -199,9 +222,7 @@ impl<'a, 'b> Records<'a, 'b> {
 
     /// The next row, if it counts and is a put. It stays the next row.
     pub fn peek_put(&self) -> Result<Option<Record>> {
-        let counts =
-            |&(_, position): &_| self.sight.view.contains(position) && !is_lost(self.sight.lost, position);
-        let row = self.peek()?.filter(counts).zip(self.cursor.row());
+        let row = self.peek()?.filter(|&(_, position)| self.sight.has(position)).zip(self.cursor.row());
         let record = row.and_then(|((key, position), (_, value))| Record::decode(key, position, value));
         Ok(record.filter(|record| matches!(record.change, Change::Put { .. })))
     }

@@ -4,19 +4,22 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
+use plait_model::change::Verb;
 use plait_model::query::{Answer, Ask};
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
 use plait_model::{Cut, LaneId, Offset, Path, Position, Retained, View, entry, limits};
 
 use crate::error::{Error, Result};
+use crate::folders::Folders;
 use crate::history::Reader;
 use crate::recent::{Recent, Touches};
 use crate::reclaim::{Census, Inquiry, Pruned};
-use crate::record::{self, Sight};
+use crate::record::{self, Arrival, Sight};
 use crate::summaries::Summaries;
 use crate::table::{DiskTable, Frontier, MemoryTable, Rows, Table};
 use crate::tuning::Tuning;
+use crate::voided::OpenFiles;
 use crate::{key, priority, query};
 
 /// Up to this many look-ups are quicker done on the spot than handed to another thread.
@@ -31,12 +34,14 @@ pub struct Replica {
     frontier: RwLock<Frontier>,
     /// The last cut that the frontier was found to cover.
     covered: RwLock<Weak<Cut>>,
-    applying: Mutex<()>,
+    /// Held while entries are applied.
+    applying: Mutex<OpenFiles>,
     census: Mutex<Option<Census>>,
     dir: Option<PathBuf>,
     pruned: Pruned,
     summaries: Summaries,
     recent: Recent,
+    folders: Folders,
     tuning: Tuning,
 }
 
@@ -79,9 +84,10 @@ impl Replica {
             recent: Recent::new(&frontier, tuning.recent_bytes),
             frontier: RwLock::new(frontier),
             covered: RwLock::default(),
-            applying: Mutex::new(()),
+            applying: Mutex::default(),
             census: Mutex::default(),
             dir: None,
+            folders: Folders::default(),
             pruned: Pruned::default(),
             summaries: Summaries::new(tuning.summary_bytes),
             tuning,
@@ -120,7 +126,7 @@ impl Replica {
     /// up to `to`, and moves the frontier there. It blocks while the disk is behind. After an error
     /// nothing has changed.
     pub fn apply(&self, lane: LaneId, to: Offset, entries: &[u8]) -> Result<()> {
-        let _alone = self.applying.lock();
+        let mut open_files = self.applying.lock();
         let from = self.frontier.read().get(&lane).copied().unwrap_or(0);
         if to <= from {
             return Ok(());
@@ -129,6 +135,7 @@ impl Replica {
         let mut rows = Rows::with_capacity(about, entries.len() * 5 / 4);
         let mut touches = Touches::with_capacity(about, entries.len());
         let (mut keys, mut key) = (Vec::with_capacity(about), Vec::new());
+        let mut first_below = Vec::new();
         for entry in entry::decode_all(entries) {
             let entry = entry?;
             if entry.end <= from || !can_be_asked_for(entry.container, entry.path) {
@@ -136,20 +143,44 @@ impl Replica {
             }
             key.clear();
             key::push_name(&mut key, entry.container, entry.path);
-            if let Some(stamped) = entry.record {
+            if let Some(stamped) = entry.record.filter(|stamped| !stamped.change.is_empty()) {
                 touches.push(&key, stamped.log, entry.end);
-                keys.push(stamped.key);
+                keys.push((stamped.key, Verb::of(stamped.change)));
                 key::push_record(&mut key, stamped.key, Position { lane, log: stamped.log, end: entry.end });
                 record::store(&mut rows, &key, stamped.change, &self.tuning);
             } else {
+                if let Some(stamped) = entry.record {
+                    let (mut row, position) =
+                        (key::first_below(&key), Position { lane, log: stamped.log, end: entry.end });
+                    key::push_record(&mut row, stamped.key, position);
+                    rows.push(&row, &[&[record::NO_CHANGE]]);
+                    first_below.push((key.clone(), stamped.key, position));
+                }
                 key::push_hint(&mut key);
                 rows.push(&key, &[]);
             }
         }
         self.table.write(&rows, lane, to)?;
-        let records = touches.iter().zip(keys);
-        self.summaries
-            .arrived(records.map(|((name, log, end), key)| (name, key, Position { lane, log, end })));
+        let records = || {
+            let arrival = |((name, log, end), &(key, verb))| Arrival {
+                name,
+                key,
+                position: Position { lane, log, end },
+                verb,
+            };
+            touches.iter().zip(&keys).map(arrival)
+        };
+        self.summaries.arrived(records().map(|record| (record.name, record.key, record.position)));
+        let first_below =
+            first_below.iter().map(|&(ref name, key, position)| Arrival { name, key, position, verb: None });
+        self.folders.arrived(records(), first_below, self.tuning.folder_marks);
+        let noted = open_files.arrived(&*self.table, records()).and_then(|voided| match voided.len() {
+            0 => Ok(()),
+            _ => self.table.write(&voided, lane, to),
+        });
+        if let Err(error) = noted {
+            tracing::warn!(%error, "the status may miss some void writes");
+        }
         self.recent.add(lane, &touches);
         self.frontier.write().insert(lane, to);
         Ok(())
@@ -171,7 +202,7 @@ impl Replica {
         lost: &[Lost],
         asks: &[Ask],
     ) -> Result<Vec<Answer>> {
-        let answers = query::answer(self.reader(view, lost), since, &self.recent, asks);
+        let answers = query::answer(self.reader(view, lost), since, &self.recent, &self.folders, asks);
         self.pruned.check(view, asks)?;
         since.map_or(Ok(()), |since| self.pruned.check_since(since, asks)).and(answers)
     }
@@ -184,7 +215,7 @@ impl Replica {
         }
         let allowance = Cell::new(self.tuning.prompt_rows);
         let reader = Reader { allowance: Some(&allowance), ..self.reader(view, lost) };
-        let answers = query::answer(reader, None, &self.recent, asks);
+        let answers = query::answer(reader, None, &self.recent, &self.folders, asks);
         self.pruned.check(view, asks).and(answers)
     }
 

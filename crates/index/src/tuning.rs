@@ -27,6 +27,12 @@ pub struct Tuning {
     /// Paths looked at for one page.
     pub page_paths: usize,
     pub page_bytes: usize,
+    /// A directory whose time takes more rows than this to find is kept in memory.
+    pub folder_rows: usize,
+    /// About how many of their latest changes all such directories keep while nobody reads them.
+    pub folder_marks: usize,
+    /// And how many each keeps from before the last reader's view.
+    pub older_marks: usize,
     pub summary_bytes: usize,
     pub recent_bytes: usize,
     /// Rows gathered in memory before they are written out.
@@ -68,6 +74,9 @@ impl Default for Tuning {
             growth_bytes: limits::REPLY as u64,
             page_paths: 8 * limits::PAGE,
             page_bytes: limits::REPLY,
+            folder_rows: 256,
+            folder_marks: 256 << 10,
+            older_marks: 128,
             summary_bytes: 64 << 20,
             recent_bytes: 48 << 20,
             buffer_bytes: 32 << 20,

@@ -240,6 +240,30 @@ impl Change {
     }
 }
 
+/// The start of an encoded [`Change`], which says what it does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Verb {
+    Put,
+    Append,
+    WriteAt,
+    Truncate,
+    Delete,
+    SetAttrs,
+    MovedAway,
+    ToFile { born: OrderKey },
+}
+
+impl Verb {
+    pub fn of(encoded: &[u8]) -> Option<Self> {
+        postcard::take_from_bytes(encoded).ok().map(|(verb, _)| verb)
+    }
+
+    /// Whether it can make, replace or remove a file. A write by path does not know if there is one.
+    pub fn may_change_names(self) -> bool {
+        !matches!(self, Verb::SetAttrs | Verb::ToFile { .. })
+    }
+}
+
 /// A block on its way from its writer into a lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload {

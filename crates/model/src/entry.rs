@@ -1,10 +1,12 @@
 //! Index records on their way from a lane to a shard: encoded entries back to back, in lane order.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::batch::BatchIndex;
 use crate::codec::{Damaged, as_bytes};
-use crate::{LogId, Offset, OrderKey};
+use crate::{LogId, Offset, OrderKey, path};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Entry<'a> {
@@ -13,7 +15,8 @@ pub struct Entry<'a> {
     pub path: &'a [u8],
     /// The end of the batch that holds it.
     pub end: Offset,
-    /// Absent for a hint that `path` is a directory with something below it.
+    /// A hint that `path` is a directory with something below it has none, or one with an empty change, which
+    /// stands for the write below it that gave the hint.
     #[serde(borrow)]
     pub record: Option<Stamped<'a>>,
 }
@@ -29,19 +32,32 @@ pub struct Stamped<'a> {
 
 /// The entries of the batch that ends at `end`.
 pub fn of_batch<'a>(index: &'a BatchIndex<'a>, end: Offset) -> impl Iterator<Item = Entry<'a>> {
-    let hints = index.hints.iter().map(move |hint| Entry {
-        container: hint.container,
-        path: hint.dir,
-        end,
-        record: None,
-    });
-    hints.chain(index.chunks.iter().flat_map(move |chunk| {
+    let mut hints: BTreeMap<_, _> =
+        index.hints.iter().map(|hint| ((hint.container, hint.dir), None)).collect();
+    let mut unstamped = hints.len();
+    for entry in records(index, end) {
+        if unstamped == 0 {
+            break;
+        }
+        for dir in path::ancestors(entry.path) {
+            let Some(first @ None) = hints.get_mut(&(entry.container, dir)) else { break };
+            *first = entry.record.map(|record| Stamped { change: &[], ..record });
+            unstamped -= 1;
+        }
+    }
+    let hints =
+        hints.into_iter().map(move |((container, path), record)| Entry { container, path, end, record });
+    hints.chain(records(index, end))
+}
+
+fn records<'a>(index: &'a BatchIndex<'a>, end: Offset) -> impl Iterator<Item = Entry<'a>> {
+    index.chunks.iter().flat_map(move |chunk| {
         chunk.records.iter().map(move |record| {
             let key = OrderKey { time: record.time, session: chunk.session };
             let stamped = Stamped { log: chunk.log, key, change: record.change };
             Entry { container: chunk.container, path: record.path, end, record: Some(stamped) }
         })
-    }))
+    })
 }
 
 /// Decodes entries that were encoded back to back. It ends after the first error.

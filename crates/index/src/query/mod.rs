@@ -15,13 +15,20 @@ use plait_model::{Cut, Path, Position, View};
 use self::changes::Watchers;
 use self::page::Pager;
 use crate::error::Result;
+use crate::folders::Folders;
 use crate::history::Reader;
-use crate::key;
 use crate::recent::Recent;
 use crate::record::Sight;
 use crate::table::Cursor;
+use crate::{key, voided};
 
-pub fn answer(now: Reader, since: Option<&Cut>, recent: &Recent, asks: &[Ask]) -> Result<Vec<Answer>> {
+pub fn answer(
+    now: Reader,
+    since: Option<&Cut>,
+    recent: &Recent,
+    folders: &Folders,
+    asks: &[Ask],
+) -> Result<Vec<Answer>> {
     let since = since.map(|cut| View::from(Arc::new(cut.clone())));
     let before = since.as_ref().map(|view| Reader { sight: Sight { view, ..now.sight }, ..now });
     let mut watchers = Watchers::new(now, before, recent);
@@ -48,6 +55,13 @@ pub fn answer(now: Reader, since: Option<&Cut>, recent: &Recent, asks: &[Ask]) -
                 let each = page.items.iter().map(|file| Usage { bytes: file.stat.size, files: 1 });
                 Found::Usage { usage: each.fold(Usage::default(), |sum, one| sum + one), until: page.until }
             }
+            Query::EntryTimes(dirs) => {
+                let time = |dir: &Path| {
+                    folders.last_change(now, &key::below(container, dir.as_bytes()), &mut decided_by)
+                };
+                Found::EntryTimes(dirs.iter().map(time).collect::<Result<_>>()?)
+            }
+            Query::Voided => Found::Voided(voided::list(now.table, now.sight.view.cut.time)?),
             Query::Written => {
                 let prefix = key::below(container, b"");
                 Found::Written(Cursor::range(now.table, &prefix, key::past(&prefix))?.row().is_some())

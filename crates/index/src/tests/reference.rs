@@ -53,6 +53,9 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                 if let Some(stat) = &mut file.stat {
                     (stat.mode, stat.mtime) = (mode.unwrap_or(stat.mode), mtime.unwrap_or(stat.mtime));
                     stat.last = Some(key);
+                    if stat.is_dir() && mtime.is_some() {
+                        stat.dated = key.time;
+                    }
                     for (name, value) in meta.clone() {
                         match value {
                             Some(value) => stat.meta.insert(name, value),
@@ -67,8 +70,9 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                 let mode = attrs.mode.unwrap_or(attrs.kind.default_mode());
                 mtime = attrs.mtime.unwrap_or(mtime);
                 let (size, meta, last) = (bytes(pieces).len() as u64, attrs.meta.clone(), Some(key));
+                let dated = if attrs.kind == Kind::Directory { key.time } else { 0 };
                 let lineage = Lineage { put: Some(key), digest: digest(0, key) };
-                let stat = Some(Stat { size, mtime, mode, meta, last, lineage, ..fresh(attrs.kind) });
+                let stat = Some(Stat { size, mtime, mode, meta, last, lineage, dated, ..fresh(attrs.kind) });
                 file =
                     Folded { stat, bytes: bytes(pieces), writes: [(key, None)].into(), evident: vec![key] };
                 continue;

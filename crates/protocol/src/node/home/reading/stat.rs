@@ -1,5 +1,5 @@
-//! The end of a stat. A path with no record is a directory if anything exists below it, and only all
-//! shards together can say that. They are asked if the path's own shard has a hint.
+//! The end of a stat. A path is a directory if anything exists below it, even if a file has been put there, and
+//! only all shards together can say that. They are asked if the path's own shard has a hint.
 
 use plait_model::query::{Ask, Detail, Found, Query, Stat};
 use plait_model::{Path, ShardId};
@@ -16,7 +16,8 @@ impl Reading {
             for (at, pages) in probed.into_iter().zip(found.chunks(self.shards.into())) {
                 let pages = listings(pages.iter().cloned());
                 if !pages.is_empty() {
-                    stats[at] = Some(Stat::implicit_dir(paths[at].clone()));
+                    let implicit = || Stat::implicit_dir(paths[at].clone());
+                    stats[at] = Some(stats[at].take().map_or_else(implicit, Stat::hidden_by_dir));
                 } else if let Some(after) = pages.until().cloned() {
                     // A shard ran out of time among deleted files.
                     unsure.push(at);
@@ -25,7 +26,10 @@ impl Reading {
             }
             return self.probe_or_finish(stats, unsure, asks);
         }
-        let hinted = |at: &usize| matches!(found[*at], Some(Found::File { file: None, hinted: true }));
+        let hinted = |at: &usize| match &found[*at] {
+            Some(Found::File { file, hinted: true }) => file.as_ref().is_none_or(|file| !file.stat.is_dir()),
+            _ => false,
+        };
         let unsure: Vec<_> = (0..paths.len()).filter(hinted).collect();
         let asks = unsure.iter().flat_map(|&at| self.probe(&paths[at], None)).collect();
         let stat = |(found, path): (_, &Path)| match path.is_root() {
