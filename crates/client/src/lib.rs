@@ -18,6 +18,7 @@
 mod admin;
 mod direct;
 mod early;
+mod entry_times;
 mod find;
 mod link;
 mod locks;

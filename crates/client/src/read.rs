@@ -101,7 +101,7 @@ impl Reader {
     }
 
     /// Asks about `paths` a page at a time, all at one view.
-    async fn each_page<T>(
+    pub(crate) async fn each_page<T>(
         &mut self,
         paths: Vec<Path>,
         page: usize,

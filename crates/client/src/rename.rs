@@ -1,8 +1,8 @@
 //! Renames and copies: they read a view, then write records that name the same stored bytes.
 
 use plait_model::change::meta_bytes;
-use plait_model::query::{Detail, File};
-use plait_model::{Change, Path, limits};
+use plait_model::query::{Detail, File, Stat};
+use plait_model::{Change, OrderKey, Path, limits};
 use plait_protocol::Error;
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::Edit;
@@ -17,6 +17,8 @@ const DRAFT_BYTES: usize = 256 << 10;
 struct Plan {
     drafts: Vec<Draft>,
     room: usize,
+    /// The directories that it takes, each with the numbers of the draft and the edit that put it.
+    dirs: Vec<(Stat, usize, usize)>,
 }
 
 impl Plan {
@@ -40,12 +42,32 @@ impl Plan {
     fn add(&mut self, file: File, to: Path, keep_source: bool) -> Result<()> {
         let File { stat, pieces, moved, vouchers } = file;
         self.push(to, Change::Put { attrs: stat.attrs(), pieces })?;
-        self.drafts.last_mut().expect("one was just added").vouchers.extend(vouchers);
+        let number = self.drafts.len() - 1;
+        self.drafts[number].vouchers.extend(vouchers);
+        self.dirs.extend(stat.is_dir().then(|| (stat.clone(), number, self.drafts[number].edits.len() - 1)));
         if keep_source { Ok(()) } else { self.push(stat.path, Change::MovedAway(moved)) }
+    }
+
+    /// The entries' records are new at the target, so each directory takes its time along.
+    async fn keep_dir_times(mut self, view: &Reader) -> Result<Self> {
+        let mut dirs: Vec<_> = self.dirs.iter().map(|(dir, ..)| dir.clone()).collect();
+        view.add_entry_times(&mut dirs).await?;
+        for (dir, &(_, draft, edit)) in dirs.iter().zip(&self.dirs) {
+            if let Change::Put { attrs, .. } = &mut self.drafts[draft].edits[edit].change {
+                attrs.mtime = Some(dir.mtime);
+            }
+        }
+        Ok(self)
     }
 }
 
-async fn plan(view: &Reader, from: &Path, to: &Path, keep_source: bool) -> Result<Plan> {
+async fn plan(
+    view: &Reader,
+    from: &Path,
+    to: &Path,
+    keep_source: bool,
+    mut each: impl FnMut(&Stat),
+) -> Result<Plan> {
     let mut children = view.listing(from.clone(), true, Detail::Layout);
     let mut occupants = view.listing(to.clone(), true, Detail::Stat);
     let (top, mut child, occupant) =
@@ -63,7 +85,10 @@ async fn plan(view: &Reader, from: &Path, to: &Path, keep_source: bool) -> Resul
         return Err(Error::NotEmpty(to.clone()));
     }
     match top {
-        Some(file) => plan.add(file, to.clone(), keep_source)?,
+        Some(file) => {
+            each(&file.stat);
+            plan.add(file, to.clone(), keep_source)?
+        }
         None if view.layout(to.clone()).await?.is_some() => plan.push(to.clone(), Change::Delete)?,
         None => {}
     }
@@ -74,22 +99,34 @@ async fn plan(view: &Reader, from: &Path, to: &Path, keep_source: bool) -> Resul
             return Err(Error::Invalid(format!("one rename or copy may take {} files", limits::RENAME)));
         }
         let target = to.join(file.stat.path.below(from).unwrap_or_default())?;
+        each(&file.stat);
         plan.add(file, target, keep_source)?;
         child = children.next_file().await?;
     }
-    Ok(plan)
+    plan.keep_dir_times(view).await
 }
 
 impl Session {
     /// Moves a file or a directory atomically, as the session's view shows it, and replaces a file at
     /// the target. A concurrent write that the view lacks stays at the old path.
     pub async fn rename(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
-        self.relocate(from.as_ref(), to.as_ref(), false).await
+        self.rename_each(from, to, |_| {}).await.map(drop)
+    }
+
+    /// Like [`Self::rename`], and first shows `each` what it is about to move. Gives the key with which
+    /// the files begin at the target, unless the two paths are one.
+    pub async fn rename_each(
+        &self,
+        from: impl AsRef<[u8]>,
+        to: impl AsRef<[u8]>,
+        each: impl FnMut(&Stat),
+    ) -> Result<Option<OrderKey>> {
+        self.relocate(from.as_ref(), to.as_ref(), false, each).await
     }
 
     /// Like [`Self::rename`], but keeps the source. No data is copied.
     pub async fn copy(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
-        self.relocate(from.as_ref(), to.as_ref(), true).await
+        self.relocate(from.as_ref(), to.as_ref(), true, |_| {}).await.map(drop)
     }
 
     /// Ends a move to another container: removes a file or a tree as the fixed `view` shows it, file by file.
@@ -104,7 +141,13 @@ impl Session {
         futures::future::try_join_all(queued).await.map(drop)
     }
 
-    async fn relocate(&self, from: &[u8], to: &[u8], keep_source: bool) -> Result<()> {
+    async fn relocate(
+        &self,
+        from: &[u8],
+        to: &[u8],
+        keep_source: bool,
+        each: impl FnMut(&Stat),
+    ) -> Result<Option<OrderKey>> {
         self.check_writable()?;
         let (from, to) = (Path::file(Path::dir(from)?)?, Path::file(Path::dir(to)?)?);
         // The view must have all of the session's writes, or a pipelined one would stay behind.
@@ -112,15 +155,16 @@ impl Session {
         self.port().drain(self.0.timeout).await?;
         self.learn_time().await?;
         let view = self.view().await?;
-        let Plan { mut drafts, .. } = plan(&view, &from, &to, keep_source).await?;
+        let Plan { mut drafts, .. } = plan(&view, &from, &to, keep_source, each).await?;
         drafts.iter_mut().for_each(|draft| draft.lease.clone_from(&view.lease));
         if drafts.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let timeout = self.0.timeout.saturating_mul(1 + drafts.len() as u32 / 256);
         let pending = self.queue_now(drafts, timeout);
         drop(gate);
-        pending.await
+        let key = pending.key();
+        pending.await.map(|()| Some(key))
     }
 }
 

@@ -28,6 +28,11 @@ pub enum Write {
     Put(Attrs),
     Append,
     At(u64),
+    /// At `offset` or at the end, and only in the file that began at `born`. See [`Change::ToFile`].
+    ToFile {
+        born: OrderKey,
+        offset: Option<u64>,
+    },
 }
 
 impl Write {
@@ -40,6 +45,9 @@ impl Write {
             Write::Put(attrs) => Change::Put { attrs, pieces },
             Write::Append => Change::Append { pieces },
             Write::At(offset) => Change::WriteAt { offset, pieces },
+            Write::ToFile { born, offset } => {
+                offset.map_or(Write::Append, Write::At).change(pieces).to_file(born)
+            }
         }
     }
 }

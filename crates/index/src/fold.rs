@@ -118,6 +118,7 @@ pub struct Inode {
     pub last: OrderKey,
     /// The put that made it, if one did.
     pub put: Option<OrderKey>,
+    born: OrderKey,
     /// The operations on its bytes since it was made, that one included.
     pub writes: u64,
     /// A hash of their keys. A rename and a late append can change the bytes and nothing else here.
@@ -136,14 +137,15 @@ impl Inode {
             meta: Meta::new(),
             last,
             put: None,
+            born: last,
             writes: 0,
             digest: 0,
         }
     }
 
     pub fn into_stat(self, path: Path) -> Stat {
-        let Self { kind, size, mtime, dated, mode, meta, last, put, digest, .. } = self;
-        let lineage = Lineage { put, digest };
+        let Self { kind, size, mtime, dated, mode, meta, last, born, digest, .. } = self;
+        let lineage = Lineage { born: Some(born), digest };
         Stat { path, kind, size, mtime, mode, meta, last: Some(last), lineage, dated }
     }
 

@@ -32,3 +32,5 @@ pub const DECODED: usize = 80 << 20;
 pub const GRANTS: usize = 256;
 /// Bytes of revocations and quotas.
 pub const POLICY: usize = 4 << 20;
+/// Directories whose times one request asks for.
+pub const DIRS: usize = 32;

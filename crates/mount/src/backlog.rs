@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use plait_client::{Attrs, Kind, Path};
-use plait_model::limits;
+use plait_model::{OrderKey, limits};
 use tokio::sync::oneshot;
 
 use crate::errors::Result;
+use crate::predict::UNSTAMPED;
 
 /// How long the last write waits for another to merge with, unless someone waits for it.
 const LINGER: Duration = Duration::from_millis(5);
@@ -88,7 +89,19 @@ pub struct Op {
     pub path: Path,
     pub witness: Witness,
     pub edit: Edit,
+    /// Where the only file that it may change began. Without that, it goes to whatever has the path.
+    pub born: Option<OrderKey>,
     queued: Instant,
+}
+
+impl Op {
+    pub fn begins_file(&self) -> bool {
+        self.born.is_none() && !matches!(self.edit, Edit::SetAttrs { .. } | Edit::Delete)
+    }
+
+    pub fn changes_names(&self) -> bool {
+        self.begins_file() || self.edit == Edit::Delete
+    }
 }
 
 pub enum Next {
@@ -114,7 +127,7 @@ impl Backlog {
         self.bytes < ROOM
     }
 
-    pub fn push(&mut self, path: Path, witness: Witness, edit: Edit) -> Seq {
+    pub fn push(&mut self, path: Path, born: Option<OrderKey>, witness: Witness, edit: Edit) -> Seq {
         self.bytes += edit.len();
         let apart = match self.ops.back_mut() {
             Some(tail)
@@ -126,9 +139,17 @@ impl Backlog {
         };
         if let Some(edit) = apart {
             (self.last, self.bytes) = (self.last + 1, self.bytes + OVERHEAD);
-            self.ops.push_back(Op { seq: self.last, path, witness, edit, queued: Instant::now() });
+            self.ops.push_back(Op { seq: self.last, path, witness, edit, born, queued: Instant::now() });
         }
         self.last
+    }
+
+    /// Tells the operations on a file that was just begun at `path` the key that it got.
+    pub fn stamp(&mut self, path: &Path, key: OrderKey) {
+        let on_it = self.ops.iter_mut().filter(|op| op.path == *path);
+        for op in on_it.take_while(|op| !op.begins_file()).filter(|op| op.born == UNSTAMPED) {
+            op.born = Some(key);
+        }
     }
 
     /// Ends the lingering of the operations up to `seq`.
@@ -154,7 +175,7 @@ mod tests {
     fn sent(writes: impl IntoIterator<Item = (&'static str, Edit)>) -> Vec<Edit> {
         let mut backlog = Backlog::default();
         for (path, edit) in writes {
-            let seq = backlog.push(Path::file(path).unwrap(), Witness::File(2), edit);
+            let seq = backlog.push(Path::file(path).unwrap(), None, Witness::File(2), edit);
             backlog.hurry(seq);
         }
         let next = || if let Next::Send(op) = backlog.next(Instant::now()) { Some(op.edit) } else { None };

@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 
 use plait_client::{Event, Horizon, Path, Stat};
 use plait_model::query::Lineage;
-use plait_model::{OrderKey, SessionId};
+use plait_model::{OrderKey, SessionId, Time};
 use rustc_hash::FxHashMap;
 
 use crate::backlog::{Edit, Seq};
-use crate::predict::{Prediction, UNSTAMPED, predict};
+use crate::predict::{Prediction, UNSTAMPED, is_same_file, predict};
 
 /// How long an answer lasts while others write to the container.
 const BRIEFLY: Duration = Duration::from_millis(5);
@@ -64,7 +64,8 @@ struct Entry {
     /// The mount's last operation on the path, and those that are yet to give it its mtime and lineage.
     written: Seq,
     mtime_from: Seq,
-    put_by: Seq,
+    dated_by: Seq,
+    begun_by: Seq,
     /// The mount has changed the path.
     is_own: bool,
 }
@@ -79,6 +80,8 @@ struct Dir {
     settled: Seq,
     /// How often the site was asked about single names since the last listing.
     questions: u32,
+    /// The latest change to its entries that the mount knows of, and the answer by which there is no later one.
+    changed: (Time, Option<Asked>),
 }
 
 #[derive(Default)]
@@ -203,9 +206,11 @@ impl Cache {
         let (was_absent, asked) = (entry.stat.is_none(), entry.asked);
         (entry.written, entry.is_own) = (seq, true);
         entry.mtime_from = apply.stamps_mtime.map_or(entry.mtime_from, |stamps| if stamps { seq } else { 0 });
-        if apply.is_put {
-            entry.put_by = seq;
+        entry.dated_by = apply.stamps_mtime.map_or(entry.dated_by, |_| seq);
+        if apply.begins_file {
+            entry.begun_by = seq;
         }
+        entry.asked.take_if(|_| apply.is_unsure);
         entry.stat = apply.stat;
         if was_absent && entry.stat.as_ref().is_some_and(Stat::is_dir) {
             let dir = self.dir(path.as_bytes());
@@ -213,20 +218,59 @@ impl Cache {
         }
     }
 
+    /// The mount writes by path only where it has found no file, whatever an entry says by now.
     pub fn predict(&self, path: &Path, edit: &Edit) -> Prediction {
-        predict(path, self.entry(path).and_then(|entry| entry.stat.clone()), edit)
+        let known = self.entry(path).and_then(|entry| entry.stat.clone());
+        let creates = matches!(edit, Edit::Append(_)) && known.is_some();
+        Prediction { is_unsure: creates, ..predict(path, known.filter(|_| !creates), edit) }
+    }
+
+    /// Like [`Self::predict`], for an edit of only the file that began at `born`.
+    pub fn predict_in(&self, path: &Path, born: OrderKey, edit: &Edit) -> Prediction {
+        match self.entry(path).and_then(|entry| entry.stat.clone()) {
+            Some(stat) if is_same_file(Some(born), &stat) => predict(path, Some(stat), edit),
+            stat => Prediction { stat, stamps_mtime: None, begins_file: false, is_unsure: true },
+        }
+    }
+
+    /// The latest known change to a directory's entries, and whether the site need not be asked for a later one.
+    pub fn entry_time(&self, dir: &Path, now: Asked) -> (Time, bool) {
+        let (time, asked) = self.dirs.get(dir.as_bytes()).map(|dir| dir.changed).unwrap_or_default();
+        (time, self.trust.allows(asked, now))
+    }
+
+    pub fn learn_entry_time(&mut self, dir: &Path, time: Time, asked: Asked) {
+        self.make_room(asked.acknowledged);
+        let changed = &mut self.dir(dir.as_bytes()).changed;
+        *changed = (time.max(changed.0), Some(asked));
+    }
+
+    /// The mount has made or removed this name, by an operation with this time.
+    pub fn name_changed(&mut self, path: &Path, time: Time) {
+        let (changed, _) = &mut self.dir(split(path).0).changed;
+        *changed = time.max(*changed);
+    }
+
+    /// Whether the operation is the last by which the mount has begun a file at the path.
+    pub fn is_begun_by(&self, path: &Path, seq: Seq) -> bool {
+        self.entry(path).is_some_and(|entry| entry.begun_by == seq)
     }
 
     /// Fills in what follows from an operation's order key.
     pub fn stamp(&mut self, path: &Path, seq: Seq, key: OrderKey) {
         self.own = Some(key.session);
-        let Entry { stat: Some(stat), mtime_from, put_by, .. } = self.entry_mut(path) else { return };
+        let Entry { stat: Some(stat), mtime_from, dated_by, begun_by, .. } = self.entry_mut(path) else {
+            return;
+        };
         stat.last = Some(key);
         if *mtime_from == seq {
             stat.mtime = key.time as i64;
         }
-        if *put_by == seq && stat.lineage.put == UNSTAMPED {
-            stat.lineage.put = Some(key);
+        if *dated_by == seq && stat.is_dir() {
+            stat.dated = key.time;
+        }
+        if *begun_by == seq && stat.lineage.born == UNSTAMPED {
+            stat.lineage.born = Some(key);
         }
     }
 
@@ -235,9 +279,16 @@ impl Cache {
         self.entry_mut(path).asked = None;
     }
 
+    /// Likewise for a name that has been made or removed other than through the backlog.
+    pub fn doubt_name(&mut self, path: &Path) {
+        self.doubt(path);
+        self.dir(split(path).0).changed.1 = None;
+    }
+
     /// Records a file's rename, which is acknowledged.
     pub fn moved(&mut self, from: &Path, to: &Path) {
-        self.doubt(to);
+        self.doubt_name(to);
+        self.dir(split(from).0).changed.1 = None;
         let entry = self.entry_mut(from);
         (entry.stat, entry.is_own) = (None, true);
     }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use plait_client::{Kind, Path, Stat};
@@ -13,11 +14,13 @@ use rustc_hash::FxHashMap;
 
 use crate::backlog::Edit;
 use crate::errors::{Result, ensure};
-use crate::predict::{UNSTAMPED, predict};
+use crate::predict::{UNSTAMPED, is_same_file, predict};
 use crate::scratch::{Scratch, ScratchDir};
 use crate::version::Version;
 
 pub const ROOT: u64 = 1;
+/// How often a file that is being written is checked for having been replaced, removed or renamed by someone else.
+pub const CHECK_EVERY: Duration = Duration::from_millis(100);
 
 pub enum Link {
     Named,
@@ -45,6 +48,12 @@ pub struct Inode {
     pub filled: u64,
     /// A write was refused. All later ones fail too, until it is closed.
     pub refused: Option<Errno>,
+    /// The operation by which this mount began it, if it did.
+    pub begun: u64,
+    /// Since it was opened for writing, it has had a write that is void if someone else has ended it.
+    pub is_amended: bool,
+    /// When a write may next ask the site whether someone has. `None` while one does.
+    pub check_at: Option<Instant>,
 }
 
 impl Inode {
@@ -61,6 +70,9 @@ impl Inode {
             written: 0,
             filled: 0,
             refused: None,
+            begun: 0,
+            is_amended: false,
+            check_at: Some(Instant::now() + CHECK_EVERY),
         }
     }
 
@@ -69,9 +81,9 @@ impl Inode {
         u32::from(self.is_named()) + self.twins.len() as u32
     }
 
-    /// Where a change to it must go.
-    pub fn paths(&self) -> Vec<Path> {
-        self.names().map(|name| name.path.clone()).collect()
+    /// Where a change to it must go, and where the file there began. A directory is one with any other that has its path.
+    pub fn targets(&self) -> Vec<(Path, Option<OrderKey>)> {
+        self.names().map(|name| (name.path.clone(), name.lineage.born.filter(|_| !name.is_dir()))).collect()
     }
 
     fn names(&self) -> impl Iterator<Item = &Stat> {
@@ -117,11 +129,18 @@ impl Inode {
 
     /// Whether it can stand for the file that is now at its path. An open file keeps its identity.
     fn can_be(&self, now: &Stat, own: SessionId) -> bool {
-        let (old, new) = (self.stat.lineage.put, now.lineage.put);
-        let is_own = new.is_some_and(|put| put.session == own);
-        let same = old == new || new == UNSTAMPED || (old == UNSTAMPED && is_own);
+        let (old, new) = (self.stat.lineage.born, now.lineage.born);
+        let is_own = new.is_some_and(|born| born.session == own);
+        let same = is_same_file(old, now) || new == UNSTAMPED || (old == UNSTAMPED && is_own);
         self.stat.kind == now.kind && (same || self.handles == 0 || now.kind != Kind::File)
     }
+}
+
+/// `now` may have been found before the operation that began the file was stamped.
+fn update(name: &mut Stat, now: &Stat) {
+    let born = if now.lineage.born == UNSTAMPED { name.lineage.born } else { now.lineage.born };
+    name.clone_from(now);
+    name.lineage.born = born;
 }
 
 /// Whether only this mount has changed a name since it was `old`.
@@ -129,7 +148,7 @@ fn is_untouched(old: &Stat, now: &Stat, own: SessionId) -> bool {
     // An operation that is still queued has no session.
     let is_own = |key: Option<OrderKey>| key.is_some_and(|key| [own, 0].contains(&key.session));
     (now.last == old.last || is_own(now.last))
-        && (now.lineage.put == old.lineage.put || is_own(now.lineage.put))
+        && (now.lineage.born == old.lineage.born || is_own(now.lineage.born))
 }
 
 pub struct Inodes {
@@ -219,19 +238,27 @@ impl Inodes {
         let (is_linked, is_first) = (!inode.twins.is_empty(), inode.stat.path == *path);
         let Some(old) = inode.name_mut(path) else { return };
         match now {
-            Some(now) if is_linked && is_untouched(old, now, self.own) => old.clone_from(now),
+            Some(now) if is_linked && is_untouched(old, now, self.own) => update(old, now),
             Some(now)
                 if is_first
                     && inode.can_be(now, self.own)
-                    && (!is_linked || inode.stat.lineage.put == now.lineage.put) =>
+                    && (!is_linked || inode.stat.lineage.born == now.lineage.born) =>
             {
-                inode.stat.clone_from(now);
+                update(&mut inode.stat, now);
                 // Someone else has written to it, and programs that have it open go on to see that.
                 inode.twins.drain(..).for_each(|twin| _ = self.by_path.remove(&twin.path));
             }
             // It may come back, with programs still inside.
             None if inode.stat.is_dir() => {}
             _ => self.detach(path, |_| Link::Stale),
+        }
+    }
+
+    /// Gives the file that this mount has begun at `path` the key of that operation.
+    pub fn stamp(&mut self, path: &Path, key: OrderKey) {
+        let name = self.at(path).and_then(|ino| self.by_number.get_mut(&ino)?.name_mut(path));
+        if let Some(name) = name.filter(|name| name.lineage.born == UNSTAMPED) {
+            name.lineage.born = Some(key);
         }
     }
 
@@ -253,7 +280,8 @@ impl Inodes {
         self.detach(path, |inode| Link::Unlinked(Scratch::over(inode.stat.size)));
     }
 
-    pub fn rename(&mut self, from: &Path, to: &Path) {
+    /// `key` is the rename's, with which the files begin anew.
+    pub fn rename(&mut self, from: &Path, to: &Path, key: OrderKey) {
         self.unlink(to);
         let nearby =
             self.by_path.range(from..).take_while(|(path, _)| path.as_bytes().starts_with(from.as_bytes()));
@@ -270,7 +298,7 @@ impl Inodes {
             };
             self.by_path.remove(&old);
             self.by_path.insert(path.clone(), ino);
-            (name.path, name.lineage.put) = (path, UNSTAMPED);
+            (name.path, name.lineage.born) = (path, Some(key));
         }
     }
 }
@@ -281,14 +309,14 @@ mod tests {
 
     #[test]
     fn an_open_file_that_this_mount_renamed_is_not_one_that_another_has_put_there() {
-        for (session, stays) in [(1, true), (2, false)] {
+        for (time, session, stays) in [(5, 1, true), (6, 2, false), (6, 1, false)] {
             let (mut inodes, [from, to]) = (Inodes::new(1), ["a", "b"].map(|name| Path::file(name).unwrap()));
             let file = |path: &Path| Stat { kind: Kind::File, ..Stat::implicit_dir(path.clone()) };
             let (ino, inode) = inodes.remember(&file(&from));
             inode.handles = 1;
-            inodes.rename(&from, &to);
+            inodes.rename(&from, &to, OrderKey { time: 5, session: 1 });
             let mut found = file(&to);
-            found.lineage.put = Some(OrderKey { time: 5, session });
+            found.lineage.born = Some(OrderKey { time, session });
             inodes.observe(ino, &to, Some(&found));
             assert_eq!(inodes.get(ino).unwrap().is_named(), stays);
         }

@@ -6,18 +6,31 @@ use plait_model::{OrderKey, Time};
 
 use crate::backlog::Edit;
 
-/// Stands for the key of a put that the session has not stamped yet.
+/// Stands for the key of an operation that begins a file, and that the session has not stamped yet.
 pub const UNSTAMPED: Option<OrderKey> = Some(OrderKey { time: Time::MAX, session: 0 });
 
 pub struct Prediction {
     pub stat: Option<Stat>,
     /// Whether the mtime is now the operation's time; `None` if it is left alone.
     pub stamps_mtime: Option<bool>,
-    pub is_put: bool,
+    pub begins_file: bool,
+    /// The mount knows no such file at the path, so only the site can tell what is there.
+    pub is_unsure: bool,
+}
+
+/// Whether `now` is still the file that began at `born`.
+pub fn is_same_file(born: Option<OrderKey>, now: &Stat) -> bool {
+    born == now.lineage.born || (born != UNSTAMPED && born.is_some_and(|born| now.lineage.continues(born)))
 }
 
 pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
     let new = |kind: Kind| Stat { kind, mode: kind.default_mode(), ..Stat::implicit_dir(path.clone()) };
+    let is_file = old.as_ref().is_some_and(|old| old.kind == Kind::File);
+    let begins_file = match edit {
+        Edit::Put(..) => true,
+        Edit::Append(_) | Edit::WriteAt(..) | Edit::Truncate(_) => !is_file,
+        Edit::SetAttrs { .. } | Edit::Delete => false,
+    };
     let resized = |old: Option<Stat>, size: &dyn Fn(u64) -> u64| {
         let old = old.filter(|old| old.kind == Kind::File).unwrap_or_else(|| new(Kind::File));
         (
@@ -32,7 +45,6 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
                 mtime: attrs.mtime.unwrap_or_default(),
                 mode: attrs.mode.unwrap_or(attrs.kind.default_mode()),
                 meta: attrs.meta.clone(),
-                lineage: Lineage { put: UNSTAMPED, digest: 0 },
                 ..new(attrs.kind)
             };
             (Some(stat), Some(attrs.mtime.is_none()))
@@ -54,6 +66,9 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
     };
     if let Some(stat) = &mut stat {
         stat.last.get_or_insert_default();
+        if begins_file {
+            stat.lineage.born = UNSTAMPED;
+        }
     }
-    Prediction { stat, stamps_mtime, is_put: matches!(edit, Edit::Put(..)) }
+    Prediction { stat, stamps_mtime, begins_file, is_unsure: false }
 }

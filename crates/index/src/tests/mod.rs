@@ -3,6 +3,7 @@
 mod disk;
 mod long_files;
 mod model;
+mod open_files;
 mod reclaim;
 mod reference;
 mod rig;

@@ -143,11 +143,20 @@ impl World {
             let mut entries = Vec::new();
             for record in self.written.iter().filter(|r| r.position.lane == lane && r.position.end > from) {
                 entries.extend(rig::hint(record.path.split('/').next().unwrap(), record.position.end));
+                for dir in self.hinted_by(record) {
+                    entries.extend(rig::entry(CONTAINER, dir, record.key, record.position, &[]));
+                }
                 entries.extend(record.encode(CONTAINER));
                 entries.extend(Written { change: rig::put(Vec::new()), ..record.clone() }.encode("c."));
             }
             replica.apply(lane, self.ends[lane.0 as usize], &entries).unwrap();
         }
+    }
+
+    /// The directories for which it is a lane's first write below, or stands for one that is hinted again.
+    fn hinted_by(&self, record: &Written) -> impl Iterator<Item = &'static str> + use<> {
+        let (path, hints) = (record.path, record.key.time.is_multiple_of(3));
+        path.match_indices('/').filter(move |_| hints).map(move |(at, _)| &path[..at])
     }
 
     pub fn cut(&mut self) {
@@ -191,6 +200,7 @@ impl World {
         }
         for dir in DIRS {
             check.lists(dir, limit);
+            check.entry_time(dir);
             check.changes(dir, share, limit);
         }
     }
@@ -280,6 +290,25 @@ impl Check<'_> {
         assert!(listed.iter().all(|stat| proven.contains(stat)));
     }
 
+    fn entry_time(&self, dir: &str) {
+        let is_child = |path: &str| path.rsplit_once('/').map_or("", |(parent, _)| parent) == dir;
+        let visible = || self.world.visible(&self.asker.view);
+        let changes_names = |it: &&Written| {
+            is_child(it.path) && !matches!(it.change, Change::SetAttrs { .. } | Change::ToFile { .. })
+        };
+        let mut made = BTreeMap::new();
+        for record in visible() {
+            for child in self.world.hinted_by(record).filter(|child| is_child(child)) {
+                made.entry(child)
+                    .and_modify(|time| *time = record.key.time.min(*time))
+                    .or_insert(record.key.time);
+            }
+        }
+        made.retain(|child, _| !reference::fold(visible(), child).stat.is_some_and(|stat| stat.is_dir()));
+        let times = visible().filter(changes_names).map(|record| record.key.time).chain(made.into_values());
+        assert_eq!(self.asker.entry_time(dir), times.max().unwrap_or(0), "{dir:?}");
+    }
+
     fn changes(&self, dir: &str, share: Option<Share>, limit: u32) {
         let watched = |path: &&str| {
             (*path == dir || rig::path(path).below(&rig::path(dir)).is_some())
@@ -307,9 +336,14 @@ impl Check<'_> {
             };
             self.world.written.iter().filter(fixed).any(|r| r.key > gain && old.writes.contains_key(&r.key))
         };
+        // A write whose file began in a lost range is void, until a late write begins that file again.
+        let was_void = |gain: OrderKey| {
+            let in_since = |it: &Written| self.asker.since.iter().any(|cut| cut.contains(it.position));
+            !self.world.lost.is_empty() && self.world.visible(&self.asker.view).any(|it| it.key == gain && in_since(it))
+        };
         let grew = old.stat.is_some() == new.stat.is_some()
             && old.writes.keys().all(|key| new.writes.contains_key(key))
-            && gains.iter().all(|(key, added)| added.is_some() && !is_overwritten(**key));
+            && gains.iter().all(|(key, added)| added.is_some() && !is_overwritten(**key) && !was_void(**key));
         let expected =
             grew.then(|| gains.iter().flat_map(|(_, added)| added.iter().flatten().copied()).collect());
         let (gained, decided_by) = self.asker.growth(path);

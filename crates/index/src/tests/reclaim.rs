@@ -81,6 +81,19 @@ fn overwritten_bytes_go_unless_a_rename_in_flight_may_uncover_them() {
 }
 
 #[test]
+fn a_write_through_an_open_file_frees_what_it_overwrites_unless_it_is_void() {
+    let mut script = Script::new(Replica::in_memory());
+    let [old, new] = [1, 2].map(|time| OrderKey { time, session: 0 });
+    script.write(0, 1, "f", put(Vec::new()));
+    script.write(0, 2, "f", put(vec![data(100, 4), data(200, 4)]));
+    script.write(0, 3, "f", write_at(8, 300, 4).to_file(new));
+    script.write(1, 4, "f", Change::Truncate { size: 0 }.to_file(old));
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [100, 200, 300]);
+    script.write(0, 5, "f", write_at(4, 400, 8).to_file(new));
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [100, 400]);
+}
+
+#[test]
 fn an_append_that_the_floor_passes_after_its_delete_dies_then() {
     let mut script = Script::new(Replica::in_memory());
     (0..20).for_each(|other| _ = script.write(2, 1, &format!("{other}"), Change::Delete));
@@ -157,7 +170,7 @@ fn compare(seed: u64, pruned: Replica) {
             let found = [&pruned, &whole].map(|replica| {
                 let asker = Asker { replica, view: cut.clone().into(), since: since.cloned(), lost: &[] };
                 let files = PATHS.map(|path| (asker.file(path, Detail::Layout).0, asker.growth(path).0));
-                (files, asker.changes("", None, 5).0)
+                (files, asker.changes("", None, 5).0, ["", "a"].map(|dir| asker.entry_time(dir)))
             });
             assert_eq!(found[0], found[1]);
             let files = found[0].0.iter().filter_map(|(file, _)| file.as_ref());

@@ -71,7 +71,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                 mtime = attrs.mtime.unwrap_or(mtime);
                 let (size, meta, last) = (bytes(pieces).len() as u64, attrs.meta.clone(), Some(key));
                 let dated = if attrs.kind == Kind::Directory { key.time } else { 0 };
-                let lineage = Lineage { put: Some(key), digest: digest(0, key) };
+                let lineage = Lineage { born: Some(key), digest: digest(0, key) };
                 let stat = Some(Stat { size, mtime, mode, meta, last, lineage, dated, ..fresh(attrs.kind) });
                 file =
                     Folded { stat, bytes: bytes(pieces), writes: [(key, None)].into(), evident: vec![key] };
@@ -94,6 +94,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         file.evident.push(key);
         let stat = file.stat.as_mut().unwrap();
         (stat.size, stat.mtime, stat.last) = (file.bytes.len() as u64, mtime, Some(key));
+        stat.lineage.born.get_or_insert(key);
         stat.lineage.digest = digest(stat.lineage.digest, key);
     }
     file

@@ -166,6 +166,13 @@ impl Asker<'_> {
         }
     }
 
+    pub fn entry_time(&self, dir: &str) -> u64 {
+        match self.ask(Query::EntryTimes(vec![path(dir)])).found {
+            Found::EntryTimes(times) => times[0],
+            other => panic!("{other:?}"),
+        }
+    }
+
     /// The ids of the blocks that make up the file.
     pub fn blocks(&self, name: &str) -> Option<Vec<u64>> {
         self.file(name, Detail::Layout).0.map(|file| blocks(&bytes(&file.pieces)))

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use fuser::{AccessFlags, Errno, TimeOrNow};
 use plait_client::{Kind, Stat};
-use plait_model::limits;
+use plait_model::{OrderKey, limits};
 
 use super::{Node, Volume};
 use crate::backlog::Edit;
-use crate::errors::{Result, ensure};
+use crate::errors::{Result, ensure, errno};
 use crate::inodes::ROOT;
 use crate::predict::predict;
 use crate::times;
@@ -65,9 +65,34 @@ impl Volume {
 
     /// Like [`Self::getattr`], for the kernel to keep.
     pub async fn attributes(&self, ino: u64) -> Result<Node> {
-        let node = self.getattr(ino).await?;
+        let mut node = self.getattr(ino).await?;
         self.state.lock().inodes.get(ino)?.kernel_size = node.stat.size;
+        if node.stat.is_dir() && node.links > 0 {
+            let _paths = self.paths.read().await;
+            self.follow_entries(&mut node.stat).await?;
+            // This gives its ctime.
+            let time = node.stat.dated;
+            node.stat.last = node.stat.last.map(|last| OrderKey { time: time.max(last.time), ..last });
+        }
         Ok(node)
+    }
+
+    /// Gives a directory the time at which its entries last changed. That takes all shards, so no look-up asks for it.
+    async fn follow_entries(&self, dir: &mut Stat) -> Result<()> {
+        let written = self.state.lock().cache.written_in(&dir.path);
+        self.stamped(written).await;
+        let now = self.now();
+        let (known, is_latest) = self.state.lock().cache.entry_time(&dir.path, now);
+        dir.follow_entries(known);
+        if !is_latest {
+            let asked = self.ask_after(0).await;
+            let times = self.session.latest().entry_times(vec![dir.path.clone()]).await.map_err(errno)?;
+            for time in times {
+                self.state.lock().cache.learn_entry_time(&dir.path, time, asked);
+                dir.follow_entries(time);
+            }
+        }
+        Ok(())
     }
 
     pub async fn access(&self, ino: u64, access: AccessFlags) -> Result<()> {
@@ -95,6 +120,11 @@ impl Volume {
         ensure(changes.size.is_none_or(|size| size <= limits::FILE), Errno::EFBIG)?;
         self.room().await;
         let (mut stat, mut outcomes) = (node.stat.clone(), Vec::new());
+        // The record at the path is the hidden file's.
+        ensure(!stat.hides_file(), Errno::EPERM)?;
+        if stat.is_dir() && (stat.last.is_none() || node.ino == ROOT) {
+            self.follow_entries(&mut stat).await?;
+        }
         for edit in changes.into_edits(&node.stat) {
             let state = &mut *self.state.lock();
             let next = predict(&stat.path, Some(stat.clone()), &edit).stat.ok_or(Errno::EIO)?;
@@ -107,10 +137,10 @@ impl Volume {
             } else if inode.writers > 0 {
                 self.queue_for(state, node.ino, edit)?;
             } else {
-                let paths = inode.paths();
+                let targets = inode.targets();
                 self.make_explicit(state, &stat)?;
-                for path in paths {
-                    outcomes.push(self.commit(state, &path, edit.clone()));
+                for (path, born) in targets {
+                    outcomes.push(self.commit(state, &path, born, edit.clone()));
                 }
                 if matches!(edit, Edit::Truncate(1..)) {
                     state.inodes.get(node.ino)?.filled = state.backlog.last();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::{AccessFlags, Errno};
@@ -16,7 +17,8 @@ use rustix::fs::OFlags;
 use super::{Changes, Node, State, Volume};
 use crate::backlog::{Edit, Witness};
 use crate::errors::{Result, ensure};
-use crate::inodes::{Inode, Link};
+use crate::inodes::{CHECK_EVERY, Inode, Link};
+use crate::predict::UNSTAMPED;
 use crate::read_ahead::ReadAhead;
 use crate::version::Version;
 
@@ -58,7 +60,7 @@ impl Volume {
     fn hold(self: &Arc<Self>, ino: u64, inode: &mut Inode, flags: OFlags) -> OpenFile {
         let writes = access_of(flags).contains(AccessFlags::W_OK);
         if inode.writers == 0 && inode.written <= self.progress.borrow().acknowledged {
-            inode.refused = None;
+            (inode.refused, inode.is_amended) = (None, false);
         }
         inode.handles += 1;
         inode.writers += u32::from(writes);
@@ -89,8 +91,8 @@ impl Volume {
         let mut stat = state.cache.predict(&path, &edits[0]).stat.ok_or(Errno::EIO)?;
         stat.mode = mode;
         let node = Self::adopt(state, stat);
-        for edit in edits {
-            self.queue(state, &path, Witness::File(node.ino), edit)?;
+        for (edit, born) in edits.into_iter().zip([None, UNSTAMPED]) {
+            self.queue(state, &path, born, Witness::File(node.ino), edit)?;
         }
         if access_of(flags) != AccessFlags::W_OK {
             state.pages.entry(node.ino).or_default();
@@ -208,6 +210,31 @@ impl Volume {
         }
     }
 
+    /// Refuses the file's further writes if someone else has ended it, since those so far may be void.
+    async fn confirm(&self, ino: u64) -> Result<()> {
+        let _paths = self.paths.read().await;
+        self.node_or_last(ino).await?;
+        let state = &mut *self.state.lock();
+        let inode = state.inodes.get(ino)?;
+        if matches!(inode.link, Link::Stale) && inode.refused.is_none() {
+            inode.refused = Some(Errno::ESTALE);
+            let path = &inode.stat.path;
+            let refusal =
+                format!("{path:?}: someone else replaced, removed or renamed it while it was being written");
+            tracing::error!("a write may not have been saved: {refusal}");
+            state.refusal.get_or_insert(refusal);
+        }
+        Ok(())
+    }
+
+    /// No write waits for this. If it fails, `fsync` and `close` ask again.
+    async fn check(self: Arc<Self>, ino: u64) {
+        _ = self.confirm(ino).await;
+        if let Ok(inode) = self.state.lock().inodes.get(ino) {
+            inode.check_at = Some(Instant::now() + CHECK_EVERY);
+        }
+    }
+
     pub async fn readlink(&self, ino: u64) -> Result<Bytes> {
         self.version_now(ino).await?.read(0..limits::PATH as u64, None).await
     }
@@ -270,12 +297,19 @@ impl OpenFile {
             }
             state.inodes.get(self.ino)?.kernel_size = end;
         }
+        let inode = state.inodes.get(self.ino)?;
+        if inode.is_amended && inode.check_at.take_if(|at| *at <= Instant::now()).is_some() {
+            tokio::spawn(volume.clone().check(self.ino));
+        }
         Ok(())
     }
 
     pub async fn sync(&self) -> Result<()> {
         let written = self.volume.state.lock().inodes.get(self.ino)?.written;
         self.volume.acknowledged(written).await;
+        if self.volume.state.lock().inodes.get(self.ino).map(|it| it.is_amended && it.refused.is_none())? {
+            self.volume.confirm(self.ino).await?;
+        }
         self.volume.state.lock().inodes.get(self.ino)?.refused.map_or(Ok(()), Err)
     }
 }

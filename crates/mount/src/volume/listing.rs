@@ -33,6 +33,19 @@ impl OpenDir {
     }
 }
 
+/// Where a file and a directory have one path, the directory comes second and hides the file.
+async fn next_page(listing: &mut Listing) -> Result<Vec<Stat>> {
+    let mut page = listing.next_page().await.map_err(errno)?;
+    page.dedup_by(|dir, file| {
+        let hides = dir.path == file.path;
+        if hides {
+            *file = file.clone().hidden_by_dir();
+        }
+        hides
+    });
+    Ok(page)
+}
+
 impl Volume {
     /// The first children of `dir`, and the listing that has the rest if there may be more.
     pub(super) async fn list(&self, dir: &Path) -> Result<(Vec<Stat>, Option<Listing>)> {
@@ -67,7 +80,7 @@ impl Volume {
         let (mut listing, mut children) =
             (self.session.latest().list(dir, false).map_err(errno)?, Vec::new());
         while children.len() <= most {
-            let page = listing.next_page().await.map_err(errno)?;
+            let page = next_page(&mut listing).await?;
             if page.is_empty() {
                 self.state.lock().cache.learn_children(dir, &children, asked);
                 return Ok((children, None));
@@ -96,16 +109,14 @@ impl Volume {
         while dir.entries.len() as u64 <= offset
             && let Some(rest) = &mut dir.rest
         {
-            let page = rest.next_page().await.map_err(errno)?;
+            let page = next_page(rest).await?;
             dir.rest.take_if(|_| page.is_empty());
             self.add_entries(dir, page);
         }
         Ok(())
     }
 
-    fn add_entries(&self, dir: &mut OpenDir, mut children: Vec<Stat>) {
-        // Where a file and a directory have one path, the file comes first and hides the directory.
-        children.dedup_by(|a, b| a.path == b.path);
+    fn add_entries(&self, dir: &mut OpenDir, children: Vec<Stat>) {
         let inodes = &self.state.lock().inodes;
         let entries =
             children.iter().map(|stat| (inodes.number(&stat.path), stat.kind, split(&stat.path).1.into()));

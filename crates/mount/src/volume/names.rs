@@ -66,7 +66,7 @@ impl Volume {
         let edit = Edit::Put(Attrs { kind, mode: Some(mode), ..Attrs::default() }, data);
         let (stat, made) = {
             let state = &mut *self.state.lock();
-            (state.cache.predict(&path, &edit).stat, self.commit(state, &path, edit))
+            (state.cache.predict(&path, &edit).stat, self.commit(state, &path, None, edit))
         };
         made.await?;
         Ok(Self::adopt(&mut self.state.lock(), stat.ok_or(Errno::EIO)?))
@@ -74,9 +74,12 @@ impl Volume {
 
     /// A directory that exists only through its children must outlast them, as in POSIX.
     pub(super) fn make_explicit(&self, state: &mut State, dir: &Stat) -> Result<()> {
-        if dir.last.is_none() && !dir.path.is_root() {
+        if dir.hides_file() {
+            // The file shows again once the directory is empty.
+            state.cache.doubt(&dir.path);
+        } else if dir.last.is_none() && !dir.path.is_root() {
             let attrs = Attrs { kind: Kind::Directory, mtime: Some(dir.mtime), ..Attrs::default() };
-            self.queue(state, &dir.path, Witness::Mount, Edit::Put(attrs, Vec::new()))?;
+            self.queue(state, &dir.path, None, Witness::Mount, Edit::Put(attrs, Vec::new()))?;
         }
         Ok(())
     }
@@ -123,7 +126,7 @@ impl Volume {
         let state = &mut *self.state.lock();
         self.make_explicit(state, dir)?;
         state.inodes.unlink(path);
-        Ok(self.commit(state, path, Edit::Delete))
+        Ok(self.commit(state, path, None, Edit::Delete))
     }
 
     pub async fn rename(
@@ -149,13 +152,24 @@ impl Volume {
         let last = self.drain().await;
         // Once begun it runs to its end, even if the caller gives up: the inodes must follow their files.
         let renaming = tokio::spawn(async move {
-            let renamed = self.session.rename(&from, &to).await;
+            let renamed = self.session.rename_each(&from, &to, |moved| {
+                // An open file that someone else has replaced must not follow the replacement.
+                let inodes = &mut self.state.lock().inodes;
+                if let Some(ino) =
+                    inodes.at(&moved.path).filter(|&ino| inodes.get(ino).is_ok_and(|it| !it.stat.is_dir()))
+                {
+                    inodes.observe(ino, &moved.path, Some(moved));
+                }
+            });
+            let renamed = renamed.await;
             let (_alone, mut state) = (alone, self.state.lock());
             state.cache.moved(&from, &to);
             if is_dir || renamed.is_err() {
                 state.cache.clear(last);
             }
-            renamed.map(|()| state.inodes.rename(&from, &to)).map_err(errno)
+            renamed
+                .map(|key| key.into_iter().for_each(|key| state.inodes.rename(&from, &to, key)))
+                .map_err(errno)
         });
         renaming.await.unwrap_or(Err(Errno::EIO))
     }
@@ -172,7 +186,7 @@ impl Volume {
         let linking = tokio::spawn(async move {
             let _alone = alone;
             let copied = self.session.copy(&from, &to).await;
-            self.state.lock().cache.doubt(&to);
+            self.state.lock().cache.doubt_name(&to);
             copied.map_err(errno)?;
             let stat = self.stat(&to).await?.ok_or(Errno::ENOENT)?;
             let inodes = &mut self.state.lock().inodes;

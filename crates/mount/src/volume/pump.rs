@@ -8,12 +8,13 @@ use std::time::Instant;
 use fuser::Errno;
 use futures::FutureExt;
 use plait_client::{Error, Path, Pending, Write};
-use plait_model::Change;
+use plait_model::{Change, OrderKey};
 use tokio::sync::oneshot;
 
 use super::{State, Volume};
 use crate::backlog::{Edit, Next, Op, Seq, Witness};
 use crate::errors::{Result, ensure, errno};
+use crate::predict::UNSTAMPED;
 
 #[derive(Clone, Copy, Default)]
 pub struct Progress {
@@ -32,8 +33,15 @@ struct Sent {
 }
 
 impl Volume {
-    /// Queues an operation, and makes it visible in this mount.
-    pub(super) fn queue(&self, state: &mut State, path: &Path, witness: Witness, edit: Edit) -> Result<Seq> {
+    /// Queues an operation, and makes it visible in this mount. With `born`, it is for only the file that began there.
+    pub(super) fn queue(
+        &self,
+        state: &mut State,
+        path: &Path,
+        born: Option<OrderKey>,
+        witness: Witness,
+        edit: Edit,
+    ) -> Result<Seq> {
         ensure(!state.closed, Errno::EIO)?;
         let inode = witness.ino().map(|ino| state.inodes.get(ino)).transpose()?;
         if let Some(refused) = inode.as_ref().and_then(|inode| inode.refused) {
@@ -41,11 +49,16 @@ impl Volume {
         }
         let changes_bytes = !matches!(edit, Edit::SetAttrs { .. });
         let fills = matches!(edit, Edit::Truncate(1..)) || edit.len() > 0;
-        let prediction = state.cache.predict(path, &edit);
-        let seq = state.backlog.push(path.clone(), witness, edit);
+        let prediction = match born {
+            Some(born) => state.cache.predict_in(path, born, &edit),
+            None => state.cache.predict(path, &edit),
+        };
+        let seq = state.backlog.push(path.clone(), born, witness, edit);
         state.cache.write(path, seq, prediction);
         if let Some(inode) = inode {
             inode.written = seq;
+            inode.begun = if born.is_none() { seq } else { inode.begun };
+            inode.is_amended |= seq != inode.begun;
             inode.filled = if fills { seq } else { inode.filled };
             inode.version.take_if(|_| changes_bytes);
         }
@@ -55,12 +68,11 @@ impl Volume {
 
     /// Queues a change through an open file, for each of its names.
     pub(super) fn queue_for(&self, state: &mut State, ino: u64, edit: Edit) -> Result<()> {
-        let paths = state.inodes.get(ino)?.paths();
-        let edits = std::iter::repeat_n(edit, paths.len());
-        paths
-            .iter()
-            .zip(edits)
-            .try_for_each(|(path, edit)| self.queue(state, path, Witness::File(ino), edit).map(drop))
+        let targets = state.inodes.get(ino)?.targets();
+        let edits = std::iter::repeat_n(edit, targets.len());
+        targets.iter().zip(edits).try_for_each(|((path, born), edit)| {
+            self.queue(state, path, *born, Witness::File(ino), edit).map(drop)
+        })
     }
 
     /// Queues an operation at once. The future gives its outcome.
@@ -68,11 +80,12 @@ impl Volume {
         &self,
         state: &mut State,
         path: &Path,
+        born: Option<OrderKey>,
         edit: Edit,
     ) -> impl Future<Output = Result<()>> + use<> {
         let (caller, outcome) = oneshot::channel();
         let queued =
-            self.queue(state, path, Witness::Caller(caller), edit).map(|seq| state.backlog.hurry(seq));
+            self.queue(state, path, born, Witness::Caller(caller), edit).map(|seq| state.backlog.hurry(seq));
         async move {
             queued?;
             outcome.await.unwrap_or(Err(Errno::EIO))
@@ -145,7 +158,9 @@ impl Volume {
         }
     }
 
-    async fn send(&self, Op { seq, path, mut witness, edit, .. }: Op) -> Sent {
+    async fn send(&self, op: Op) -> Sent {
+        let (begins_file, changes_names) = (op.begins_file(), op.changes_names());
+        let Op { seq, path, mut witness, edit, born, .. } = op;
         let is_refused = |ino| self.state.lock().inodes.get(ino).is_ok_and(|inode| inode.refused.is_some());
         let mut pending = None;
         if witness.ino().is_some_and(is_refused) {
@@ -154,8 +169,21 @@ impl Volume {
             state.cache.clear(acknowledged);
             state.refusals += 1;
         } else {
-            match self.start(&path, edit).await {
-                Ok(started) => self.state.lock().cache.stamp(&path, seq, pending.insert(started).key()),
+            match self.start(&path, born, edit).await {
+                Ok(started) => {
+                    let key = pending.insert(started).key();
+                    let State { cache, inodes, backlog, .. } = &mut *self.state.lock();
+                    cache.stamp(&path, seq, key);
+                    if changes_names {
+                        cache.name_changed(&path, key.time);
+                    }
+                    if begins_file {
+                        backlog.stamp(&path, key);
+                    }
+                    if cache.is_begun_by(&path, seq) {
+                        inodes.stamp(&path, key);
+                    }
+                }
                 Err(error) => self.refuse(&path, std::mem::take(&mut witness), error),
             }
         }
@@ -163,17 +191,26 @@ impl Volume {
         Sent { seq, path, witness, pending }
     }
 
-    async fn start(&self, path: &Path, edit: Edit) -> plait_client::Result<Pending> {
+    async fn start(&self, path: &Path, born: Option<OrderKey>, edit: Edit) -> plait_client::Result<Pending> {
         let session = &self.session;
+        if born == UNSTAMPED {
+            return Err(Error::NotFound(path.clone()));
+        }
+        let write = |offset: Option<u64>| match born {
+            Some(born) => Write::ToFile { born, offset },
+            None => offset.map_or(Write::Append, Write::At),
+        };
+        let change = |change: Change| match born {
+            Some(born) => session.start_change(path, change.to_file(born)),
+            None => session.start_change(path, change),
+        };
         match edit {
             Edit::Put(attrs, data) => session.start(path, Write::Put(attrs), data).await,
-            Edit::Append(data) => session.start(path, Write::Append, data).await,
-            Edit::WriteAt(offset, data) => session.start(path, Write::At(offset), data).await,
-            Edit::Truncate(size) => session.start_change(path, Change::Truncate { size }).await,
-            Edit::SetAttrs { mode, mtime, meta } => {
-                session.start_change(path, Change::SetAttrs { mode, mtime, meta }).await
-            }
-            Edit::Delete => session.start_change(path, Change::Delete).await,
+            Edit::Append(data) => session.start(path, write(None), data).await,
+            Edit::WriteAt(offset, data) => session.start(path, write(Some(offset)), data).await,
+            Edit::Truncate(size) => change(Change::Truncate { size }).await,
+            Edit::SetAttrs { mode, mtime, meta } => change(Change::SetAttrs { mode, mtime, meta }).await,
+            Edit::Delete => change(Change::Delete).await,
         }
     }
 

@@ -71,7 +71,7 @@ impl History {
             kind: Kind::File,
             size: size.into(),
             last: key(step),
-            lineage: Lineage { put: key(made), digest: step.into() },
+            lineage: Lineage { born: key(made), digest: step.into() },
             ..Stat::implicit_dir(Path::file(name).unwrap())
         };
         Some(Content { stat, data: vec![made; size.into()].into() })
@@ -155,7 +155,7 @@ impl Race {
         let then = async |ino, found| {
             let stat = if has_lease { Ok(found) } else { self.volume.getattr(ino).await.map(|it| it.stat) };
             let stat = stat.unwrap_or_else(|errno| panic!("seed {}: stat gave {errno:?}", self.seed));
-            let made = stat.lineage.put.unwrap().time as Step;
+            let made = stat.lineage.born.unwrap().time as Step;
             self.show(name, since, Some(Bytes { made, size: stat.size as u8 }));
         };
         self.resolve(name, then).await;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use plait_model::access::{Policy, Quota, SessionKey, Usage, Voucher};
 use plait_model::change::Payload;
 use plait_model::page::Pages;
-use plait_model::query::{Detail, Event, File, GrowthCursor, Share, Stat};
+use plait_model::query::{Detail, Event, File, GrowthCursor, Share, Stat, Voided};
 use plait_model::retained::Claim;
 use plait_model::status::Status;
 use plait_model::{Change, Container, Cut, CutName, Deps, Path, Piece, Position, Time, Topology, View};
@@ -146,6 +146,10 @@ pub enum Read {
     },
     /// Whether the site has any record of the container, even of a file that is gone.
     Written,
+    /// When the entries of each directory last changed.
+    EntryTimes(Vec<Path>),
+    /// The files that lost writes lately, in all containers that the credentials can read.
+    Voided,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -302,4 +306,6 @@ pub enum Value {
     Usage(Option<(Quota, Usage)>),
     Lock(Ruling),
     Written(bool),
+    EntryTimes(Vec<Time>),
+    Voided(Vec<Voided>),
 }

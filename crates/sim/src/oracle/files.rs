@@ -34,7 +34,7 @@ enum Entry {
 pub struct Summary {
     size: u64,
     last: OrderKey,
-    put: Option<OrderKey>,
+    born: Option<OrderKey>,
     mode: u16,
     mtime: i64,
     meta: Meta,
@@ -44,7 +44,7 @@ impl Summary {
     /// `None` for a directory.
     pub fn of(stat: &Stat) -> Option<Self> {
         let Stat { size, mode, mtime, ref meta, last, lineage, .. } = *stat;
-        Some(Self { size, last: last?, put: lineage.put, mode, mtime, meta: meta.clone() })
+        Some(Self { size, last: last?, born: lineage.born, mode, mtime, meta: meta.clone() })
     }
 }
 
@@ -64,10 +64,10 @@ pub struct State<'a> {
 impl State<'_> {
     /// `None` unless the file exists.
     pub fn summary(&self) -> Option<Summary> {
-        let (put, last) = (self.attrs.and(Some(self.writes.first()?.0)), self.writes.last()?.0);
+        let (born, last) = (Some(self.writes.first()?.0), self.writes.last()?.0);
         let Attrs { mode, mtime: given, meta, .. } = self.attrs.cloned().unwrap_or_default();
         let mode = mode.unwrap_or(Kind::File.default_mode());
-        let mut file = Summary { size: 0, last, put, mode, mtime: 0, meta };
+        let mut file = Summary { size: 0, last, born, mode, mtime: 0, meta };
         for &(key, _, effect) in &self.writes {
             let (size, time) = (file.size as usize, key.time as i64);
             let (size, mtime) = match effect {

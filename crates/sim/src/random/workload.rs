@@ -158,7 +158,7 @@ impl Actor {
         let (Self { stage, client }, name) = (self, self.file());
         let (sim, stats) =
             (&stage.sim, client.stat_many(&client.session.latest(), std::slice::from_ref(&name)).await?);
-        let Some(born) = stats[0].as_ref().and_then(|stat| stat.lineage.put.or(stat.last)) else {
+        let Some(born) = stats[0].as_ref().and_then(|stat| stat.lineage.born) else {
             return Ok(());
         };
         sim.sleep(sim.a_while(ms(1000))).await;

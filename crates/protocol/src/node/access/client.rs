@@ -48,6 +48,11 @@ impl Client {
         self.who.credential.terms.grants.is_some()
     }
 
+    pub fn may_read(&self, container: &str) -> bool {
+        let right = |container| self.who.credential.terms.right(&container);
+        self.who.admin || Container::try_from(container).ok().and_then(right).is_some()
+    }
+
     pub fn audit(&self, cx: &mut Context, event: AuditEvent) {
         let container = self.session.as_ref().map(|session| session.container.clone());
         cx.outputs.push(Output::Audit(Box::new(Audit { who: self.who.clone(), container, event })));

@@ -47,7 +47,8 @@ fn of_telling(Telling { held, want, wrote, .. }: &Telling) -> Need {
 
 fn of_read(read: &Read) -> Need {
     match read {
-        Read::View | Read::Nothing => Need::Nothing,
+        // The guard leaves the containers that it cannot read out of a list of void writes.
+        Read::View | Read::Nothing | Read::Voided => Need::Nothing,
         Read::Stat(_)
         | Read::Get { .. }
         | Read::Layout(_)
@@ -55,7 +56,8 @@ fn of_read(read: &Read) -> Need {
         | Read::Snapshots { .. }
         | Read::Changes { .. }
         | Read::Growth { .. }
-        | Read::Written => Need::Read,
+        | Read::Written
+        | Read::EntryTimes(_) => Need::Read,
     }
 }
 

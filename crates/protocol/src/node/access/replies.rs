@@ -38,6 +38,9 @@ impl Guard {
             Reply::Done { result: Ok(Response { value: Value::Status(status), .. }), .. } => {
                 client.redact(status)
             }
+            Reply::Done { result: Ok(Response { value: Value::Voided(files), .. }), .. } => {
+                files.retain(|file| client.may_read(&file.container))
+            }
             Reply::Done { id, result } => match (self.sequels.remove(&(conn, *id)), result) {
                 (Some(Sequel::Vouch), Ok(response)) => {
                     if let Some(signer) = signer() {

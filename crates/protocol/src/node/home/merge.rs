@@ -1,10 +1,28 @@
-//! Puts a reply's bytes together from the blocks that holders sent.
+//! Puts a reply together from the blocks that holders sent, or from the answers of all shards.
 
 use bytes::{Bytes, BytesMut};
-use plait_model::{Block, Piece, limits};
+use plait_model::query::{Found, Voided};
+use plait_model::{Block, Piece, Time, limits};
 use rustc_hash::FxHashSet;
 
 use super::fetcher::Blocks;
+
+pub fn latest_times(dirs: usize, shards: impl Iterator<Item = Found>) -> Vec<Time> {
+    let mut latest = vec![0; dirs];
+    for found in shards {
+        let Found::EntryTimes(times) = found else { continue };
+        latest.iter_mut().zip(times).for_each(|(latest, time)| *latest = time.max(*latest));
+    }
+    latest
+}
+
+/// The latest first.
+pub fn voided(shards: impl Iterator<Item = Found>) -> Vec<Voided> {
+    let files = |found| if let Found::Voided(files) = found { files } else { Vec::new() };
+    let mut files: Vec<_> = shards.flat_map(files).collect();
+    files.sort_by_key(|file| std::cmp::Reverse(file.time));
+    files
+}
 
 /// Cuts runs of pieces down to what one reply carries, and gives the blocks that they then need.
 pub fn fit_reply<'a>(runs: impl Iterator<Item = &'a mut Vec<Piece>>) -> Vec<Block> {
