@@ -105,6 +105,27 @@ def test_a_waiting_site_acknowledges_writes_and_shows_them_later(new_cluster):
     assert brisk.get_many(["large", "log", "doomed"]) == [large, b"one,two", None]
 
 
+def test_commands_write_at_a_waiting_site_unless_they_must_look_first(new_cluster, tmp_path):
+    cluster = new_cluster(*TWO_SITES)
+    with cluster.connect("arden") as session:
+        session.put_many({"log": b"one,", "doomed": b"", "kept": b"kept"})
+    restart_apart(cluster, "arden")
+    (tmp_path / "f").write_bytes(b"copied")
+    for command in ["put", "-", "test/new"], ["append", "-", "test/log"], ["rm", "test/doomed"]:
+        assert b"waits to hear" in cluster.run("arden", *command, input=b"two").stderr
+    token = cluster.run("arden", "cp", "--token", tmp_path / "f", "plait://test/copy").stdout.decode().strip()
+    for command in (
+        ["rm", "test/kept/"],
+        ["rm", "-r", "test/kept"],
+        ["cp", "-r", tmp_path, "plait://test/kept"],
+    ):
+        assert b"unavailable" in cluster.run("arden", *command, "--timeout=1", code=1).stderr
+    cluster.dev("heal")
+    session, names = cluster.connect("arden", after=token), ["new", "log", "doomed", "copy", "kept"]
+    session.wait_for(session.site_token(), PATIENCE)
+    assert session.get_many(names) == [b"two", b"one,two", None, b"copied", b"kept"]
+
+
 def test_an_operators_word_holds_for_one_start(new_cluster):
     cluster = new_cluster(*TWO_SITES)
     with cluster.connect("arden") as session:

@@ -1,6 +1,7 @@
 //! Writes by name: they look first, follow symbolic links as a mount does, and refuse the wrong kind.
 //!
-//! The look and the write are two steps, so a concurrent writer can still come between them.
+//! The look and the write are two steps, so a concurrent writer can still come between them. While the
+//! site gives no views, puts, appends and deletes take each name as it is.
 
 use std::collections::HashSet;
 
@@ -65,15 +66,19 @@ impl Session {
         self.places([name.as_ref()], purpose).await?.pop().ok_or_else(unexpected)
     }
 
-    /// [`Self::place`] for each name, in one round trip unless there are links. It fails if any is refused.
+    /// [`Self::place`] for each name, in two round trips unless there are links. It fails if any is refused.
     pub async fn places<N: AsRef<[u8]>>(
         &self,
         names: impl IntoIterator<Item = N>,
         purpose: Purpose,
     ) -> Result<Vec<Place>> {
+        self.check_writable()?;
         let parse = |name: N| Name::parse(name.as_ref(), purpose.last());
         let names: Vec<_> = names.into_iter().map(parse).collect::<Result<_>>()?;
-        let places: Vec<_> = self.look(&names).await?.into_iter().collect::<Result<_>>()?;
+        let places: Vec<_> = match purpose == Purpose::File && self.site_is_waiting().await? {
+            true => names.iter().map(|name| Place { path: name.path.clone(), stat: None }).collect(),
+            false => self.look(&names).await?.into_iter().collect::<Result<_>>()?,
+        };
         names.iter().zip(&places).try_for_each(|(name, place)| purpose.check(name, place))?;
         match purpose {
             Purpose::File | Purpose::Link => check_apart(&places)?,
@@ -106,7 +111,6 @@ impl Session {
     }
 
     async fn look(&self, names: &[Name]) -> Result<Vec<Result<Place>>> {
-        self.check_writable()?;
         if names.is_empty() {
             return Ok(Vec::new());
         }
@@ -115,6 +119,9 @@ impl Session {
 
     /// Deletes a file, a link or an empty directory. A missing one is no error.
     pub async fn rm(&self, name: impl AsRef<[u8]>) -> Result<()> {
+        if !name.as_ref().ends_with(b"/") && self.site_is_waiting().await? {
+            return self.delete(name).await;
+        }
         let place = match self.place(name, Purpose::Removal).await {
             Err(Error::NotFound(_)) => return Ok(()),
             place => place?,

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use plait_client::{Error, Last, Path, Reader, Session, Stat, View};
+use plait_client::{Error, Last, Path, Purpose, Reader, Session, Stat, View};
 use plait_net::config::ClientConfig;
 
 use super::read::find;
@@ -121,7 +121,7 @@ impl Command {
 /// Where the copy goes. A single file, whose `name` is given, goes into a directory that `to` names.
 async fn target(session: &Session, to: &Remote, name: Option<&[u8]>) -> Result<Path> {
     let Some(name) = name else { return Ok(to.path.clone()) };
-    let into = to.is_dir()
-        || session.look_up([&to.path], Last::Follow).await?.iter().flatten().any(|it| it.is_dir());
+    let into =
+        to.is_dir() || matches!(session.place(&to.path, Purpose::File).await, Err(Error::IsDirectory(_)));
     Ok(if into { to.path.join(name)? } else { to.path.clone() })
 }
