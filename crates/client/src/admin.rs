@@ -1,5 +1,7 @@
 //! Calls about the cluster and its limits, rather than about files.
 
+use std::time::Duration;
+
 use plait_model::Topology;
 use plait_model::status::Status;
 use plait_protocol::wire::client::{At, Call, Read, Value};
@@ -13,6 +15,19 @@ impl Session {
             Value::Status(status) => Ok(*status),
             _ => Err(unexpected()),
         }
+    }
+
+    /// The status with the void writes, which only the index knows. It does not wait for a site that is in trouble.
+    pub async fn full_status(&self) -> Result<Status> {
+        const PATIENCE: Duration = Duration::from_secs(1);
+        let mut status = self.status().await?;
+        if status.publishing && status.waiting.is_none() {
+            let answer = self.port().call(Call::Read { at: At::Latest, read: Read::Voided }, PATIENCE).await;
+            if let Ok(Value::Voided(files)) = answer.map(|response| response.value) {
+                status.voided = Some(files);
+            }
+        }
+        Ok(status)
     }
 
     /// The container's quota and what it holds at this site, or `None` if it has no quota.

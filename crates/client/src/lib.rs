@@ -16,6 +16,7 @@
 //! Dropping a future cancels the wait. A write that was already queued still takes effect, in order.
 
 mod admin;
+mod append;
 mod direct;
 mod early;
 mod entry_times;
@@ -33,6 +34,7 @@ mod walk;
 mod watch;
 mod write;
 
+pub use append::Appender;
 pub use bytes::Bytes;
 pub use direct::Direct;
 pub use locks::Claim;

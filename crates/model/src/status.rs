@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::query::Voided;
 use crate::topology::MemberState;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,6 +24,8 @@ pub struct Status {
     pub held_back: Vec<HeldBack>,
     /// Logs that never show, because their credentials turned out to be revoked.
     pub unshown: Vec<Unshown>,
+    /// The files that lost writes in the last week, the latest first. A client adds them, if the index answers.
+    pub voided: Option<Vec<Voided>>,
     /// Bytes written at this site that no other site is known to have.
     pub unflushed_bytes: u64,
     /// Bytes with fewer copies on this site's live, active nodes than it should keep.

@@ -70,6 +70,9 @@ pub enum Error {
     LinkLoop(Path),
     #[error("{0:?} leads through a symbolic link that leaves the container")]
     LinkLeaves(Path),
+    /// Writes to it may have had no effect.
+    #[error("{0:?} was replaced, deleted or renamed while it was open")]
+    Stale(Path),
 }
 
 impl Error {

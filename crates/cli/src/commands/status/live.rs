@@ -52,7 +52,7 @@ async fn ask(config: &ClientConfig, kept: &mut Option<Session>) -> Result<Status
         Some(session) => session,
         None => Session::connect(config, ANY_CONTAINER).await?,
     };
-    let status = session.status().await?;
+    let status = session.full_status().await?;
     *kept = Some(session);
     Ok(status)
 }

@@ -63,7 +63,7 @@ impl Command {
                 if watch {
                     return live::watch(config, describe).await;
                 }
-                let status = opening.open(config, ANY_CONTAINER).await?.status().await?;
+                let status = opening.open(config, ANY_CONTAINER).await?.full_status().await?;
                 show::line(describe.map_or_else(|| serde_json::to_string(&status), |it| Ok(it(&status)))?)
             }
             Self::Health(health) => health.run(config).await,

@@ -83,6 +83,7 @@ pub fn describe(
     }
     let missing = missing(cx, roster, sites, ends, &held_back, &needs);
     Status {
+        voided: None,
         site: cx.site().name.clone(),
         cutter: cx.topology.node_name(cx.me),
         topology_version: cx.topology.version,

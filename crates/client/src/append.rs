@@ -1,0 +1,47 @@
+//! A file that is open for appending. It stays that file, whatever takes its path later.
+
+use bytes::Bytes;
+use plait_model::{Kind, OrderKey, Path};
+use plait_protocol::Error;
+
+use crate::{Result, Session, Write};
+
+pub struct Appender {
+    session: Session,
+    path: Path,
+    born: OrderKey,
+    /// When it was opened.
+    pub size: u64,
+}
+
+impl Session {
+    /// Opens the file at `path`, and makes it if there is none. Writers who do so at once all keep their appends.
+    pub async fn appender(&self, path: impl AsRef<[u8]>) -> Result<Appender> {
+        let path = Path::file(path)?;
+        let (born, size) = match self.latest().stat_many([&path]).await?.pop().flatten() {
+            Some(found) if found.is_dir() => return Err(Error::IsDirectory(path)),
+            Some(found) => match found.lineage.born.filter(|_| found.kind == Kind::File) {
+                Some(born) => (born, found.size),
+                None => return Err(Error::Invalid(format!("{path:?} is not a regular file"))),
+            },
+            None => {
+                let made = self.start(&path, Write::Append, Bytes::new()).await?;
+                let born = made.key();
+                made.await.map(|()| (born, 0))?
+            }
+        };
+        Ok(Appender { session: self.clone(), path, born, size })
+    }
+}
+
+impl Appender {
+    /// One atomic append. [`Error::Stale`] once the site knows that the file was replaced, deleted or renamed.
+    pub async fn append(&self, data: impl Into<Bytes>) -> Result<()> {
+        let write = Write::ToFile { born: self.born, offset: None };
+        self.session.start(&self.path, write, data).await?.await?;
+        match self.session.latest().stat_many([&self.path]).await?.pop().flatten() {
+            Some(found) if found.lineage.continues(self.born) => Ok(()),
+            _ => Err(Error::Stale(self.path.clone())),
+        }
+    }
+}
