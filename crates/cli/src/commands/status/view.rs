@@ -1,11 +1,12 @@
 //! A site's status, for people.
 
 use bytesize::ByteSize;
+use plait_model::query::Voided;
 use plait_model::status::{HeldBack, LinkStatus, NodeStatus, Status};
 use plait_model::topology::MemberState;
 
 use super::floor;
-use crate::show::{Escaped, table};
+use crate::show::{self, Escaped, table};
 
 /// A larger site lists only the nodes that need attention.
 const ROWS: usize = 10;
@@ -38,6 +39,10 @@ pub fn describe(status: &Status, all: bool) -> String {
         let rows = gaps.map(|gap| [gap.lane.clone(), gap.from.to_string(), gap.to.to_string()]);
         parts.push(table(["MISSING FROM LANE", "START", "END"], rows) + &rest(status.missing.len(), most));
     }
+    if let Some(files) = status.voided.as_ref().filter(|files| !files.is_empty()) {
+        let heading = ["GONE WHILE OPEN", "VOID WRITES", "LAST"];
+        parts.push(table(heading, files.iter().take(most).map(voided)) + &rest(files.len(), most));
+    }
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     if nodes.len() > most {
         nodes.retain(|node| state(node) != "up" || !node.building_shards.is_empty());
@@ -51,6 +56,10 @@ pub fn describe(status: &Status, all: bool) -> String {
     }
     parts.push(floor::describe(&status.floor));
     parts.join("\n\n")
+}
+
+fn voided(Voided { container, path, writes, time }: &Voided) -> [String; 3] {
+    [format!("{container}/{}", Escaped(path.as_bytes())), writes.to_string(), show::time(*time as i64)]
 }
 
 fn rest(count: usize, shown: usize) -> String {
