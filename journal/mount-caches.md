@@ -11,7 +11,7 @@ cost up to 0.1 ms on the shared test machine, and a round trip to the site sever
 | Kernel time-outs, as most FUSE file systems use | Shows old sizes and misses after a new marker. Not tried. |
 | Short kernel leases, waited out before a newer state is shown | A lease starts when the caller next runs, which has no bound on a loaded machine. Not tried. |
 | Hold one cut, and invalidate by a watch of the container | Every mount would process every write of 1.5 million a second, and its writes would depend on all of them. Not tried. |
-| No kernel caching; a cache in the process that follows what the session has seen | Chosen. |
+| No kernel caching; a cache in the process that follows what the session has seen | Chosen. It was wrong to think that direct I/O keeps all pages out of the kernel: see [mount-pages.md](mount-pages.md). |
 
 The session already knows when a reply names a write that it had not seen, since that is a new dependency. Only
 then can older answers contradict it, so that is when they become void. The watch is left with one bit, "nobody

@@ -64,7 +64,8 @@ def test_a_file_without_a_name_gets_no_new_one(mount):
 
 
 def test_git_clones_within_a_mount(mount):
-    script = """git init -q a; echo 1 > a/f; git -C a add f; git -C a -c user.name=t -c user.email=t commit -qm 1
+    script = """git init -q a; echo 1 > a/f; git -C a add f
+        git -C a -c user.name=t -c user.email=t commit -qm 1
         git clone -q a b; rm -r a; git -C b fsck --no-progress; cat b/f"""
     assert (
         subprocess.run(["sh", "-ec", script], cwd=mount(), check=True, stdout=subprocess.PIPE).stdout

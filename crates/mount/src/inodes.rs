@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
@@ -16,6 +17,7 @@ use crate::backlog::Edit;
 use crate::errors::{Result, ensure};
 use crate::predict::{UNSTAMPED, is_same_file, predict};
 use crate::scratch::{Scratch, ScratchDir};
+use crate::times;
 use crate::version::Version;
 
 pub const ROOT: u64 = 1;
@@ -121,8 +123,12 @@ impl Inode {
             Edit::Truncate(size) => scratch.truncate(*size),
             _ => {}
         }
-        if let Some(stat) = predict(&self.stat.path, Some(self.stat.clone()), &edit).stat {
+        let prediction = predict(&self.stat.path, Some(self.stat.clone()), &edit);
+        if let Some(stat) = prediction.stat {
             self.stat = stat;
+        }
+        if prediction.stamps_mtime == Some(true) {
+            self.stat.mtime = times::nanoseconds(SystemTime::now());
         }
         Ok(())
     }

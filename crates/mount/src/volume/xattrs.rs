@@ -2,36 +2,16 @@
 
 use std::ffi::OsStr;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use fuser::{AccessFlags, Errno, XattrFlags};
 use plait_model::limits;
+use plait_model::xattr::{NAMESPACE, decode, encode, key_of};
 
 use super::{Changes, Volume};
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::ROOT;
 
-const NAMESPACE: &str = "user.";
 /// On the root, a token that names all that the mount has written and read so far.
 const TOKEN: &str = "plait.token";
-/// Metadata is text, so other values are stored as this and their base64.
-const BINARY: &str = "base64:";
-
-fn key_of(name: &OsStr) -> Option<&str> {
-    name.to_str()?.strip_prefix(NAMESPACE)
-}
-
-fn decode(text: &str) -> Vec<u8> {
-    text.strip_prefix(BINARY)
-        .and_then(|rest| BASE64_STANDARD.decode(rest).ok())
-        .unwrap_or_else(|| text.into())
-}
-
-fn encode(value: &[u8]) -> String {
-    match str::from_utf8(value) {
-        Ok(text) if decode(text) == value => text.into(),
-        _ => format!("{BINARY}{}", BASE64_STANDARD.encode(value)),
-    }
-}
 
 impl Volume {
     pub async fn get_xattr(&self, ino: u64, name: &OsStr) -> Result<Vec<u8>> {
@@ -75,18 +55,5 @@ impl Volume {
         self.change(&node, Changes { meta: [(key.into(), value)].into(), ..Changes::default() })
             .await
             .map(drop)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_value_comes_back_and_text_is_stored_as_it_is() {
-        for value in [&b""[..], b"text", b"\xff\x00", b"base64:AAAA", b"base64:!"] {
-            assert_eq!(decode(&encode(value)), value);
-        }
-        assert_eq!(encode(b"text"), "text");
     }
 }
