@@ -102,6 +102,17 @@ impl Sim {
             .await;
     }
 
+    /// Tells the site that its disks are current, whether or not they are. Whether it took that within a second.
+    pub async fn vouch(&self, site: SiteId) -> bool {
+        self.world().oracle.vouched(site);
+        let Some(Ok(client)) = self.within(ms(1000), self.open(self.any_node_of(site))).await else {
+            return false;
+        };
+        let result = self.within(ms(1000), client.session.vouch()).await;
+        client.kill();
+        result == Some(Ok(()))
+    }
+
     pub async fn retire(&self, site: SiteId) {
         self.reconfigure(|topology| site_mut(topology, site).retired = true).await;
     }

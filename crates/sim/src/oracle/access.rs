@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::access::{Policy, Subject};
-use plait_model::{Cut, NodeId, Position, Time};
+use plait_model::{Cut, NodeId, Position, SiteId, Time};
 use plait_protocol::Error;
 use plait_protocol::node::{ConnId, Input};
 use plait_protocol::wire::client::{Call, Reply, Request, Response, Value};
@@ -37,6 +37,10 @@ impl Credentials {
         had.extend(&*has);
     }
 
+    pub(super) fn vouched(&mut self, site: SiteId) {
+        self.confirmed.retain(|ban| ban.0.site != site || !self.taken_back.contains(ban));
+    }
+
     pub fn node_gets(&mut self, input: &Input) {
         match input {
             Input::Connected(conn, who) => _ = self.holders.insert(*conn, Subject::Client(who.name.clone())),
@@ -59,7 +63,10 @@ impl Oracle {
             Reply::Acked { position, .. } if taken_back.contains(&ban) => unshown.push((*position, ban)),
             Reply::Welcome(_)
             | Reply::Done {
-                result: Ok(Response { mark: None, value: Value::Nothing | Value::Status(_), .. }),
+                result:
+                    Ok(Response {
+                        mark: None, value: Value::Nothing | Value::Time { .. } | Value::Status(_), ..
+                    }),
                 ..
             } if taken_back.contains(&ban) => {}
             Reply::Welcome(_) | Reply::Acked { .. } | Reply::Done { result: Ok(_), .. } => {

@@ -41,6 +41,10 @@ impl Copies {
         self.synced.entry((node.site, lane)).or_default().entry(node).or_default().insert(range);
     }
 
+    pub fn ends_before(&self, lane: LaneId, offset: Offset) -> impl Iterator<Item = Offset> {
+        self.batches.range((lane, 0)..(lane, offset)).map(|(_, &end)| end)
+    }
+
     /// Where the batches end that any node of the site has ever synced.
     pub fn ever_at(&self, site: SiteId) -> impl Iterator<Item = (LaneId, Offset)> {
         let is_there = move |&(lane, end): &(LaneId, Offset)| {

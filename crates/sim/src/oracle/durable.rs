@@ -62,10 +62,16 @@ impl Oracle {
         self.disks.holders(lane, range).next().is_some()
     }
 
-    /// Tells the operations of which the disks have a whole copy, between them.
+    /// Tells the operations of which the disks have a whole copy, between them. One that has never left its site
+    /// needs all before it in its lane too: nothing tells it from a write that was cut short by a crash.
     pub(super) fn survivors(&self) -> impl Fn(OpId) -> bool {
         let (shown, exists) = (self.reached(|_| true), |lane, range: &_| self.exists(lane, range));
-        move |op| self.is_whole(op, &shown, exists, exists)
+        let is_in_reach = move |lane: LaneId, range: &Range<Offset>| {
+            let is_there = |end: Offset| exists(lane, &(end - 1..end)) || self.is_declared(lane, end - 1);
+            self.disks.holders(lane, range).any(|node| node.site != lane.author().site)
+                || (exists(lane, range) && self.copies.ends_before(lane, range.end).all(is_there))
+        };
+        move |op| self.is_whole(op, &shown, is_in_reach, exists)
     }
 
     fn safe_ones(&self) -> impl Fn(OpId) -> bool {
@@ -151,8 +157,8 @@ impl Oracle {
             let key = self.history.ops[op].key;
             let is_shown = !record.lost && cut.is_some_and(|cut| cut.contains(record.at));
             assert!(!is_shown || !needs(&shown), "freed: {what}, which its cut shows from {key:?}");
-            for (name, shown) in &snapshots {
-                assert!(!shown.has(op) || !needs(shown), "freed: {what}, which the snapshot {name:?} shows");
+            for (name, cut) in snapshots.iter().filter(|(_, cut)| !record.lost && cut.contains(record.at)) {
+                assert!(!needs(&self.passed(cut)), "freed: {what}, which the snapshot {name:?} shows");
             }
             let was_safe = self.confirmed.acknowledged.has(op);
             assert!(!was_safe || is_safe(op), "kept: {what}, the last copy for the acknowledged {key:?}");

@@ -44,16 +44,14 @@ impl Oracle {
         self.files.state(path, among).writers().any(|writer| writer == op)
     }
 
-    /// What each snapshot in `cut` shows.
-    pub(super) fn snapshots_in(&self, cut: Option<&Cut>) -> Vec<(&Path, OpSet)> {
+    /// The name and the cut of each snapshot in `cut`.
+    pub(super) fn snapshots_in(&self, cut: Option<&Cut>) -> Vec<(&Path, Arc<Cut>)> {
         let is_in = |op: OpId| {
             let op = &self.history.ops[op];
             !op.is_lost() && op.attempts.iter().any(|it| cut.is_some_and(|cut| cut.contains(it.last)))
         };
         let snapshots = self.floors.snapshots.iter().filter(|(_, (_, op))| is_in(*op));
-        snapshots
-            .map(|(name, (cut, _))| (name, self.passed(&self.unabridged(&cut.clone().into()).cut)))
-            .collect()
+        snapshots.map(|(name, (cut, _))| (name, self.unabridged(&cut.clone().into()).cut)).collect()
     }
 
     /// The operations that end within `cut`, with those that have been declared lost.

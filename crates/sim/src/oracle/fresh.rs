@@ -81,6 +81,18 @@ impl Oracle {
         }
     }
 
+    /// An operator tells the site that its disks are current, which may not be so.
+    pub fn vouched(&mut self, site: SiteId) {
+        self.freshness.site(site).told.clear();
+        self.forget_the_untold(site);
+        self.credentials.vouched(site);
+    }
+
+    /// Whether the site may have lost track of a write that it acknowledged from `since` on.
+    pub fn may_have_forgotten(&self, site: SiteId, since: Now) -> bool {
+        self.disks.has_lost_one(site) && self.has_held(Excuse::Reads(site), since)
+    }
+
     /// The time that a write has to exceed which started at `began`, at a site that has been sound since.
     pub(super) fn time_to_beat(&self, site: SiteId, began: Now) -> Option<Time> {
         let before = began.checked_sub(WINS_AFTER).filter(|_| !self.has_held(Excuse::Reads(site), began))?;

@@ -101,4 +101,9 @@ async fn shake(stage: &Stage, site: SiteId, nodes: Vec<NodeId>, upheaval: Upheav
     sim.sleep(sim.a_while(ms(1000))).await;
     sim.world().note(format_args!("{site:?} is back"));
     nodes.into_iter().for_each(|node| sim.world().start(node));
+    if sim.one_in(3) {
+        sim.world().faults.count("site vouched for, rightly or not");
+        sim.sleep(ms(300)).await;
+        sim.vouch(site).await;
+    }
 }

@@ -5,6 +5,7 @@ mod changes;
 mod emphasis;
 mod eras;
 mod lasting;
+mod lockers;
 mod nemesis;
 mod policy;
 mod retention;
@@ -13,7 +14,7 @@ mod workload;
 
 use std::rc::Rc;
 
-use futures::future::{join_all, join4};
+use futures::future::{join_all, join5};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 pub use self::emphasis::EMPHATIC;
@@ -69,7 +70,8 @@ pub fn run(seed: u64, trace: Trace) -> Record {
         let actors = (0..sim.random(3..=7)).map(|_| workload::act(stage.clone()));
         let faults =
             async { if emphasis.eras { eras::run(&stage).await } else { nemesis::run(&stage).await } };
-        join4(join_all(actors), faults, backlog::run(&stage), policy::run(&stage)).await;
+        join5(join_all(actors), lockers::run(&stage), faults, backlog::run(&stage), policy::run(&stage))
+            .await;
         if stage.guarded {
             policy::make_room(&sim).await;
         }

@@ -162,7 +162,13 @@ impl Actor {
             return Ok(());
         };
         sim.sleep(sim.a_while(ms(1000))).await;
-        let effect = sim.pick(&[self.attributes(), Effect::Truncate(sim.random(0..30))]);
+        let (data, at) = (stage.data(sim.random(1..6)), sim.random(0..30));
+        let effect = sim.pick(&[
+            self.attributes(),
+            Effect::Truncate(at),
+            Effect::Append(data.clone()),
+            Effect::WriteAt(at, data),
+        ]);
         client.write(&name, Effect::ToFile(born, effect.into())).await
     }
 
@@ -253,8 +259,8 @@ impl Actor {
         match sim.random(0..100) {
             0..30 => self.pipeline(1).await,
             30..38 => self.pipeline(sim.random(2..6)).await,
-            38..42 => self.amend().await,
-            42..58 => self.get(&reader, &[self.file()]).await,
+            38..44 => self.amend().await,
+            44..58 => self.get(&reader, &[self.file()]).await,
             58..62 => self.get(&reader, &[self.file(), self.file(), LOG.into()]).await,
             62..65 => {
                 let (file, offset, len) = (self.file(), sim.random(0..9), Some(sim.random(0..9)));
