@@ -2,6 +2,7 @@
 
 pub mod author;
 mod courier;
+mod detour;
 pub mod feeder;
 mod flight;
 pub mod holder;

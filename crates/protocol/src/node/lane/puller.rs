@@ -6,6 +6,7 @@ use std::time::Duration;
 use plait_model::batch::Batch;
 use plait_model::{LaneId, NodeId, Offset};
 
+use super::detour::Detour;
 use super::range_of;
 use crate::node::context::Context;
 use crate::node::pace::{Every, backoff};
@@ -62,6 +63,7 @@ pub struct Puller {
     probe: Option<Every>,
     /// The author fell silent, and has not answered a probe since.
     avoids_author: bool,
+    detour: Option<Detour>,
 }
 
 /// How far the consumer has got, which bounds what may be on its way.
@@ -114,6 +116,7 @@ impl Puller {
             period,
             probe,
             avoids_author: false,
+            detour: None,
         }
     }
 
@@ -135,6 +138,14 @@ impl Puller {
 
     pub fn has_source(&self) -> bool {
         self.source.is_some()
+    }
+
+    /// A neighbour to ask for help now, because a holder of the byte at `next` cannot be reached from here.
+    pub fn neighbour_to_ask(&mut self, cx: &Context, next: Offset) -> Option<NodeId> {
+        let is_needed = |holder| cx.directory.is_up(holder) && cx.sources(self.lane, next).contains(&holder);
+        let neighbour = self.detour.as_mut()?.due(cx, self.source.as_ref().map(|source| source.node))?;
+        self.detour.take_if(|detour| !is_needed(detour.holder));
+        self.detour.as_ref().map(|_| neighbour)
     }
 
     pub fn stop(&mut self, cx: &mut Context) {
@@ -171,6 +182,7 @@ impl Puller {
     fn heard(&mut self, stream: RequestId) -> Option<&mut Source> {
         let source = self.source.as_mut().filter(|source| source.stream == stream)?;
         source.asked = None;
+        self.detour.take_if(|detour| detour.holder == source.node);
         Some(source)
     }
 
@@ -220,6 +232,7 @@ impl Puller {
         next: Offset,
     ) {
         self.avoids_author &= from != self.lane.author();
+        self.detour.take_if(|detour| detour.holder == from);
         match self.heard(stream).map(|source| source.has_brought(at, next)) {
             Some(false) => self.start(cx, from),
             Some(_) if !live => self.give_up_on_source(cx),
@@ -241,6 +254,9 @@ impl Puller {
             || cx.now > asked + backoff(STUCK_AFTER, self.timeouts);
         if silent || (source.was_up && !cx.directory.is_up(source.node)) {
             self.avoids_author |= silent && source.node == self.lane.author();
+            if cx.directory.is_up(source.node) {
+                self.detour.get_or_insert_with(|| Detour::around(source.node, cx.now));
+            }
             self.timeouts += u32::from(silent && source.was_up && self.timeouts < 3);
             self.give_up_on_source(cx);
         } else if cx.now > asked + patience / 3 && source.probing.due(cx.now, patience / 4) {

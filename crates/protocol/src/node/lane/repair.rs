@@ -16,7 +16,7 @@ use super::range_of;
 use super::transit::{Transit, gain};
 use crate::node::context::Context;
 use crate::node::pace::Every;
-use crate::wire::peer::RequestId;
+use crate::wire::peer::{Message, RequestId};
 use crate::{Now, ms};
 
 const AT_ONCE: usize = 4;
@@ -79,6 +79,9 @@ impl Copying {
             // A source may send beyond its credit, and what has already come would seem too quick.
             let before = puller.credit().max(progress.next);
             puller.advance(cx, *progress);
+            if let Some(neighbour) = puller.neighbour_to_ask(cx, progress.next) {
+                cx.send(neighbour, Message::Repair(vec![(lane, progress.next..progress.limit)]));
+            }
             if puller.credit() > before {
                 transit.began(cx.now, puller.credit());
             }

@@ -1,0 +1,29 @@
+# Stalls that one fault caused
+
+Each has a case in `crates/sim/tests/sim/stalls.rs`.
+
+## A keeper that cannot reach a lane's only holder
+The directory says who is up as the cutter hears it, so one broken link left the lane with a keeper that could never fetch it.
+A repair had the same flaw: the cutter always chose the same node.
+
+Marking the keeper as slow, as for a partner that it cannot reach, was rejected on paper. A one-way fault between sites would
+mark every keeper in turn, which moves sessions and stops repairs. The node now asks a neighbour to keep or copy the lane as
+well. Two keepers were already harmless, and the request lapses when the holder answers.
+
+## Seed 59263: never "caught up"
+A cutter acknowledged another site's listings, and dropped those of nodes that its topology lacked. Idle nodes send no others, so
+two new nodes counted as silent for good. A node's own directory dropped them in the same way. Both now drop only removed nodes.
+
+## Seeds 85357 and 1000002354: no flush between healthy sites
+These are one bug. The only site that had not restarted was destroyed and not retired, and a site was added. The new site's
+empty disks counted as old, and all that they received as suspect until the site was sure, which took every node of the cluster.
+The cure is the rule that any other site will do. Seed 85357 seemed to depend on the machine because the host's name was in a
+simulated message.
+
+## A status from before the call
+The cutter answered from its last reports, so `health --strict` passed for 0.3 s after a node had stopped. It now answers when
+each node has reported since the call, or counts as down. Calls have ids, so that none takes an earlier call's answer.
+
+## A dead name server
+Each look-up took 5 s inside a dial that was given 3 s, and was dropped with it. A longer limit would slow every recovery from a
+partition. The look-up now outlasts its dial, and the last answer serves while a new one is slow.
