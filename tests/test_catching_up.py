@@ -7,6 +7,7 @@ import shutil
 import signal
 import time
 
+import fsspec
 import plait
 import pytest
 from harness import PATIENCE, eventually, noise
@@ -124,6 +125,27 @@ def test_commands_write_at_a_waiting_site_unless_they_must_look_first(new_cluste
     session, names = cluster.connect("arden", after=token), ["new", "log", "doomed", "copy", "kept"]
     session.wait_for(session.site_token(), PATIENCE)
     assert session.get_many(names) == [b"two", b"one,two", None, b"copied", b"kept"]
+
+
+def test_fsspec_writes_at_a_waiting_site_unless_it_must_look_first(new_cluster):
+    cluster = new_cluster(*TWO_SITES)
+    with cluster.connect("arden") as session:
+        session.put_many({"log": b"one,", "doomed": b"", "dir/kept": b"kept"})
+    restart_apart(cluster, "arden")
+    options = {"config": cluster.config("arden"), "timeout": BRIEFLY}
+    fs = fsspec.filesystem("plait", **options)
+    fs.pipe("test/piped", b"two")
+    for name, mode in ("dir/opened", "w"), ("log", "a"):
+        with fsspec.open(f"plait://test/{name}", mode, **options) as file:
+            file.write("two")
+    fs.rm("test/doomed")
+    for call in fs.exists, fs.find, lambda it: fs.rm(it, recursive=True), lambda it: fs.mv(it, "test/new"):
+        with pytest.raises(plait.UnavailableError):
+            call("test/dir")
+    cluster.dev("heal")
+    session, names = cluster.connect("arden"), ["piped", "dir/opened", "log", "doomed", "dir/kept"]
+    session.wait_for(session.site_token(PATIENCE), PATIENCE)
+    assert session.get_many(names) == [b"two", b"two", b"one,two", None, b"kept"]
 
 
 def test_an_operators_word_holds_for_one_start(new_cluster):

@@ -34,7 +34,7 @@ def name(fs, container):
 
 
 def contents(fs, top):
-    return {path.removeprefix(f"{top}/"): data for path, data in fs.cat(fs.find(top)).items()}
+    return {path.removeprefix(f"{top}/"): fs.cat_file(path) for path in fs.find(top)}
 
 
 def fill(fs, top, *names):
@@ -148,6 +148,44 @@ def test_a_compressed_append_is_saved_by_its_close(fs, container):
         with fs.open(f"{container}/log.gz", "a", compression="infer") as file:
             file.write(line)
     assert gzip.decompress(fs.cat(f"{container}/log.gz")) == b"one\ntwo\n"
+
+
+@pytest.mark.parametrize(
+    "change, left",
+    [
+        (lambda fs, name: fs.pipe(name, b"retry"), {"f": b"retry"}),
+        (lambda fs, name: fs.rm(name), {}),
+        (lambda fs, name: fs.mv(name, f"{name}2"), {"f2": OLD + b"!"}),
+    ],
+)
+def test_an_append_reaches_no_other_file_than_the_one_opened(fs, container, name, change, left):
+    file = fs.open(name, "ab")
+    file.write(b"!")
+    file.flush()
+    change(fs, name)
+    file.write(b"late")
+    with pytest.raises(plait.StaleError):
+        file.close()
+    assert contents(fs, container) == left
+
+
+def test_appenders_that_create_a_file_together_are_all_kept(fs, container):
+    def append(number):
+        own = fsspec.filesystem("plait", timeout=PATIENCE + number)
+        with own.open(f"{container}/log", "a") as file:
+            file.write(f"{number}\n")
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(append, range(8)))
+    assert sorted(map(int, fs.cat(f"{container}/log").split())) == list(range(8))
+
+
+def test_a_directorys_time_follows_its_entries(fs, container):
+    fs.pipe(f"{container}/d/first", b"")
+    before = fs.modified(f"{container}/d")
+    fs.pipe(f"{container}/d/second", b"")
+    assert fs.modified(f"{container}/d") == fs.modified(f"{container}/d/second") > before
+    assert fs.ls(container) == [fs.info(f"{container}/d")]
 
 
 def test_a_dropped_append_that_is_refused_says_so(cluster, fs, container):

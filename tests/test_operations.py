@@ -154,7 +154,8 @@ def test_a_writer_commits_everything_or_nothing(arden):
     with pytest.raises(ZeroDivisionError), arden.writer("f") as writer:
         writer.write(noise(1 << 20))
         raise ZeroDivisionError
-    arden.writer("f").write(b"dropped")
+    with pytest.warns(RuntimeWarning, match="dropped without close"):
+        arden.writer("f").write(b"dropped")
     with arden.writer("f", {"k": "v"}) as writer:
         for seed in range(30):
             writer.write(noise(50_000, seed))

@@ -33,6 +33,7 @@ from .errors import (
     NotEmptyError,
     NotFoundError,
     QuotaError,
+    StaleError,
     UnavailableError,
     WaitTimeoutError,
 )
@@ -62,6 +63,7 @@ __all__ = [
     "QuotaError",
     "Session",
     "Snapshot",
+    "StaleError",
     "Stat",
     "UnavailableError",
     "View",

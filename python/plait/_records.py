@@ -17,7 +17,7 @@ class Stat:
     kind: Kind
     size: int
     mtime_ns: int
-    """The same at every site. Zero for a directory that exists only through its children."""
+    """The same at every site. In `stat`, and not in a listing, a directory's follows its entries."""
     mode: int
     """Permission bits."""
     meta: dict[str, str]

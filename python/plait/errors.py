@@ -77,7 +77,11 @@ class LostError(Error, OSError):
 
 
 class ExpiredError(Error, OSError):
-    """A view or an unfinished write is older than the retention window, and its data may be gone."""
+    """A view or an unfinished write is older than the retention window, or a claim to a path has run out."""
+
+
+class StaleError(Error, OSError):
+    """The open file has been replaced, deleted or renamed, so a write to it has no effect."""
 
 
 class ClosedError(Error, ValueError):
@@ -99,6 +103,7 @@ _BY_ERRNO: dict[int, type[Error]] = {
     errno.ELOOP: LinkError,
     errno.ENOTEMPTY: NotEmptyError,
     errno.EEXIST: ExistsError,
+    errno.ESTALE: StaleError,
     errno.EACCES: DeniedError,
     errno.ENOSPC: NoSpaceError,
     errno.EDQUOT: QuotaError,

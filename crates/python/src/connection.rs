@@ -17,7 +17,7 @@ use crate::blocking::{Owned, block, duration, runtime};
 use crate::errors::Raise;
 use crate::reader::Reader;
 use crate::records::{self, Record};
-use crate::streams::{Follow, Occupant, Upload, Watch};
+use crate::streams::{Appender, Follow, Occupant, Upload, Watch};
 
 /// A long `put_many` lets other threads and signal handlers run after this many bytes, which it may
 /// have had to compress. A file counts as 4 KiB at least.
@@ -236,6 +236,10 @@ impl Connection {
         Ok(Upload::new(self.0.get(py)?, path, attrs.into(), occupant))
     }
 
+    fn appender(&self, py: Python<'_>, path: &[u8]) -> PyResult<Appender> {
+        block(py, self.0.get(py)?.appender(path)).map(|appender| Appender(Owned::new(appender)))
+    }
+
     /// Gives a warning for the caller, if there is one.
     fn upload_tree(&self, py: Python<'_>, local: PathBuf, path: &[u8]) -> PyResult<Option<String>> {
         let (session, progress) = (self.0.get(py)?, Progress::default());
@@ -329,8 +333,12 @@ impl Connection {
         block(py, self.0.get(py)?.was_written())
     }
 
+    fn site_is_waiting(&self, py: Python<'_>) -> PyResult<bool> {
+        block(py, self.0.get(py)?.site_is_waiting())
+    }
+
     fn status_json(&self, py: Python<'_>) -> PyResult<String> {
-        Ok(serde_json::json!(block(py, self.0.get(py)?.status())?).to_string())
+        Ok(serde_json::json!(block(py, self.0.get(py)?.full_status())?).to_string())
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {

@@ -22,6 +22,7 @@ impl Raise for Error {
             Error::NotEmpty(path) => return exception(py, "_about", ("ENOTEMPTY", path.as_bytes())),
             Error::NotDirectory(path) => return exception(py, "_about", ("ENOTDIR", path.as_bytes())),
             Error::Exists(path) => return exception(py, "_about", ("EEXIST", path.as_bytes())),
+            Error::Stale(path) => return exception(py, "_about", ("ESTALE", path.as_bytes())),
             Error::LinkLoop(_) | Error::LinkLeaves(_) => "LinkError",
             Error::Invalid(_) => "InvalidError",
             Error::Config(_) => "ConfigError",

@@ -27,7 +27,7 @@ mod _native {
     #[pymodule_export]
     use super::run_command;
     #[pymodule_export]
-    use super::streams::{Chunks, Follow, Listing, Upload, Watch};
+    use super::streams::{Appender, Chunks, Follow, Listing, Upload, Watch};
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

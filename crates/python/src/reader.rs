@@ -82,7 +82,12 @@ impl Reader {
 
     fn stat<'py>(&self, py: Python<'py>, path: &[u8], follow: bool) -> PyResult<Record<'py>> {
         let last = if follow { Last::Follow } else { Last::Keep };
-        records::stat(py, block(py, self.0.get(py)?.find(path, last))?)
+        let reader = self.0.get(py)?;
+        let stat = block(py, async {
+            let mut stat = reader.find(path, last).await?;
+            reader.add_entry_times(std::slice::from_mut(&mut stat)).await.map(|()| stat)
+        });
+        records::stat(py, stat?)
     }
 
     fn stat_many<'py>(
@@ -90,10 +95,21 @@ impl Reader {
         py: Python<'py>,
         paths: Vec<Bound<'py, PyBytes>>,
     ) -> PyResult<Vec<Option<Record<'py>>>> {
-        let stats = block(py, self.0.get(py)?.find_many(slices(&paths), Last::Keep))?;
-        let record =
-            |stat| if_any(stat).map_err(|error| error.raise(py))?.map(|it| records::stat(py, it)).transpose();
-        stats.into_iter().map(record).collect()
+        let (reader, paths) = (self.0.get(py)?, slices(&paths));
+        let stats = block(py, async {
+            let found = reader.find_many(paths, Last::Keep).await?;
+            let mut stats = found.into_iter().map(if_any).collect::<Result<Vec<_>, _>>()?;
+            let mut dirs: Vec<_> = stats.iter().flatten().filter(|stat| stat.is_dir()).cloned().collect();
+            reader.add_entry_times(&mut dirs).await?;
+            stats
+                .iter_mut()
+                .flatten()
+                .filter(|stat| stat.is_dir())
+                .zip(dirs)
+                .for_each(|(old, new)| *old = new);
+            Ok::<_, Error>(stats)
+        })?;
+        stats.into_iter().map(|stat| stat.map(|stat| records::stat(py, stat)).transpose()).collect()
     }
 
     /// The listing, and its first page, which fixes the cut.

@@ -100,6 +100,21 @@ impl Chunks {
     }
 }
 
+#[pyclass(frozen, module = "plait._native")]
+pub struct Appender(pub Owned<plait_client::Appender>);
+
+#[pymethods]
+impl Appender {
+    #[getter]
+    fn size(&self, py: Python<'_>) -> PyResult<u64> {
+        Ok(self.0.get(py)?.size)
+    }
+
+    fn append(&self, py: Python<'_>, data: &[u8]) -> PyResult<()> {
+        block(py, self.0.get(py)?.append(Bytes::copy_from_slice(data)))
+    }
+}
+
 /// What a commit does about a file that has the path already.
 #[derive(Clone, Copy)]
 pub enum Occupant {

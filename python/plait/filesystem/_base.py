@@ -62,7 +62,8 @@ class Base(AbstractFileSystem):
             groups[session][name] = path
         return groups
 
-    def _settle(self, session: Session) -> None:
+    def _settle(self, session: SharedSession) -> None:
         if self._flush:
             Session.flush(session, self._timeout)  # Only its own writes.
-        session.publish()
+        if not session._site_is_waiting():
+            session.publish()

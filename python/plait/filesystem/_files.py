@@ -119,10 +119,10 @@ class AppendFile(AbstractBufferedFile):
 
     def __init__(self, fs: Base, name: str, **options: Any) -> None:
         self._session, path = fs._locate(name)
-        self._place = self._session._place(path, "file")
+        self._append, size = self._session._open_append(path)
         super().__init__(fs, name, "ab", **options)
         # As for a local file, the position starts at the end, which tells a writer to leave out its header.
-        self.loc = self._place.stat.size if self._place.stat else 0
+        self.loc = size
 
     def flush(self, force: bool = False) -> None:
         if self.closed:
@@ -132,8 +132,8 @@ class AppendFile(AbstractBufferedFile):
         self.buffer.seek(0)
         self.buffer.truncate()
         try:
-            if data or (force and self.loc == 0):
-                self._session.append(self._place.path, data)
+            if data:
+                self._append(data)
             if force:
                 self.fs._settle(self._session)
         except Error as error:

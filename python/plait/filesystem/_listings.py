@@ -64,6 +64,11 @@ class Listings(Base):
             top = view.stat(inner, follow_symlinks=True)
             skip = len(top.path) + 1 if top.path else 0
             stats = list(view.list(top.path, recursive)) if top.is_dir else []
+            if not recursive:
+                # Only a stat gives a directory the time of its entries.
+                dirs = view.stat_many([stat.path for stat in stats if stat.is_dir])
+                dated = {stat.path: stat for stat in dirs if stat}
+                stats = [dated.get(stat.path, stat) for stat in stats]
             below = [_describe_at(view, stat, f"{name}/{stat.path[skip:]}") for stat in stats]
         return describe(top, name), below
 

@@ -4,7 +4,7 @@ import errno
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from .._records import Stat
+from .._records import Place, Stat
 from .._session import Session
 from ..errors import InvalidError, _from_errno
 from ._listings import check_depth
@@ -144,13 +144,17 @@ class Moves(Writes):
             if "" in group.values() and next(session.list(), None):
                 hint = f"to empty it, remove '{session.container}/*'"
                 raise InvalidError(f"{session.container!r} is a whole container; {hint}")
-            doomed[session] = places = session._places(filter(None, group.values()), "removal")
+            paths = list(filter(None, group.values()))
+            if not recursive and session._site_is_waiting():
+                places = [Place(path, None) for path in paths]
+            else:
+                places = session._places(paths, "removal")
+            doomed[session] = places
             for place in places:
                 if place.stat and place.stat.is_dir and not recursive:
                     raise _from_errno(errno.EISDIR, place.path)
         for session, places in doomed.items():
-            # A site that is waiting to catch up describes nothing, so only a listing can tell.
-            trees = {path for path, stat in places if recursive and (stat is None or stat.is_dir)}
+            trees = {path for path, stat in places if stat and stat.is_dir}
             session.delete_many(place.path for place in places if place.path not in trees)
             for top in sorted(trees):
                 if maxdepth is None:

@@ -3,6 +3,8 @@
 import errno
 import os
 import weakref
+from collections.abc import Callable
+from functools import partial
 
 from .. import _args
 from .._reading import View
@@ -29,6 +31,19 @@ class SharedSession(Session):
             reason = f"nothing has been written to this container, as far as {self.site} knows"
             raise NotFoundError(errno.ENOENT, reason, self.container)
         self._is_known = True
+
+    def _site_is_waiting(self) -> bool:
+        """Whether the site has restarted and gives no views yet. It still takes plain writes."""
+        return self._link.connection().site_is_waiting()
+
+    def _open_append(self, path: str) -> tuple[Callable[[bytes], None], int]:
+        """A call that appends to the file, which is created if missing, and the file's size."""
+        real = self._place(path, "file").path
+        if self._site_is_waiting():
+            self.append(real, b"")
+            return partial(self.append, real), 0
+        appender = self._link.connection().appender(_args.path(real))
+        return appender.append, appender.size
 
     def _copy_from(self, view: View, source: str, target: str) -> None:
         """Copies a file or a tree from a view of another container."""
