@@ -110,7 +110,8 @@ impl Session {
         let check = |grant: Grant| async move {
             let checked = self.conflict(|| self.call(Call::Lock(LockCall::Check(grant)))).await;
             // Another caller may just have unlocked it.
-            if self.port().inspect(|machine| machine.holds(grant)) { checked.map(drop) } else { Ok(()) }
+            let is_held = self.port().inspect(Machine::grants)?.iter().any(|it| it.key == grant.key);
+            if is_held { checked.map(drop) } else { Ok(()) }
         };
         try_join_all(grants.into_iter().map(check)).await.map(drop)
     }

@@ -171,7 +171,7 @@ impl<W> Session<W> {
 
     /// The locks on files that it holds. An error if it has lost one.
     pub fn grants(&self) -> Result<Vec<Grant>, Error> {
-        Locks::<W>::grants(self.locks.on_files())
+        self.ended.clone().map_or_else(|| Locks::<W>::grants(self.locks.on_files()), Err)
     }
 
     /// All locks of which a voter may know.

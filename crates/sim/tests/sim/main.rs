@@ -9,6 +9,7 @@ mod faults;
 mod floor;
 mod forged;
 mod freeing;
+mod locks;
 mod old_disks;
 mod operations;
 mod promises;

@@ -1,0 +1,308 @@
+//! Locks, exclusive creation, and tokens for a whole site.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use futures::future::join_all;
+use plait_client::{Error, LockKey, LockKind, Path, Span};
+use plait_model::SiteId;
+use plait_protocol::wire::locks::{LEASE, LockMessage};
+use plait_protocol::wire::peer::Message;
+use plait_sim::{Crash, node};
+
+use crate::*;
+
+const ALL: Span = Span::whole(true);
+
+fn key(name: &str) -> LockKey {
+    LockKey::new(LockKind::File, &Path::file(name).unwrap())
+}
+
+async fn is_busy(client: &Client, name: &str) -> bool {
+    client.session.try_lock(key(name), ALL).await.unwrap().is_some()
+}
+
+/// Waits for the lock, also through spells without a ruling.
+async fn lock(client: &Client, name: &str) {
+    for attempts in 0.. {
+        match client.session.try_lock(key(name), ALL).await {
+            Ok(None) => return,
+            Ok(Some(_)) | Err(Error::Unavailable(_)) => drop(client.session.back_off(attempts).await),
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+async fn unlock(client: &Client, name: &str) -> Result<(), Error> {
+    client.session.unlock(key(name), Vec::new()).await
+}
+
+async fn count(sim: &Sim, home: NodeId, rounds: usize) {
+    let client = open(sim, home).await;
+    for _ in 0..rounds {
+        lock(&client, "lock").await;
+        let number: usize = text(&client, "counter").await.map_or(0, |text| text.parse().unwrap());
+        sim.sleep(sim.a_while(ms(100))).await;
+        client.put("counter", (number + 1).to_string()).await.unwrap();
+        unlock(&client, "lock").await.unwrap();
+    }
+}
+
+async fn counted(sim: &Sim) -> String {
+    let client = open(sim, node(0, 0)).await;
+    lock(&client, "lock").await;
+    text(&client, "counter").await.unwrap()
+}
+
+#[test]
+fn holders_take_turns_while_each_node_in_turn_crashes_or_pauses() {
+    for size in [3, 7] {
+        case(&[Shape::of(size)], async move |sim| {
+            let faults = async {
+                for number in 0..size {
+                    let victim = node(0, number);
+                    sim.sleep(ms(1500)).await;
+                    match sim.one_in(2) {
+                        true => sim.world().end_process(victim, Crash::PowerLoss),
+                        false => sim.world().set_paused(victim, true),
+                    }
+                    sim.sleep(sim.a_while(ms(2000))).await;
+                    sim.heal_everything();
+                }
+            };
+            futures::join!(faults, join_all((0..3).map(|home| count(sim, node(0, home), 60))));
+            assert_eq!(counted(sim).await, "180");
+        });
+    }
+}
+
+#[test]
+fn holders_take_turns_when_messages_are_lost() {
+    case(&[Shape::of(5)], async |sim| {
+        let seen = std::cell::Cell::new(0_u64);
+        sim.world().lose(move |_, _, message| {
+            matches!(message, Message::Locks(_)) && seen.replace(seen.get() + 1).is_multiple_of(11)
+        });
+        join_all((0..4).map(|home| count(sim, node(0, home), 15))).await;
+        assert_eq!(counted(sim).await, "60");
+    });
+}
+
+#[test]
+fn a_lock_outlasts_restarts_on_old_and_empty_disks() {
+    case(&[THREE, THREE], async |sim| {
+        let (old, holder, rival) = (back_up(sim, 0), open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        lock(&holder, "lock").await;
+        for (victim, disk) in old {
+            restart_with(sim, victim, (victim.number != 1).then_some(disk));
+            assert!(is_busy(&rival, "lock").await);
+            sim.sleep(SOON * 2).await;
+            holder.write("log", append("line")).await.unwrap();
+        }
+        unlock(&holder, "lock").await.unwrap();
+        assert!(!is_busy(&rival, "lock").await);
+        assert_eq!(text(&rival, "log").await.unwrap().len(), 12);
+    });
+}
+
+#[test]
+fn a_restarted_node_does_not_outvote_the_only_other_that_knows_of_a_grant() {
+    case(&[THREE], async |sim| {
+        let (holder, rival) = (open(sim, node(0, 0)).await, open(sim, node(0, 2)).await);
+        assert!(!is_busy(&rival, "other").await);
+        sim.sleep(ms(500)).await;
+        let is_lock = |message: &Message| matches!(message, Message::Locks(_));
+        let apart = sim.world().lose(move |from, to, it| is_lock(it) && from.number == 0 && to.number == 2);
+        lock(&holder, "lock").await;
+        let deaf = sim.world().lose(move |from, _, it| is_lock(it) && from.number == 0);
+        restart_with(sim, node(0, 1), None);
+        let attempt = rival.session.try_lock(key("lock"), ALL).await;
+        assert!(matches!(attempt, Err(Error::Unavailable(_))), "{attempt:?}");
+        sim.world().heal([apart, deaf]);
+        assert!(is_busy(&rival, "lock").await);
+        holder.put("f", "still mine").await.unwrap();
+    });
+}
+
+#[test]
+fn the_write_of_a_holder_that_was_stopped_past_its_lease_is_refused() {
+    case(&[THREE], async |sim| {
+        let (holder, rival) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        lock(&holder, "lock").await;
+        holder.put("f", "first").await.unwrap();
+        holder.stop_before_writing(LEASE * 2);
+        let take_over = async {
+            lock(&rival, "lock").await;
+            assert_eq!(text(&rival, "f").await.unwrap(), "first");
+            unlock(&rival, "lock").await.unwrap();
+        };
+        let (late, ()) = futures::join!(holder.put("f", "late"), take_over);
+        assert!(late.is_err());
+        sim.sleep(SOON).await;
+        assert_eq!(read(sim, node(0, 2), "f").await.unwrap(), "first");
+        assert!(holder.session.confirm_locks().await.is_err());
+    });
+}
+
+#[test]
+fn the_next_holder_sees_the_unpublished_write_of_one_that_died_with_its_node() {
+    case(&[THREE], async |sim| {
+        let (holder, rival) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        lock(&holder, "lock").await;
+        let is_feed = |it: &Message| matches!(it, Message::Feed(_) | Message::ScannedEntries(_));
+        let unindexed = sim.world().lose(move |_, _, message| is_feed(message));
+        holder.put("f", "last words").await.unwrap();
+        holder.kill();
+        sim.world().end_process(node(0, 0), Crash::PowerLoss);
+        let heal = async {
+            sim.sleep(LEASE + SOON).await;
+            sim.world().heal([unindexed]);
+        };
+        let take_over = async {
+            lock(&rival, "lock").await;
+            assert_eq!(text(&rival, "f").await.unwrap(), "last words");
+        };
+        futures::join!(heal, take_over);
+    });
+}
+
+#[test]
+fn when_a_whole_site_restarts_its_holders_are_refused_and_locks_work_with_a_node_dead() {
+    case(&[THREE], async |sim| {
+        let holder = open(sim, node(0, 0)).await;
+        lock(&holder, "lock").await;
+        holder.put("f", "before").await.unwrap();
+        (0..3).for_each(|number| sim.world().end_process(node(0, number), Crash::PowerLoss));
+        (0..2).for_each(|number| sim.world().start(node(0, number)));
+        sim.sleep(SOON * 2).await;
+        let rival = open(sim, node(0, 1)).await;
+        lock(&rival, "lock").await;
+        assert_eq!(text(&rival, "f").await.unwrap(), "before");
+        assert_eq!(holder.put("f", "after").await, Err(Error::LockLost));
+    });
+}
+
+#[test]
+fn without_a_majority_nothing_is_granted_and_only_holders_cannot_write() {
+    case(&[Shape::of(5)], async |sim| {
+        let (holder, plain) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        lock(&holder, "lock").await;
+        (2..5).for_each(|number| sim.world().set_paused(node(0, number), true));
+        assert!(matches!(plain.session.claim("new").await, Err(Error::Unavailable(_))));
+        assert!(holder.put("guarded", "1").await.is_err());
+        plain.put("plain", "2").await.unwrap();
+    });
+}
+
+#[test]
+fn each_name_has_one_creator_at_a_site_and_asks_only_its_panel() {
+    case(&[Shape::of(30)], async |sim| {
+        let clients = join_all([0, 9, 21].map(|home| open(sim, node(0, home)))).await;
+        let create = async |client: &Client, name: &str| match client.session.claim(name).await {
+            Ok(claim) => client.put(name, "mine").await.and(claim.release().await).map(|()| 1).unwrap(),
+            Err(Error::Exists(_)) => 0,
+            Err(error) => panic!("{error}"),
+        };
+        for name in (0..60).map(|number| format!("f{number}")) {
+            assert_eq!(join_all(clients.iter().map(|it| create(it, &name))).await.iter().sum::<u32>(), 1);
+        }
+        sim.sleep(SOON).await;
+        let asked = note_voters(sim);
+        assert_eq!(create(&clients[0], "last").await, 1);
+        assert!((4..=5).contains(&asked.borrow().len()), "{asked:?}");
+    });
+}
+
+#[test]
+fn a_site_token_has_the_unpublished_write_of_a_dead_node_and_fails_without_two() {
+    case(&[Shape::of(5), THREE], async |sim| {
+        let (writer, driver) = (open(sim, node(0, 0)).await, open(sim, node(0, 4)).await);
+        let is_feed = |it: &Message| matches!(it, Message::Feed(_) | Message::ScannedEntries(_));
+        let unindexed = sim.world().lose(move |_, _, message| is_feed(message));
+        writer.put("f", "acknowledged").await.unwrap();
+        writer.kill();
+        sim.world().end_process(node(0, 0), Crash::PowerLoss);
+        sim.world().set_paused(node(0, 1), true);
+        sim.world().heal([unindexed]);
+        assert!(matches!(driver.session.site_token(SOON * 2).await, Err(Error::Unavailable(_))));
+        sim.world().set_paused(node(0, 1), false);
+        driver.session.flush_site(SOON * 3).await.unwrap();
+        sim.world().destroy_site(SiteId(0));
+        sim.sleep(SOON).await;
+        assert_eq!(read(sim, node(1, 0), "f").await.unwrap(), "acknowledged");
+    });
+}
+
+#[test]
+fn a_site_token_does_not_wait_for_a_rename_that_was_never_finished() {
+    case(&[THREE], async |sim| {
+        let (writer, driver) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        fill_large_dir(&writer, "old").await;
+        sim.sleep(SOON).await;
+        let stalled = sim.world().lose(|_, _, message| {
+            matches!(message, Message::Copy { run, .. } | Message::Shipped { run, .. } if run.lane.is_bulk() && run.start > 0)
+        });
+        sim.within(ms(100), writer.rename("old", "new")).await;
+        writer.kill();
+        restart_with(sim, node(0, 0), None);
+        sim.world().heal([stalled]);
+        driver.session.site_token(SOON * 2).await.unwrap();
+        let cut = sim.world().node(node(0, 1)).unwrap().published().unwrap().clone();
+        assert!(cut.lanes.values().any(|lane| !lane.held.is_empty()));
+    });
+}
+
+/// Notes the nodes that are asked about locks from now on.
+fn note_voters(sim: &Sim) -> Rc<RefCell<BTreeSet<NodeId>>> {
+    let asked = Rc::new(RefCell::new(BTreeSet::new()));
+    let noted = asked.clone();
+    sim.world().lose(move |_, to, message| {
+        noted.borrow_mut().extend(is_ask(message).then_some(to));
+        false
+    });
+    asked
+}
+
+fn is_ask(message: &Message) -> bool {
+    matches!(message, Message::Locks(LockMessage::Asks(_)))
+}
+
+#[test]
+fn a_vote_from_before_a_restart_counts_for_no_grant() {
+    case(&[Shape::of(4)], async |sim| {
+        let (asked, nodes) = (note_voters(sim), sim.world().nodes_of(SiteId(0)));
+        for &home in &nodes {
+            open(sim, home).await.session.test_lock(key("lock"), ALL).await.unwrap();
+            sim.sleep(ms(300)).await;
+        }
+        let (panel, outside): (Vec<_>, Vec<_>) = nodes.iter().partition(|&it| asked.borrow().contains(it));
+        let (&[late, restarted, other], &[home]): (&[NodeId], &[NodeId]) = (&panel, &outside) else { panic!() };
+        let (first, second) = (open(sim, home).await, open(sim, other).await);
+        let from_first = sim.world().lose(move |from, to, it| is_ask(it) && from == home && to == late);
+        let others = sim.world().lose(move |from, to, it| is_ask(it) && [(home, other), (other, late)].contains(&(from, to)));
+        let overtake = async {
+            sim.sleep(ms(50)).await;
+            restart_with(sim, restarted, Some(back_up(sim, 0).swap_remove(restarted.number.into()).1));
+            lock(&second, "lock").await;
+            sim.world().heal([from_first]);
+            sim.sleep(ms(500)).await;
+            sim.world().heal([others]);
+        };
+        assert!(futures::join!(is_busy(&first, "lock"), overtake).0);
+    });
+}
+
+#[test]
+fn locks_stay_held_when_their_panels_change() {
+    case(&[THREE], async |sim| {
+        let (holder, rival) = (open(sim, node(0, 1)).await, open(sim, node(0, 2)).await);
+        let names: Vec<_> = (0..12).map(|number| format!("lock{number}")).collect();
+        join_all(names.iter().map(|name| lock(&holder, name))).await;
+        for step in 0..5 {
+            if step == 4 { sim.drain(node(0, 0)).await } else { sim.add_node(SiteId(0)).await }
+            assert!(join_all(names.iter().map(|name| is_busy(&rival, name))).await.iter().all(|&busy| busy));
+            holder.write("log", append("line")).await.unwrap();
+        }
+    });
+}
