@@ -139,7 +139,7 @@ impl<W> Session<W> {
             _ => {
                 self.begin_waiting(now);
                 let holding = self.locks.revise(key);
-                (holding.wants, holding.due) = (true, holding.due.max(now).min(now + RENEW_EVERY));
+                (holding.wants, holding.due) = (true, now + RENEW_EVERY);
                 let telling = Telling { want: Some(want), ..self.locks.telling(key) };
                 let version = telling.version;
                 return Some((
@@ -213,16 +213,12 @@ impl<W> Session<W> {
     fn renew(&mut self, now: Now, key: LockKey) {
         let Some(holding) = self.locks.holdings.get_mut(&key) else { return };
         holding.due = now + RENEW_EVERY;
-        match (holding.wants, holding.granted) {
-            _ if holding.is_lost => {}
-            (false, _) => self.tell(now, key, self.locks.telling(key), now + RENEW_EVERY, None),
-            (true, Some(version)) => self.start_call(
-                now,
-                Call::Lock(LockCall::Check(Grant { key, version })),
-                now + RENEW_EVERY,
-                None,
-            ),
-            (true, None) => {}
+        if holding.wants {
+            // The voters may have agreed, while the grant waits for an earlier holder's writes to be published.
+            let grant = Grant { key, version: holding.granted.unwrap_or(holding.version) };
+            self.start_call(now, Call::Lock(LockCall::Check(grant)), now + RENEW_EVERY, None);
+        } else if !holding.is_lost {
+            self.tell(now, key, self.locks.telling(key), now + RENEW_EVERY, None);
         }
     }
 

@@ -126,10 +126,18 @@ pub enum LockMessage {
     },
     Recovered {
         id: RequestId,
-        /// The sender has been voting, so it would know of grants.
-        informed: bool,
+        experience: Experience,
         holds: Vec<(LockId, SessionId, Hold)>,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Experience {
+    /// It has not voted since it started.
+    None,
+    /// It has voted in earlier panels, of this size.
+    Earlier(usize),
+    Present,
 }
 
 /// A lock within a site: its kind, and a hash of its container and path.
@@ -205,6 +213,6 @@ pub struct Hold {
     pub wrote: Option<Position>,
     /// No write that it has let through is later.
     pub time: Time,
-    /// The lease ran out, and another session asked.
-    pub expired: bool,
+    /// The lease ran out at this version, and no want up to it counts any more.
+    pub expired: Option<Version>,
 }

@@ -92,7 +92,8 @@ fn holders_take_turns_when_messages_are_lost() {
 #[test]
 fn a_lock_outlasts_restarts_on_old_and_empty_disks() {
     case(&[THREE, THREE], async |sim| {
-        let (old, holder, rival) = (back_up(sim, 0), open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        let (old, holder, rival) =
+            (back_up(sim, 0), open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
         lock(&holder, "lock").await;
         for (victim, disk) in old {
             restart_with(sim, victim, (victim.number != 1).then_some(disk));
@@ -277,10 +278,14 @@ fn a_vote_from_before_a_restart_counts_for_no_grant() {
             sim.sleep(ms(300)).await;
         }
         let (panel, outside): (Vec<_>, Vec<_>) = nodes.iter().partition(|&it| asked.borrow().contains(it));
-        let (&[late, restarted, other], &[home]): (&[NodeId], &[NodeId]) = (&panel, &outside) else { panic!() };
+        let (&[late, restarted, other], &[home]): (&[NodeId], &[NodeId]) = (&panel, &outside) else {
+            panic!()
+        };
         let (first, second) = (open(sim, home).await, open(sim, other).await);
         let from_first = sim.world().lose(move |from, to, it| is_ask(it) && from == home && to == late);
-        let others = sim.world().lose(move |from, to, it| is_ask(it) && [(home, other), (other, late)].contains(&(from, to)));
+        let others = sim
+            .world()
+            .lose(move |from, to, it| is_ask(it) && [(home, other), (other, late)].contains(&(from, to)));
         let overtake = async {
             sim.sleep(ms(50)).await;
             restart_with(sim, restarted, Some(back_up(sim, 0).swap_remove(restarted.number.into()).1));
@@ -300,9 +305,42 @@ fn locks_stay_held_when_their_panels_change() {
         let names: Vec<_> = (0..12).map(|number| format!("lock{number}")).collect();
         join_all(names.iter().map(|name| lock(&holder, name))).await;
         for step in 0..5 {
-            if step == 4 { sim.drain(node(0, 0)).await } else { sim.add_node(SiteId(0)).await }
+            if step == 4 {
+                sim.drain(node(0, 0)).await
+            } else {
+                sim.add_node(SiteId(0)).await
+            }
             assert!(join_all(names.iter().map(|name| is_busy(&rival, name))).await.iter().all(|&busy| busy));
             holder.write("log", append("line")).await.unwrap();
         }
+    });
+}
+
+#[test]
+fn a_node_that_missed_an_expiry_does_not_revive_the_holder_through_one_that_restarts() {
+    case(&[THREE], async |sim| {
+        let (holder, rival) = (open(sim, node(0, 2)).await, open(sim, node(0, 0)).await);
+        lock(&holder, "lock").await;
+        sim.sleep(SOON).await;
+        let ignore = |deaf: u16| {
+            sim.world().lose(move |from, to, message| {
+                matches!(message, Message::Locks(_)) && [from, to].contains(&node(0, deaf))
+            })
+        };
+        let unaware = ignore(2);
+        holder.stop_for(LEASE * 4);
+        lock(&rival, "lock").await;
+        rival.put("f", "rival").await.unwrap();
+        rival.kill();
+        ignore(0);
+        sim.world().heal([unaware]);
+        restart_with(sim, node(0, 1), None);
+        sim.sleep(ms(1000)).await;
+        drop(open(sim, node(0, 2)).await.session.test_lock(key("lock"), ALL).await);
+        sim.sleep(LEASE * 3).await;
+        assert!(holder.put("f", "stale").await.is_err());
+        sim.heal_everything();
+        sim.sleep(SOON * 2).await;
+        assert_eq!(read(sim, node(0, 1), "f").await.unwrap(), "rival");
     });
 }

@@ -7,6 +7,7 @@ mod fence;
 mod panels;
 mod poll;
 mod polls;
+mod recovery;
 mod table;
 mod voter;
 
@@ -105,7 +106,8 @@ impl Locks {
         let mut wanting = None;
         let (key, question) = match call {
             LockCall::Pause(attempts) => {
-                let longest = Duration::from_micros(500 << attempts.min(8));
+                let longest =
+                    Duration::from_micros((250 << attempts.min(6)) + 500 * u64::from(attempts.min(2000)));
                 let until = cx.now + longest.mul_f64((cx.random() % 1024) as f64 / 1024.0);
                 self.calls.insert(caller, Stage::Pausing(until));
                 return cx.wake_at(until);
@@ -170,8 +172,9 @@ impl Locks {
                 self.voter.help(cx, &panels, from, id)
             }
             LockMessage::Recover { .. } => {}
-            LockMessage::Recovered { id, informed, holds } => {
-                self.voter.helped(cx, (from, id), informed, holds)
+            LockMessage::Recovered { id, experience, holds } => {
+                self.voter.helped(&panels, (from, id, experience), holds);
+                cx.wake_now()
             }
         }
     }
@@ -232,9 +235,9 @@ impl Locks {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        self.voter.tick(cx);
         if self.panels.is_some() {
             let panels = self.panels(cx);
+            self.voter.tick(cx, &panels);
             self.polls.tick(cx, &panels);
         }
     }

@@ -41,6 +41,10 @@ impl Panels {
         }
     }
 
+    pub fn size(&self) -> usize {
+        self.all.first().map_or(0, Vec::len)
+    }
+
     pub fn of(&self, (_, hash): LockId) -> &[NodeId] {
         hash.checked_rem(self.all.len() as u64).map_or(&[], |start| &self.all[start as usize])
     }

@@ -21,8 +21,6 @@ const MOST_CONFLICTS: usize = 16;
 struct Entry {
     hold: Hold,
     heard: Now,
-    /// No want of the session up to this version counts.
-    void_upto: Version,
     /// It has expired, and stands in the way until the roundup with this number has found what it wrote.
     settled_by: u64,
 }
@@ -40,7 +38,7 @@ pub struct Table {
 
 impl Table {
     fn entry(&mut self, lock: LockId, session: SessionId) -> &mut Entry {
-        let new = Entry { hold: Hold::default(), heard: self.clock, void_upto: 0, settled_by: 0 };
+        let new = Entry { hold: Hold::default(), heard: self.clock, settled_by: 0 };
         self.entries.entry((lock, session)).or_insert(new)
     }
 
@@ -96,7 +94,8 @@ impl Table {
     fn tell(&mut self, lock: LockId, session: SessionId, telling: Telling) -> Verdict {
         let Telling { version, granted, held, want, wrote } = telling;
         let is_known = granted.is_none_or(|granted| self.knows(lock, session, granted));
-        if self.entries.len() >= MOST_HOLDS && !self.entries.contains_key(&(lock, session)) {
+        let is_new = !self.entries.contains_key(&(lock, session));
+        if is_new && self.entries.len() >= MOST_HOLDS {
             return Verdict::NotYet;
         }
         let verdict = match want {
@@ -104,8 +103,16 @@ impl Table {
             Some(want) => self.judge(lock, session, want),
             None => Verdict::Yes(Legacy::default()),
         };
+        if is_new
+            && granted.is_none()
+            && wrote.is_none()
+            && !(want.is_some() && matches!(verdict, Verdict::Yes(_)))
+        {
+            // A crowd that waits for a lock leaves nothing here.
+            return verdict;
+        }
         let (clock, entry) = (self.clock, self.entry(lock, session));
-        if version < entry.hold.version || version <= entry.void_upto {
+        if version < entry.hold.version || Some(version) <= entry.hold.expired {
             // The session has said more since.
             return if want.is_some() && is_known { Verdict::NotYet } else { verdict };
         } else if want.is_some() && entry.hold.grants.is_some_and(|(_, last)| last == version) {
@@ -132,15 +139,14 @@ impl Table {
             return Verdict::Conflicts(conflicts);
         }
         let mut legacy = Legacy::default();
-        for (other, Entry { hold, void_upto, settled_by, heard }) in self.others(lock, session) {
+        for (other, Entry { hold, settled_by, heard }) in self.others(lock, session) {
             if *settled_by > self.last_roundup {
                 return Verdict::NotYet;
             }
             legacy.wrote.extend(hold.wrote);
             legacy.time = legacy.time.max(hold.time);
-            if hold.expired && self.clock < *heard + ABANDONED {
-                legacy.expired.push((other, *void_upto));
-            }
+            let expired = hold.expired.filter(|_| self.clock < *heard + ABANDONED);
+            legacy.expired.extend(expired.map(|version| (other, version)));
         }
         Verdict::Yes(legacy)
     }
@@ -149,7 +155,7 @@ impl Table {
         let Telling { version, granted, mut held, want, wrote } = telling;
         let Some(granted) = want.map(|_| version).or(granted) else { return };
         let (clock, entry) = (self.clock, self.entry(lock, session));
-        if version >= entry.hold.version && granted > entry.void_upto {
+        if version >= entry.hold.version && Some(granted) > entry.hold.expired {
             held.extend(want);
             let (grants, wrote) = (Some((granted, granted)), wrote.or(entry.hold.wrote));
             (entry.heard, entry.hold) = (clock, Hold { version, grants, spans: held, wrote, ..entry.hold });
@@ -160,7 +166,7 @@ impl Table {
     fn expire(&mut self, lock: LockId, session: SessionId, version: Version) {
         let (clock, roundup, entry) = (self.clock, self.next_roundup, self.entry(lock, session));
         if entry.hold.spans.is_empty() {
-            (entry.void_upto, entry.hold.expired) = (entry.void_upto.max(version), true);
+            entry.hold.expired = entry.hold.expired.max(Some(version));
         } else if clock > entry.heard + LEASE {
             entry.expire(version, roundup);
             self.needed_roundup = roundup;
@@ -169,22 +175,26 @@ impl Table {
 
     /// Takes over what another voter knows.
     pub fn merge(&mut self, lock: LockId, session: SessionId, theirs: Hold) {
-        let entry = self.entry(lock, session);
-        let (time, is_void) = (entry.hold.time.max(theirs.time), theirs.expired && theirs.spans.is_empty());
-        if is_void {
-            entry.void_upto = entry.void_upto.max(theirs.version);
-        }
+        let (clock, entry) = (self.clock, self.entry(lock, session));
+        let (hold, heard) = (&mut entry.hold, &mut entry.heard);
+        let (time, expired) = (hold.time.max(theirs.time), hold.expired.max(theirs.expired));
+        // A voter that missed the grant has seen the versions, and has no spans.
         let rank = |hold: &Hold| (hold.grants.map(|(_, last)| last), hold.version);
-        let has_ended = |hold: &Hold, other: &Hold| hold.spans.is_empty() && hold.version > other.version;
-        if has_ended(&theirs, &entry.hold)
-            || (rank(&theirs) > rank(&entry.hold) && !has_ended(&entry.hold, &theirs))
-        {
-            entry.hold = theirs;
+        if rank(&theirs) > rank(hold) {
+            *hold = theirs;
         }
-        entry.hold.time = time;
-        if entry.hold.grants.is_none_or(|(first, _)| first <= entry.void_upto) && entry.void_upto > 0 {
-            entry.expire(0, 0);
+        (hold.time, hold.expired, *heard) = (time, expired, clock);
+        if hold.grants.is_some_and(|(first, _)| Some(first) <= expired) {
+            (hold.grants, hold.spans) = (None, Vec::new());
         }
+    }
+
+    /// Vouches no more for the holds that may have expired elsewhere. They still stand in others' way for a lease.
+    pub fn doubt(&mut self, is_sure: impl Fn(&(LockId, SessionId)) -> bool) {
+        self.entries
+            .iter_mut()
+            .filter(|(key, _)| !is_sure(key))
+            .for_each(|(_, entry)| entry.hold.grants = None);
     }
 
     pub fn holds(&self) -> impl Iterator<Item = (LockId, SessionId, &Hold)> {
@@ -192,27 +202,26 @@ impl Table {
     }
 
     /// Forgets the ended holds whose writes are in `floor`, and expires the abandoned ones.
-    pub fn sweep(&mut self, floor: &Cut) {
-        let mut expired = self.entries.values().filter(|entry| entry.hold.expired).count();
-        self.entries.retain(|_, entry| {
+    pub fn sweep(&mut self, floor: &Cut, is_ours: impl Fn(LockId) -> bool) {
+        let mut expired = self.entries.values().filter(|entry| entry.hold.expired.is_some()).count();
+        self.entries.retain(|&(lock, _), entry| {
             let silence = self.clock - entry.heard;
-            if silence > ABANDONED && !entry.hold.expired {
+            if silence > 3 * LEASE && !is_ours(lock) {
+                return false;
+            } else if silence > ABANDONED && !entry.hold.spans.is_empty() {
                 entry.expire(0, self.next_roundup);
                 self.needed_roundup = self.next_roundup;
             }
             // A write that is still not published by then never will be.
             entry.hold.wrote.take_if(|wrote| floor.contains(*wrote) || silence > ABANDONED);
             let Hold { spans, wrote, .. } = &entry.hold;
-            if !spans.is_empty()
-                || wrote.is_some()
-                || silence < LINGER
-                || entry.settled_by > self.last_roundup
-            {
+            let is_unsettled = wrote.is_some() || entry.settled_by > self.last_roundup;
+            if !spans.is_empty() || is_unsettled || silence < LINGER {
                 return true;
             }
-            let stays = entry.hold.expired && (expired <= MOST_EXPIRED || silence < ABANDONED);
-            expired -= usize::from(entry.hold.expired && !stays);
-            stays
+            let is_excess = entry.hold.expired.is_some() && expired > MOST_EXPIRED;
+            expired -= usize::from(is_excess);
+            entry.hold.expired.is_some() && !is_excess
         });
     }
 }
@@ -220,8 +229,7 @@ impl Table {
 impl Entry {
     fn expire(&mut self, version: Version, roundup: u64) {
         let hold = &mut self.hold;
-        hold.version = hold.version.max(version);
-        (hold.grants, hold.spans, hold.expired) = (None, Vec::new(), true);
-        (self.void_upto, self.settled_by) = (hold.version, self.settled_by.max(roundup));
+        (hold.grants, hold.spans, hold.expired) = (None, Vec::new(), Some(hold.version.max(version)));
+        self.settled_by = roundup;
     }
 }

@@ -1,14 +1,13 @@
 //! A node's votes on locks. It stores none, so after a start or a change of the site's nodes it first asks the others
 //! what they have granted, and finds a cut with all that earlier holders wrote. It does so when it is first asked.
-//!
-//! What no other node can tell it is lost. The holder is then known to no majority, and so can write no more.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use plait_model::{Cut, CutName, NodeId, SessionId};
 
-use super::panels::{self, Panels};
+use super::panels::Panels;
+use super::recovery::Recovery;
 use super::table::Table;
 use crate::node::context::Context;
 use crate::node::pace::Every;
@@ -17,14 +16,6 @@ use crate::node::roundup::Roundup;
 use crate::wire::locks::*;
 use crate::wire::peer::{Channel, Message, RequestId};
 use crate::{Now, ms};
-
-struct Recovery {
-    id: RequestId,
-    began: Now,
-    asking: Every,
-    /// Who has answered, and whether it was informed.
-    heard: BTreeMap<NodeId, bool>,
-}
 
 enum Phase {
     Unasked,
@@ -86,8 +77,7 @@ impl LockVoter {
     }
 
     fn recover(&mut self, cx: &mut Context) {
-        let (asking, heard) = Default::default();
-        self.phase = Phase::Recovering(Recovery { id: cx.next_id(), began: self.table.clock, asking, heard });
+        self.phase = Phase::Recovering(Recovery::new(cx, self.table.clock));
         cx.wake_now();
     }
 
@@ -117,56 +107,34 @@ impl LockVoter {
         let theirs = self.table.holds().filter(|(lock, ..)| panels.of(*lock).contains(&to));
         let mut holds: Vec<_> = theirs.map(|(lock, session, hold)| (lock, session, hold.clone())).collect();
         holds.iter_mut().for_each(|(.., hold)| hold.wrote = None);
-        let informed = matches!(self.phase, Phase::Voting(_)) || self.former.is_some();
-        cx.send_on(to, Channel::Bulk, Message::Locks(LockMessage::Recovered { id, informed, holds }));
+        let experience = match (&self.phase, &self.former) {
+            (Phase::Voting(_), _) => Experience::Present,
+            (_, Some(former)) => Experience::Earlier(former.size()),
+            (_, None) => Experience::None,
+        };
+        cx.send_on(to, Channel::Bulk, Message::Locks(LockMessage::Recovered { id, experience, holds }));
     }
 
     pub fn helped(
         &mut self,
-        cx: &mut Context,
-        (from, id): (NodeId, RequestId),
-        informed: bool,
+        panels: &Panels,
+        answer: (NodeId, RequestId, Experience),
         holds: Vec<(LockId, SessionId, Hold)>,
     ) {
         if let Phase::Recovering(recovery) = &mut self.phase
-            && recovery.id == id
-            && recovery.heard.insert(from, informed).is_none()
+            && recovery.note(panels, answer, &holds)
         {
             holds.into_iter().for_each(|(lock, session, hold)| self.table.merge(lock, session, hold));
-            cx.wake_now();
         }
-    }
-
-    /// Whether it has heard of every grant that it can hope to.
-    fn has_recovered(&self, cx: &Context, panels: &Panels, recovery: &Recovery) -> bool {
-        let count = |panel: &[NodeId], test: &dyn Fn(Option<bool>) -> bool| {
-            let members = panel.iter().filter(|&&node| cx.topology.member(node).is_some());
-            members.filter(|node| test(recovery.heard.get(node).copied())).count()
-        };
-        let relevant = |panel: &&Vec<NodeId>| self.former.is_some() || panel.contains(&cx.me);
-        let is_settled = |panel: &Vec<NodeId>| {
-            let (silent, informed) = (count(panel, &|it| it.is_none()), count(panel, &|it| it == Some(true)));
-            let majority = panels::majority(panel);
-            let is_down = |node: &NodeId| recovery.heard.contains_key(node) || !cx.directory.is_up(*node);
-            // Silent nodes that are a majority could go on renewing a lease. Fewer can only outlast one.
-            let may_give_up =
-                self.table.clock > recovery.began + LEASE || (informed == 0 && panel.iter().all(is_down));
-            silent == 0 || panel.len() - informed < majority || (silent < majority && may_give_up)
-        };
-        self.former.as_deref().unwrap_or(panels).all.iter().filter(relevant).all(is_settled)
     }
 
     pub fn advance(&mut self, cx: &mut Context, panels: &Panels, voter: &mut Voter) {
-        if matches!(&self.phase, Phase::Recovering(recovery) if self.has_recovered(cx, panels, recovery)) {
+        if let Phase::Recovering(recovery) = &mut self.phase
+            && recovery.advance(cx, panels, self.former.as_deref(), self.table.clock)
+        {
+            self.table.doubt(|hold| recovery.is_sure(panels, hold));
             self.table.needed_roundup = self.table.next_roundup;
             (self.phase, self.former) = (Phase::Voting(self.table.next_roundup), None);
-        }
-        if let Phase::Recovering(Recovery { id, asking, heard, .. }) = &mut self.phase
-            && asking.due(cx.now, cx.pace.heartbeat * 2)
-        {
-            for node in cx.members().filter(|node| !heard.contains_key(node)).collect::<Vec<_>>() {
-                cx.send(node, Message::Locks(LockMessage::Recover { id: *id, panels: panels.checksum }));
-            }
         }
         if self.roundup.take_if(|roundup| roundup.advance(cx, voter)).is_some() {
             self.table.last_roundup = self.table.next_roundup - 1;
@@ -181,12 +149,14 @@ impl LockVoter {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, cx: &mut Context, panels: &Panels) {
         self.table.clock += (cx.now - std::mem::replace(&mut self.ticked, cx.now)).min(ms(250));
         if self.is_voting() && self.sweeping.due(cx.now, ms(1000)) {
             let next = std::mem::replace(&mut self.next_floor, cx.cuts.published.clone());
             self.floor = next.or(self.floor.take());
-            self.floor.iter().for_each(|(_, cut)| self.table.sweep(cut));
+            self.floor
+                .iter()
+                .for_each(|(_, cut)| self.table.sweep(cut, |lock| panels.of(lock).contains(&cx.me)));
         }
     }
 }

@@ -1,0 +1,108 @@
+//! How a node that is about to vote learns what the others have granted.
+//!
+//! It vouches only for a hold that no majority can have ended without its hearing so. The holder of any other is
+//! then known to no majority, and can write no more.
+
+use std::collections::BTreeMap;
+
+use plait_model::{NodeId, SessionId};
+
+use super::panels::{self, Panels};
+use crate::Now;
+use crate::node::context::Context;
+use crate::node::pace::Every;
+use crate::wire::locks::{Experience, Hold, LEASE, LockId, LockMessage};
+use crate::wire::peer::{Message, RequestId};
+
+#[derive(Default)]
+struct Witnesses {
+    vouching: usize,
+    /// So many meet every majority of the panel that granted it.
+    needed: usize,
+    /// One has it from a recovery that could not be sure.
+    is_doubted: bool,
+}
+
+pub struct Recovery {
+    id: RequestId,
+    began: Now,
+    asking: Every,
+    heard: BTreeMap<NodeId, Experience>,
+    witnesses: BTreeMap<(LockId, SessionId), Witnesses>,
+}
+
+impl Recovery {
+    pub fn new(cx: &mut Context, clock: Now) -> Self {
+        let (asking, heard, witnesses) = Default::default();
+        Self { id: cx.next_id(), began: clock, asking, heard, witnesses }
+    }
+
+    /// Whether the answer is to this recovery, and new.
+    pub fn note(
+        &mut self,
+        panels: &Panels,
+        (from, id, experience): (NodeId, RequestId, Experience),
+        holds: &[(LockId, SessionId, Hold)],
+    ) -> bool {
+        if id != self.id || self.heard.contains_key(&from) {
+            return false;
+        }
+        self.heard.insert(from, experience);
+        let size = match experience {
+            Experience::None => return true,
+            Experience::Earlier(size) => size,
+            Experience::Present => panels.size(),
+        };
+        for (lock, session, hold) in holds {
+            let witnesses = self.witnesses.entry((*lock, *session)).or_default();
+            witnesses.vouching += usize::from(hold.grants.is_some());
+            witnesses.needed = witnesses.needed.max(size.div_ceil(2));
+            witnesses.is_doubted |= hold.grants.is_none() && !hold.spans.is_empty();
+        }
+        true
+    }
+
+    fn count(&self, panel: &[NodeId], test: impl Fn(Experience) -> bool) -> usize {
+        panel.iter().filter(|node| self.heard.get(node).is_some_and(|&it| test(it))).count()
+    }
+
+    pub fn is_sure(&self, panels: &Panels, hold: &(LockId, SessionId)) -> bool {
+        let voters = self.count(panels.of(hold.0), |it| it == Experience::Present);
+        self.witnesses.get(hold).is_some_and(|witnesses| {
+            witnesses.vouching >= witnesses.needed
+                || (voters >= panels.size().div_ceil(2) && !witnesses.is_doubted)
+        })
+    }
+
+    /// Whether it has heard of every grant that it can hope to.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        panels: &Panels,
+        former: Option<&Panels>,
+        clock: Now,
+    ) -> bool {
+        let is_late = clock > self.began + LEASE;
+        let is_silent = |node: &NodeId| !self.heard.contains_key(node) && cx.topology.member(*node).is_some();
+        let is_settled = |panel: &Vec<NodeId>| {
+            let silent = panel.iter().filter(|node| is_silent(node)).count();
+            let (informed, majority) =
+                (self.count(panel, |it| it != Experience::None), panels::majority(panel));
+            // Silent nodes that are a majority could go on renewing a lease. Fewer can only outlast one.
+            silent == 0
+                || panel.len() - informed < majority
+                || (silent < majority && (is_late || informed == 0))
+        };
+        let mut relevant =
+            former.unwrap_or(panels).all.iter().filter(|it| former.is_some() || it.contains(&cx.me));
+        let silent: Vec<_> = cx.members().filter(is_silent).collect();
+        // Under earlier panels, which a new node does not know, any other may have had its locks.
+        if (is_late || !silent.iter().any(|&node| cx.directory.is_up(node))) && relevant.all(is_settled) {
+            return true;
+        } else if self.asking.due(cx.now, cx.pace.heartbeat * 2) {
+            let ask = LockMessage::Recover { id: self.id, panels: panels.checksum };
+            silent.into_iter().for_each(|node| cx.send(node, Message::Locks(ask.clone())));
+        }
+        false
+    }
+}
