@@ -14,8 +14,8 @@ use crate::errors::{Result, warn};
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Calls {
-    runtime: Handle,
-    timeout: Duration,
+    pub runtime: Handle,
+    pub timeout: Duration,
 }
 
 impl Calls {

@@ -13,6 +13,7 @@ pub fn errno(error: Error) -> Errno {
     match error {
         Error::NotFound(_) => Errno::ENOENT,
         Error::IsDirectory(_) => Errno::EISDIR,
+        Error::Exists(_) => Errno::EEXIST,
         Error::NotEmpty(_) => Errno::ENOTEMPTY,
         Error::Denied(_) => {
             warn(error.to_string());

@@ -7,21 +7,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::*;
-use plait_client::Kind;
+use plait_client::{Kind, LockKind, Span};
 use rustix::fs::OFlags;
 
 use crate::caller;
 use crate::calls::Calls;
 use crate::errors::ensure;
 use crate::handles::Handles;
+use crate::interrupts::Interrupts;
 use crate::lease::Lease;
+use crate::owners;
 use crate::replies::{self, Answer, Ownership};
 use crate::retries::Retries;
-use crate::volume::{Changes, OpenDir, OpenFile, Volume};
+use crate::volume::{Changes, OpenDir, OpenFile, Target, Volume};
 
 pub struct Kernel {
     volume: Arc<Volume>,
     calls: Calls,
+    interrupts: Arc<Interrupts>,
     lease: Arc<Lease>,
     retries: Arc<Retries>,
     can_revoke: bool,
@@ -57,12 +60,17 @@ fn open_flags(flags: OpenFlags) -> OFlags {
     OFlags::from_bits_retain(flags.0 as u32)
 }
 
+fn lock_owner(owner: LockOwner, pid: u32, fh: FileHandle) -> owners::Owner {
+    owners::Owner { id: owner.0, pid, handle: fh.0 }
+}
+
 impl Kernel {
     pub fn new(volume: Arc<Volume>, lease: Arc<Lease>, timeout: Duration) -> Self {
         let (calls, owner) = (Calls::new(timeout), Ownership::of_this_process());
         Self {
             volume,
             calls,
+            interrupts: Arc::default(),
             lease,
             retries: Arc::default(),
             can_revoke: false,
@@ -72,20 +80,100 @@ impl Kernel {
         }
     }
 
-    fn sync(&self, request: &Request, fh: FileHandle, reply: ReplyEmpty) {
-        let file = self.files.get(fh);
-        serve!(self, request, reply, |_volume| file?.sync().await);
+    fn set_lock(
+        &self,
+        request: &Request,
+        (target, owner, span): (Target, owners::Owner, Span),
+        kind: LockType,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        if kind == LockType::Unlock {
+            return serve!(self, request, reply, |volume| volume
+                .unlock(target, move |it| it.id == owner.id, span)
+                .await);
+        }
+        let (volume, lease, ownership) = (self.volume.clone(), self.lease.clone(), self.owner);
+        let (interrupted, timeout) = (self.interrupts.listen(request.request_id()), self.calls.timeout);
+        let want = (target, owner, Span { exclusive: kind == LockType::Write, ..span });
+        self.calls.runtime.spawn(async move {
+            let locked = volume.lock(want, waits, timeout, interrupted).await;
+            if locked.is_ok() {
+                let _ = tokio::time::timeout(timeout, volume.showing(async {})).await;
+            }
+            lease.pass_on(None);
+            reply.answer(locked, ownership);
+        });
     }
 }
 
 impl Filesystem for Kernel {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let needed = InitFlags::FUSE_ATOMIC_O_TRUNC | InitFlags::FUSE_PARALLEL_DIROPS;
+        let mut needed = InitFlags::FUSE_ATOMIC_O_TRUNC | InitFlags::FUSE_PARALLEL_DIROPS;
+        // Nobody can change a snapshot, so its locks stay with the kernel.
+        needed.set(
+            InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS,
+            !self.volume.session.is_snapshot(),
+        );
         let wanted = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP | InitFlags::FUSE_HANDLE_KILLPRIV_V2;
         // Kernels with this (5.11) also drop attributes that are on their way when a lease is revoked.
         self.can_revoke = config.capabilities().contains(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
         (config.add_capabilities(needed | (wanted & config.capabilities())))
             .map_err(|lacking| io::Error::other(format!("this kernel's FUSE lacks {lacking:?}")))
+    }
+
+    fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {
+        self.interrupts.interrupt(id);
+        Ok(())
+    }
+
+    fn getlk(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        fh: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        kind: LockType,
+        reply: ReplyLock,
+    ) {
+        let (owner, want) =
+            (lock_owner(owner, 0, fh), Span { first, last, exclusive: kind == LockType::Write });
+        serve!(self, request, reply, |volume| volume.test_lock((LockKind::Bytes, ino.0), owner, want).await);
+    }
+
+    fn setlk(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        fh: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        kind: LockType,
+        pid: u32,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock =
+            ((LockKind::Bytes, ino.0), lock_owner(owner, pid, fh), Span { first, last, exclusive: false });
+        self.set_lock(request, lock, kind, waits, reply);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        fh: FileHandle,
+        owner: LockOwner,
+        kind: LockType,
+        pid: u32,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = ((LockKind::File, ino.0), lock_owner(owner, pid, fh), Span::whole(false));
+        self.set_lock(request, lock, kind, waits, reply);
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -303,24 +391,34 @@ impl Filesystem for Kernel {
         });
     }
 
-    fn flush(&self, request: &Request, _: INodeNo, fh: FileHandle, _: LockOwner, reply: ReplyEmpty) {
-        self.sync(request, fh, reply);
+    fn flush(&self, request: &Request, ino: INodeNo, fh: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        let file = self.files.get(fh);
+        serve!(self, request, reply, |volume| {
+            let unlocked =
+                volume.unlock((LockKind::Bytes, ino.0), move |it| it.id == owner.0, Span::whole(false));
+            file?.sync().await.and(unlocked.await)
+        });
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, fh: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.sync(request, fh, reply);
+        let file = self.files.get(fh);
+        serve!(self, request, reply, |_volume| file?.sync().await);
     }
 
     fn release(
         &self,
         _: &Request,
-        _: INodeNo,
+        ino: INodeNo,
         fh: FileHandle,
         _: OpenFlags,
         _: Option<LockOwner>,
         _: bool,
         reply: ReplyEmpty,
     ) {
+        let _runtime = self.calls.runtime.enter();
+        for kind in [LockKind::File, LockKind::Bytes] {
+            drop(self.volume.unlock((kind, ino.0), move |it| it.handle == fh.0, Span::whole(false)));
+        }
         self.files.remove(fh);
         reply.ok();
     }

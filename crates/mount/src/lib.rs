@@ -12,9 +12,11 @@ mod errors;
 mod freshness;
 mod handles;
 mod inodes;
+mod interrupts;
 mod kernel;
 mod lease;
 mod originals;
+mod owners;
 mod place;
 mod predict;
 mod read_ahead;
@@ -155,6 +157,7 @@ impl Mount {
         let session = self.volume.session.clone();
         let publish = async {
             let refusal = self.volume.close().await;
+            session.unlock_all().await;
             session.publish().await?;
             refusal.map_or(Ok(()), |refusal| Err(Error::Refused(refusal)))
         };

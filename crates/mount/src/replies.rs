@@ -10,12 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::*;
 use plait_client::Kind;
+use plait_client::Span;
 use rustix::process::{getegid, geteuid};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::errors::Result;
 use crate::times::system_time;
-use crate::volume::{NAME, Node, OpenDir, OpenFile, Space};
+use crate::volume::{NAME, Node, Obstacle, OpenDir, OpenFile, Space};
 
 const DIRECTORY_NAMES: Duration = Duration::from_secs(60);
 /// Programs size their buffers by this.
@@ -119,6 +120,13 @@ answers! {
         0 => reply.size(data.len() as u32),
         room if room < data.len() => reply.error(Errno::ERANGE),
         _ => reply.data(&data),
+    };
+    reply: ReplyLock, obstacle => Option<Obstacle>, _ => match obstacle {
+        Some((owner, Span { first, last, exclusive })) => {
+            let kind = if exclusive { LockType::Write } else { LockType::Read };
+            reply.locked(first, last, kind, owner.map_or(0, |owner| owner.pid))
+        }
+        None => reply.locked(0, 0, LockType::Unlock, 0),
     };
     reply: ReplyStatfs, space => Space, _ => {
         let [total, free, available] = [space.total, space.free, space.available].map(|bytes| bytes / UNIT);

@@ -16,7 +16,7 @@ use rustix::fs::OFlags;
 
 use super::{Changes, Node, State, Volume};
 use crate::backlog::{Edit, Witness};
-use crate::errors::{Result, ensure};
+use crate::errors::{Result, ensure, errno};
 use crate::inodes::{CHECK_EVERY, Inode, Link};
 use crate::predict::UNSTAMPED;
 use crate::read_ahead::ReadAhead;
@@ -76,6 +76,7 @@ impl Volume {
     ) -> Result<(Node, OpenFile)> {
         let _paths = self.paths.read().await;
         let path = self.vacancy(parent, name).await?;
+        let claim = if flags.contains(OFlags::EXCL) { Some(self.claim(&path).await?) } else { None };
         let edits = if flags.intersects(OFlags::EXCL | OFlags::TRUNC) {
             vec![Edit::Put(Attrs { mode: Some(mode), ..Attrs::default() }, Vec::new())]
         } else {
@@ -96,6 +97,9 @@ impl Volume {
         }
         if access_of(flags) != AccessFlags::W_OK {
             state.pages.entry(node.ino).or_default();
+        }
+        if let Some(claim) = claim {
+            self.keep_claim(claim, path, node.ino, state.backlog.last());
         }
         // Creating is a write, for which `close` waits.
         let file = self.hold(node.ino, state.inodes.get(node.ino)?, OFlags::RDWR);
@@ -310,6 +314,7 @@ impl OpenFile {
         if self.volume.state.lock().inodes.get(self.ino).map(|it| it.is_amended && it.refused.is_none())? {
             self.volume.confirm(self.ino).await?;
         }
-        self.volume.state.lock().inodes.get(self.ino)?.refused.map_or(Ok(()), Err)
+        self.volume.state.lock().inodes.get(self.ino)?.refused.map_or(Ok(()), Err)?;
+        if self.writes { self.volume.session.confirm_locks().await.map_err(errno) } else { Ok(()) }
     }
 }

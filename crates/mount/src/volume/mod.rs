@@ -5,6 +5,7 @@
 mod attrs;
 mod files;
 mod listing;
+mod locks;
 mod names;
 mod pages;
 mod pump;
@@ -27,6 +28,8 @@ use tokio::sync::{Notify, RwLock, watch};
 pub use self::attrs::Changes;
 pub use self::files::OpenFile;
 pub use self::listing::OpenDir;
+use self::locks::Locks;
+pub use self::locks::{Obstacle, Target};
 use self::pages::Pages;
 use self::pump::Progress;
 pub use self::space::Space;
@@ -73,6 +76,7 @@ pub struct Volume {
     /// Held shared while an inode's path is in use, and alone while paths change under open files.
     paths: Arc<RwLock<()>>,
     turns: Turns,
+    locks: Locks,
     queued: Notify,
     progress: watch::Sender<Progress>,
 }
@@ -108,6 +112,7 @@ impl Volume {
             checks_modes: private && !rustix::process::geteuid().is_root(),
             paths: Arc::default(),
             turns: Turns::default(),
+            locks: Locks::default(),
             queued: Notify::new(),
             progress: watch::Sender::default(),
         }

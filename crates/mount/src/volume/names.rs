@@ -63,12 +63,15 @@ impl Volume {
     ) -> Result<Node> {
         let _paths = self.paths.read().await;
         let path = self.vacancy(parent, name).await?;
+        let claim = self.claim(&path).await?;
         let edit = Edit::Put(Attrs { kind, mode: Some(mode), ..Attrs::default() }, data);
         let (stat, made) = {
             let state = &mut *self.state.lock();
             (state.cache.predict(&path, &edit).stat, self.commit(state, &path, None, edit))
         };
-        made.await?;
+        // The claim must outlast a caller that gives up.
+        let made = tokio::spawn(async move { made.await.and(claim.release().await.map_err(errno)) });
+        made.await.unwrap_or(Err(Errno::EIO))?;
         Ok(Self::adopt(&mut self.state.lock(), stat.ok_or(Errno::EIO)?))
     }
 
@@ -146,6 +149,8 @@ impl Volume {
             ensure(!flags.contains(RenameFlags::RENAME_NOREPLACE), Errno::EEXIST)?;
             ensure(old.is_dir() == is_dir, if is_dir { Errno::ENOTDIR } else { Errno::EISDIR })?;
         }
+        let is_exclusive = flags.contains(RenameFlags::RENAME_NOREPLACE);
+        let claim = if is_exclusive { Some(self.claim(&to).await?) } else { None };
         self.preserve(&to).await?;
         ensure(!self.state.lock().closed, Errno::EIO)?;
         self.make_explicit(&mut self.state.lock(), &dir)?;
@@ -161,7 +166,10 @@ impl Volume {
                     inodes.observe(ino, &moved.path, Some(moved));
                 }
             });
-            let renamed = renamed.await;
+            let mut renamed = renamed.await;
+            if let Some(claim) = claim {
+                renamed = claim.release().await.and(renamed);
+            }
             let (_alone, mut state) = (alone, self.state.lock());
             state.cache.moved(&from, &to);
             if is_dir || renamed.is_err() {
@@ -180,12 +188,13 @@ impl Volume {
         let from =
             Some(self.node_or_last(ino).await?).filter(|node| node.links > 0).ok_or(Errno::ENOENT)?.stat.path;
         let to = self.vacancy(parent, name).await?;
+        let claim = self.claim(&to).await?;
         ensure(!self.state.lock().closed, Errno::EIO)?;
         self.drain().await;
         // As for a rename, and no write may come before the inode has both names.
         let linking = tokio::spawn(async move {
             let _alone = alone;
-            let copied = self.session.copy(&from, &to).await;
+            let copied = self.session.copy(&from, &to).await.and(claim.release().await);
             self.state.lock().cache.doubt_name(&to);
             copied.map_err(errno)?;
             let stat = self.stat(&to).await?.ok_or(Errno::ENOENT)?;

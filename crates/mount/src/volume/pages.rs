@@ -110,6 +110,13 @@ impl Volume {
         }
     }
 
+    /// Has the kernel send what mappings have changed.
+    pub(super) async fn write_back(self: &Arc<Self>, ino: u64) {
+        if self.with_pages(ino, |pages| pages.originals.bytes() > 0) == Some(true) {
+            self.drop_pages(ino).await;
+        }
+    }
+
     /// Changed pages are written back first.
     async fn drop_pages(self: &Arc<Self>, ino: u64) {
         let dropping = move |volume: &Volume, kernel: &Notifier| {

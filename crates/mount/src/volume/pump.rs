@@ -100,6 +100,11 @@ impl Volume {
         }
     }
 
+    /// Like [`Self::stamped`], but lets the operation linger.
+    pub(super) async fn sent_in_time(&self, seq: Seq) {
+        let _ = self.progress.subscribe().wait_for(|progress| progress.sent >= seq).await;
+    }
+
     pub(super) async fn stamped(&self, seq: Seq) {
         self.reach(seq, |progress| progress.sent).await;
     }
@@ -225,7 +230,7 @@ impl Volume {
         self.state.lock().cache.make_room(seq);
     }
 
-    fn refuse(&self, path: &Path, witness: Witness, error: Error) {
+    pub(super) fn refuse(&self, path: &Path, witness: Witness, error: Error) {
         let acknowledged = self.progress.borrow().acknowledged;
         let mut state = self.state.lock();
         state.cache.clear(acknowledged);

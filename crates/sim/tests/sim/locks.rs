@@ -306,7 +306,7 @@ fn locks_stay_held_when_their_panels_change() {
         join_all(names.iter().map(|name| lock(&holder, name))).await;
         for step in 0..5 {
             if step == 4 {
-                sim.drain(node(0, 0)).await
+                assert!(sim.drain(node(0, 0)).await)
             } else {
                 sim.add_node(SiteId(0)).await
             }

@@ -1,0 +1,282 @@
+"""Locks and exclusive creation across the mounts of a site."""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import sqlite3
+import struct
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import PATIENCE, eventually
+from mounts import mounted, opened
+
+FLOCK = struct.Struct("hhqqi4x")
+
+
+@pytest.fixture
+def pair(mount):
+    """Two mounts at one site, which both show the empty file `lock`."""
+    one, two = mount(), mount()
+    (one / "lock").touch()
+    eventually((two / "lock").exists)
+    return one, two
+
+
+def takes(file, how):
+    try:
+        fcntl.flock(file, how | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def set_range(file, kind, start, length):
+    """The locks belong to the open file, so that one process can be several owners."""
+    try:
+        fcntl.fcntl(file, fcntl.F_OFD_SETLK, FLOCK.pack(kind, os.SEEK_SET, start, length, 0))
+    except BlockingIOError:
+        return False
+    return True
+
+
+def in_the_way(file, kind, start, length):
+    answer = fcntl.fcntl(file, fcntl.F_OFD_GETLK, FLOCK.pack(kind, os.SEEK_SET, start, length, 0))
+    kind, _, start, length, _ = FLOCK.unpack(answer)
+    return None if kind == fcntl.F_UNLCK else (kind, start, length)
+
+
+def python(script, *args, **options):
+    return subprocess.Popen([sys.executable, "-c", script, *args], **options)
+
+
+@contextlib.contextmanager
+def mount_process(cluster, folder):
+    """A mount that the test may stop or kill."""
+    folder.mkdir()
+    with cluster.spawn("arden", "mount", "test", folder, stderr=None) as process:
+        try:
+            eventually(lambda: os.path.ismount(folder), "the mount")
+            yield process
+        finally:
+            process.kill()
+            subprocess.run(["fusermount3", "-quz", folder])
+
+
+@pytest.mark.parametrize("other", [0, 1], ids=["one mount", "two mounts"])
+def test_flock_is_shared_or_exclusive_and_ends_with_the_file(pair, other):
+    with opened(pair[other] / "lock") as theirs:
+        with opened(pair[0] / "lock") as ours:
+            assert takes(ours, fcntl.LOCK_SH) and takes(theirs, fcntl.LOCK_SH)
+            assert not takes(theirs, fcntl.LOCK_EX)
+            assert takes(ours, fcntl.LOCK_EX) and not takes(theirs, fcntl.LOCK_SH)
+            assert set_range(theirs, fcntl.F_WRLCK, 0, 0), "the two kinds do not conflict"
+            assert takes(ours, fcntl.LOCK_SH) and takes(theirs, fcntl.LOCK_SH)
+        fcntl.flock(theirs, fcntl.LOCK_EX)
+
+
+@pytest.mark.parametrize("other", [0, 1], ids=["one mount", "two mounts"])
+def test_ranges_conflict_only_where_they_overlap(pair, other):
+    with opened(pair[0] / "lock") as ours, opened(pair[other] / "lock") as theirs:
+        assert set_range(ours, fcntl.F_WRLCK, 10, 30) and set_range(theirs, fcntl.F_WRLCK, 40, 0)
+        assert in_the_way(theirs, fcntl.F_RDLCK, 0, 11) == (fcntl.F_WRLCK, 10, 30)
+        assert in_the_way(theirs, fcntl.F_WRLCK, 0, 10) is None
+        assert set_range(ours, fcntl.F_RDLCK, 10, 10) and set_range(ours, fcntl.F_UNLCK, 20, 10)
+        assert set_range(theirs, fcntl.F_RDLCK, 10, 10) and set_range(theirs, fcntl.F_WRLCK, 20, 10)
+        assert not set_range(theirs, fcntl.F_WRLCK, 19, 1) and not set_range(theirs, fcntl.F_RDLCK, 30, 1)
+        assert in_the_way(ours, fcntl.F_RDLCK, 1 << 40, 1) == (fcntl.F_WRLCK, 40, 0)
+
+
+def test_a_signal_ends_the_wait_for_a_lock_and_leaves_none(pair):
+    script = """
+import fcntl, signal, sys
+signal.signal(signal.SIGALRM, lambda *_: sys.exit(7))
+file = open(sys.argv[1], "r+")
+signal.alarm(1)
+fcntl.lockf(file, fcntl.LOCK_EX)
+"""
+    with opened(pair[0] / "lock") as ours:
+        assert set_range(ours, fcntl.F_WRLCK, 0, 0)
+        assert [python(script, root / "lock").wait(PATIENCE) for root in pair] == [7, 7]
+        assert set_range(ours, fcntl.F_UNLCK, 0, 0) and set_range(ours, fcntl.F_WRLCK, 0, 0)
+
+
+COUNTER = """
+import fcntl, os, sys
+root, lock, rounds = sys.argv[1], getattr(fcntl, sys.argv[2]), int(sys.argv[3])
+with open(f"{root}/lock", "r+") as file:
+    for _ in range(rounds):
+        lock(file, fcntl.LOCK_EX)
+        counter = os.open(f"{root}/counter", os.O_RDWR | os.O_CREAT)
+        os.pwrite(counter, b"%8d" % (int(os.read(counter, 8) or 0) + 1), 0)
+        lock(file, fcntl.LOCK_UN)
+        os.close(counter)
+"""
+
+
+def count_of(root):
+    with opened(root / "lock") as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        fcntl.lockf(file, fcntl.LOCK_SH)
+        return int((root / "counter").read_text()) if (root / "counter").exists() else 0
+
+
+@pytest.mark.parametrize("call", ["flock", "lockf"])
+def test_each_holder_sees_what_the_last_wrote_to_any_file(pair, call):
+    workers = [python(COUNTER, root, call, "40") for root in pair * 2]
+    assert [worker.wait(PATIENCE) for worker in workers] == [0] * 4
+    assert count_of(pair[0]) == 160
+
+
+def test_a_lock_brings_mappings_up_to_date(pair):
+    with opened(pair[0] / "lock") as ours, opened(pair[1] / "lock") as theirs:
+        fcntl.flock(ours, fcntl.LOCK_EX)
+        os.write(ours, b"\0")
+        fcntl.flock(ours, fcntl.LOCK_UN)
+        fcntl.flock(theirs, fcntl.LOCK_SH)
+        fcntl.flock(theirs, fcntl.LOCK_UN)
+        with mmap.mmap(ours, 1) as one, mmap.mmap(theirs, 1) as two:
+            for turn, (file, mapping) in enumerate([(ours, one), (theirs, two)] * 10):
+                fcntl.flock(file, fcntl.LOCK_EX)
+                assert mapping[0] == turn
+                mapping[0] += 1
+                fcntl.flock(file, fcntl.LOCK_UN)
+
+
+def test_sqlite_from_two_mounts_loses_no_transaction(pair):
+    script = """
+import sqlite3, sys
+db = sqlite3.connect(sys.argv[1], timeout=90, isolation_level=None)
+for _ in range(25):
+    db.execute("begin immediate")
+    db.execute("create table if not exists rows (number integer primary key, filler blob)")
+    (count,) = db.execute("select count(*) from rows").fetchone()
+    db.execute("insert into rows values (?, randomblob(3000))", [count])
+    db.execute("commit")
+"""
+    workers = [python(script, root / "lock") for root in pair * 2]
+    assert [worker.wait(PATIENCE) for worker in workers] == [0] * 4
+    for root in pair:
+        with contextlib.closing(sqlite3.connect(root / "lock")) as db:
+            assert db.execute("pragma integrity_check").fetchall() == [("ok",)]
+            assert db.execute("select count(*), max(number) from rows").fetchall() == [(100, 99)]
+
+
+def rename_noreplace(source, target):
+    at_cwd, noreplace = -100, 1
+    if ctypes.CDLL(None, use_errno=True).renameat2(at_cwd, bytes(source), at_cwd, bytes(target), noreplace):
+        raise OSError(ctypes.get_errno(), "renameat2")
+
+
+def create(source, target):
+    with open(target, "x") as file:
+        file.write(source.name)
+
+
+MAKERS = {
+    "open": (create, lambda path: path.read_text()),
+    "mkdir": (lambda source, target: target.mkdir(0o700 + int(source.name[-1])), None),
+    "symlink": (lambda source, target: target.symlink_to(source.name), os.readlink),
+    "link": (os.link, lambda path: path.read_text()),
+    "rename": (rename_noreplace, lambda path: path.read_text()),
+}
+
+
+@pytest.mark.parametrize("maker", MAKERS)
+def test_one_mount_wins_each_new_name_and_the_other_sees_it(pair, maker):
+    (make, read), together = MAKERS[maker], threading.Barrier(2, timeout=PATIENCE)
+
+    def wins(number, side):
+        source, target = pair[side] / f"source{number}-{side}", pair[side] / f"target{number}"
+        source.write_text(source.name)
+        together.wait()
+        try:
+            make(source, target)
+        except FileExistsError:
+            if read:
+                eventually(lambda: read(target) == f"source{number}-{1 - side}")
+            else:
+                assert target.stat().st_mode & 0o777 == 0o701 - side
+            return False
+        return True
+
+    with ThreadPoolExecutor(2) as pool:
+        assert [sum(pool.map(wins, [number] * 2, [0, 1])) for number in range(30)] == [1] * 30
+
+
+def test_locks_hold_while_nodes_die_and_come_back_empty(new_cluster, tmp_path):
+    cluster = new_cluster("--sites", "arden")
+    with (
+        mounted(cluster, "arden", "test", tmp_path / "one") as one,
+        mounted(cluster, "arden", "test", tmp_path / "two") as two,
+    ):
+        (one / "lock").touch()
+        eventually((two / "lock").exists)
+        with opened(one / "held") as ours, opened(two / "held") as theirs:
+            assert takes(ours, fcntl.LOCK_EX)
+            for lap, node in enumerate(cluster.nodes(), 1):
+                workers = [python(COUNTER, root, "flock", "30") for root in (one, two)]
+                eventually(lambda lap=lap: count_of(one) > 60 * (lap - 1))
+                cluster.destroy(node)
+                assert [worker.wait(PATIENCE) for worker in workers] == [0, 0]
+                assert count_of(two) == 60 * lap and not takes(theirs, fcntl.LOCK_EX)
+                cluster.dev("start", node)
+                eventually(lambda: cluster.run("arden", "health", "--strict", code=None).returncode == 0)
+                assert not takes(theirs, fcntl.LOCK_EX)
+
+
+def test_a_holder_that_is_paused_past_its_lease_can_write_no_more(new_cluster, tmp_path):
+    cluster = new_cluster("--sites", "arden")
+    with (
+        mount_process(cluster, tmp_path / "one") as paused,
+        mounted(cluster, "arden", "test", tmp_path / "two") as two,
+    ):
+        ours = os.open(tmp_path / "one/data", os.O_RDWR | os.O_CREAT)
+        fcntl.flock(ours, fcntl.LOCK_EX)
+        os.write(ours, b"first")
+        os.fsync(ours)
+        paused.send_signal(signal.SIGSTOP)
+        with opened(two / "data") as theirs:
+            fcntl.flock(theirs, fcntl.LOCK_EX)
+            assert os.read(theirs, 100) == b"first"
+            os.write(theirs, b", second")
+        paused.send_signal(signal.SIGCONT)
+        with pytest.raises(OSError) as failure:
+            os.pwrite(ours, b"stale", 0)
+            os.fsync(ours)
+        assert failure.value.errno == errno.EIO
+        with pytest.raises(OSError):
+            (tmp_path / "one/marker").mkdir()
+        with pytest.raises(OSError):
+            os.close(ours)
+        with opened(tmp_path / "one/data") as again:
+            fcntl.flock(again, fcntl.LOCK_EX)
+            assert os.read(again, 100) == b"first, second"
+            os.write(again, b", third")
+
+
+def test_without_a_majority_locks_and_exclusive_creates_fail(new_cluster, tmp_path):
+    cluster = new_cluster("--sites", "arden")
+    with mounted(cluster, "arden", "test", tmp_path / "one", "--timeout", "5") as root:
+        (root / "lock").touch()
+        with opened(root / "lock", os.O_RDONLY) as file:
+            cluster.kill("arden-1", "arden-2")
+            with pytest.raises(OSError) as failure:
+                fcntl.flock(file, fcntl.LOCK_EX)
+            assert failure.value.errno == errno.ENOLCK
+            with pytest.raises(OSError) as failure:
+                (root / "new").mkdir()
+            assert failure.value.errno == errno.EIO
+            cluster.dev("start", "arden-1")
+            cluster.dev("start", "arden-2")
+            eventually(lambda: cluster.run("arden", "health", code=None).returncode == 0)
+            fcntl.flock(file, fcntl.LOCK_EX)
+            (root / "new").mkdir()
