@@ -15,6 +15,7 @@ mod operations;
 mod promises;
 mod regressions;
 mod seeds;
+mod stalls;
 mod stranded;
 mod traps;
 mod wan;

@@ -5,7 +5,7 @@ use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
 use plait_model::batch::{Batch, BatchIndex, HEADER};
 use plait_model::disk::{Job, Outcome};
-use plait_model::{LaneId, Ranges};
+use plait_model::LaneId;
 use plait_store::{Error, Options, Store};
 use tempfile::tempdir;
 

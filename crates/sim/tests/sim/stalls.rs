@@ -1,0 +1,79 @@
+//! One fault, or one message out of turn, stops nothing for good.
+
+use plait_model::SiteId;
+use plait_protocol::wire::peer::Message;
+use plait_sim::{Shape, ms, node};
+
+use crate::*;
+
+/// Each node of the second site in turn cannot reach the author, whose partner is gone. One of them keeps its lanes.
+#[test]
+fn a_lane_arrives_though_its_keeper_cannot_reach_its_only_holder() {
+    case(&[THREE, THREE], async |sim| {
+        let author = node(0, 0);
+        for (keeper, path) in (0..3).map(|number| node(1, number)).zip(["a", "b", "c"]) {
+            let link = sim.world().cut(&[author], &[keeper]);
+            // No other node of the first site gives the lane away.
+            let others = sim.world().lose(move |from, to, message| {
+                from != author && from.site != to.site && matches!(message, Message::Shipped { .. })
+            });
+            publish(sim, author, path, "data").await;
+            sees(sim, &open(sim, keeper).await, path, "data").await;
+            sim.world().heal(link.into_iter().chain([others]));
+            sim.sleep(ms(3000)).await;
+        }
+    });
+}
+
+#[test]
+fn a_restored_site_gets_a_finished_lane_whose_only_holder_its_keeper_cannot_reach() {
+    for keeper in 0..3 {
+        case(&[THREE, Shape { remote_copies: 1, ..THREE }], async move |sim| {
+            let disks = back_up(sim, 0);
+            publish(sim, node(0, 0), "f", "data").await;
+            sees(sim, &open(sim, node(1, 0)).await, "f", "data").await;
+            sim.world().cut(&[node(0, keeper)], &[node(1, 0)]);
+            restore(sim, disks);
+            sim.sleep(ms(5000)).await;
+            assert_eq!(read(sim, node(0, keeper), "f").await.as_deref(), Some("data"));
+        });
+    }
+}
+
+#[test]
+fn a_range_is_repaired_though_the_chosen_node_cannot_reach_its_only_holder() {
+    case(&[Shape::of(5)], async |sim| {
+        publish(sim, node(0, 1), "f", "data").await;
+        sim.sleep(ms(500)).await;
+        sim.world().cut(&[node(0, 1)], &[node(0, 2)]);
+        restart_with(sim, node(0, 2), None);
+        sim.sleep(ms(2000)).await;
+        let whole = async || match sim.status_of(SiteId(0)).await? {
+            status if status.short_of_copies_bytes == 0 && status.nodes[1].up => Ok(()),
+            status => Err(format!("{status:?}")),
+        };
+        sim.insist("a repair", whole).await;
+    });
+}
+
+#[test]
+fn word_of_a_new_node_may_come_before_the_topology_that_adds_it() {
+    case(&[THREE, THREE], async |sim| {
+        let late = sim
+            .world()
+            .lose(|from, to, message| from.site != to.site && matches!(message, Message::Topology(_)));
+        let mut topology = sim.world().topology.clone();
+        let nodes = &mut topology.sites[0].nodes;
+        for number in [3, 4] {
+            let (address, machine) = (format!("s0-{number}"), format!("m0.{number}"));
+            nodes.push(plait_model::topology::Member { number, address, machine, ..nodes[0].clone() });
+        }
+        topology.version += 1;
+        sim.world().configure(topology.clone());
+        open(sim, node(0, 0)).await.session.reconfigure(topology).await.unwrap();
+        sim.sleep(ms(3000)).await;
+        sim.world().heal([late]);
+        sim.sleep(ms(3000)).await;
+        assert!(sim.status_of(SiteId(1)).await.unwrap().caught_up);
+    });
+}
