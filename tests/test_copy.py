@@ -1,8 +1,10 @@
 """`plait cp`, and the same copies from Python."""
 
 import hashlib
+import json
 import os
 import pty
+import shutil
 import signal
 import socket
 import stat
@@ -260,3 +262,20 @@ def test_a_failure_that_shows_only_at_close_fails_the_download(cluster, containe
         printing = ["sh", "-c", 'exec "$@" > printed', "sh", BINARY, "--config", cluster.config("arden")]
         cat = subprocess.run([*printing, "cat", f"{container}-source/f"], cwd=root, capture_output=True)
         assert cat.returncode == 1 and b"uota" in cat.stderr
+
+
+def test_a_directorys_mtime_is_kept_by_a_copy_and_then_follows_its_entries(cluster, container, tmp_path):
+    def mtimes():
+        shown = [cluster.run("arden", *it).stdout for it in (["stat", "--json", top], ["ls", "--json", container])]
+        cluster.run("arden", "cp", "-r", top, (copy := tmp_path / "copies/d"))
+        mtime = copy.stat().st_mtime_ns
+        shutil.rmtree(copy)
+        return {mtime, *(json.loads(text)["mtime_ns"] for text in shown)}
+
+    (tmp_path / "d").mkdir()
+    (tmp_path / "d/old").touch()
+    os.utime(tmp_path / "d", ns=(0, 10**18))
+    cluster.run("arden", "cp", "-r", tmp_path / "d", top := f"plait://{container}/d")
+    assert mtimes() == {10**18}
+    cluster.run("arden", "put", "-", f"{top}/new")
+    assert mtimes() == {cluster.connect("arden", container).stat("d/new").mtime_ns}

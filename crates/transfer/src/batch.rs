@@ -61,7 +61,11 @@ pub fn list_tree(
             }
             Ok(Some((page, (Some(listing), view, progress))))
         });
-    Ok(stream::iter([Ok(vec![top])]).chain(pages))
+    let view = view.clone();
+    Ok(stream::iter([Ok(vec![top])]).chain(pages).and_then(move |mut page| {
+        let view = view.clone();
+        async move { Ok(view.add_entry_times(&mut page).await.map(|()| page)?) }
+    }))
 }
 
 pub fn divide_pages(pages: impl Stream<Item = Result<Vec<Stat>>>) -> impl Stream<Item = Result<Work<Stat>>> {

@@ -2,13 +2,18 @@
 //!
 //! Below its top, a copy replaces a link that has a file's name and never passes through one, as a download does.
 
+use std::sync::Mutex;
+
 use plait_client::{Attrs, Error, Kind, Last, Path, Place, Purpose, Session};
+use plait_model::{Change, limits};
 
 use crate::Result;
 
 pub struct Merge<'a> {
     pub session: &'a Session,
     top: Place,
+    /// The mtime of each directory, which filling it moves.
+    dir_times: Mutex<Vec<(Path, Option<i64>)>>,
 }
 
 impl<'a> Merge<'a> {
@@ -23,7 +28,7 @@ impl<'a> Merge<'a> {
             Error::Exists(path) => Error::NotDirectory(path),
             error => error,
         })?;
-        Ok(Self { session, top })
+        Ok(Self { session, top, dir_times: Mutex::default() })
     }
 
     /// Where the copy's top goes.
@@ -31,8 +36,36 @@ impl<'a> Merge<'a> {
         &self.top.path
     }
 
-    /// The attributes that each file gets, or why it cannot have its path. A new place takes no look-up.
+    /// The attributes that each file gets, or why it cannot have its path.
     pub async fn admit(&self, files: Vec<(Path, Attrs)>) -> Result<Vec<Result<Attrs>>> {
+        let admitted = self.judge(files.clone()).await?;
+        let dirs = files
+            .into_iter()
+            .zip(&admitted)
+            .filter(|((_, attrs), it)| attrs.kind == Kind::Directory && it.is_ok());
+        self.dir_times
+            .lock()
+            .expect("no holder panics")
+            .extend(dirs.map(|((path, attrs), _)| (path, attrs.mtime)));
+        Ok(admitted)
+    }
+
+    /// Gives the directories their mtimes again.
+    pub async fn finish(&self) -> Result<()> {
+        let dir_times = std::mem::take(&mut *self.dir_times.lock().expect("no holder panics"));
+        for page in dir_times.chunks(limits::PAGE) {
+            let mut queued = Vec::with_capacity(page.len());
+            for (path, mtime) in page {
+                let change = Change::SetAttrs { mode: None, mtime: *mtime, meta: Default::default() };
+                queued.push(self.session.start_change(path, change).await?);
+            }
+            futures::future::try_join_all(queued).await?;
+        }
+        Ok(())
+    }
+
+    /// A new place takes no look-up.
+    async fn judge(&self, files: Vec<(Path, Attrs)>) -> Result<Vec<Result<Attrs>>> {
         if !self.top.is_dir() {
             return Ok(files.into_iter().map(|(_, attrs)| Ok(self.top.narrow(attrs))).collect());
         }

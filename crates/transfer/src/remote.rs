@@ -47,6 +47,7 @@ pub async fn copy_between(
     batch::divide_pages(batch::list_tree(view, top, progress)?)
         .try_for_each_concurrent(AT_ONCE, copy)
         .await?;
+    merge.finish().await?;
     progress.finish()
 }
 

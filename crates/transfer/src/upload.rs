@@ -65,6 +65,7 @@ pub async fn upload(session: &Session, from: &LocalPath, to: &Path, progress: &P
         }
     })
     .await?;
+    merge.finish().await?;
     progress.finish()
 }
 

@@ -76,7 +76,8 @@ impl Command {
             }
             Self::Stat { remote, json, reading } => {
                 let view = reading.open(config, &remote.container).await?;
-                let stat = find(&view, &remote, Last::Keep).await?;
+                let mut stat = find(&view, &remote, Last::Keep).await?;
+                view.add_entry_times(std::slice::from_mut(&mut stat)).await?;
                 if json { show::line(show::stat_json(&stat)) } else { describe(&view, &stat).await }
             }
         }
@@ -123,6 +124,9 @@ async fn list(view: &Reader, remote: &Remote, recursive: bool, format: &Format) 
     }
     let mut listing = view.list(&top.path, recursive)?;
     while let page @ [_, ..] = &mut listing.next_page().await?[..] {
+        if format.long || format.json {
+            view.add_entry_times(page).await?;
+        }
         for stat in page {
             if top.path != remote.path {
                 stat.path = remote.path.join(stat.path.below(&top.path).unwrap_or_default())?;
@@ -154,9 +158,9 @@ impl Format {
     }
 }
 
-/// A directory that exists only through its children has none.
+/// A directory that exists only through its children may have none.
 fn mtime(stat: &Stat) -> String {
-    stat.last.map_or("-".into(), |_| show::time(stat.mtime))
+    if stat.last.is_none() && stat.mtime == 0 { "-".into() } else { show::time(stat.mtime) }
 }
 
 async fn describe(view: &Reader, stat: &Stat) -> Result<()> {

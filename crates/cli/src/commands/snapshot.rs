@@ -40,7 +40,10 @@ impl Command {
     pub async fn run(self, config: &ClientConfig) -> Result<()> {
         match self {
             Self::Create(Change { container, name, writing }) => {
-                let create = async |session: &Session| Ok(session.create_snapshot(&name).await.map(drop)?);
+                let create = async |session: &Session| {
+                    anyhow::ensure!(session.was_written().await?, "this site has seen no write to the container {container}");
+                    Ok(session.create_snapshot(&name).await.map(drop)?)
+                };
                 writing.run(config, &container, create).await
             }
             Self::Delete(Change { container, name, writing }) => {

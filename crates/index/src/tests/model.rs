@@ -339,7 +339,8 @@ impl Check<'_> {
         // A write whose file began in a lost range is void, until a late write begins that file again.
         let was_void = |gain: OrderKey| {
             let in_since = |it: &Written| self.asker.since.iter().any(|cut| cut.contains(it.position));
-            !self.world.lost.is_empty() && self.world.visible(&self.asker.view).any(|it| it.key == gain && in_since(it))
+            !self.world.lost.is_empty()
+                && self.world.visible(&self.asker.view).any(|it| it.key == gain && in_since(it))
         };
         let grew = old.stat.is_some() == new.stat.is_some()
             && old.writes.keys().all(|key| new.writes.contains_key(key))
