@@ -266,7 +266,9 @@ def test_a_failure_that_shows_only_at_close_fails_the_download(cluster, containe
 
 def test_a_directorys_mtime_is_kept_by_a_copy_and_then_follows_its_entries(cluster, container, tmp_path):
     def mtimes():
-        shown = [cluster.run("arden", *it).stdout for it in (["stat", "--json", top], ["ls", "--json", container])]
+        shown = [
+            cluster.run("arden", *it).stdout for it in (["stat", "--json", top], ["ls", "--json", container])
+        ]
         cluster.run("arden", "cp", "-r", top, (copy := tmp_path / "copies/d"))
         mtime = copy.stat().st_mtime_ns
         shutil.rmtree(copy)

@@ -17,12 +17,15 @@ use plait_client::Token;
 use plait_mount::{Mount, Options};
 use plait_net::config::ClientConfig;
 use rustix::process::{Rlimit, Signal};
-use tokio::signal::unix::{SignalKind, signal};
 
 use self::job::{Job, killed_by};
 use self::token_file::TokenFile;
-use crate::Context;
 use crate::remote::{block_on_threads, parse_time};
+use crate::{Context, interrupt};
+
+/// The signals that ask a job to stop or, from a scheduler, warn it.
+const SIGNALS: [Signal; 6] =
+    [Signal::INT, Signal::TERM, Signal::HUP, Signal::QUIT, Signal::USR1, Signal::USR2];
 
 /// What `plait run` exits with if it could not mount, or the command succeeded and saving its output did not.
 const FAILED: u8 = 125;
@@ -156,7 +159,7 @@ impl Mounting {
     }
 
     async fn serve(&self, config: &ClientConfig, token_file: Option<TokenFile>) -> Result<()> {
-        let mut signals = signals()?;
+        let mut signals = interrupt::signals(&SIGNALS)?;
         let mut mount = tokio::select! {
             mount = self.mount(config) => mount?,
             Some(_) = signals.next() => anyhow::bail!("interrupted before the mount was ready"),
@@ -176,7 +179,7 @@ impl Mounting {
         command: &[OsString],
         open_files: Rlimit,
     ) -> Result<u8> {
-        let mut signals = signals()?;
+        let mut signals = interrupt::signals(&SIGNALS)?;
         let mount = tokio::select! {
             mount = self.mount(config) => mount?,
             Some(signal) = signals.next() => return Ok(killed_by(signal.as_raw())),
@@ -200,21 +203,6 @@ impl Mounting {
         let finished = self.finish(mount, job, token_file.filter(|_| code == 0), signals).await;
         Ok(finished.map_or_else(|error| complain(&error, if code == 0 { FAILED } else { code }), |()| code))
     }
-}
-
-/// The signals that ask a job to stop or, from a scheduler, warn it. Those that `nohup` or a shell
-/// had this process ignore stay ignored.
-fn signals() -> io::Result<impl Stream<Item = Signal> + Unpin> {
-    let listen = |kind: Signal| {
-        let mut listener = signal(SignalKind::from_raw(kind.as_raw()))?;
-        Ok(stream::poll_fn(move |context| listener.poll_recv(context)).map(move |()| kind))
-    };
-    let kinds = [Signal::INT, Signal::TERM, Signal::HUP, Signal::QUIT, Signal::USR1, Signal::USR2];
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let ignored =
-        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
-    let heeded = kinds.into_iter().filter(|kind| ignored.unwrap_or(0) >> (kind.as_raw() - 1) & 1 == 0);
-    Ok(stream::select_all(heeded.map(listen).collect::<io::Result<Vec<_>>>()?))
 }
 
 fn complain(error: &anyhow::Error, code: u8) -> u8 {

@@ -41,7 +41,10 @@ impl Command {
         match self {
             Self::Create(Change { container, name, writing }) => {
                 let create = async |session: &Session| {
-                    anyhow::ensure!(session.was_written().await?, "this site has seen no write to the container {container}");
+                    anyhow::ensure!(
+                        session.was_written().await?,
+                        "this site has seen no write to the container {container}"
+                    );
                     Ok(session.create_snapshot(&name).await.map(drop)?)
                 };
                 writing.run(config, &container, create).await
