@@ -50,7 +50,8 @@ fn nor_does_a_whole_site_of_such_disks_that_hears_another() {
             sim.sleep(ms(2000)).await;
             sim.world().heal(apart);
         };
-        assert!(join(is_denied(sim, node(1, 0)), heal).await.0);
+        let reading = async { open_limited(sim, node(1, 0), false).await?.get("f").await };
+        assert!(matches!(join(reading, heal).await.0, Err(Error::Denied(_))));
     });
 }
 

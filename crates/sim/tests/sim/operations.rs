@@ -118,7 +118,14 @@ async fn rename_in_three_batches(sim: &Sim) -> [Lost; 3] {
         }
         false
     });
-    client.rename("from", "to").await.unwrap();
+    // Parts that arrive together would share a batch.
+    let spacing = async {
+        for _ in 0..100 {
+            client.stop_before_writing(ms(50));
+            sim.sleep(ms(10)).await;
+        }
+    };
+    futures::future::join(client.rename("from", "to"), spacing).await.0.unwrap();
     sim.world().heal([listening]);
     client.session.close().await.unwrap();
     batches.take().try_into().unwrap()

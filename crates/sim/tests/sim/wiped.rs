@@ -2,6 +2,7 @@
 
 use plait_client::Error;
 use plait_model::SiteId;
+use plait_model::status::Waiting;
 use plait_sim::node;
 
 use crate::*;
@@ -14,6 +15,14 @@ async fn veteran(sim: &Sim) -> Client {
     assert_eq!(text(&client, "f").await.unwrap(), "data");
     sim.sleep(ms(500)).await;
     client
+}
+
+/// The site waits for what it is known to have published, until an operator says otherwise.
+async fn vouch(sim: &Sim) {
+    sim.sleep(SOON).await;
+    let operator = open(sim, node(0, 1)).await;
+    assert!(matches!(operator.status().await.unwrap().waiting, Some(Waiting::ForData { .. })));
+    operator.session.vouch().await.unwrap();
 }
 
 async fn ends_with(client: &Client, words: &str) {
@@ -78,6 +87,7 @@ fn a_session_whose_unflushed_write_is_gone_ends_and_others_go_on() {
         sim.world().heal([unshipped]);
         // For this long after a lane last grew, its holders claim whatever may follow.
         sim.sleep(ms(10_000)).await;
+        vouch(sim).await;
         ends_with(&writer, "writes that it had not flushed").await;
         assert_eq!(text(&bystander, "f").await.unwrap(), "data");
     });
@@ -93,6 +103,7 @@ fn a_session_that_read_what_is_gone_ends_rather_than_go_backward() {
         sim.sleep(ms(500)).await;
         wipe(sim, 0);
         sim.world().heal([unshipped]);
+        vouch(sim).await;
         ends_with(&reader, "all that it had read").await;
     });
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use plait_model::access::{Policy, Secret};
 use plait_model::disk::{Job, JobId};
 use plait_model::ids::DAY;
+use plait_model::topology::Site;
 use plait_model::{NodeId, Time};
 
 use crate::node::context::Context;
@@ -40,6 +41,8 @@ pub struct Gossip {
     saving: Option<JobId>,
     start: u64,
     catching: Option<Catching>,
+    /// Some other node has told it its policy since it started.
+    pub has_compared: bool,
     ticked: Now,
     comparing: Every,
 }
@@ -53,6 +56,19 @@ fn neighbours(cx: &Context) -> Vec<NodeId> {
     after.chain(before).take(NEIGHBOURS).collect()
 }
 
+/// Two nodes of each site whose cutter is not in direct reach, so that no one link holds up a revocation.
+fn abroad(cx: &mut Context) -> Vec<NodeId> {
+    let mut nodes = cx.ways_abroad();
+    for node in nodes.clone() {
+        if cx.directory.contacts().get(&node.site).is_none_or(|contact| !contact.straight) {
+            let site = cx.topology.site(node.site).into_iter().flat_map(Site::member_ids);
+            let others: Vec<_> = site.filter(|&other| other != node).collect();
+            nodes.extend(cx.pick(&others));
+        }
+    }
+    nodes
+}
+
 impl Gossip {
     pub fn new(cx: &mut Context) -> Self {
         cx.outputs.push(Output::Policy(cx.policy.clone()));
@@ -60,6 +76,7 @@ impl Gossip {
             saving: None,
             start: cx.next_id(),
             catching: None,
+            has_compared: false,
             ticked: cx.now,
             comparing: Every::default(),
         }
@@ -89,7 +106,7 @@ impl Gossip {
         cx.submit(Job::SavePolicy { id, policy: cx.policy.clone() });
         cx.outputs.push(Output::Policy(cx.policy.clone()));
         let onward = match voter.cutter() {
-            Some(cutter) if cutter == cx.me => [cx.members().collect(), cx.ways_abroad()].concat(),
+            Some(cutter) if cutter == cx.me => [cx.members().collect(), abroad(cx)].concat(),
             Some(cutter) if voter.is_quorate(cx) => vec![cutter],
             _ => neighbours(cx),
         };
@@ -118,6 +135,7 @@ impl Gossip {
 
     /// Notes that this node has all of the policy that `from` had after `start` was drawn.
     pub fn heard(&mut self, cx: &Context, from: NodeId, start: u64, informed: bool) {
+        self.has_compared |= start == self.start;
         let Some(catching) = self.catching.as_mut().filter(|_| start == self.start) else { return };
         catching.heard.insert(from);
         let everyone = || {
@@ -136,8 +154,11 @@ impl Gossip {
         }
         self.catching.take_if(|catching| cx.now > catching.since + GRACE);
         let leads = voter.cutter() == Some(cx.me);
-        let period =
-            if self.catching.is_some() { cx.pace.heartbeat } else { (8 * cx.pace.heartbeat).max(ms(1000)) };
+        let period = if self.catching.is_some() || !self.has_compared {
+            cx.pace.heartbeat
+        } else {
+            (8 * cx.pace.heartbeat).max(ms(1000))
+        };
         if !self.comparing.due(cx.now, period) {
             return;
         }
@@ -145,9 +166,9 @@ impl Gossip {
         let mut asked: BTreeSet<_> = voter.cutter().into_iter().collect();
         // The nodes of a large site leave the other sites to their cutter, and then hear from that.
         if leads || (self.catching.is_some() && near.len() < NEIGHBOURS) {
-            asked.extend(cx.ways_abroad());
+            asked.extend(abroad(cx));
         }
-        if self.catching.is_some() {
+        if self.catching.is_some() || !self.has_compared {
             asked.extend(near);
         } else if leads || !voter.is_quorate(cx) {
             asked.extend(cx.pick(&near));

@@ -210,7 +210,7 @@ impl Guard {
         self.gossip.tick(cx, voter);
         self.counter.tick(cx);
         if self.reassuring.due(cx.now, ms(100)) {
-            // At a node that was paused, a session whose greeting is held hears nothing, and so tries another.
+            // At a node that was paused or is alone, a session whose greeting is held hears nothing, and so tries another.
             let is_brief = is_catching_up(cx, voter);
             let greeted = |conn: &&ConnId| {
                 is_brief || self.clients.get(conn).is_some_and(|client| client.session.is_some())

@@ -70,7 +70,10 @@ impl Guard {
         let Some(client) = self.clients.get_mut(&conn) else { return Verdict::Handled };
         let policy = &*cx.policy.clone();
         let Some(container) = client.session.as_ref().map(|session| session.container.clone()) else {
-            let ready = !is_catching_up(cx, voter)
+            // A node that has started and heard nobody could acknowledge nothing either.
+            let is_alone = !cx.is_caught_up() && !self.gossip.has_compared;
+            let ready = !is_alone
+                && !is_catching_up(cx, voter)
                 && self.gossip.is_informed(cx.now)
                 && !(client.is_limited() && policy.secrets.is_empty());
             return match &request {
