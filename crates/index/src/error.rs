@@ -9,6 +9,9 @@ pub enum Error {
     #[error("the index has run out of disk space, descriptors or memory")]
     NoRoom,
     /// The replica must be deleted and rebuilt.
+    #[error("the index has dropped records that a snapshot needs")]
+    Revived,
+    /// So must this one.
     #[error("the index is damaged: {0}")]
     Damaged(String),
     #[error("the index cannot use its disk: {0}")]
@@ -29,6 +32,7 @@ impl Error {
         match self {
             Self::NoRoom => Self::NoRoom,
             Self::Slow => Self::Slow,
+            Self::Revived => Self::Revived,
             Self::Expired => Self::Expired,
             Self::Damaged(what) => Self::Damaged(what.clone()),
             Self::Io(error) => Self::Io(io::Error::new(error.kind(), error.to_string())),

@@ -232,7 +232,9 @@ impl Replica {
         listed: &BTreeSet<Region>,
     ) -> Result<Option<(Survey, bool)>> {
         let mut census = self.census.lock();
-        if !self.covers(&horizon.clone().into()) || !retained.follows(&self.pruned.by()) {
+        if retained.revives(&self.pruned.by()) {
+            return Err(Error::Revived);
+        } else if !self.covers(&horizon.clone().into()) || !retained.follows(&self.pruned.by()) {
             return Ok(None);
         }
         self.recent.forget_below(&retained.floor);

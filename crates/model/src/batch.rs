@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::Bearer;
 use crate::codec::{self, Damaged, as_bytes, checksum};
+use crate::retained::Claim;
 use crate::{Deps, LaneId, LogId, Offset, SessionId, Time};
 
 pub const HEADER: usize = 40;
@@ -111,6 +112,7 @@ impl Batch {
     pub fn finish(lane: LaneId, start: Offset, mut buffer: Vec<u8>, index: &BatchIndex<'_>) -> Self {
         let index_at = buffer.len();
         codec::encode_into(index, &mut buffer);
+        index.claims.iter().for_each(|claims| codec::encode_into(claims, &mut buffer));
         let header = Header {
             lane,
             start,
@@ -140,7 +142,9 @@ pub struct Outline {
 
 impl Outline {
     pub fn decode(&self) -> Result<BatchIndex<'_>, Damaged> {
-        codec::decode(&self.index, "batch index")
+        let (index, rest) = postcard::take_from_bytes(&self.index).map_err(|_| Damaged("batch index"))?;
+        let claims = (!rest.is_empty()).then(|| codec::decode(rest, "batch index")).transpose()?;
+        Ok(BatchIndex { claims, ..index })
     }
 }
 
@@ -153,6 +157,10 @@ pub struct BatchIndex<'a> {
     pub chunks: Vec<Chunk<'a>>,
     /// Directories that the lane writes in, named no later than the first record below them.
     pub hints: Vec<Hint<'a>>,
+    /// What the floor must allow, for each chunk that names data stored before it. This follows the rest, and
+    /// batches from before 0.4.0 lack it.
+    #[serde(skip)]
+    pub claims: Option<Vec<(LogId, Claim)>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,10 +3,12 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::access::Policy;
 use crate::batch::{Batch, Outline};
 use crate::cut::Elsewhere;
+use crate::ranges::LaneRanges;
 use crate::retained::Pledged;
 use crate::usage::Judged;
 use crate::{Cut, LaneId, Offset, Ranges, Topology};
@@ -19,6 +21,8 @@ pub type JobId = u64;
 pub struct Recovered {
     /// Runs of whole batches.
     pub held: BTreeMap<LaneId, Ranges>,
+    /// Those of them from which data may have been freed.
+    pub thinned: LaneRanges,
     /// `None` on a disk that has never stored a cut.
     pub cut: Option<Cut>,
     pub topology: Option<Topology>,
@@ -27,7 +31,7 @@ pub struct Recovered {
     pub elsewhere: Elsewhere,
 }
 
-/// Bytes of a lane in which no block is needed any more. Headers and indexes among them stay.
+/// Bytes of a lane in which no block is needed any more, and the rest. Headers and indexes always stay.
 #[derive(Debug)]
 pub struct Unnamed {
     pub lane: LaneId,
@@ -36,12 +40,24 @@ pub struct Unnamed {
     pub young: Offset,
     /// More may be about to die, so a file made less than this long ago waits unless nearly all of it is dead.
     pub patience: Duration,
+    /// The disk should have all data here that is not unnamed.
+    pub checked: Ranges,
+    /// Thinned batches with bytes that it lacked, to store first.
+    pub refills: Vec<Batch>,
+}
+
+/// Consecutive batches that the disk holds, and the data that they should have and do not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lack {
+    pub lane: LaneId,
+    pub batches: Range<Offset>,
+    pub bytes: Ranges,
 }
 
 #[derive(Debug)]
 pub enum Job {
     /// Stores and syncs consecutive batches of one lane. They may overlap what the disk holds, or leave
-    /// a gap, and they replace damaged bytes.
+    /// a gap, and they replace damaged bytes. A thinned one adds to the data that the disk has of it.
     Write {
         batches: Vec<Batch>,
     },
@@ -70,10 +86,12 @@ pub enum Job {
         lane: LaneId,
         offset: Offset,
     },
-    /// Frees as much of this data as is worth the work. Its batches are still held, thinned.
+    /// Finds what the disk lacks and, if `permitted`, frees as much unnamed data as is worth the work. Its
+    /// batches are still held, thinned.
     Free {
         id: JobId,
         lanes: Vec<Unnamed>,
+        permitted: bool,
     },
     /// Replaces the stored cut, atomically. Each covers the last, so one may stand in for earlier ones.
     SaveCut {
@@ -139,6 +157,12 @@ pub enum Outcome {
         id: JobId,
         put_off: Vec<(LaneId, Range<Offset>)>,
         total: u64,
+        lacking: Vec<Lack>,
+    },
+    /// One of several thinned copies of these batches was damaged. The others may lack some of its data.
+    Thinner {
+        lane: LaneId,
+        range: Range<Offset>,
     },
     /// Sent about once a second.
     Space {

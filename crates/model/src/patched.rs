@@ -99,6 +99,6 @@ impl HasCuts for Pledge {
 impl HasCuts for Pledged {
     fn each_cut(&mut self, visit: &mut Visit<'_>) {
         self.pledge.each_cut(visit);
-        self.evidence.iter_mut().for_each(|evidence| evidence.bar.each_cut(visit))
+        self.intact.horizon.each_cut(visit)
     }
 }

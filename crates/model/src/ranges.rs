@@ -1,10 +1,11 @@
 //! Sets of lane offsets.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Offset;
+use crate::{LaneId, Offset};
 
 /// Sorted ranges that neither overlap nor touch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +103,66 @@ impl FromIterator<Range<Offset>> for Ranges {
     fn from_iter<I: IntoIterator<Item = Range<Offset>>>(ranges: I) -> Self {
         let mut set = Self::default();
         ranges.into_iter().for_each(|range| set.insert(range));
+        set
+    }
+}
+
+/// Offsets of several lanes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneRanges(BTreeMap<LaneId, Ranges>);
+
+impl LaneRanges {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (LaneId, Range<Offset>)> + '_ {
+        self.0.iter().flat_map(|(&lane, ranges)| ranges.iter().map(move |range| (lane, range)))
+    }
+
+    pub fn of(&self, lane: LaneId) -> &Ranges {
+        static NONE: Ranges = Ranges(Vec::new());
+        self.0.get(&lane).unwrap_or(&NONE)
+    }
+
+    pub fn insert(&mut self, lane: LaneId, range: Range<Offset>) {
+        if !range.is_empty() {
+            self.0.entry(lane).or_default().insert(range);
+        }
+    }
+
+    pub fn remove(&mut self, lane: LaneId, range: Range<Offset>) {
+        if let Some(ranges) = self.0.get_mut(&lane).filter(|it| it.bytes_within(range.clone()) > 0) {
+            ranges.remove(range);
+            if ranges.is_empty() {
+                self.0.remove(&lane);
+            }
+        }
+    }
+
+    pub fn without(mut self, removed: &LaneRanges) -> LaneRanges {
+        removed.iter().for_each(|(lane, range)| self.remove(lane, range));
+        self
+    }
+
+    /// Fills the gaps of each lane that has more than `most` ranges.
+    pub fn coarsen(&mut self, most: usize) {
+        for ranges in self.0.values_mut().filter(|ranges| ranges.0.len() > most) {
+            *ranges = Ranges::from_iter([ranges.0[0].start..ranges.end()]);
+        }
+    }
+}
+
+impl Extend<(LaneId, Range<Offset>)> for LaneRanges {
+    fn extend<I: IntoIterator<Item = (LaneId, Range<Offset>)>>(&mut self, ranges: I) {
+        ranges.into_iter().for_each(|(lane, range)| self.insert(lane, range));
+    }
+}
+
+impl FromIterator<(LaneId, Range<Offset>)> for LaneRanges {
+    fn from_iter<I: IntoIterator<Item = (LaneId, Range<Offset>)>>(ranges: I) -> Self {
+        let mut set = Self::default();
+        set.extend(ranges);
         set
     }
 }

@@ -1,11 +1,12 @@
-//! What a cluster must keep. Everything else may be reclaimed.
+//! What a site must keep. Everything else may be reclaimed.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use crate::layered::Layered;
-use crate::{Container, Cut, LaneCut, LaneId, Offset, Ranges, View, codec};
+use crate::ranges::LaneRanges;
+use crate::{Container, Cut, LaneCut, LaneId, Offset, View, codec};
 
 /// A cut of one container that a snapshot names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,19 +15,20 @@ pub struct Kept {
     pub cut: Arc<Cut>,
 }
 
-/// A fact about the whole cluster, which stays true. The default keeps everything.
+/// What a site keeps. The default keeps everything.
 ///
 /// A record is *dead* if records in `floor` supersede it, and no kept cut of its container shows it.
 /// A block is dead if it ends at or below its lane's `upto` in `floor`, and only dead records name it
-/// among those in batches that start below the lanes' `upto` in `horizon`. No later record will name it.
+/// among those in batches that start below the lanes' `upto` in `horizon`. A later record that names it
+/// is held back until the site has its bytes again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retained {
     /// Every site has it, and every view that may still be read covers it or is kept.
     /// It need not be causally closed, and its offsets need not be the ends of batches.
     pub floor: Arc<Cut>,
-    /// Covers the floor, and every site has it. It holds no log back.
+    /// How far the site's cut had taken each lane when this was made. It holds no log back.
     pub horizon: Arc<Cut>,
-    /// The snapshots that exist at the horizon. Any later one covers the floor.
+    /// The snapshots that exist at the floor or at the horizon, unless they are new and cover the floor.
     pub kept: Arc<Vec<Kept>>,
 }
 
@@ -41,9 +43,18 @@ impl Retained {
         view.ahead.is_empty() && self.kept.iter().any(is_view)
     }
 
-    /// Whether it may replace `other`: all that is dead there is dead here.
+    /// Whether all that is dead by `other` is dead here.
     pub fn follows(&self, other: &Retained) -> bool {
-        self.floor.covers(&other.floor) && self.horizon.covers(&other.horizon)
+        self.floor.covers(&other.floor) && !self.revives(other)
+    }
+
+    /// Whether it keeps a snapshot that `other` did not.
+    pub fn revives(&self, other: &Retained) -> bool {
+        !Arc::ptr_eq(&self.kept, &other.kept) && !self.kept.iter().all(|kept| other.has(kept))
+    }
+
+    pub fn has(&self, snapshot: &Kept) -> bool {
+        self.keeps(&snapshot.container, &snapshot.cut.clone().into())
     }
 }
 
@@ -56,19 +67,6 @@ pub struct Pledge {
 }
 
 impl Pledge {
-    /// Takes whatever `other` has that is later, and says whether there was any.
-    pub fn merge(&mut self, other: &Pledge) -> bool {
-        let (raises, follows) = (!self.bar.covers(&other.bar), !self.retained.follows(&other.retained));
-        if raises {
-            Arc::make_mut(&mut self.bar).join(&other.bar);
-        }
-        let follows = follows && other.retained.follows(&self.retained);
-        if follows {
-            self.retained = other.retained.clone();
-        }
-        raises || follows
-    }
-
     /// `cut` without the lanes that it takes no further than the floor does.
     ///
     /// Every node's bar covers every floor. So for as long as the cut covers a node's bar, those lanes are
@@ -95,32 +93,21 @@ impl Pledge {
     }
 }
 
-/// How a site tells the disks that have been away from it. Its cutter calls ever higher numbers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roll {
-    pub called: u64,
-    /// Every node of the site has stored a call this high.
-    pub answered: u64,
-}
-
-/// The last roll call and the bar that a disk had when its node started, and the batches that they speak for.
+/// What a disk says of its own thinned copies. It rolls back with them, and so stays true.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Evidence {
-    pub called: u64,
-    pub bar: Arc<Cut>,
-    /// What was new on the disk at that start, and what came later from nodes that knew no more than this one.
-    pub suspects: BTreeMap<LaneId, Ranges>,
+pub struct Intact {
+    /// In the `checked` ranges it has every block that the live records up to here name, apart from those `gone`.
+    pub horizon: Arc<Cut>,
+    pub checked: LaneRanges,
+    /// Named bytes for which it has asked every holder at every site in vain.
+    pub gone: LaneRanges,
 }
 
-/// All that a node stores for the floor. It is saved as one.
+/// All that a node stores for freeing. It is saved as one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pledged {
     pub pledge: Pledge,
-    pub roll: Roll,
-    /// Batches that are on the disk, and that the node must act as if it lacked.
-    pub disowned: BTreeMap<LaneId, Ranges>,
-    /// From each start since the node last knew whether the disk had been away, the earliest first.
-    pub evidence: Vec<Evidence>,
+    pub intact: Intact,
 }
 
 fn hash(lanes: &Layered<LaneId, LaneCut>) -> u64 {

@@ -16,7 +16,8 @@ pub struct Status {
     pub publishing: bool,
     /// Why the site gives no views, though a majority of its nodes runs.
     pub waiting: Option<Waiting>,
-    /// Every other site was heard lately, each has all that the other has, no log is held back, and no range is missing.
+    /// Every other site was heard lately, each has all that the other has, no range is missing, and
+    /// no log is held back for anything that is still on its way.
     pub caught_up: bool,
     pub nodes: Vec<NodeStatus>,
     pub links: Vec<LinkStatus>,
@@ -117,6 +118,8 @@ pub struct HeldBack {
     pub at: u64,
     /// How long this cutter has seen it stand there.
     pub held_s: f64,
+    /// Its next record names freed bytes that no site has. It stays held back unless a disk brings them back.
+    pub lacks_bytes: bool,
     /// Empty while the site works that out.
     pub waits_for: Vec<Awaited>,
 }

@@ -51,6 +51,14 @@ impl Remains {
         }
         Remains { ranges, bytes: bytes.into() }
     }
+
+    /// The bytes that either has.
+    pub fn with(&self, other: &Remains) -> Remains {
+        let mut runs: Vec<_> = self.runs().chain(other.without(&self.ranges).runs()).collect();
+        runs.sort_by_key(|(range, _)| range.start);
+        let bytes: Vec<u8> = runs.iter().flat_map(|(_, bytes)| bytes).copied().collect();
+        Remains { ranges: runs.into_iter().map(|(range, _)| range).collect(), bytes: bytes.into() }
+    }
 }
 
 impl Header {

@@ -62,10 +62,13 @@ impl Store {
         let held = (lanes.iter().map(|lane| (lane.id, lane.held_anywhere())))
             .filter(|(_, held)| !held.is_empty())
             .collect();
+        let packs =
+            lanes.iter().flat_map(|lane| lane.packs.all().into_iter().map(|it| (lane.id, it.range.clone())));
+        let thinned = packs.collect();
         let disk =
             Arc::new(Disk::new(node.site, directory, options, lanes, registers, ballast, Box::new(report)));
         upkeep::start(&disk);
-        Ok((Store { disk }, Recovered { held, ..stored }))
+        Ok((Store { disk }, Recovered { held, thinned, ..stored }))
     }
 
     /// Starts a job without waiting for the disk. Blocks that are in memory are returned at once;
@@ -76,7 +79,7 @@ impl Store {
             Job::Write { batches } if batches.iter().any(Batch::is_thinned) => {
                 pack::keep::submit(disk, batches)
             }
-            Job::Free { id, lanes } => pack::free::submit(disk, id, lanes),
+            Job::Free { id, lanes, permitted } => pack::free::submit(disk, id, lanes, permitted),
             Job::Write { batches } => write::submit(disk, batches),
             Job::ReadBlocks { id, blocks } => return read::blocks(disk, id, blocks),
             Job::ReadBatches { id, lane, range, budget } => read::batches(disk, id, lane, range, budget),

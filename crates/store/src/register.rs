@@ -4,6 +4,7 @@
 //! After a large value may come a second such record, which stands for a later value: it gives that one's
 //! cuts as their differences from the first cut before it, so that a save need not repeat all finished lanes.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::{os::unix::fs::FileExt, path::Path, sync::Arc};
@@ -12,9 +13,10 @@ use parking_lot::Mutex;
 use plait_model::access::Policy;
 use plait_model::cut::Elsewhere;
 use plait_model::disk::{Outcome, Recovered};
-use plait_model::patched::{HasCuts, Patched};
-use plait_model::{Cut, Topology, codec, retained::Pledged};
-use serde::{Serialize, de::DeserializeOwned};
+use plait_model::patched::{HasCuts, Patched, Visit};
+use plait_model::retained::{Pledge, Pledged};
+use plait_model::{Cut, LaneId, Ranges, Topology, codec};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::directory::settle;
 use crate::error::{Error, Fault, is_shortage};
@@ -42,12 +44,33 @@ impl Stored for Cut {
 }
 
 impl Stored for Pledged {
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
-        let (sequence, pledge) = codec::unwrap(1, slot, "slot").ok()?;
+        let second = parse::<SecondPledged>(slot).map(|(sequence, it)| (sequence, it.pledge));
+        let (sequence, pledge) = second.or_else(|| codec::unwrap(1, split_record(slot)?.0, "slot").ok())?;
         Some((sequence, Self { pledge, ..Self::default() }))
     }
+}
+
+/// Only its pledge still counts. The batches that it disowned are on the disk, and are held like any others.
+#[derive(Clone, Serialize, Deserialize)]
+struct SecondPledged {
+    pledge: Pledge,
+    roll: (u64, u64),
+    disowned: BTreeMap<LaneId, Ranges>,
+    evidence: Vec<(u64, Arc<Cut>, BTreeMap<LaneId, Ranges>)>,
+}
+
+impl HasCuts for SecondPledged {
+    fn each_cut(&mut self, visit: &mut Visit<'_>) {
+        self.pledge.each_cut(visit);
+        self.evidence.iter_mut().for_each(|(_, bar, _)| bar.each_cut(visit))
+    }
+}
+
+impl Stored for SecondPledged {
+    const VERSION: u8 = 2;
 }
 
 impl Stored for Elsewhere {
@@ -62,7 +85,7 @@ impl Stored for Topology {
     const VERSION: u8 = 2;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
-        let (sequence, version, sites, lost) = codec::unwrap(1, slot, "slot").ok()?;
+        let (sequence, version, sites, lost) = codec::unwrap(1, split_record(slot)?.0, "slot").ok()?;
         Some((sequence, Self { version, sites, lost, ..Self::default() }))
     }
 }
@@ -151,8 +174,9 @@ fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 /// A slot's newest value, with its sequence number.
 fn parse<T: Stored>(bytes: &[u8]) -> Option<(u64, T)> {
     let (first, rest) = split_record(bytes)?;
-    let (sequence, value): (u64, T) =
-        codec::unwrap(T::VERSION, first, "slot").ok().or_else(|| T::from_older(first))?;
+    let Ok((sequence, value)) = codec::unwrap::<(u64, T)>(T::VERSION, first, "slot") else {
+        return T::from_older(bytes);
+    };
     let later = split_record(rest).and_then(|(second, _)| {
         let (later, of, patched): (u64, u64, Patched<T>) = codec::unwrap(T::VERSION, second, "patch").ok()?;
         Some((later, patched.open(&first_cut(&value).filter(|_| of == sequence)?)))

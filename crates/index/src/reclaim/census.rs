@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use plait_model::topology::Lost;
-use plait_model::usage::Survey;
-use plait_model::{Block, Change, Position, Retained};
+use plait_model::usage::{Region, Survey};
+use plait_model::{Block, Change, LaneId, Offset, Position, Retained};
 use rustc_hash::FxHashMap;
 
 use super::Inquiry;
@@ -40,6 +40,8 @@ pub struct Census {
     lost: Vec<Lost>,
     ledger: Ledger,
     suspects: Suspects,
+    /// The last record of each lane that has named a block in each region.
+    named_by: FxHashMap<(Region, LaneId), Offset>,
     records: usize,
     blocks: usize,
     /// A path that is judged twice has its dead records counted twice.
@@ -58,6 +60,7 @@ impl Census {
             lost: inquiry.lost.to_vec(),
             ledger: Ledger::new(Scratch::new(dir, budget)),
             suspects: Suspects::new(Scratch::new(dir, budget)),
+            named_by: FxHashMap::default(),
             records: 0,
             blocks: 0,
             dead: 0,
@@ -104,6 +107,14 @@ impl Census {
         self.ledger.survey(inquiry.listed, tuning.listed_blocks).map(Some)
     }
 
+    /// Says in `survey` which records have named each region.
+    pub fn sign(&self, mut survey: Survey) -> Survey {
+        for (&(region, lane), &end) in &self.named_by {
+            survey.entry(region).and_modify(|usage| _ = usage.named_by.insert(lane, end));
+        }
+        survey
+    }
+
     /// Meets all records for the first time.
     pub fn fill(&mut self, inquiry: &Inquiry, judge: &mut Judgement) -> Result<()> {
         self.take_in(inquiry, Some(judge)).map(drop)
@@ -128,8 +139,12 @@ impl Census {
                 let (order, position @ Position { lane, end, .. }) = key::parse_record(key)?;
                 let is_new = new.get(&lane).is_some_and(|&(from, to)| from < end && end <= to);
                 if let Some(record) = is_new.then(|| Record::decode(order, position, value)).flatten() {
-                    let enter = &mut |at, block| {
+                    let enter = &mut |at, block: Block| {
                         self.blocks += 1;
+                        for (region, _) in Region::split(block.lane, block.range()) {
+                            let last = self.named_by.entry((region, lane)).or_default();
+                            *last = end.max(*last);
+                        }
                         self.ledger.note(Word::Entered, key, at, block);
                     };
                     match &mut judge {

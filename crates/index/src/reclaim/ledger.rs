@@ -83,7 +83,9 @@ impl Ledger {
     /// Lists up to `room` blocks in the `listed` regions.
     pub fn survey(&mut self, listed: &BTreeSet<Region>, mut room: usize) -> Result<Survey> {
         self.entries.check()?;
-        let unused = |&region| (region, Usage { bytes: 0, ranges: Some(Listed::new(&Ranges::default())) });
+        let unused = |&region| {
+            (region, Usage { bytes: 0, ranges: Some(Listed::new(&Ranges::default())), ..Usage::default() })
+        };
         let mut survey: Survey = listed.iter().map(unused).collect();
         for (&region, count) in &mut self.counts {
             let (is_listed, mut ranges) = (listed.contains(&region), None);
@@ -97,7 +99,7 @@ impl Ledger {
                 }
             }
             if count.bytes > 0 {
-                survey.insert(region, Usage { bytes: count.bytes, ranges });
+                survey.insert(region, Usage { bytes: count.bytes, ranges, ..Usage::default() });
             } else {
                 self.entries.remove(region);
             }

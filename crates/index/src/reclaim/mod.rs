@@ -45,7 +45,7 @@ impl Inquiry<'_> {
         if let Some(mut census) = kept.take() {
             match census.update(self) {
                 Ok(Some(survey)) => {
-                    return Ok((survey, kept.insert(census).has_many_dead()));
+                    return Ok((census.sign(survey), kept.insert(census).has_many_dead()));
                 }
                 Ok(None) => {}
                 Err(error) => tracing::debug!(%error, "the index takes a new census"),
@@ -63,7 +63,6 @@ impl Inquiry<'_> {
                 Err(error) => return Err(error),
             }
         }
-        *kept = Some(census);
-        Ok((pass.into_survey(), had_dead))
+        Ok((kept.insert(census).sign(pass.into_survey()), had_dead))
     }
 }

@@ -92,6 +92,7 @@ impl Pass {
         let usage = |Count { bytes, blocks }| Usage {
             bytes,
             ranges: blocks.map(|blocks| Listed::new(&Ranges::union(blocks))),
+            ..Usage::default()
         };
         self.regions.into_iter().map(|(region, count)| (region, usage(count))).collect()
     }

@@ -36,6 +36,7 @@ fn batch() -> impl Strategy<Value = Batch> {
             topology: 1,
             chunks: vec![chunk],
             hints: vec![Hint { container: "c", dir: b"dir" }],
+            claims: Some(Vec::new()),
         };
         Batch::finish(LANE, start, [&[0; HEADER], &data[..]].concat(), &index)
     })

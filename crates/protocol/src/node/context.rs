@@ -19,6 +19,7 @@ use super::lookout::Lookout;
 use super::pace::{Meter, Pace, Pacer};
 use super::pledges::Floor;
 use super::pressure::Pressure;
+use super::thinning::Thinning;
 use super::wan::Wan;
 use crate::wire::TopologyStamp;
 use crate::wire::client::{Reply, Response};
@@ -71,7 +72,7 @@ impl Context {
             Arc::new(stored.filter(|stored| stored.site(setup.me.site).is_some()).unwrap_or(setup.topology));
         let mut rng = StdRng::from_seed(setup.seed);
         let pledged = setup.disk.pledge.unwrap_or_default();
-        let disk = Ledger::new(setup.disk.held, pledged.disowned.clone());
+        let disk = Ledger::new(setup.disk.held, Thinning::new(setup.disk.thinned, pledged.intact));
         let mut context = Self {
             me: setup.me,
             incarnation: rng.next_u64(),
@@ -89,7 +90,7 @@ impl Context {
             cuts: Cuts::new(setup.disk.cut, setup.disk.elsewhere),
             policy_digest: setup.disk.policy.digest(),
             policy: Arc::new(setup.disk.policy),
-            floor: Floor::new(setup.retention, pledged, &disk.held),
+            floor: Floor::new(setup.retention, pledged.pledge),
             own_reads: OwnReads::default(),
             disk,
             wan: Wan::default(),
@@ -235,11 +236,13 @@ impl Context {
     pub fn store(&mut self, batches: &[Batch]) {
         let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return };
         let (lane, range) = (first.header.lane, first.header.start..last.header.end());
-        self.note_arrival(lane, range.clone());
         if !self.disk.holds(lane, &range) && !self.disk.is_writing(lane, &range) && self.has_room_for(batches)
         {
             let bytes = batches.iter().map(|batch| batch.bytes.len() as u64).sum();
             self.written.count(bytes);
+            for Batch { header, .. } in batches.iter().filter(|batch| batch.is_thinned()) {
+                self.disk.thinning.doubt(lane, header.start..header.end());
+            }
             self.disk.begin(lane, range, bytes, self.now);
             self.submit(Job::Write { batches: batches.to_vec() });
         }

@@ -19,10 +19,12 @@ use super::round::adoption::Adoption;
 use super::round::balance::Balancer;
 use super::round::briefings::{self, Briefings};
 use super::round::catch_up::CatchUp;
-use super::round::census::{self};
+use super::round::census;
+use super::round::checks::Checks;
 use super::round::elsewhere::Heard;
 use super::round::flushes::Flushes;
 use super::round::gate::Gate;
+use super::round::late::{self, Late};
 use super::round::quorum::{Quorum, Voters};
 use super::round::rationing;
 use super::round::roster::{Attendee, Roster};
@@ -77,6 +79,8 @@ pub struct Cutter {
     stragglers: Stragglers,
     outlook: Option<Arc<Outlook>>,
     surveyor: Surveyor,
+    checks: Checks,
+    late: Late,
     flushes: Flushes,
     repairs: Every,
     balancer: Balancer,
@@ -113,7 +117,9 @@ impl Cutter {
             sites: Sites::new(cx),
             stragglers: Stragglers::default(),
             outlook: None,
-            surveyor: Surveyor::default(),
+            surveyor: Surveyor::new(cx),
+            checks: Checks::new(cx),
+            late: Late::default(),
             flushes: Flushes::default(),
             repairs: Every::default(),
             balancer: Balancer::default(),
@@ -158,13 +164,18 @@ impl Cutter {
                     .iter()
                     .chain(self.proposed.iter().filter(|_| self.proposed != self.published))
                 {
-                    let bar = cx.floor.bar_above(cut);
+                    let bar = Some(cx.floor.pledge.bar.clone());
                     let (change, elsewhere) = (cut.clone(), Some(self.heard.proposed.clone()));
                     tell(cx, ToVoter::Propose { name: *name, base: None, change, elsewhere, bar });
                 }
                 if let Some((name, _)) = self.published {
                     tell(cx, ToVoter::Publish { name, tickets: Arc::default(), policy: None });
                 }
+            }
+            ToCutter::LacksRevision { floor } => {
+                self.surveyor.note_floor(&floor);
+                let revision = self.surveyor.revision().filter(|it| it.retained.floor.covers(&floor));
+                revision.inspect(|&it| tell(cx, ToVoter::Revise { revision: it.clone(), kept: None }));
             }
             ToCutter::LacksDirectory { term, step } if term == self.round.term => {
                 self.briefings.ask(from, step)
@@ -178,7 +189,17 @@ impl Cutter {
         cx.share_topology(from, report.topology);
         // The offers leave out what this cut satisfies, so it is joined before they are used.
         if let Some(known) = report.known.take() {
+            if !self.base.covers(&known) {
+                self.checks.doubt(cx.next_id());
+            }
             Arc::make_mut(&mut self.base).join(&known);
+        }
+        if let Some((bar, floor)) = report.pledged.take() {
+            cx.raise_bar(Some(bar));
+            self.surveyor.note_floor(&floor);
+        }
+        if report.card.as_ref().is_some_and(|card| !card.in_doubt.is_empty()) {
+            self.checks.want_a_revision();
         }
         report.elsewhere.take().inspect(|elsewhere| self.heard.join(elsewhere));
         if let Some(policy) = report.policy.take() {
@@ -202,8 +223,8 @@ impl Cutter {
             }
             Errand::Lasting(message) if from.site != cx.me.site => self.lasting(cx, from, message),
             Errand::Lasting(_) => {}
-            Errand::Flush { id, position, losses, assurance } if from.site != cx.me.site => {
-                self.flushes.ask(cx.now, self.round.round, (from, position, id), losses, assurance);
+            Errand::Flush { id, position, losses } if from.site != cx.me.site => {
+                self.flushes.ask(cx.now, self.round.round, (from, position, id), losses);
                 self.wanted |= self.base.contains(position);
             }
             Errand::Flush { .. } => {}
@@ -242,12 +263,18 @@ impl Cutter {
             cx,
             &self.roster,
             &self.sites,
-            &self.stragglers,
+            (&self.stragglers, &self.late),
             &self.catch_up,
             &cut,
             publishing,
         );
-        let scene = Scene { roster: &self.roster, sites: &self.sites, cut: &cut, round: self.round.round };
+        let scene = Scene {
+            roster: &self.roster,
+            sites: &self.sites,
+            cut: &cut,
+            base: &self.base,
+            round: self.round,
+        };
         let sure = self.published.is_some() && self.catch_up.waiting.is_none();
         Status { floor: FloorStatus { sure, ..self.surveyor.describe(cx, &scene) }, ..status }
     }
@@ -267,9 +294,18 @@ impl Cutter {
         self.flushes.expire(cx.now);
         let cut = self.visible();
         self.stragglers.note(cx.now, &cut);
-        let scene = Scene { roster: &self.roster, sites: &self.sites, cut: &cut, round: self.round.round };
-        if let Some(survey) = self.is_publishing(cx).then(|| self.surveyor.tick(cx, &scene)).flatten() {
-            self.spread(cx, &ToVoter::Survey(survey));
+        let scene = Scene {
+            roster: &self.roster,
+            sites: &self.sites,
+            cut: &cut,
+            base: &self.base,
+            round: self.round,
+        };
+        if self.is_publishing(cx) {
+            self.surveyor
+                .tick(cx, &scene, &mut self.checks)
+                .iter()
+                .for_each(|message| self.spread(cx, message));
         }
         if self.sites.are_digests_due(cx) {
             let complete = self.is_publishing(cx) && status::is_complete(&self.roster, &cut);
@@ -359,6 +395,8 @@ impl Cutter {
             unindexed: self.gate.overdue(cx.now, cx.pace.feed_patience()),
             adopting: self.adoption.is_waiting,
             outlook: self.outlook.clone(),
+            revision: self.surveyor.revision().map_or(0, |revision| revision.id),
+            awaits_sweeps: self.checks.are_awaited(cx.now),
         };
         self.wanted |= poll.busy;
         self.spread(cx, &ToVoter::Poll(Arc::new(poll)));
@@ -394,7 +432,8 @@ impl Cutter {
         }
         self.extend(cx);
         self.sites.recall(&mut self.base);
-        self.wanted |= is_sure && self.flushes.answer(cx, &self.roster, round.round, &self.base);
+        self.wanted |=
+            is_sure && self.flushes.answer(cx, &self.roster, &mut self.checks, round.round, &self.base);
         self.progressed = self.proposed.as_ref().is_none_or(|(_, cut)| *cut != self.base);
         // The cut that reaches the goal is judged in the next round.
         self.wanted |= self.progressed && !is_sure;
@@ -410,31 +449,49 @@ impl Cutter {
             Some((name, cut)) => (Some(name), Arc::new(self.base.change_from(&cut))),
             None => (None, self.base.clone()),
         };
-        let bar = cx.floor.bar_above(&self.base);
+        let bar = Some(&cx.floor.pledge.bar)
+            .filter(|bar| self.tickets.are_admitting() || !self.base.covers(bar))
+            .cloned();
         self.spread(cx, &ToVoter::Propose { name: round, base, change, elsewhere, bar });
         self.phase = Phase::Storing { voters: quorum.voters, lacking: cx.majority(), since: cx.now };
     }
 
     /// Takes every lane as far as it is sealed and indexed, and holds back what lacks a dependency.
-    fn extend(&mut self, cx: &Context) {
+    fn extend(&mut self, cx: &mut Context) {
         let limits =
             self.gate.limits(self.roster.reports().filter_map(|(_, report)| report.indexed.as_deref()));
         let indexed = |lane| limits.of(lane).max(self.base.upto(lane));
         self.outlook = outlook::survey(cx, &self.roster, &self.sites, indexed);
-        let mut offers = BTreeMap::<LaneId, &Offer>::new();
+        let mut by_lane = BTreeMap::<LaneId, &Offer>::new();
         for offer in self.roster.reports().flat_map(|(_, report)| &report.offers) {
-            let best = offers.entry(offer.lane).or_insert(offer);
+            let best = by_lane.entry(offer.lane).or_insert(offer);
             *best = if offer.upto > best.upto { offer } else { best };
         }
         let allowed = |offer: &Offer| offer.upto.min(indexed(offer.lane));
-        let ready = |lane| offers.get(&lane).map_or(0, |offer| allowed(offer)).max(self.base.upto(lane));
-        let offers: Vec<_> = offers.values().map(|&offer| (offer, allowed(offer))).collect();
+        let ready = |lane| by_lane.get(&lane).map_or(0, |offer| allowed(offer)).max(self.base.upto(lane));
+        let offers: Vec<_> = by_lane.values().map(|&offer| (offer, allowed(offer))).collect();
         self.gate.note_held(cx.now, &offers);
         self.wanted |= limits.will_rise && self.gate.is_holding();
         let mut base = Cut::clone(&self.base);
-        self.adoption.adopt(cx, &self.sites, &mut base, ready);
+        let (bar, goal, is_waiting) =
+            (cx.floor.pledge.bar.clone(), &self.catch_up.goal, self.catch_up.waiting.is_some());
+        let had_shown = |position| bar.contains(position) || goal.contains(position);
+        self.late.review(
+            cx,
+            (&self.roster, &mut self.checks),
+            (&base, self.surveyor.floor()),
+            &offers,
+            had_shown,
+        );
+        // A site that waits cannot sweep.
+        let has_late = |theirs: &Cut| !is_waiting && self.late.waiting.iter().any(|&it| theirs.contains(it));
+        self.adoption.adopt(cx, &self.sites, &mut base, ready, has_late);
+        if late::takes_unseen(&self.base, &base, &by_lane) {
+            self.checks.doubt(cx.next_id());
+        }
         let policy = self.catch_up.waiting.is_none().then_some(&*cx.policy);
-        let cut = closure::extend(&base, &offers, &cx.topology.lost, &cx.floor.pledge.bar, policy);
+        let cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, policy, &self.late.waiting);
+        self.late.note_taken(cx, &mut self.checks, &cut);
         self.adoption.review(cx, &self.sites, &cut, ready);
         self.base = Arc::new(cut);
     }

@@ -51,10 +51,6 @@ impl Directory {
         self.revision += 1;
     }
 
-    pub fn incarnation(&self, node: NodeId) -> Option<u64> {
-        self.listings.get(&node).map(|listing| listing.card.incarnation)
-    }
-
     pub fn set_contacts(&mut self, contacts: &BTreeMap<SiteId, Contact>) {
         if self.contacts != *contacts {
             self.contacts.clone_from(contacts);

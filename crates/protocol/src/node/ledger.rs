@@ -6,6 +6,7 @@ use std::ops::Range;
 use plait_model::{LaneId, Offset, Ranges};
 
 use super::delays::Delays;
+use super::thinning::Thinning;
 use crate::wire::round::{Space, Standing};
 use crate::{Now, ms};
 
@@ -18,8 +19,7 @@ const STALLED_FOR: std::time::Duration = ms(10_000);
 
 pub struct Ledger {
     pub held: BTreeMap<LaneId, Ranges>,
-    /// What is on the disk and not held, since it may name freed data.
-    pub disowned: BTreeMap<LaneId, Ranges>,
+    pub thinning: Thinning,
     pub freed: u64,
     /// `None` until the disk has reported.
     space: Option<Space>,
@@ -29,22 +29,9 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(mut held: BTreeMap<LaneId, Ranges>, disowned: BTreeMap<LaneId, Ranges>) -> Self {
-        for (&lane, ranges) in &disowned {
-            ranges.iter().for_each(|range| _ = remove(&mut held, lane, range));
-        }
+    pub fn new(held: BTreeMap<LaneId, Ranges>, thinning: Thinning) -> Self {
         let (writing, stalled_until, delays) = Default::default();
-        Self { held, disowned, freed: 0, space: None, writing, stalled_until, delays }
-    }
-
-    pub fn disown(&mut self, lane: LaneId, range: Range<Offset>) {
-        remove(&mut self.held, lane, range.clone());
-        self.disowned.entry(lane).or_default().insert(range);
-    }
-
-    /// Another node has sent the range, so it counts. Whether it had been disowned.
-    pub fn acquit(&mut self, lane: LaneId, range: Range<Offset>) -> bool {
-        remove(&mut self.disowned, lane, range)
+        Self { held, thinning, freed: 0, space: None, writing, stalled_until, delays }
     }
 
     pub fn run_from(&self, lane: LaneId, offset: Offset) -> Offset {
@@ -116,10 +103,6 @@ impl Ledger {
             .any(|(other, run, _)| *other == lane && run.start <= range.start && range.end <= run.end)
     }
 
-    pub fn is_writing_any_of(&self, lane: LaneId, range: &Range<Offset>) -> bool {
-        self.writing.iter().any(|(other, run, _)| *other == lane && overlap(run, range))
-    }
-
     /// Thinned batches take fewer `bytes` than their range.
     pub fn begin(&mut self, lane: LaneId, range: Range<Offset>, bytes: u64, now: Now) {
         if let Some(space) = &mut self.space {
@@ -129,14 +112,10 @@ impl Ledger {
         self.writing.push_back((lane, range, now));
     }
 
-    /// What was disowned while the disk was writing it stays so.
     pub fn synced(&mut self, lane: LaneId, range: Range<Offset>) {
-        let (held, none) = (self.held.entry(lane).or_default(), Ranges::default());
-        let disowned = self.disowned.get(&lane).unwrap_or(&none);
-        held.insert(range.clone());
-        disowned.within(range).for_each(|range| held.remove(range));
-        let is_done = |run: &Range<Offset>| held.gaps(run.clone()).iter().all(|gap| disowned.covers(&gap));
-        self.writing.retain(|(other, run, _)| *other != lane || !is_done(run));
+        let held = self.held.entry(lane).or_default();
+        held.insert(range);
+        self.writing.retain(|(other, run, _)| *other != lane || !held.covers(run));
     }
 
     pub fn no_room(&mut self, lane: LaneId) {
@@ -146,37 +125,12 @@ impl Ledger {
 
     pub fn damaged(&mut self, lane: LaneId, range: Range<Offset>) {
         self.writing.retain(|(other, run, _)| *other != lane || !overlap(run, &range));
-        remove(&mut self.held, lane, range);
+        self.thinning.forget(lane, range.clone());
+        self.held.entry(lane).or_default().remove(range);
+        self.held.retain(|_, ranges| !ranges.is_empty());
     }
 }
 
 fn overlap(a: &Range<Offset>, b: &Range<Offset>) -> bool {
     a.start < b.end && b.start < a.end
-}
-
-/// Whether any of the range was there.
-fn remove(lanes: &mut BTreeMap<LaneId, Ranges>, lane: LaneId, range: Range<Offset>) -> bool {
-    let Some(ranges) = lanes.get_mut(&lane).filter(|it| it.bytes_within(range.clone()) > 0) else {
-        return false;
-    };
-    ranges.remove(range);
-    if ranges.is_empty() {
-        lanes.remove(&lane);
-    }
-    true
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_range_that_is_disowned_while_it_is_written_is_not_held() {
-        let (mut ledger, lane) = (Ledger::new(BTreeMap::new(), BTreeMap::new()), LaneId(1));
-        ledger.begin(lane, 0..30, 30, Now::ZERO);
-        ledger.disown(lane, 10..30);
-        ledger.synced(lane, 0..20);
-        ledger.synced(lane, 20..30);
-        assert_eq!((ledger.held[&lane].bytes(), ledger.run_from(lane, 0), ledger.backlog()), (10, 10, 0));
-    }
 }

@@ -30,6 +30,7 @@ mod refusal;
 mod round;
 mod roundup;
 mod shard;
+mod thinning;
 mod vitals;
 mod wan;
 
@@ -42,7 +43,7 @@ use self::access::Guard;
 use self::context::Context;
 use self::cutter::Cutter;
 use self::election::Election;
-use self::floor::Warden;
+use self::floor::Member;
 use self::home::Home;
 pub use self::home::{Local, Shortcut, Taken, Unfinished};
 pub use self::io::*;
@@ -72,7 +73,7 @@ pub struct Node {
     shards: Shards,
     reclaimer: Reclaimer,
     voter: Voter,
-    warden: Warden,
+    member: Member,
     relay: Relay,
     election: Election,
     cutter: Option<Cutter>,
@@ -94,9 +95,9 @@ impl Node {
             holder: Holder::default(),
             repairer: Repairer::default(),
             shards,
-            reclaimer: Reclaimer::default(),
+            reclaimer: Reclaimer::new(&cx),
             voter: Voter::new(&mut cx, had_data),
-            warden: Warden::new(&cx),
+            member: Member::new(&cx),
             relay: Relay::default(),
             election: Election::new(clocks.now),
             cutter: None,
@@ -145,9 +146,9 @@ impl Node {
         self.cx.cuts.published.as_ref().map(|(_, cut)| cut)
     }
 
-    /// What the node may reclaim by.
+    /// What the node's site keeps, as far as it knows.
     pub fn retained(&self) -> &Arc<Retained> {
-        self.cx.retained()
+        &self.cx.floor.pledge.retained
     }
 
     /// What the site's cut must cover for the node to serve reads.
@@ -245,7 +246,7 @@ impl Node {
         self.guard.tick(cx, &self.voter);
         self.home.tick(cx, &mut self.voter);
         let (leases, writes) = (&mut self.home.leases, &mut self.home.writes);
-        self.warden.tick(cx, &self.voter, leases, |bar| writes.borrowed(bar));
+        self.member.tick(cx, leases, |bar| writes.borrowed(bar));
         if !quorate && self.introducing.due(cx.now, INTRODUCE_EVERY) {
             // The others may not know that this node has been added, or it that it has been removed.
             let members: Vec<_> = cx.members().collect();

@@ -1,65 +1,32 @@
 //! What a node has pledged, and what it therefore refuses.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::disk::JobId;
-use plait_model::retained::{Claim, Evidence, Pledge, Pledged, Roll};
-use plait_model::{Cut, LaneId, Ranges, Retained, codec};
+use plait_model::retained::{Claim, Pledge};
+use plait_model::{Cut, LaneId, Retained, codec};
 
 use crate::node::refusal::Refusal;
-use crate::wire::floor::Certainty;
+use crate::wire::floor::Revision;
 use crate::{Error, Now, ms};
 
 /// How many of its past cuts a node remembers, spread over the retention window.
 const SAMPLES: u32 = 64;
 
-/// What is open about a node's disk.
-pub struct Doubt {
-    /// The earliest first, and never empty.
-    pub(super) evidence: Vec<Evidence>,
-    /// What it knew when it last looked through the suspects.
-    pub(super) examined: Option<Knowledge>,
-}
-
-/// The height of the floor, and at how many starts the disk is known to have been away.
-pub(super) type Knowledge = (u64, usize);
-
-impl Doubt {
-    /// An unfinished inquest keeps its suspects. The rest has come since, and only this start speaks for it.
-    fn new(stored: &Pledged, held: &BTreeMap<LaneId, Ranges>) -> Self {
-        let (called, Pledge { bar, retained }) = (stored.roll.called, &stored.pledge);
-        let mut evidence = stored.evidence.clone();
-        // What has been given up may come again.
-        evidence.retain(|it| !stored.disowned.is_empty() || it.suspects.values().any(|it| !it.is_empty()));
-        evidence.pop_if(|last| last.called == called && last.bar == *bar);
-        let suspects = held.iter().filter_map(|(&lane, ranges)| {
-            let earlier = evidence.iter().filter_map(|it| it.suspects.get(&lane));
-            let new = earlier.fold(ranges.clone(), |rest, earlier| rest.without(earlier));
-            (new.end() > bar.upto(lane).max(retained.horizon.upto(lane))).then_some((lane, new))
-        });
-        evidence.push(Evidence { called, bar: bar.clone(), suspects: suspects.collect() });
-        Self { evidence, examined: None }
-    }
-}
-
 pub struct Floor {
     pub retention: Duration,
     pub pledge: Pledge,
-    pub roll: Roll,
-    pub certainty: Certainty,
-    /// The bytes below the floor. Of two nodes, the one with more knows a later floor.
-    pub height: u64,
-    /// `None` once the inquest has ended.
-    pub(super) doubt: Option<Doubt>,
-    /// The end of the inquest is on the disk.
-    pub(super) is_cleared: bool,
-    /// The checksums of the pledge's kept cuts, and of all of it.
-    pub(super) kept: u32,
-    pub(super) checksum: u32,
-    pub(super) on_disk: Arc<Retained>,
-    pub(super) saving: VecDeque<(JobId, Arc<Retained>)>,
+    pub bar_checksum: u32,
+    /// The last revision from the cutter that the node follows, and the last of them that is on its disk.
+    pub latest: Option<Arc<Revision>>,
+    pub revision: Option<Arc<Revision>>,
+    /// That cutter has no later one, so the bar covers every floor that the site knows.
+    pub(super) is_current: bool,
+    /// A flush or a log waits for the site's holders to sweep.
+    pub is_awaited: bool,
+    pub(super) saving: VecDeque<(JobId, Option<Arc<Revision>>)>,
     /// The last bar that the published cut was found to cover.
     reached: Arc<Cut>,
     readable: bool,
@@ -71,45 +38,28 @@ pub(super) fn kept_checksum(retained: &Retained) -> u32 {
     codec::checksum(&codec::encode(&retained.kept))
 }
 
-pub(super) fn checksum(Pledge { bar, retained }: &Pledge, kept: u32) -> u32 {
-    codec::checksum(&codec::encode(&(bar, &retained.floor, &retained.horizon, kept)))
+pub(super) fn bar_checksum(bar: &Cut) -> u32 {
+    codec::checksum(&codec::encode(&bar.lanes))
 }
 
-pub(super) fn height(pledge: &Pledge) -> u64 {
-    pledge.retained.floor.lanes.values().map(|lane| lane.upto).fold(0, u64::saturating_add)
-}
-
-fn unsure() -> Error {
-    Error::Unavailable("the node has only just started".into())
-}
-
-fn alone() -> Error {
-    let reason = "all nodes of the site have restarted, and it cannot know what silent nodes and sites have \
-                  freed since; bring them back, or remove or retire those that are lost";
-    Error::Unavailable(reason.into())
+fn behind() -> Error {
+    Error::Unavailable("the node has yet to catch up with its site".into())
 }
 
 impl Floor {
-    pub fn new(retention: Duration, stored: Pledged, held: &BTreeMap<LaneId, Ranges>) -> Self {
-        let doubt = Some(Doubt::new(&stored, held));
-        let Pledged { pledge, roll, .. } = stored;
-        let (saving, history) = (VecDeque::new(), VecDeque::new());
-        let (kept, on_disk) = (kept_checksum(&pledge.retained), pledge.retained.clone());
+    pub fn new(retention: Duration, pledge: Pledge) -> Self {
         Self {
             retention,
-            checksum: checksum(&pledge, kept),
-            height: height(&pledge),
+            bar_checksum: bar_checksum(&pledge.bar),
             pledge,
-            roll,
-            certainty: Certainty::None,
-            doubt,
-            is_cleared: false,
-            kept,
-            on_disk,
-            saving,
+            latest: None,
+            revision: None,
+            is_current: false,
+            is_awaited: false,
+            saving: VecDeque::new(),
             reached: Arc::default(),
             readable: true,
-            history,
+            history: VecDeque::new(),
         }
     }
 
@@ -128,20 +78,14 @@ impl Floor {
     }
 
     pub fn saved(&mut self, job: JobId) {
-        while let Some((_, retained)) = self.saving.pop_front_if(|&mut (id, _)| id <= job) {
-            self.on_disk = retained;
+        while let Some((_, revision)) = self.saving.pop_front_if(|&mut (id, _)| id <= job) {
+            self.revision = revision;
         }
-        self.is_cleared |= self.doubt.is_none() && self.is_saved();
     }
 
     /// False while the site's cut is below the bar, as that of a new or emptied site is until it catches up.
     pub fn is_readable(&self) -> bool {
         self.readable
-    }
-
-    /// The bar, if `cut` does not cover it.
-    pub fn bar_above(&self, cut: &Cut) -> Option<Arc<Cut>> {
-        (!cut.covers(&self.pledge.bar)).then(|| self.pledge.bar.clone())
     }
 
     pub fn note_published(&mut self, published: Option<&Arc<Cut>>) {
@@ -167,32 +111,24 @@ impl Floor {
         self.history.front().filter(|&&(at, _)| at + self.retention <= now).map(|(_, cut)| cut)
     }
 
-    /// Whether the node can take a record with this claim.
-    pub fn check(&self, claim: &Claim, own_lanes: &[LaneId]) -> Result<(), Refusal> {
+    /// Whether the node can take a record with this claim. One that has caught up has its site's bar.
+    pub fn check(&self, claim: &Claim, own_lanes: &[LaneId], is_caught_up: bool) -> Result<(), Refusal> {
+        // No earlier process can have pledged anything about what this one staged.
+        let is_fresh = claim.cut.is_none() && claim.staged.keys().all(|lane| own_lanes.contains(lane));
         if !claim.allows(&self.pledge.bar) {
             let what = if claim.cut.is_some() { "the view that the write read" } else { "the write's data" };
             Err(Refusal::anywhere(self.expired(what)))
+        } else if is_fresh || is_caught_up {
+            Ok(())
         } else {
-            // No earlier process can have pledged anything about what this one staged.
-            let is_fresh = claim.cut.is_none() && claim.staged.keys().all(|lane| own_lanes.contains(lane));
-            match self.certainty {
-                _ if is_fresh => Ok(()),
-                Certainty::None | Certainty::OfSite => Err(Refusal::here(unsure())),
-                Certainty::Alone => Err(Refusal::anywhere(alone())),
-                Certainty::Sure => Ok(()),
-            }
+            Err(Refusal::here(behind()))
         }
-    }
-
-    /// Whether the node is about to know more of its pledge.
-    pub fn is_starting(&self) -> bool {
-        self.certainty < Certainty::Alone
     }
 
     /// Puts back the lanes that a session's cut leaves out.
     pub fn restore(&self, cut: &mut Arc<Cut>) -> Result<(), Error> {
         if cut.retired != 0 {
-            let failure = || if self.is_starting() { unsure() } else { self.expired("the view") };
+            let failure = || if self.is_current { self.expired("the view") } else { behind() };
             *cut = self.pledge.restore(cut).ok_or_else(failure)?.into();
         }
         Ok(())

@@ -37,7 +37,7 @@ impl Node {
             space: Some(cx.disk.space()).filter(|space| space.total > 0),
             full: cx.disk.is_full(),
             reclaimed_bytes: cx.disk.freed,
-            floor_time: Some(cx.retained().floor.time).filter(|&time| time > 0),
+            floor_time: Some(cx.floor.pledge.retained.floor.time).filter(|&time| time > 0),
             site: self.cutter.as_mut().map(|cutter| cutter.status(cx)),
         }
     }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use plait_model::access::{Bearer, Policy};
 use plait_model::cut::Elsewhere;
+use plait_model::ranges::LaneRanges;
 use plait_model::{Cut, CutName, Deps, LaneId, LogId, NodeId, Offset, Ranges, ShardId, SiteId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,7 @@ use crate::early::EarlyCut;
 use super::TopologyStamp;
 use super::wan::{Demands, Ration};
 
-use super::floor::{Assurance, Consent, Survey};
+use super::floor::{Borrowed, Checked, Consent, Revision, Survey};
 
 /// A node's request for a round that begins later. The numbers of one process rise from a random start.
 pub type Ticket = u64;
@@ -21,6 +22,11 @@ pub type Ticket = u64;
 pub enum ToVoter {
     Poll(Arc<Poll>),
     Survey(Arc<Survey>),
+    /// The revision's kept cuts are left out if their checksum is given.
+    Revise {
+        revision: Arc<Revision>,
+        kept: Option<u32>,
+    },
     /// `change` applies only on top of `base`; without one it is the whole cut.
     Propose {
         name: CutName,
@@ -28,7 +34,7 @@ pub enum ToVoter {
         change: Arc<Cut>,
         /// What the cutter has heard since `base`, or else all of it.
         elsewhere: Option<Arc<Elsewhere>>,
-        /// Given while the cut is below it, so that no node serves such a cut unawares.
+        /// Given to nodes that are catching up, and while the cut is below it.
         bar: Option<Arc<Cut>>,
     },
     /// A majority has the cut on disk, and its round began after these tickets were drawn.
@@ -56,6 +62,10 @@ pub enum ToCutter {
     /// The node has news, or with a ticket, needs a round.
     Nudge(Option<Want>),
     LacksCut,
+    /// The node takes none whose floor is below its own.
+    LacksRevision {
+        floor: Arc<Cut>,
+    },
     /// The node has the directory of this term up to this step.
     LacksDirectory {
         term: u64,
@@ -96,6 +106,10 @@ pub struct Poll {
     /// Given only while some node wants it.
     pub outlook: Option<Arc<Outlook>>,
     pub rations: Vec<Ration>,
+    /// The id of the cutter's last revision, or zero.
+    pub revision: u64,
+    /// A flush or a log waits for the holders to sweep.
+    pub awaits_sweeps: bool,
 }
 
 /// What other sites have published and this one has not.
@@ -142,6 +156,8 @@ pub struct Report {
     pub known: Option<Arc<Cut>>,
     /// Given along with `known`.
     pub elsewhere: Option<Arc<Elsewhere>>,
+    /// So are its bar and its floor.
+    pub pledged: Option<(Arc<Cut>, Arc<Cut>)>,
     pub offers: Vec<Offer>,
     /// Where all of its ready replicas are beyond that cut; `None` if it has none.
     pub indexed: Option<Vec<(LaneId, Offset)>>,
@@ -151,7 +167,7 @@ pub struct Report {
     pub card: Option<Arc<Card>>,
     /// Where the card's open ranges end now.
     pub tails: Vec<(LaneId, Offset)>,
-    pub assurance: Assurance,
+    pub checked: Checked,
     pub space: Space,
     pub demands: Demands,
     /// How much of its machine's processor time is taken, by anyone, in percent.
@@ -191,6 +207,7 @@ pub struct Need {
     pub kind: NeedKind,
     /// Credentials that must not be revoked.
     pub unchecked: Option<Box<Bearer>>,
+    pub borrowed: Option<Box<Borrowed>>,
     /// A checksum of the name of the log's container, if the chunk shows it.
     pub container: Option<u32>,
 }
@@ -224,6 +241,10 @@ pub struct Card {
     pub stuck: Vec<ShardId>,
     /// A lane's last range may end at [`OPEN`].
     pub holdings: BTreeMap<LaneId, Ranges>,
+    /// The thinned copies that may lack bytes which records name.
+    pub in_doubt: LaneRanges,
+    /// Named bytes that it lacks, and has found at no holder.
+    pub gone: LaneRanges,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

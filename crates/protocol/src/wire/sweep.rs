@@ -1,10 +1,13 @@
 //! The messages of a sweep, in which a holder asks every shard which of its bytes are still in use.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use plait_model::disk::Lack;
 use plait_model::usage::{Listed, Region, Survey, Usage};
-use plait_model::{Cut, LaneId, Retained, ShardId};
+use plait_model::{Cut, LaneId, Offset, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// The same for every shard, and repeated until each has answered.
@@ -12,42 +15,56 @@ use serde::{Deserialize, Serialize};
 pub struct Question {
     /// Never used for another question, even after a restart.
     pub id: u64,
-    /// Those of what the holder retains. The snapshots' cuts can be many, and the replica has them too.
-    pub floor: Arc<Cut>,
+    /// The term and the revisions that the answer may go by. The holder's own is the last.
+    pub term: u64,
+    pub revisions: RangeInclusive<u64>,
+    /// The replica must have this much.
     pub horizon: Arc<Cut>,
+    /// The holder knows what the records up to here name.
+    pub since: Arc<Cut>,
     pub lanes: BTreeSet<LaneId>,
     /// The regions whose blocks should be listed, and not only counted.
     pub listed: BTreeSet<Region>,
-    /// The holder is running out of room.
-    pub urgent: bool,
+    pub haste: Haste,
 }
 
-impl Question {
-    /// Whether a pass by `retained` finds every block that the holder needs to hear of.
-    pub fn follows(&self, retained: &Retained) -> bool {
-        self.floor.covers(&retained.floor) && self.horizon.covers(&retained.horizon)
-    }
-
-    /// Whether it finds no others. The horizon decides which snapshots there are.
-    pub fn goes_by(&self, retained: &Retained) -> bool {
-        self.floor.lanes == retained.floor.lanes && self.horizon.lanes == retained.horizon.lanes
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Haste {
+    None,
+    /// The holder is running out of room.
+    Scarce,
+    /// A flush or a log waits for the sweep.
+    Awaited,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Sweep {
     Ask(ShardId, Arc<Question>),
-    Answer { id: u64, shard: ShardId, finding: Finding },
+    Answer {
+        id: u64,
+        shard: ShardId,
+        finding: Finding,
+    },
+    /// Asks another holder for data that this one lacks.
+    Seek {
+        id: u64,
+        lack: Lack,
+    },
+    /// The batches in which it has any of that, thinned to it, each with its start.
+    Refill {
+        id: u64,
+        batches: Vec<(Offset, Bytes)>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Finding {
     /// The question waits for a pass over the replica.
     Pending,
-    /// The replica is behind the question's horizon, or has moved on from its floor.
+    /// The replica is behind the question's horizon, or has moved on from its revisions.
     Unable,
     /// Has every block of the question's lanes that a record of the shard names, unless that is dead.
-    /// Unless `exact`, the pass went by a lower floor, and some of them may be dead too.
+    /// Unless `exact`, the pass went by an earlier revision, and some of them may be dead too.
     Found { survey: Survey, exact: bool },
 }
 
@@ -56,9 +73,10 @@ impl Sweep {
     pub fn weight(&self) -> usize {
         let bytes = |usage: &Usage| 16 + usage.ranges.as_ref().map_or(0, Listed::bytes);
         match self {
-            Sweep::Ask(_, question) => 16 * (2 * question.floor.entries() + question.lanes.len()),
+            Sweep::Ask(_, question) => 16 * (2 * question.horizon.entries() + question.lanes.len()),
             Sweep::Answer { finding: Finding::Found { survey, .. }, .. } => survey.values().map(bytes).sum(),
-            Sweep::Answer { .. } => 0,
+            Sweep::Refill { batches, .. } => batches.iter().map(|(_, bytes)| bytes.len()).sum(),
+            Sweep::Answer { .. } | Sweep::Seek { .. } => 0,
         }
     }
 }

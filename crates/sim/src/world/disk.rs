@@ -8,7 +8,7 @@ use bytes::Bytes;
 use plait_model::access::Policy;
 use plait_model::batch::Batch;
 use plait_model::cut::Elsewhere;
-use plait_model::disk::{Job, Outcome, Recovered, Unnamed};
+use plait_model::disk::{Job, Lack, Outcome, Recovered, Unnamed};
 use plait_model::retained::Pledged;
 use plait_model::{Cut, LaneId, Offset, Ranges, Topology};
 use plait_protocol::Now;
@@ -71,8 +71,10 @@ impl Disk {
             (self.cut.as_ref().map(|(_, cut)| Cut::clone(cut)), self.topology.as_deref().cloned());
         self.pledge.iter_mut().for_each(|(job, _)| *job = 0);
         let pledge = self.pledge.as_ref().map(|(_, pledge)| Pledged::clone(pledge));
+        let thinned = self.batches.values().filter(|batch| batch.is_thinned());
         Recovered {
             held: self.held(),
+            thinned: thinned.map(|it| (it.header.lane, it.header.start..it.header.end())).collect(),
             cut,
             topology,
             policy: self.policy.clone(),
@@ -176,6 +178,34 @@ impl Disk {
         run
     }
 
+    /// Stores batches that have come from elsewhere. A thinned one adds to what the disk has.
+    pub(super) fn add(&mut self, batches: &[Batch]) {
+        let with_own = |batch: &Batch| {
+            let place = (batch.header.lane, batch.header.start);
+            match self.batches.get(&place).filter(|_| batch.is_thinned() && !self.rotten.contains(&place)) {
+                Some(own) if own.is_thinned() => {
+                    Batch::thinned(&own.outline(), &own.remains().with(&batch.remains()))
+                }
+                own => own.unwrap_or(batch).clone(),
+            }
+        };
+        self.keep(&batches.iter().map(with_own).collect::<Vec<_>>());
+    }
+
+    fn lacking(&self, Unnamed { lane, ranges, checked, .. }: &Unnamed) -> Vec<Lack> {
+        let (unused, mut lacks) = (ranges.unused(), Vec::new());
+        for (_, batch) in
+            self.batches.range((*lane, 0)..(*lane, checked.end())).filter(|(_, it)| it.is_thinned())
+        {
+            let bytes =
+                checked.within(batch.header.data()).collect::<Ranges>().without(&batch.remains().ranges);
+            let bytes = bytes.without(&unused.within(batch.header.data()).collect());
+            let lack = Lack { lane: *lane, batches: batch.header.start..batch.header.end(), bytes };
+            lacks.extend(Some(lack).filter(|lack| !lack.bytes.is_empty()));
+        }
+        lacks
+    }
+
     /// Frees every byte that it may, however few, so that a wrong verdict shows.
     fn free(&mut self, Unnamed { lane, ranges, .. }: Unnamed) {
         let ranges = ranges.unused();
@@ -213,9 +243,16 @@ impl Disk {
                 .around(lane, offset)
                 .map(|(place, _)| place)
                 .and_then(|place| self.discard_if_rotten(place)),
-            Job::Free { id, lanes } => {
-                lanes.into_iter().for_each(|unnamed| self.free(unnamed));
-                Some(Outcome::Freed { id, put_off: Vec::new(), total: self.freed })
+            Job::Free { id, lanes, permitted } => {
+                let mut lacking = Vec::new();
+                for unnamed in lanes {
+                    self.add(&unnamed.refills);
+                    lacking.extend(self.lacking(&unnamed));
+                    if permitted {
+                        self.free(unnamed);
+                    }
+                }
+                Some(Outcome::Freed { id, put_off: Vec::new(), total: self.freed, lacking })
             }
             Job::SaveCut { id, cut } => {
                 if self.cut.as_ref().is_none_or(|&(newest, _)| newest < id) {

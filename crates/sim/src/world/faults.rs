@@ -32,7 +32,7 @@ impl World {
                 Crash::PowerLoss => 0,
             };
             if kept > 0 {
-                self.host(node).disk.keep(&batches[..kept]);
+                self.host(node).disk.add(&batches[..kept]);
                 self.report_kept(node);
             }
         }

@@ -62,12 +62,13 @@ impl Indexes {
                 IndexOutcome::Answered { asker, answers: self.open.get(&shard).and_then(answer) }
             }
             IndexJob::Survey { id, retained, horizon, topology, listed } => {
-                let survey = |replica: &Replica| {
-                    replica
-                        .survey(&retained, &horizon, &topology.lost, &listed)
-                        .expect("the replica is sound")
-                };
-                IndexOutcome::Surveyed { id, found: self.open.get(&shard).and_then(survey) }
+                let survey = |replica: &Replica| replica.survey(&retained, &horizon, &topology.lost, &listed);
+                match self.open.get(&shard).map(survey).transpose() {
+                    Err(Error::Revived) => IndexOutcome::Failed,
+                    found => {
+                        IndexOutcome::Surveyed { id, found: found.expect("the replica is sound").flatten() }
+                    }
+                }
             }
             IndexJob::Close => {
                 self.open.remove(&shard);

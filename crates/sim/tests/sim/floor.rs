@@ -143,7 +143,7 @@ fn a_node_with_an_empty_disk_refuses_it_too() {
             // The session moves there, before the node has heard from the others.
             let deaf = sim.world().lose(|_, to, message| {
                 to == node(0, 1)
-                    && matches!(message, Message::Recall(_) | Message::ToVoter(ToVoter::Survey(_)))
+                    && matches!(message, Message::ToVoter(ToVoter::Survey(_) | ToVoter::Revise { .. }))
             });
             restart_with(sim, node(0, 1), None);
             client.reset();
@@ -385,7 +385,7 @@ fn a_new_site_that_nobody_hears_still_renames() {
     case(&[BRIEF], async |sim| {
         let unheard = sim
             .world()
-            .lose(|from, to, message| from.site != to.site && matches!(message, Message::Recall(_)));
+            .lose(|from, to, message| from.site != to.site && matches!(message, Message::Lasting(_)));
         sim.add_site(BRIEF).await;
         let client = open(sim, node(1, 0)).await;
         client.put("f", "bytes").await.unwrap();

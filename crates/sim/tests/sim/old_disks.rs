@@ -4,11 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use futures::future::join;
-use plait_client::Error;
 use plait_model::SiteId;
 use plait_protocol::wire::floor::Account;
 use plait_protocol::wire::peer::{Errand, Message};
 use plait_protocol::wire::round::ToVoter;
+use plait_protocol::wire::sweep::Sweep;
 use plait_sim::{Crash, Disk, node, noise};
 
 use crate::floor::{delete, floor_passes, lose_second_site, published, unaware_of_a_delete};
@@ -58,6 +58,13 @@ fn an_old_disks_rename_does_not_show_after_its_source_is_freed() {
         floor_passes(sim, node(0, 1)).await;
         restart_with(sim, HOME, Some(disk));
         g_stays_good(sim).await;
+        for site in [SiteId(0), SiteId(1)] {
+            let held_back = sim.status_of(site).await.unwrap().held_back;
+            assert!(matches!(&held_back[..], [log] if log.lacks_bytes), "{held_back:?}");
+        }
+        let later = open(sim, HOME).await;
+        later.put("flushed", "in spite of it").await.unwrap();
+        later.flush(SOON).await.unwrap();
     });
 }
 
@@ -205,67 +212,113 @@ fn a_rename_of_old_data_that_was_acknowledged_just_before_a_power_loss_shows() {
     });
 }
 
-/// Cuts off the second site, and gives it disks on which "f" exists. The first site has freed that file.
-async fn restore_second_site(sim: &Sim, data: Bytes) -> [u64; 2] {
+/// Cuts off the first site, which has freed "f", and gives the others disks on which that file exists.
+async fn restore_two_sites(sim: &Sim, data: Bytes) -> [u64; 2] {
     let writer = open(sim, HOME).await;
     writer.put("f", data).await.unwrap();
     writer.flush(SOON).await.unwrap();
     writer.session.close().await.unwrap();
-    sim.sleep(ms(300)).await;
-    let disks = back_up(sim, 1);
+    sim.sleep(ms(1000)).await;
+    let disks = [back_up(sim, 1), back_up(sim, 2)];
     delete(sim, HOME, "f").await;
     floor_passes(sim, HOME).await;
-    let apart = sim.world().isolate(SiteId(1));
-    restore(sim, disks);
+    let apart = sim.world().isolate(SiteId(0));
+    disks.into_iter().for_each(|disks| restore(sim, disks));
     sim.sleep(SOON).await;
     apart
 }
 
+/// Leaves the first site alone with the second.
+fn swap_the_third_for_the_first(sim: &Sim, apart: [u64; 2]) {
+    sim.world().destroy_site(SiteId(2));
+    sim.world().heal(apart);
+}
+
 #[test]
-fn a_restored_sites_rename_keeps_bytes_that_the_others_have_freed() {
-    case(&[BRIEF, BRIEF], async |sim| {
+fn a_site_fetches_back_what_a_restored_one_has_renamed_before_it_confirms_the_flush() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
         let data = Bytes::from(noise(1, 20 * limits::BLOCK));
-        let apart = restore_second_site(sim, data.clone()).await;
+        let apart = restore_two_sites(sim, data.clone()).await;
         let client = open(sim, node(1, 0)).await;
         let behind = async {
             sim.sleep(ms(3)).await;
             client.put("h", "written behind it").await
         };
+        let before = sim.world().stored_bytes(node(1, 0));
         assert_eq!(join(client.rename("f", "g"), behind).await, (Ok(()), Ok(())));
-        sim.world().heal(apart);
-        client.flush(AGES).await.unwrap();
+        assert!(
+            sim.world().stored_bytes(node(1, 0)) < before + limits::BLOCK as u64,
+            "the rename copied its bytes"
+        );
+        let unshipped = sim
+            .world()
+            .lose(|_, to, it| to.site == SiteId(0) && matches!(it, Message::Sweep(Sweep::Refill { .. })));
+        swap_the_third_for_the_first(sim, apart);
+        assert!(client.flush(SOON).await.is_err());
+        assert_eq!(read(sim, HOME, "g").await, None);
+        sim.world().heal([unshipped]);
+        client.flush(AGES * 3).await.unwrap();
         sim.world().destroy_site(SiteId(1));
         assert_eq!(open(sim, HOME).await.get("g").await.unwrap(), Some(data));
     });
 }
 
 #[test]
-fn a_restored_site_makes_no_snapshot_until_it_has_heard_the_others() {
-    case(&[BRIEF, BRIEF], async |sim| {
-        let apart = restore_second_site(sim, "bytes".into()).await;
+fn and_what_it_has_kept_in_a_snapshot() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let apart = restore_two_sites(sim, "bytes".into()).await;
         let client = open(sim, node(1, 0)).await;
-        assert!(matches!(client.session.create_snapshot("s").await, Err(Error::Unavailable(_))));
-        client.put("g", "the session goes on").await.unwrap();
-        sim.world().heal(apart);
-        sim.sleep(SOON).await;
         client.session.create_snapshot("s").await.unwrap();
+        swap_the_third_for_the_first(sim, apart);
+        client.flush(AGES * 2).await.unwrap();
+        sim.world().destroy_site(SiteId(1));
+        sim.sleep(SOON).await;
+        let snapshot = open(sim, HOME).await.session.snapshot("s").await.unwrap();
+        assert_eq!(snapshot.get("f").await.unwrap(), "bytes");
     });
 }
 
 #[test]
-fn two_restored_sites_do_not_take_each_others_word() {
+fn a_restored_sites_rename_outlasts_restarts_and_later_floors() {
     case(&[BRIEF, BRIEF, BRIEF], async |sim| {
-        publish(sim, HOME, "f", "bytes").await;
-        sim.sleep(ms(400)).await;
-        let disks = [back_up(sim, 1), back_up(sim, 2)];
-        delete(sim, HOME, "f").await;
-        floor_passes(sim, HOME).await;
-        let apart = sim.world().isolate(SiteId(0));
-        disks.into_iter().for_each(|disks| restore(sim, disks));
-        sim.sleep(SOON).await;
+        let apart = restore_two_sites(sim, "bytes".into()).await;
+        let unshipped = stop_shipping(sim, |lane| lane.author().site == SiteId(1));
         open(sim, node(1, 0)).await.rename("f", "g").await.unwrap();
+        cut_power(sim, &[0, 1, 2].map(|number| node(1, number)));
         sim.world().heal(apart);
-        sees(sim, &open(sim, HOME).await, "g", "bytes").await;
+        sim.sleep(AGES).await;
+        sim.world().heal([unshipped]);
+        sim.sleep(SOON).await;
+        floor_passes(sim, HOME).await;
+        for site in 0..3 {
+            assert_eq!(read(sim, node(site, 0), "g").await.unwrap(), "bytes");
+        }
+    });
+}
+
+#[test]
+fn a_copy_that_repair_takes_from_a_site_that_has_freed_the_bytes_counts_for_no_flush() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let apart = restore_two_sites(sim, "bytes".into()).await;
+        let client = open(sim, node(1, 0)).await;
+        client.rename("f", "g").await.unwrap();
+        // The third site starts again from nothing, and can take the file's lane only from the first.
+        let poor = sim.world().lose(|from, to, it| match it {
+            Message::Shipped { run, .. } => from.site == SiteId(1) && run.lane.author().site == SiteId(0),
+            Message::Sweep(Sweep::Refill { .. }) => from.site != to.site,
+            _ => false,
+        });
+        wipe(sim, 2);
+        sim.world().heal(apart);
+        sim.sleep(AGES).await;
+        assert!(client.flush(SOON).await.is_err());
+        sim.world().heal([poor]);
+        client.flush(AGES * 3).await.unwrap();
+        sim.world().destroy_site(SiteId(1));
+        sim.sleep(AGES * 2).await;
+        for site in [0, 2] {
+            assert_eq!(read(sim, node(site, 0), "g").await.unwrap(), "bytes");
+        }
     });
 }
 
@@ -303,7 +356,7 @@ fn a_rename_that_outlives_its_node_in_the_network_does_not_show() {
 }
 
 #[test]
-fn a_majority_of_old_disks_does_not_speak_for_the_node_that_is_down() {
+fn a_majority_of_old_disks_keeps_what_it_renames_when_the_newer_one_returns() {
     case(&[BRIEF], async |sim| {
         publish(sim, HOME, "f", "bytes").await;
         let mut disks = back_up(sim, 0);
@@ -340,30 +393,26 @@ async fn disks_from_before_a_wipe(sim: &Sim) -> Vec<(NodeId, Disk)> {
     disks
 }
 
-/// Requires that the rename stays at its site, which lists it as missing until it is declared lost.
-async fn the_rename_is_lost(sim: &Sim) {
-    sim.sleep(AGES).await;
-    assert_eq!(read(sim, HOME, "g").await.unwrap(), "good");
-    let status = sim.status_of(SiteId(1)).await.unwrap();
-    assert_eq!(status.missing.len(), 1, "{status:?}");
-    sim.declare_lost(&status).await;
-    sim.sleep(SOON).await;
-    assert_eq!(read(sim, node(1, 1), "g").await.unwrap(), "good");
-    g_stays_good(sim).await;
-}
-
 #[test]
-fn a_rename_that_a_wiped_site_gets_back_from_one_disk_is_listed_as_missing() {
+fn a_rename_that_a_wiped_site_gets_back_from_one_disk_shows_everywhere_with_the_bytes_from_that_disk() {
     case(&[BRIEF, BRIEF], async |sim| {
-        let mut disks = disks_from_before_a_wipe(sim).await;
-        disks.truncate(1);
-        restore(sim, disks);
-        the_rename_is_lost(sim).await;
+        let disks = disks_from_before_a_wipe(sim).await;
+        // The site keeps the first site's lanes on its second and third nodes.
+        restore(sim, disks.into_iter().skip(1).take(1).collect());
+        the_rename_is_back(sim).await;
     });
 }
 
+async fn the_rename_is_back(sim: &Sim) {
+    sim.sleep(AGES).await;
+    floor_passes(sim, HOME).await;
+    for reader in [HOME, node(1, 1)] {
+        assert_eq!(read(sim, reader, "g").await.unwrap(), "bytes");
+    }
+}
+
 #[test]
-fn so_is_one_that_it_gets_back_with_all_its_disks_while_it_is_cut_off() {
+fn so_does_one_that_it_gets_back_with_all_its_disks_while_it_is_cut_off() {
     case(&[BRIEF, BRIEF], async |sim| {
         let disks = disks_from_before_a_wipe(sim).await;
         let apart = sim.world().isolate(SiteId(1));
@@ -372,7 +421,7 @@ fn so_is_one_that_it_gets_back_with_all_its_disks_while_it_is_cut_off() {
         cut_power(sim, &[node(1, 0)]);
         sim.sleep(SOON).await;
         sim.world().heal(apart);
-        the_rename_is_lost(sim).await;
+        the_rename_is_back(sim).await;
     });
 }
 
@@ -389,7 +438,7 @@ fn and_one_that_repair_is_writing_to_another_disk_when_the_site_hears_the_others
         sim.world().heal(apart);
         sim.sleep(SOON).await;
         sim.world().change(emptied, |it| it.sync_per_kb = ms(0));
-        the_rename_is_lost(sim).await;
+        the_rename_is_back(sim).await;
     });
 }
 
@@ -416,31 +465,6 @@ fn a_wiped_site_that_restarts_while_it_catches_up_keeps_a_rename_that_it_confirm
     });
 }
 
-#[test]
-fn a_restored_site_that_loses_power_during_its_inquest_keeps_a_rename_that_it_acknowledged() {
-    case(&[BRIEF, BRIEF], async |sim| {
-        let site = sim.world().nodes_of(SiteId(1));
-        publish(sim, HOME, "kept", "bytes").await;
-        let apart = restore_second_site(sim, "freed".into()).await;
-        // Each start leaves a lane that the inquest will have to read.
-        for turn in 0..90 {
-            publish(sim, site[turn % 3], "h", "data").await;
-            cut_power(sim, &site);
-        }
-        let client = open(sim, node(1, 0)).await;
-        sees(sim, &client, "kept", "bytes").await;
-        let unshipped = stop_shipping(sim, |lane| lane.author().site == SiteId(1));
-        site.iter().for_each(|&node| sim.world().change(node, |it| it.sync = ms(80)));
-        sim.world().heal(apart);
-        while !sim.status_of(SiteId(1)).await.unwrap().floor.sure {}
-        client.rename("kept", "g").await.unwrap();
-        cut_power(sim, &site);
-        sim.sleep(SOON).await;
-        sim.world().heal([unshipped]);
-        sees(sim, &open(sim, HOME).await, "g", "bytes").await;
-    });
-}
-
 /// A session that has renamed an old file "f" to "g" while the first site is cut off, and that fault. The lane
 /// of the rename is finished, and reaches no site but the second.
 async fn unshipped_rename(sim: &Sim) -> (Client, [u64; 2]) {
@@ -464,7 +488,6 @@ async fn flushed_rename_outlives_its_site(sim: &Sim, renamer: &Client, faults: &
     rename_is_at_the_second_site(sim).await;
 }
 
-/// Until a restart, the site would take the destroyed one for a holder of what it lacks.
 async fn rename_is_at_the_second_site(sim: &Sim) {
     sim.sleep(SOON).await;
     cut_power(sim, &[0, 1, 2].map(|number| node(1, number)));
@@ -473,16 +496,17 @@ async fn rename_is_at_the_second_site(sim: &Sim) {
     assert_eq!(read(sim, node(1, 0), "g").await.unwrap(), "bytes");
 }
 
-fn lose_recall(sim: &Sim, lost: impl Fn(NodeId, NodeId) -> bool + 'static) -> u64 {
-    sim.world().lose(move |from, to, it| matches!(it, Message::Recall(_)) && lost(from, to))
+/// No site hears another's floor.
+fn lose_accounts(sim: &Sim) -> u64 {
+    sim.world().lose(|_, _, it| matches!(it, Message::Errand { errand: Errand::Floor(_), .. }))
 }
 
 #[test]
-fn a_flushed_rename_outlives_its_site_at_one_that_has_yet_to_hear_that_it_is_old() {
+fn a_flushed_rename_outlives_its_site_at_one_that_has_yet_to_hear_of_the_floor() {
     unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
         let disks = back_up(sim, 1);
         let (renamer, apart) = unshipped_rename(sim).await;
-        let unheard = lose_recall(sim, |from, to| from.site != to.site);
+        let unheard = lose_accounts(sim);
         restore(sim, disks);
         sim.sleep(SOON).await;
         sim.world().heal(apart);
@@ -491,7 +515,7 @@ fn a_flushed_rename_outlives_its_site_at_one_that_has_yet_to_hear_that_it_is_old
 }
 
 #[test]
-fn and_at_one_that_knows_it_while_neither_site_is_sure() {
+fn and_at_one_that_has_heard_it_from_a_site_that_restarted() {
     unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
         let disks = back_up(sim, 1);
         let (renamer, apart) = unshipped_rename(sim).await;
@@ -505,12 +529,12 @@ fn and_at_one_that_knows_it_while_neither_site_is_sure() {
 }
 
 #[test]
-fn and_at_one_that_has_yet_to_hear_it_while_neither_is_sure() {
+fn and_at_one_that_hears_it_from_neither_of_the_others() {
     unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
         let disks = back_up(sim, 1);
         let (renamer, apart) = unshipped_rename(sim).await;
         let [to, from] = sim.world().isolate(SiteId(2));
-        let unheard = lose_recall(sim, |from, to| from.site != to.site);
+        let unheard = lose_accounts(sim);
         cut_power(sim, &[0, 1, 2].map(|number| node(0, number)));
         restore(sim, disks);
         sim.world().heal(apart);
@@ -524,7 +548,8 @@ fn and_on_empty_disks_that_lose_power_before_they_have_heard_of_the_floor() {
     unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
         let (renamer, apart) = unshipped_rename(sim).await;
         let unheard = sim.world().lose(|_, to, it| {
-            to.site == SiteId(1) && matches!(it, Message::Recall(_) | Message::ToVoter(ToVoter::Survey(_)))
+            to.site == SiteId(1)
+                && matches!(it, Message::ToVoter(ToVoter::Survey(_) | ToVoter::Revise { .. }))
         });
         wipe(sim, 1);
         sim.world().heal(apart);
@@ -565,8 +590,22 @@ fn two_sites_that_have_merely_restarted_flush_a_rename_without_the_third() {
         sim.world().heal(apart);
         sim.sleep(SOON).await;
         renamer.flush(SOON).await.unwrap();
-        assert!(!sim.status_of(SiteId(1)).await.unwrap().floor.sure);
         sim.world().destroy_site(SiteId(0));
         rename_is_at_the_second_site(sim).await;
     });
 }
+
+#[test]
+fn a_site_frees_without_one_silent_machine() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, node(0, 1), "f", "bytes").await;
+        sim.world().end_process(HOME, Crash::Kill);
+        delete(sim, node(0, 1), "f").await;
+        let view = published(sim, node(0, 1)).await;
+        sim.sleep(AGES * 2).await;
+        for node in [node(0, 1), node(1, 0)] {
+            assert!(sim.world().node(node).unwrap().retained().floor.covers(&view.cut));
+        }
+    });
+}
+

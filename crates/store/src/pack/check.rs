@@ -38,6 +38,9 @@ pub fn now(disk: &Disk, lane: &Lane, pack: &Pack, pace: scan::Pace) {
     for range in gone.without(&lane.held()).iter() {
         (disk.report)(Outcome::Damaged { lane: lane.id, range });
     }
+    for range in damaged.without(&gone).iter() {
+        (disk.report)(Outcome::Thinner { lane: lane.id, range });
+    }
 }
 
 /// Notices a deleted or truncated file long before the scrub would.

@@ -14,7 +14,7 @@ use plait_model::{Offset, Ranges};
 
 use super::file::Writer;
 use super::set::{Pack, next_serial};
-use super::{keep, spare};
+use super::{keep, lacking, spare};
 use crate::lane::Lane;
 use crate::{disk::Disk, error::Fault, read, segment::Segment};
 
@@ -73,19 +73,24 @@ impl Chain {
     }
 }
 
-pub fn submit(disk: &Arc<Disk>, id: JobId, lanes: Vec<Unnamed>) {
+pub fn submit(disk: &Arc<Disk>, id: JobId, lanes: Vec<Unnamed>, permitted: bool) {
     let shared = disk.clone();
     disk.background.run(move || {
-        let (disk, mut put_off) = (&shared, Vec::new());
-        for unnamed in &lanes {
-            if let Some(lane) = &disk.lane(unnamed.lane) {
-                let left = Freeing { disk, lane, unnamed, unused: unnamed.ranges.unused() }.run();
+        let (disk, mut put_off, mut lacking) = (&shared, Vec::new(), Vec::new());
+        for unnamed in lanes {
+            let Some(lane) = &disk.lane(unnamed.lane) else { continue };
+            // What finds no room is still lacking, and is fetched again.
+            _ = keep::commit(disk, lane, unnamed.refills.clone(), |_| {});
+            let unused = unnamed.ranges.unused();
+            lacking.extend(lacking::find(disk, lane, &unnamed.checked, &unused));
+            if permitted {
+                let left = Freeing { disk, lane, unnamed: &unnamed, unused }.run();
                 put_off.extend(left.into_iter().map(|range| (lane.id, range)));
             }
         }
         let saved = |pack: Arc<Pack>| (pack.range.end - pack.range.start).saturating_sub(pack.bytes);
         let total = disk.all_packs().into_iter().map(|(_, pack)| saved(pack)).sum();
-        (disk.report)(Outcome::Freed { id, put_off, total });
+        (disk.report)(Outcome::Freed { id, put_off, total, lacking });
     });
 }
 

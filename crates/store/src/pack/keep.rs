@@ -1,6 +1,6 @@
 //! Adds packs to a lane and takes them away. Thinned batches from other holders are stored here.
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{fs, io, ops::Range, path::Path, sync::Arc};
 
 use plait_model::Offset;
 use plait_model::batch::Batch;
@@ -62,25 +62,33 @@ pub fn submit(disk: &Arc<Disk>, mut batches: Vec<Batch>) {
         let shared = disk.clone();
         disk.writers.run(move || {
             while let Some(batches) = lane.thinned.take() {
-                commit(&shared, &lane, batches);
+                let report = |range| shared.report_durable(Outcome::Synced { lane: lane.id, range });
+                if !commit(&shared, &lane, batches, report) {
+                    (shared.report)(Outcome::NoRoom { lane: lane.id });
+                }
             }
         });
     }
 }
 
-fn commit(disk: &Disk, lane: &Lane, mut batches: Vec<Batch>) {
+/// Packs the batches, and gives `stored` each run that is durable. False if there was no room for them all.
+pub fn commit(disk: &Disk, lane: &Lane, mut batches: Vec<Batch>, stored: impl Fn(Range<Offset>)) -> bool {
     batches.sort_by_key(|batch| batch.header.start);
     batches.dedup_by_key(|batch| batch.header.start);
     for run in batches.chunk_by(|a, b| a.header.end() == b.header.start) {
-        match store(disk, lane, run) {
+        match store(disk, lane, run, &stored) {
             Ok(()) => {}
-            Err(Fault::NoRoom | Fault::Busy) => return (disk.report)(Outcome::NoRoom { lane: lane.id }),
-            Err(Fault::Broken(reason)) => return disk.take_out_of_service(reason),
+            Err(Fault::NoRoom | Fault::Busy) => return false,
+            Err(Fault::Broken(reason)) => {
+                disk.take_out_of_service(reason);
+                break;
+            }
         }
     }
+    true
 }
 
-fn store(disk: &Disk, lane: &Lane, run: &[Batch]) -> Result<(), Fault> {
+fn store(disk: &Disk, lane: &Lane, run: &[Batch], stored: impl Fn(Range<Offset>)) -> Result<(), Fault> {
     if disk.space.left() < run.iter().map(|batch| batch.bytes.len() as u64).sum() {
         return Err(Fault::NoRoom);
     }
@@ -89,6 +97,6 @@ fn store(disk: &Disk, lane: &Lane, run: &[Batch]) -> Result<(), Fault> {
     let _alone = lane.changing.lock();
     disk.space.count(pack.bytes);
     lane.packs.add(pack.clone());
-    disk.report_durable(Outcome::Synced { lane: lane.id, range: pack.range.clone() });
+    stored(pack.range.clone());
     Ok(())
 }

@@ -4,6 +4,7 @@ pub mod check;
 pub mod file;
 pub mod free;
 pub mod keep;
+mod lacking;
 pub mod read;
 pub mod set;
 pub mod spare;

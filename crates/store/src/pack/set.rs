@@ -1,5 +1,5 @@
 //! The packs of one lane: `<start>-<end>-<serial>.pack`. They may overlap each other and the lane's
-//! segments, as they do after a crash in the middle of a rewrite, and then any copy serves.
+//! segments, as they do after a refill or a crash in the middle of a rewrite. The lane has the data that any has.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -92,6 +92,12 @@ impl Packs {
         let before = &set.packs[..set.packs.partition_point(|pack| pack.range.start <= offset)];
         let holds = |pack: &&Arc<Pack>| pack.held.read().run_from(offset) > offset;
         (set.held.run_from(offset) > offset).then(|| before.iter().rfind(holds).cloned())?
+    }
+
+    pub fn overlapping(&self, range: &Range<Offset>) -> Vec<Arc<Pack>> {
+        let set = self.0.read();
+        let before = &set.packs[..set.packs.partition_point(|pack| pack.range.start < range.end)];
+        before.iter().filter(|pack| pack.range.end > range.start).cloned().collect()
     }
 
     pub fn add(&self, pack: Arc<Pack>) {

@@ -6,7 +6,7 @@ use plait_model::batch::{Batch, BatchIndex, Chunk, HEADER, Hint, Part, Record};
 use plait_model::change::Payload;
 use plait_model::compression::Codec;
 use plait_model::disk::Job;
-use plait_model::retained::{Evidence, Kept, Pledge, Pledged, Retained, Roll};
+use plait_model::retained::{Intact, Kept, Pledge, Pledged, Retained};
 use plait_model::topology::{Member, MemberState, Site};
 use plait_model::{Attrs, Change, Deps, Piece, Position, SiteId, Topology, codec};
 use tempfile::tempdir;
@@ -40,7 +40,7 @@ fn batches() -> Vec<Batch> {
             records: vec![Record { path: b"run07/notes", time: 6, change: &change }],
         };
         let hints = vec![Hint { container: "halcyon", dir: b"run07" }];
-        let index = BatchIndex { topology: 1, chunks: vec![chunk], hints };
+        let index = BatchIndex { topology: 1, chunks: vec![chunk], hints, claims: None };
         let batch = Batch::finish(LANE, start, [&[0; HEADER], &payload.stored[..]].concat(), &index);
         start = batch.header.end();
         batch
@@ -154,7 +154,7 @@ fn the_sample_topology_with_gateways_and_caps_is_read() {
     assert_eq!(recovered, Some(topology));
 }
 
-/// Pledge slots of both versions. `PLAIT_RECORD_PLEDGE` records the second anew.
+/// Pledge slots of every version. `PLAIT_RECORD_PLEDGE` records the last anew. The second disowns batches.
 #[test]
 fn the_sample_pledges_are_read() {
     let samples = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests"));
@@ -162,17 +162,16 @@ fn the_sample_pledges_are_read() {
     let retained = Retained { floor: cut(2, 2).into(), horizon: cut(4, 2).into(), kept: kept.into() };
     let (dir, pledge) = (tempdir().unwrap(), Pledge { bar: cut(3, 2).into(), retained: retained.into() });
     let first = Pledged { pledge, ..Pledged::default() };
-    let [disowned, suspects] = [0; 2].map(|_| [(LANE, spans(&batches()))].into());
-    let evidence = vec![Evidence { called: 5, bar: cut(1, 1).into(), suspects }];
-    let second = Pledged { roll: Roll { called: 9, answered: 7 }, disowned, evidence, ..first.clone() };
+    let [checked, gone] = [0..900, 50..70].map(|range| [(LANE, range)].into_iter().collect());
+    let last = Pledged { intact: Intact { horizon: cut(4, 1).into(), checked, gone }, ..first.clone() };
     let slot = dir.path().join("pledge.0");
     let mut rig = Rig::open(dir.path(), options(200));
-    rig.send(Job::SavePledge { id: 1, pledge: Arc::new(second.clone()) });
+    rig.send(Job::SavePledge { id: 1, pledge: Arc::new(last.clone()) });
     drop(rig);
     if std::env::var_os("PLAIT_RECORD_PLEDGE").is_some() {
-        fs::write(samples.join("pledge-2"), &fs::read(&slot).unwrap()[..256]).unwrap();
+        fs::write(samples.join("pledge-3"), &fs::read(&slot).unwrap()[..256]).unwrap();
     }
-    for (sample, pledged) in [("pledge-1", first), ("pledge-2", second)] {
+    for (sample, pledged) in [("pledge-1", first.clone()), ("pledge-2", first), ("pledge-3", last)] {
         fs::copy(samples.join(sample), &slot).unwrap();
         assert_eq!(Rig::open(dir.path(), options(200)).recovered.pledge, Some(pledged));
     }

@@ -26,13 +26,15 @@ fn unnamed(ranges: Ranges, young: Offset) -> Unnamed {
         ranges: Judged(ranges.iter().map(|range| (range, Vec::new())).collect()),
         young,
         patience: Duration::ZERO,
+        checked: Ranges::default(),
+        refills: Vec::new(),
     }
 }
 
 impl Rig {
     /// Returns what was put off.
     pub fn free(&mut self, ranges: &Ranges, young: Offset) -> Ranges {
-        self.send(Job::Free { id: 4, lanes: vec![unnamed(ranges.clone(), young)] });
+        self.send(Job::Free { id: 4, lanes: vec![unnamed(ranges.clone(), young)], permitted: true });
         self.wait(|outcome| match outcome {
             Outcome::Freed { id: 4, put_off, .. } => {
                 Some(put_off.iter().map(|(_, range)| range.clone()).collect())
@@ -115,7 +117,7 @@ fn a_lane_grows_on_while_its_last_segment_is_freed() {
     for (at, batch) in batches.iter().enumerate() {
         if at % 10 == 0 {
             let ranges = freed.within(0..batch.header.start).collect();
-            rig.send(Job::Free { id: 5, lanes: vec![unnamed(ranges, u64::MAX)] });
+            rig.send(Job::Free { id: 5, lanes: vec![unnamed(ranges, u64::MAX)], permitted: true });
         }
         rig.write(std::slice::from_ref(batch));
         if at % 10 == 9 {
@@ -143,7 +145,7 @@ fn much_is_not_copied_for_a_little_and_young_data_waits() {
     assert_eq!(rig.free(&spans(&batches[..10]), batches[10].header.start), spans(&batches));
     let mut patiently = |ranges| {
         let lanes = vec![Unnamed { patience: Duration::from_secs(3600), ..unnamed(ranges, u64::MAX) }];
-        rig.send(Job::Free { id: 5, lanes });
+        rig.send(Job::Free { id: 5, lanes, permitted: true });
         rig.wait(|it| if let Outcome::Freed { put_off, .. } = it { Some(put_off.len()) } else { None })
     };
     assert_eq!(patiently(spans(&batches[..30])), 1);

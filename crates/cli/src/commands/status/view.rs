@@ -139,7 +139,9 @@ pub fn held_back<'a>(logs: impl Iterator<Item = &'a HeldBack>) -> String {
     let row = |log: &HeldBack| {
         let awaited =
             log.waits_for.iter().map(|on| format!("{} (lane {} at {})", on.node, on.lane, on.offset));
-        let awaited = awaited.reduce(|all, next| all + ", " + &next).unwrap_or("not known yet".into());
+        let bytes = log.lacks_bytes.then(|| "freed bytes that no site has".into());
+        let awaited =
+            awaited.chain(bytes).reduce(|all, next| all + ", " + &next).unwrap_or("not known yet".into());
         let (number, at, time) = (log.log.to_string(), log.at.to_string(), format!("{:.0} s", log.held_s));
         [log.node.clone(), log.lane.clone(), number, at, time, awaited]
     };
@@ -156,8 +158,15 @@ mod tests {
     #[test]
     fn a_log_that_is_held_back_shows_its_position_and_what_it_waits_for() {
         let waits_for = vec![Awaited { node: "arden-0".into(), lane: "a".into(), offset: 50 }];
-        let log =
-            HeldBack { node: "brisk-1".into(), lane: "b".into(), log: 7, at: 300, held_s: 12.2, waits_for };
+        let log = HeldBack {
+            node: "brisk-1".into(),
+            lane: "b".into(),
+            log: 7,
+            at: 300,
+            held_s: 12.2,
+            lacks_bytes: false,
+            waits_for,
+        };
         assert_eq!(words(&held_back([log].iter())), ["brisk-1 b 7 300 12 s arden-0 (lane a at 50)"]);
     }
 

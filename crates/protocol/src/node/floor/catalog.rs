@@ -1,4 +1,4 @@
-//! Reads the snapshots that exist at a horizon, as a session of the node's own would.
+//! Reads the snapshots that exist at a cut, as a session of the node's own would.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use crate::node::context::Context;
 use crate::wire::client::{At, CallId, Read, Value};
 
 pub struct CatalogRead {
-    horizon: Arc<Cut>,
+    cut: Arc<Cut>,
     records: Vec<Stat>,
     after: Option<Path>,
     call: Option<CallId>,
@@ -20,8 +20,8 @@ pub struct CatalogRead {
 }
 
 impl CatalogRead {
-    pub fn new(horizon: Arc<Cut>) -> Self {
-        Self { horizon, records: Vec::new(), after: None, call: None, failed: false }
+    pub fn new(cut: Arc<Cut>) -> Self {
+        Self { cut, records: Vec::new(), after: None, call: None, failed: false }
     }
 
     /// The snapshots' cuts, once the last page has come.
@@ -45,7 +45,7 @@ impl CatalogRead {
             let (after, limit) = (self.after.clone(), limits::PAGE as u32);
             let read =
                 Read::List { dir: Path::default(), recursive: true, after, limit, detail: Detail::Stat };
-            let (id, at) = (cx.next_id(), At::Pinned(self.horizon.clone().into()));
+            let (id, at) = (cx.next_id(), At::Pinned(self.cut.clone().into()));
             self.call = Some(id);
             cx.own_reads.ask(id, Container::snapshots(), at, read);
             cx.wake_now();

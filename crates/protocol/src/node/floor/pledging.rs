@@ -3,54 +3,54 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use plait_model::Cut;
 use plait_model::disk::Job;
-use plait_model::retained::{Pledge, Pledged, Roll};
-use plait_model::{Cut, Retained};
+use plait_model::retained::Pledged;
 
 use crate::ms;
 use crate::node::context::Context;
-use crate::node::pledges::{checksum, height, kept_checksum};
+use crate::node::pledges::bar_checksum;
+use crate::wire::floor::Revision;
 
 impl Context {
-    /// What must be kept. The rest may be reclaimed: this is on the node's disk.
-    pub fn retained(&self) -> &Arc<Retained> {
-        &self.floor.on_disk
-    }
-
     pub fn raise_bar(&mut self, bar: Option<Arc<Cut>>) {
-        bar.into_iter().for_each(|bar| self.pledge(&Pledge { bar, ..Pledge::default() }));
-    }
-
-    /// Pledges whatever is new in `pledge`.
-    pub(super) fn pledge(&mut self, pledge: &Pledge) {
-        self.pledge_with(pledge, Roll::default());
-    }
-
-    pub(super) fn note_roll(&mut self, roll: Roll) {
-        self.pledge_with(&Pledge::default(), roll);
-    }
-
-    /// Takes in both with one save.
-    pub(super) fn pledge_with(&mut self, pledge: &Pledge, Roll { called, answered }: Roll) {
-        let (kept, old) = (self.floor.pledge.retained.kept.clone(), self.floor.roll);
-        self.floor.roll = Roll { called: called.max(old.called), answered: answered.max(old.answered) };
-        if self.floor.pledge.merge(pledge) || self.floor.roll != old {
-            let floor = &mut self.floor;
-            if !Arc::ptr_eq(&kept, &floor.pledge.retained.kept) {
-                floor.kept = kept_checksum(&floor.pledge.retained);
-            }
-            (floor.checksum, floor.height) = (checksum(&floor.pledge, floor.kept), height(&floor.pledge));
-            floor.note_published(self.cuts.published.as_ref().map(|(_, cut)| cut));
+        if bar.is_some_and(|bar| self.lift_bar(&bar)) {
             self.save_pledge();
         }
     }
 
+    /// Whether it has risen.
+    fn lift_bar(&mut self, bar: &Cut) -> bool {
+        let floor = &mut self.floor;
+        let rises = !floor.pledge.bar.covers(bar);
+        if rises {
+            Arc::make_mut(&mut floor.pledge.bar).join(bar);
+            floor.bar_checksum = bar_checksum(&floor.pledge.bar);
+            floor.note_published(self.cuts.published.as_ref().map(|(_, cut)| cut));
+        }
+        rises
+    }
+
+    pub(super) fn revise(&mut self, revision: Arc<Revision>) {
+        let old = std::mem::replace(&mut self.floor.pledge.retained, revision.retained.clone());
+        assert!(revision.retained.floor.covers(&old.floor), "a node's floor went back");
+        if self.disk.thinning.is_thinned && revision.retained.revives(&old) {
+            for (&lane, held) in &self.disk.held {
+                held.within(0..old.floor.upto(lane)).for_each(|range| self.disk.thinning.doubt(lane, range));
+            }
+        }
+        self.lift_bar(&revision.retained.floor);
+        self.floor.latest = Some(revision);
+        self.save_pledge();
+    }
+
     pub fn save_pledge(&mut self) {
-        let (id, pledge, roll) = (self.next_id(), self.floor.pledge.clone(), self.floor.roll);
-        self.floor.saving.push_back((id, pledge.retained.clone()));
-        let evidence = self.floor.doubt.iter().flat_map(|doubt| doubt.evidence.clone()).collect();
-        let pledge = Arc::new(Pledged { pledge, roll, disowned: self.disk.disowned.clone(), evidence });
-        self.submit(Job::SavePledge { id, pledge });
+        let (id, intact) = (self.next_id(), self.disk.thinning.intact(&self.disk.held));
+        self.floor.saving.push_back((id, self.floor.latest.clone()));
+        self.submit(Job::SavePledge {
+            id,
+            pledge: Arc::new(Pledged { pledge: self.floor.pledge.clone(), intact }),
+        });
         self.wake_now();
     }
 

@@ -1,23 +1,26 @@
 //! What the cutter knows when it surveys.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use plait_model::topology::Site;
-use plait_model::{Cut, LaneId, Offset};
+use plait_model::{Cut, CutName, LaneId, NodeId, Offset};
 
 use crate::node::round::{roster::Roster, sites::Sites, status};
 
 pub struct Scene<'a> {
     pub roster: &'a Roster,
     pub sites: &'a Sites,
-    /// Its last published cut.
+    /// Its last published cut, and the one that it is working on.
     pub cut: &'a Cut,
-    pub round: u64,
+    pub base: &'a Arc<Cut>,
+    pub round: CutName,
 }
 
 impl Scene<'_> {
-    pub(super) fn written(&self) -> BTreeMap<LaneId, Offset> {
-        status::written(self.roster, self.cut)
+    /// How far the disks of some nodes have each lane.
+    pub(super) fn written(&self, nodes: impl Iterator<Item = NodeId>) -> BTreeMap<LaneId, Offset> {
+        status::written_by(self.roster, nodes, self.cut)
     }
 
     pub(super) fn cut_of(&self, site: &Site) -> Option<&Cut> {

@@ -1,23 +1,19 @@
-//! Surveys every node of the cutter's site, for the site's wish and promise.
+//! Surveys the nodes of the cutter's site, for the site's wish and promise.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use plait_model::retained::{Pledge, Roll};
 use plait_model::status::{FloorHold, HoldCause};
-use plait_model::{Cut, LaneCut, LaneId, NodeId, Retained};
+use plait_model::{Cut, LaneCut, LaneId, NodeId, Offset};
 
 use super::scene::Scene;
 use crate::Now;
 use crate::node::context::Context;
 use crate::node::pace::Every;
 use crate::node::round::status;
-use crate::wire::floor::{Consent, Promise, Survey};
+use crate::wire::floor::{Consent, Processes, Promise, Survey};
 use crate::wire::peer::Message;
 use crate::wire::round::ToVoter;
-
-/// The most promises that wait for their roll calls.
-const MOST_WAITING: usize = 6;
 
 struct Surveying {
     survey: Arc<Survey>,
@@ -26,39 +22,63 @@ struct Surveying {
 }
 
 impl Surveying {
-    /// Whether every node had ended its inquest.
-    fn is_firm(&self) -> bool {
-        self.consents.values().all(|consent| !consent.in_doubt)
+    fn processes(&self) -> Processes {
+        self.consents.iter().map(|(&node, consent)| (node, consent.incarnation)).collect()
     }
 
-    fn has_same_processes(&self, other: &Surveying) -> bool {
-        let process = |(&node, consent): (&NodeId, &Consent)| (node, consent.incarnation);
-        self.consents.iter().map(process).eq(other.consents.iter().map(process))
+    fn silent(&self, cx: &Context) -> impl Iterator<Item = NodeId> + Clone {
+        cx.members().filter(|node| !self.consents.contains_key(node))
     }
 }
 
-/// A promise that waits for the site's cut to take in what is left of finished lanes.
+/// What some disks held after a survey, which the site's cut has yet to take in.
+struct Tally {
+    processes: Arc<Processes>,
+    /// Only reports to later rounds show all of that.
+    round: u64,
+    written: Option<BTreeMap<LaneId, Offset>>,
+}
+
+impl Tally {
+    fn new(processes: Processes, scene: &Scene) -> Self {
+        Self { processes: processes.into(), round: scene.round.round, written: None }
+    }
+
+    /// Whether the cut has all that they held of the `awaited` lanes, and still hold.
+    fn is_taken_in(&mut self, scene: &Scene, awaited: impl Fn(LaneId, Offset) -> bool) -> bool {
+        let has_reported =
+            |node| scene.roster.attendees.get(node).is_some_and(|it| it.has_reported_after(self.round));
+        if !self.processes.keys().all(has_reported) {
+            return false;
+        }
+        let now = scene.written(self.processes.keys().copied());
+        let then = self.written.get_or_insert_with(|| now.clone());
+        let is_in = |(&lane, &end): (&LaneId, &Offset)| {
+            end.min(then.get(&lane).copied().unwrap_or(0)) <= scene.cut.upto(lane) || !awaited(lane, end)
+        };
+        now.iter().all(is_in)
+    }
+}
+
+/// A promise that waits for the site's cut to take in the lanes whose authors have not spoken for them.
 struct Draft {
     bar: Arc<Cut>,
-    /// Of the lanes that had an author.
+    /// Of the other lanes.
     ends: Cut,
-    /// Only reports to later rounds show all that the disks hold.
-    round: u64,
+    tally: Tally,
 }
 
 /// It holds for one topology.
 #[derive(Default)]
 pub struct SiteSurvey {
     pub wish: Option<Arc<Cut>>,
-    pub promise: Option<Promise>,
+    pub promise: Option<(Promise, Arc<Processes>)>,
     open: Option<Surveying>,
     last: Option<Surveying>,
     draft: Option<Draft>,
-    /// Promises that hold only once every disk that they did not count is known to have been away. Each has
-    /// the last roll call that such a disk can have stored.
-    waiting: VecDeque<(Promise, u64)>,
-    /// Every node knew that this call was answered before any gave its last consent.
-    answered: u64,
+    /// The last complete survey that has been taken in, and the next.
+    complete: u64,
+    completing: Option<(u64, Tally)>,
     /// The draft waits for records that the site holds beyond a gap.
     has_gap: bool,
     asking: Every,
@@ -66,10 +86,7 @@ pub struct SiteSurvey {
 
 impl SiteSurvey {
     pub fn consented(&mut self, cx: &mut Context, from: NodeId, mut consent: Consent) {
-        if let Some(pledge) = &consent.pledge.take() {
-            cx.pledge(pledge);
-        }
-        cx.note_roll(consent.roll);
+        cx.raise_bar(consent.bar.take());
         let is_for = |open: &&mut Surveying| open.survey.id == consent.id;
         if let Some(open) = self.open.as_mut().filter(is_for)
             && consent.topology == cx.topology_stamp
@@ -78,99 +95,106 @@ impl SiteSurvey {
         }
     }
 
-    /// A bar that all of the site's nodes have stored.
+    /// A bar that the site's nodes have stored.
     pub fn stored_bar(&self) -> Arc<Cut> {
-        self.last.as_ref().map(|last| last.survey.pledge.bar.clone()).unwrap_or_default()
+        self.last.as_ref().map(|last| last.survey.bar.clone()).unwrap_or_default()
     }
 
-    /// Makes the promises whose roll calls are over, and whose bars `is_stored_elsewhere`.
-    pub fn release(&mut self, is_stored_elsewhere: impl Fn(&Cut) -> bool) {
-        let is_due =
-            |(it, called): &mut (Promise, u64)| *called < self.answered && is_stored_elsewhere(&it.bar);
-        while let Some((promise, _)) = self.waiting.pop_front_if(is_due) {
-            self.promise = Some(promise);
+    /// A survey that is due now, for all nodes. A bar is promised only once it `is_stored_elsewhere`.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        scene: &Scene,
+        is_stored_elsewhere: impl Fn(&Context, &Cut) -> bool,
+    ) -> Option<Arc<Survey>> {
+        if self.open.as_ref().is_some_and(|open| self.is_answered(cx, open))
+            && let Some(done) = self.open.take()
+        {
+            self.conclude(cx, scene, done);
         }
-    }
-
-    /// A survey that is due now, for all nodes.
-    pub fn advance(&mut self, cx: &mut Context, scene: &Scene) -> Option<Arc<Survey>> {
-        if let Some(done) = self.open.take_if(|open| open.consents.len() == cx.members().count()) {
-            self.conclude(done, scene.round);
+        let is_ours = |lane: LaneId, _| lane.author().site == cx.me.site;
+        if let Some((id, _)) = self.completing.take_if(|(_, tally)| tally.is_taken_in(scene, is_ours)) {
+            self.complete = id;
         }
-        self.has_gap =
-            self.draft.is_some() && !status::beyond_gaps(cx, scene.roster, &scene.written()).is_empty();
-        let draft = self.draft.as_ref().filter(|_| !self.has_gap && self.waiting.len() < MOST_WAITING);
+        self.has_gap = self.draft.is_some()
+            && !status::beyond_gaps(cx, scene.roster, &scene.written(cx.members())).is_empty();
+        let draft = self.draft.as_mut().filter(|draft| !self.has_gap && is_stored_elsewhere(cx, &draft.bar));
         if let Some(promise) = draft.and_then(|draft| draft.finish(cx, scene)) {
-            self.draft = None;
-            if self.waiting.back().map(|(last, _)| last).or(self.promise.as_ref()) != Some(&promise) {
-                self.waiting.push_back((promise, cx.floor.roll.called));
-            }
+            (self.promise, self.draft) = (Some(promise), None);
         }
         if !self.asking.due(cx.now, cx.survey_period()) {
             return None;
         }
         let Some(open) = &self.open else { return Some(self.begin(cx, scene)) };
-        let silent =
-            cx.members().filter(|node| !open.consents.contains_key(node) && cx.directory.is_up(*node));
-        for node in silent.collect::<Vec<_>>() {
+        for node in open.silent(cx).filter(|&node| cx.directory.is_up(node)).collect::<Vec<_>>() {
             cx.send(node, Message::ToVoter(ToVoter::Survey(open.survey.clone())));
         }
         None
     }
 
+    /// Whether all have answered but the nodes of one machine, whose sessions have had time to move their leases.
+    /// Each record that those have acknowledged is on one of the other disks, unless that has been replaced since.
+    fn is_answered(&self, cx: &Context, open: &Surveying) -> bool {
+        let silent = open.silent(cx);
+        let Some(machine) = silent.clone().next().map(|node| cx.machine(node)) else { return true };
+        let was_silent = |node| self.last.as_ref().is_some_and(|last| !last.consents.contains_key(&node));
+        let patience =
+            if silent.clone().all(was_silent) { cx.survey_period() } else { cx.floor.lease_term() };
+        silent.clone().all(|node| cx.machine(node) == machine)
+            && cx.now > open.since + patience
+            && open.consents.len() >= cx.majority()
+            && open.consents.values().all(|consent| consent.is_counted)
+    }
+
     fn begin(&mut self, cx: &mut Context, scene: &Scene) -> Arc<Survey> {
-        let Roll { mut called, .. } = cx.floor.roll;
-        if self.waiting.back().is_some_and(|&(_, last)| last == called) {
-            // A cut's time never goes back, so this also passes the calls that a wiped site has forgotten.
-            called = called.max(scene.cut.time) + 1;
-        }
-        let answered = self.last.as_ref().filter(|last| last.is_firm()).map(|last| last.survey.roll.called);
-        cx.note_roll(Roll { called, answered: answered.unwrap_or(0) });
-        let (Pledge { bar, mut retained }, kept) = (cx.floor.pledge.clone(), cx.floor.kept);
-        if self.last.as_ref().is_some_and(|last| last.consents.values().all(|it| it.kept == kept)) {
-            retained = Arc::new(Retained { kept: Arc::default(), ..Retained::clone(&retained) });
-        }
         let survey = Arc::new(Survey {
+            term: scene.round.term,
             id: cx.next_id(),
             goal: cx.floor.goal(cx.now).cloned().unwrap_or_default(),
             retention: cx.floor.retention,
-            pledge: Pledge { bar, retained },
-            kept,
-            roll: cx.floor.roll,
+            bar: cx.floor.pledge.bar.clone(),
+            complete: self.complete,
         });
         self.open = Some(Surveying { survey: survey.clone(), since: cx.now, consents: BTreeMap::new() });
         survey
     }
 
-    fn conclude(&mut self, done: Surveying, round: u64) {
-        let mut wish = done.survey.goal.clone();
+    fn conclude(&mut self, cx: &Context, scene: &Scene, done: Surveying) {
+        let (mut wish, processes) = (done.survey.goal.clone(), done.processes());
         let short = done.consents.values().filter_map(|consent| consent.short.as_ref());
         short.for_each(|(cut, _)| Arc::make_mut(&mut wish).meet(cut));
         self.wish = Some(wish);
-        // Every node had the last survey's bar and roll on disk before any gave this consent.
-        if let Some(last) = self.last.as_ref().filter(|last| last.is_firm() && last.has_same_processes(&done))
-        {
-            self.answered = last.survey.roll.answered;
-            if self.draft.is_none() {
+        // Each had the last survey's bar on disk before any gave this consent, so one that restarts will hear of it.
+        match self.last.as_ref().filter(|last| last.processes() == processes) {
+            None => (self.draft, self.completing) = (None, None),
+            Some(last) if self.draft.is_none() => {
                 let ends = done.consents.values().flat_map(|consent| consent.ends);
-                let lanes = ends.map(|(lane, end)| (lane, LaneCut::at(end))).collect();
-                let (bar, ends) = (last.survey.pledge.bar.clone(), Cut { lanes, ..Cut::default() });
-                self.draft = Some(Draft { bar, ends, round });
+                let ends = Cut {
+                    lanes: ends.map(|(lane, end)| (lane, LaneCut::at(end))).collect(),
+                    ..Cut::default()
+                };
+                self.draft = Some(Draft {
+                    bar: last.survey.bar.clone(),
+                    ends,
+                    tally: Tally::new(processes.clone(), scene),
+                });
             }
-        } else {
-            self.draft = None;
-            self.waiting.clear();
+            Some(_) => {}
+        }
+        let is_complete = done.silent(cx).next().is_none();
+        if is_complete && self.completing.is_none() && !done.consents.values().all(|it| it.is_counted) {
+            self.completing = Some((done.survey.id, Tally::new(processes, scene)));
         }
         self.last = Some(done);
     }
 
     /// What keeps the site's wish from its goal, or its survey from ending.
     pub fn holds(&self, cx: &Context) -> Vec<FloorHold> {
-        let overdue = |open: &&Surveying| cx.now > open.since + cx.survey_period() + cx.pace.suspicion * 2;
-        let silent = self.open.iter().filter(overdue).flat_map(|open| {
-            let silent = cx.members().filter(|node| !open.consents.contains_key(node));
-            silent.map(|node| FloorHold { by: cx.topology.node_name(node), cause: HoldCause::Silent })
-        });
+        let overdue =
+            |open: &&Surveying| cx.now > open.since + cx.survey_period() * 2 + cx.pace.suspicion * 2;
+        let silent = self.open.iter().filter(overdue).flat_map(|open| open.silent(cx));
+        let silent =
+            silent.map(|node| FloorHold { by: cx.topology.node_name(node), cause: HoldCause::Silent });
         let consents = self.last.iter().flat_map(|last| last.consents.values());
         let gap = self.has_gap.then(|| FloorHold { by: cx.site().name.clone(), cause: HoldCause::Behind });
         silent
@@ -182,24 +206,23 @@ impl SiteSurvey {
 }
 
 impl Draft {
-    /// A restarted node no longer knows which records of its old lanes name stored data, so all of them count.
-    fn finish(&self, cx: &Context, scene: &Scene) -> Option<Promise> {
-        if !scene.roster.attendees.values().all(|it| it.has_reported_after(self.round)) {
+    /// Nobody knows which records of an ended or silent process's lanes name stored data, so all of them count.
+    fn finish(&mut self, cx: &Context, scene: &Scene) -> Option<(Promise, Arc<Processes>)> {
+        let is_ours = |lane: LaneId| lane.author().site == cx.me.site;
+        let is_spoken_for =
+            |lane| self.ends.lanes.contains_key(&lane) || (!is_ours(lane) && cx.directory.is_authored(lane));
+        let awaited = |lane, end| !is_spoken_for(lane) && (is_ours(lane) || cx.is_orphan(lane, end));
+        if !self.tally.is_taken_in(scene, awaited) {
             return None;
         }
-        let is_ours = |lane: LaneId| lane.author().site == cx.me.site;
         let mut ends = self.ends.clone();
-        for (lane, written) in scene.written() {
-            let is_live =
-                self.ends.lanes.contains_key(&lane) || (!is_ours(lane) && cx.directory.is_authored(lane));
-            if is_live {
-                continue;
-            } else if written > scene.cut.upto(lane) && (is_ours(lane) || cx.is_orphan(lane, written)) {
-                return None;
-            }
-            ends.lanes.insert(lane, LaneCut::at(scene.cut.upto(lane)));
+        for (&lane, cut) in scene.cut.lanes.iter().filter(|&(&lane, _)| !is_spoken_for(lane)) {
+            ends.lanes.insert(lane, LaneCut::at(cut.upto));
         }
         ends.lanes.retain(|_, end| end.upto > 0);
-        scene.cut.reaches(&ends).then(|| Promise { bar: self.bar.clone(), ends: Arc::new(ends) })
+        let promise = || {
+            (Promise { bar: self.bar.clone(), ends: Arc::new(ends.clone()) }, self.tally.processes.clone())
+        };
+        scene.cut.reaches(&ends).then(promise)
     }
 }

@@ -3,36 +3,38 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use plait_model::retained::Pledge;
 use plait_model::status::{FloorHold, FloorStatus, HoldCause};
 use plait_model::topology::Site;
-use plait_model::{Cut, LaneCut, NodeId, Retained, SiteId};
+use plait_model::{Cut, NodeId, Retained, SiteId};
 
-use super::catalog::CatalogRead;
+use super::reviser::Reviser;
 use super::scene::Scene;
 use super::site::SiteSurvey;
 use crate::Now;
 use crate::node::context::Context;
 use crate::node::pace::Every;
+use crate::node::pledges::kept_checksum;
+use crate::node::round::checks::Checks;
 use crate::node::round::status;
 use crate::wire::TopologyStamp;
-use crate::wire::floor::{Account, Certainty, Consent, Survey};
+use crate::wire::floor::{Account, Consent, Processes, Revision};
 use crate::wire::peer::Errand;
+use crate::wire::round::ToVoter;
 
-/// A floor that all sites have promised, and that waits for them to have its horizon.
-struct Candidate {
+/// A floor that all sites have promised, and that waits for them to have the records that they counted.
+struct Agreement {
     floor: Arc<Cut>,
-    horizon: Arc<Cut>,
-    catalog: Option<CatalogRead>,
+    ends: Cut,
+    permit: Arc<Processes>,
 }
 
-#[derive(Default)]
 pub struct Surveyor {
     topology: TopologyStamp,
     site: SiteSurvey,
     accounts: BTreeMap<SiteId, Account>,
     sent: (Account, Now),
-    candidate: Option<Candidate>,
+    agreement: Option<Agreement>,
+    reviser: Reviser,
     stepping: Every,
 }
 
@@ -43,50 +45,94 @@ fn meet_of<'a>(cuts: impl IntoIterator<Item = Option<&'a Arc<Cut>>>) -> Option<A
 }
 
 impl Surveyor {
+    pub fn new(cx: &Context) -> Self {
+        let (topology, site, accounts, sent, agreement, stepping) = Default::default();
+        Self { topology, site, accounts, sent, agreement, reviser: Reviser::new(cx), stepping }
+    }
+
     pub fn consented(&mut self, cx: &mut Context, from: NodeId, consent: Consent) {
         self.site.consented(cx, from, consent);
     }
 
     pub fn account(&mut self, cx: &mut Context, from: SiteId, account: Account) {
         cx.raise_bar(Some(account.bar.clone()));
+        self.reviser.note_heard(&account.floor);
         self.accounts.insert(from, account);
     }
 
-    /// A survey that is due now, for all nodes.
-    pub fn tick(&mut self, cx: &mut Context, scene: &Scene) -> Option<Arc<Survey>> {
+    /// A node of the site has this floor.
+    pub fn note_floor(&mut self, floor: &Cut) {
+        self.reviser.note_own(floor);
+    }
+
+    /// The join of all floors that the cutter has heard of.
+    pub fn floor(&self) -> &Arc<Cut> {
+        &self.reviser.heard
+    }
+
+    pub fn revision(&self) -> Option<&Arc<Revision>> {
+        self.reviser.current.as_ref()
+    }
+
+    /// What is due now, for all nodes.
+    pub fn tick(&mut self, cx: &mut Context, scene: &Scene, checks: &mut Checks) -> Vec<ToVoter> {
+        let is_due = self.stepping.due(cx.now, cx.survey_period() / 8);
+        let survey = is_due.then(|| self.survey(cx, scene)).flatten();
+        if !self.reviser.is_busy() {
+            match self.agreement.take_if(|it| is_due && it.is_everywhere(cx, scene)) {
+                Some(it) if self.reviser.would_take(&it.floor, &it.permit) => {
+                    self.reviser.begin(cx, scene, it.floor, it.permit)
+                }
+                _ if is_due || checks.are_awaited(cx.now) => {
+                    self.reviser.check(cx, scene, checks, self.site.promise.as_ref().map(|(it, _)| &*it.bar))
+                }
+                _ => {}
+            }
+        }
+        let last = self.revision().map(|it| it.retained.kept.clone());
+        let revision = self.reviser.advance(cx, scene.round.term, checks).map(|mut revision| {
+            // The snapshots can be many, and the nodes have those of the last revision.
+            let is_same = last.is_some_and(|last| Arc::ptr_eq(&last, &revision.retained.kept));
+            let kept = is_same.then(|| kept_checksum(&revision.retained));
+            if is_same {
+                let retained = Retained { kept: Arc::default(), ..Retained::clone(&revision.retained) };
+                Arc::make_mut(&mut revision).retained = retained.into();
+            }
+            ToVoter::Revise { revision, kept }
+        });
+        survey.into_iter().chain(revision).collect()
+    }
+
+    fn survey(&mut self, cx: &mut Context, scene: &Scene) -> Option<ToVoter> {
         if self.topology != cx.topology_stamp {
-            *self = Self { topology: cx.topology_stamp, ..Self::default() };
+            (self.site, self.accounts, self.agreement) = Default::default();
+            self.topology = cx.topology_stamp;
         }
-        if !self.stepping.due(cx.now, cx.survey_period() / 8) {
-            return None;
-        }
-        let survey = self.site.advance(cx, scene);
-        self.site.release(|bar| {
+        let survey = self.site.advance(cx, scene, |cx, bar| {
             cx.other_sites().all(|site| self.accounts.get(&site.id).is_some_and(|it| it.bar.covers(bar)))
         });
         let own = Account {
             topology: self.topology,
             bar: self.site.stored_bar(),
+            floor: cx.floor.pledge.retained.floor.clone(),
             wish: self.site.wish.clone(),
-            promise: self.site.promise.clone(),
+            promise: self.site.promise.as_ref().map(|(promise, _)| promise.clone()),
             holds: self.site.holds(cx),
         };
         let others = cx.other_sites().map(|site| self.accounts.get(&site.id));
         let current = others.map(|account| account.filter(|account| account.topology == self.topology));
         if let Some(all) = current.chain([Some(&own)]).collect::<Option<Vec<_>>>() {
             cx.raise_bar(meet_of(all.iter().map(|account| account.wish.as_ref())));
-            // A horizon that a site no longer asks for may have been lost with its disks.
-            if let Some(new) = Candidate::of(&cx.floor.pledge.retained, &all)
-                && self.candidate.as_ref().is_none_or(|old| !new.horizon.reaches(&old.horizon))
+            let new = self.site.promise.as_ref().and_then(|(_, permit)| Agreement::of(&all, permit));
+            // Ends that a site no longer asks for may have been lost with its disks.
+            if let Some(new) = new.filter(|new| self.reviser.would_take(&new.floor, &new.permit))
+                && self.agreement.as_ref().is_none_or(|old| !new.ends.reaches(&old.ends))
             {
-                self.candidate = Some(new);
+                self.agreement = Some(new);
             }
         }
-        if self.candidate.as_mut().is_some_and(|candidate| candidate.advance(cx, scene)) {
-            self.candidate = None;
-        }
         self.send(cx, own);
-        survey
+        survey.map(ToVoter::Survey)
     }
 
     fn send(&mut self, cx: &mut Context, own: Account) {
@@ -115,7 +161,7 @@ impl Surveyor {
         if goal.is_none() {
             held_by.push(FloorHold { by: cx.topology.node_name(cx.me), cause: HoldCause::Starting });
         }
-        if self.candidate.as_ref().and_then(|it| it.catalog.as_ref()).is_some_and(|read| read.failed) {
+        if self.reviser.is_stuck() {
             held_by.push(hold(cx.site(), HoldCause::NoIndex));
         }
         let (retained, nothing) = (&cx.floor.pledge.retained, Arc::default());
@@ -124,40 +170,23 @@ impl Surveyor {
             in_window_bytes: status::lead(scene.cut, goal.unwrap_or(&nothing)),
             overdue_bytes: status::lead(goal.unwrap_or(&nothing), &retained.floor),
             held_by,
-            sure: cx.floor.certainty == Certainty::Sure,
+            ..FloorStatus::default()
         }
     }
 }
 
-impl Candidate {
-    /// `None` unless all have promised, and something new follows from it.
-    fn of(old: &Retained, accounts: &[&Account]) -> Option<Self> {
+impl Agreement {
+    /// `None` unless all have promised.
+    fn of(accounts: &[&Account], permit: &Arc<Processes>) -> Option<Self> {
         let promises = || accounts.iter().map(|account| account.promise.as_ref());
-        let mut floor = meet_of(promises().map(|promise| promise.map(|promise| &promise.bar)))?;
-        Arc::make_mut(&mut floor).join(&old.floor);
-        let lanes = floor.lanes.iter().map(|(&lane, cut)| (lane, LaneCut::at(cut.upto))).collect();
-        let mut horizon = Cut { lanes, ..Cut::default() };
-        horizon.join(&old.horizon);
-        promises().flatten().for_each(|promise| horizon.join(&promise.ends));
-        (!old.floor.covers(&floor)).then(|| Self { floor, horizon: Arc::new(horizon), catalog: None })
+        let floor = meet_of(promises().map(|promise| promise.map(|promise| &promise.bar)))?;
+        let mut ends = Cut::default();
+        promises().flatten().for_each(|promise| ends.join(&promise.ends));
+        Some(Self { floor, ends, permit: permit.clone() })
     }
 
-    /// Whether it has taken effect.
-    fn advance(&mut self, cx: &mut Context, scene: &Scene) -> bool {
-        let has_it = |cut: &Cut| cut.covers(&self.floor) && cut.reaches(&self.horizon);
-        let all_have_it =
-            || has_it(scene.cut) && cx.other_sites().all(|it| scene.cut_of(it).is_some_and(has_it));
-        if self.catalog.is_none() && all_have_it() {
-            self.catalog = Some(CatalogRead::new(self.horizon.clone()));
-        }
-        // Another cutter may have gone further meanwhile.
-        if !self.horizon.covers(&cx.floor.pledge.retained.horizon) {
-            return true;
-        }
-        let Some(kept) = self.catalog.as_mut().and_then(|catalog| catalog.advance(cx)) else { return false };
-        let retained =
-            Retained { floor: self.floor.clone(), horizon: self.horizon.clone(), kept: kept.into() };
-        cx.pledge(&Pledge { bar: self.floor.clone(), retained: Arc::new(retained) });
-        true
+    fn is_everywhere(&self, cx: &Context, scene: &Scene) -> bool {
+        let has_it = |cut: &Cut| cut.covers(&self.floor) && cut.reaches(&self.ends);
+        has_it(scene.cut) && cx.other_sites().all(|it| scene.cut_of(it).is_some_and(has_it))
     }
 }

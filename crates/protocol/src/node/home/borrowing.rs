@@ -2,21 +2,28 @@
 
 use plait_model::retained::Claim;
 use plait_model::snapshot::Snapshot;
-use plait_model::{Change, Container, Deps, LaneId, LogId, Piece, Position};
+use plait_model::{Change, Container, Cut, Deps, LaneId, LogId, Piece, Position};
 
+use crate::node::lane::author::Claims;
 use crate::wire::client::Op;
 
 /// No lane has this log, so a cut takes it as far as the lane itself.
 const WHOLE_LANE: LogId = 0;
 
-/// What must not have been reclaimed for `op` to be taken.
-pub fn claim_of(op: &Op) -> Claim {
-    let mut claim = Claim { cut: op.source.clone(), ..Claim::default() };
-    let pieces = op.edits.iter().flat_map(|edit| edit.change.pieces());
-    for block in pieces.filter(|_| op.source.is_none()).filter_map(Piece::block) {
-        claim.stage(block.lane, block.offset);
+/// What must not have been reclaimed for `op` to be taken. A cut is long, so its batch states that only if the
+/// places of its blocks would not pass `bar`.
+pub fn claims_of(op: &Op, bar: &Cut) -> Claims {
+    let mut by_place = Claim::default();
+    for block in op.edits.iter().flat_map(|edit| edit.change.pieces()).filter_map(Piece::block) {
+        by_place.stage(block.lane, block.offset);
     }
-    claim
+    let Some(source) = &op.source else { return Claims { exact: by_place.clone(), stated: by_place } };
+    let by_view = |cut| Claim { cut: Some(cut), ..Claim::default() };
+    let stated = match op.snapshot || !by_place.allows(bar) {
+        true => by_view(Cut { lanes: source.lanes.clone(), ..Cut::default() }.into()),
+        false => by_place,
+    };
+    Claims { exact: by_view(source.clone()), stated }
 }
 
 /// Makes `op`, which goes into `lane`, wait for the bytes that it names in other lanes. It follows from them

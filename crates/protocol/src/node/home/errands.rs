@@ -54,7 +54,6 @@ fn ask(cx: &mut Context, voter: Option<&Voter>, task: &Task, retry: bool) {
             if position.lane.is_bulk() || retry {
                 cx.note_awaited(position.lane);
             }
-            let assurance = cx.assurance_to_ask();
             for site in cx.topology.clone().sites.iter().filter(|site| site.id != position.lane.author().site)
             {
                 let members: Vec<_> = site.member_ids().collect();
@@ -62,7 +61,7 @@ fn ask(cx: &mut Context, voter: Option<&Voter>, task: &Task, retry: bool) {
                 let anyone =
                     cx.pick(&members).filter(|&node| (retry || cutter.is_none()) && Some(node) != cutter);
                 for to in cutter.into_iter().chain(anyone) {
-                    cx.send_errand(to, Errand::Flush { id, position, losses, assurance });
+                    cx.send_errand(to, Errand::Flush { id, position, losses });
                 }
             }
         }

@@ -5,7 +5,6 @@ mod afar;
 mod asker;
 mod bereaved;
 mod borrowing;
-mod carrier;
 mod clock;
 mod errands;
 mod fetcher;
@@ -216,12 +215,7 @@ impl Home {
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
         match message {
             Message::Answered { id, answers } => self.reads.answered(cx, from, id, answers),
-            Message::Fetched { id, blocks } => {
-                if !self.writes.carrier.is_idle() {
-                    self.writes.carrier.fetched(cx, from, id, blocks.clone());
-                }
-                self.reads.fetched(cx, from, id, blocks)
-            }
+            Message::Fetched { id, blocks } => self.reads.fetched(cx, from, id, blocks),
             Message::Flushed(id) if from.site != cx.me.site => self.errands.flushed(cx, id),
             Message::Roundup(answer) => {
                 self.gatherings.receive(cx, from, &answer);

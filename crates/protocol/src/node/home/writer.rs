@@ -37,6 +37,8 @@ pub struct Writer {
     pub held_back: bool,
     /// Since a refusal, until the session resumes.
     pub discarding: bool,
+    /// An operation of its log was stored and may not be acknowledged, so no later one is.
+    pub is_dismissed: bool,
     /// A refusal waits for the acknowledgements before it, so that the session knows what is settled.
     pub refusal: Option<Reply>,
     /// An operation that the guard does not let through, and its refusal.
@@ -58,6 +60,7 @@ impl Writer {
             moving: Vec::new(),
             held_back: false,
             discarding: false,
+            is_dismissed: false,
             refusal: None,
             barred: None,
         }

@@ -8,7 +8,6 @@ use plait_model::ids::DAY;
 use plait_model::{Change, Container, Cut, Deps, LaneId, Offset, SessionId, Time};
 
 use super::borrowing;
-use super::carrier::Carrier;
 use super::share::Share;
 use super::writer::Writer;
 use crate::node::context::Context;
@@ -32,7 +31,6 @@ pub struct Writes {
     authors: [Author; 2],
     borrowers: [Borrowers; 2],
     writers: BTreeMap<ConnId, Writer>,
-    pub carrier: Carrier,
     /// As of the last tick that looked.
     site_is_full: bool,
     reassuring: Every,
@@ -51,7 +49,6 @@ impl Writes {
             authors,
             borrowers: Default::default(),
             writers: BTreeMap::new(),
-            carrier: Carrier::default(),
             site_is_full: false,
             reassuring: Every::default(),
             holding_back: false,
@@ -110,7 +107,6 @@ impl Writes {
 
     pub fn forget(&mut self, conn: ConnId) {
         self.writers.remove(&conn);
-        self.carrier.forget(conn);
     }
 
     pub fn resume(&mut self, conn: ConnId) {
@@ -128,34 +124,23 @@ impl Writes {
     }
 
     pub fn write(&mut self, cx: &mut Context, conn: ConnId, op: Op) {
-        let own_lanes = self.lanes();
-        let Some(writer) = self.writers.get_mut(&conn).filter(|writer| !writer.discarding) else { return };
-        if self.carrier.has(conn) {
-            return writer.moving.push(op);
-        }
+        let (own_lanes, seq) = (self.lanes(), op.seq);
+        let is_open = |writer: &&mut Writer| !writer.discarding && !writer.is_dismissed;
+        let Some(writer) = self.writers.get_mut(&conn).filter(is_open) else { return };
         if !writer.moving.is_empty() || writer.wants_bulk(cx.now, &op, self.share) != writer.bulk {
             if !writer.is_settled() {
                 return writer.moving.push(op);
             }
             writer.change_lane(self.authors[usize::from(!writer.bulk)].new_log());
         }
-        if let Some(op) = self.carrier.offer(cx, conn, op, own_lanes, writer.bulk) {
-            self.take(cx, conn, op, None);
-        }
-    }
-
-    /// Appends `op` to the writer's present lane, or refuses it.
-    fn take(&mut self, cx: &mut Context, conn: ConnId, op: Op, refusal: Option<Refusal>) {
-        let (own_lanes, seq) = (self.lanes(), op.seq);
-        let Some(writer) = self.writers.get_mut(&conn) else { return };
         let which = usize::from(writer.bulk);
         let (author, borrowers) = (&mut self.authors[which], &mut self.borrowers[which]);
         writer.held_back = cx.pressure.holds_back(cx.now, author.lane);
         self.holding_back |= writer.held_back;
         writer.note_arrival(cx.now);
         let barred = writer.barred.take_if(|(barred, _)| *barred == seq);
-        let appended = (barred.map(|(_, refusal)| refusal).or(refusal))
-            .map_or(Ok(()), Err)
+        let appended = barred
+            .map_or(Ok(()), |(_, refusal)| Err(refusal))
             .and_then(|()| check_room(cx, self.site_is_full, &writer.log, &op))
             .and_then(|()| check_time(cx, self.clock, &op))
             .and_then(|()| append(cx, &own_lanes, author, borrowers, &mut writer.log, op));
@@ -182,15 +167,18 @@ impl Writes {
     pub fn advance(&mut self, cx: &mut Context, keepers: &mut Keepers, clock: Time) {
         self.clock = clock;
         let time = cx.is_caught_up().then_some(cx.cuts.known.time);
-        for (conn, op, refusal) in self.carrier.advance(cx, &mut self.authors) {
-            self.take(cx, conn, op, refusal);
-        }
         for which in 0..self.authors.len() {
             let Some(keeper) = keepers.get_mut(self.authors[which].lane) else { continue };
             self.borrowers[which].sealed(keeper.sealed());
             let acks: Vec<_> = self.authors[which].take_acks(cx.now, keeper.sealed()).collect();
-            for Ack { conn, seq, position, staged } in acks {
-                if let Some(writer) = self.writers.get_mut(&conn) {
+            for Ack { conn, seq, position, staged, claim } in acks {
+                if let Some(writer) = self.writers.get_mut(&conn).filter(|writer| !writer.is_dismissed) {
+                    // The partner may have consented to a bar while this node was silent, and no promise counts this.
+                    if !claim.allows(&cx.floor.pledge.bar) {
+                        writer.is_dismissed = true;
+                        cx.reply(conn, Reply::Leave);
+                        continue;
+                    }
                     writer.acknowledge(cx.now, seq, position);
                     cx.reply(conn, Reply::Acked { seq, position, staged, vouchers: Vec::new(), clock, time });
                     if writer.refusal.is_some() || !writer.moving.is_empty() {
@@ -212,11 +200,9 @@ impl Writes {
                 self.holding_back |= writer.held_back;
             }
         }
-        self.carrier.tick(cx);
         if !self.reassuring.due(cx.now, ms(100)) {
             return;
         }
-        self.carrier.fetching().for_each(|conn| cx.reply(conn, Reply::Busy));
         self.share = self.share.renewed(cx, self.writers.values().map(|writer| (&writer.usage, writer.bulk)));
         self.site_is_full = cx.site_is_full();
         let busy = self
@@ -262,18 +248,20 @@ fn append(
     mut op: Op,
 ) -> Result<(), Refusal> {
     if let Some(source) = &mut op.source {
-        cx.floor.restore(source).map_err(|error| Refusal { error, elsewhere: cx.floor.is_starting() })?;
+        cx.floor
+            .restore(source)
+            .map_err(|error| Refusal { elsewhere: matches!(error, Error::Unavailable(_)), error })?;
     }
-    let claim = borrowing::claim_of(&op);
-    cx.floor.check(&claim, own_lanes)?;
+    let claims = borrowing::claims_of(&op, &cx.floor.pledge.bar);
+    cx.floor.check(&claims.exact, own_lanes, cx.is_caught_up())?;
     if op.snapshot {
         let completed = borrowing::complete_snapshot(&log.container, &mut op, log.mid_change);
         completed.map_err(|reason| Refusal::anywhere(Error::Invalid(reason)))?;
     }
     borrowing::depend_on_bytes(&mut op, author.lane);
-    author.append(cx, log, op).map_err(Refusal::anywhere)?;
-    if !claim.is_empty() {
-        borrowers.note(cx, claim, author.last_batch());
+    author.append(cx, log, op, &claims).map_err(Refusal::anywhere)?;
+    if !claims.exact.is_empty() {
+        borrowers.note(cx, claims.exact, author.last_batch());
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The life of a lane: its author fills batches, keepers seal them at each site, and holders serve them.
 
 pub mod author;
+mod borrowed;
 mod courier;
 mod detour;
 pub mod feeder;

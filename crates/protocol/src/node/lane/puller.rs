@@ -82,8 +82,7 @@ pub struct Progress {
 /// A stream without credit only asks whether the node can be heard. Its answer passes all queued data.
 fn send_probe(cx: &mut Context, to: NodeId, lane: LaneId, from: Offset) {
     let stream = cx.next_id();
-    let pull =
-        Pull { stream, lane, from, upto: 0, early: Vec::new(), awaited: false, repairs: false, floor: 0 };
+    let pull = Pull { stream, lane, from, upto: 0, early: Vec::new(), awaited: false, repairs: false };
     cx.send(to, Message::Pull(pull));
 }
 
@@ -123,12 +122,6 @@ impl Puller {
     /// Whether new batches come straight from the author.
     pub fn is_direct(&self) -> bool {
         self.source.as_ref().is_some_and(|source| source.node == self.lane.author())
-    }
-
-    /// The end of the last run that has overtaken others, if any.
-    pub fn furthest(&self) -> Offset {
-        let last = self.source.as_ref().and_then(|source| source.early.last_key_value());
-        last.map_or(0, |(_, run)| range_of(run).end)
     }
 
     /// How far the source may send.
@@ -307,7 +300,6 @@ impl Puller {
                     early,
                     awaited,
                     repairs,
-                    floor: cx.floor.height,
                 }),
             );
         }

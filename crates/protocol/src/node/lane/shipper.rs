@@ -38,8 +38,6 @@ struct Stream {
     credit: Offset,
     awaited: bool,
     is_near_repair: bool,
-    /// The height of the puller's floor.
-    floor: u64,
     renewed: Now,
     shipped: Now,
     /// The puller has asked, and has heard nothing since.
@@ -91,7 +89,7 @@ impl Stream {
 
     fn renew(&mut self, cx: &mut Context, pull: Pull) {
         (self.credit, self.awaited) = (self.credit.max(pull.upto), pull.awaited);
-        (self.renewed, self.owes_word, self.floor) = (cx.now, true, pull.floor);
+        (self.renewed, self.owes_word) = (cx.now, true);
         let Some(flight) = &mut self.flight else { return };
         flight.confirm(cx.now, cx.wan.link(self.to.site), pull.from, &pull.early);
         if flight.overdue > 0 {
@@ -153,13 +151,7 @@ impl Stream {
         let sealed = keeper.map_or(0, Keeper::sealed).max(cx.cuts.known.upto(self.lane));
         let held = cx.disk.run_from(self.lane, self.at);
         let is_live = keeper.is_some_and(|keeper| keeper.is_live(cx));
-        let available = if !is_live && cx.withholds_from(self.floor) {
-            self.at
-        } else if self.to.site == cx.me.site && !is_live {
-            held
-        } else {
-            held.min(sealed)
-        };
+        let available = if self.to.site == cx.me.site && !is_live { held } else { held.min(sealed) };
         self.head = available;
         self.send_what_it_may(cx, keeper, available);
         if let Some(flight) = &self.flight {
@@ -200,7 +192,6 @@ impl Shipper {
             credit: 0,
             awaited: false,
             is_near_repair: pull.repairs && to.site == cx.me.site,
-            floor: 0,
             renewed: Now::ZERO,
             shipped: Now::ZERO,
             owes_word: true,

@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use plait_model::batch::{BatchIndex, Chunk, Opener, Part};
+use plait_model::batch::{BatchIndex, Opener, Part};
 use plait_model::{Container, Cut, Deps, LaneId, LogId, Offset, Time, codec};
 
+use super::borrowed::borrowed_by;
 use crate::wire::round::{Need, NeedKind, Offer};
 use crate::wire::roundup::Exempt;
 
@@ -24,35 +25,27 @@ const FEW_LOGS: usize = 32;
 /// The needs of a batch's chunks that `cut` does not satisfy.
 pub fn needs_of(
     index: &BatchIndex<'_>,
-    range: Range<Offset>,
+    (lane, range): (LaneId, Range<Offset>),
     cut: &Cut,
 ) -> impl Iterator<Item = (LogId, Need)> {
-    let unchecked = |chunk: &Chunk<'_>| match &chunk.principal {
-        Opener::Unchecked(bearer) => Some(bearer.clone()),
-        Opener::Unnamed | Opener::Named(_) => None,
-    };
-    let open = index.chunks.iter().filter(move |chunk| {
-        chunk.part != Part::Whole || !cut.satisfies(&chunk.deps) || unchecked(chunk).is_some()
-    });
-    open.map(move |chunk| {
+    index.chunks.iter().filter_map(move |chunk| {
+        let unchecked = match &chunk.principal {
+            Opener::Unchecked(bearer) => Some(bearer.clone()),
+            Opener::Unnamed | Opener::Named(_) => None,
+        };
+        let borrowed = borrowed_by(index, chunk, (lane, range.start));
         let kind = match chunk.part {
+            Part::Whole if cut.satisfies(&chunk.deps) && unchecked.is_none() && borrowed.is_none() => {
+                return None;
+            }
             Part::Whole => NeedKind::Plain,
             Part::More => NeedKind::Unfinished,
             Part::Last => NeedKind::Finished,
         };
         let is_snapshot = chunk.container == Container::snapshots().as_str();
         let container = (!is_snapshot).then(|| codec::checksum(chunk.container.as_bytes()));
-        (
-            chunk.log,
-            Need {
-                from: range.start,
-                end: range.end,
-                deps: chunk.deps.clone(),
-                kind,
-                unchecked: unchecked(chunk),
-                container,
-            },
-        )
+        let (from, end, deps) = (range.start, range.end, chunk.deps.clone());
+        Some((chunk.log, Need { from, end, deps, kind, unchecked, borrowed, container }))
     })
 }
 
@@ -63,6 +56,7 @@ fn unknown(range: Range<Offset>) -> Need {
         deps: Deps::default(),
         kind: NeedKind::Unknown,
         unchecked: None,
+        borrowed: None,
         container: None,
     }
 }
@@ -80,6 +74,7 @@ impl Queue {
             Some(last) if last.kind == NeedKind::Unfinished && need.kind != NeedKind::Unknown => {
                 (last.end, last.kind) = (need.end, need.kind);
                 last.deps.merge(need.deps);
+                need.borrowed.inspect(|it| last.borrowed.get_or_insert_default().merge(it));
             }
             Some(last) if crowded && last.kind == NeedKind::Unknown => last.end = need.end,
             _ if crowded => self.needs.push_back(unknown(need.from..need.end)),
@@ -98,8 +93,8 @@ impl Queue {
             if need.kind == NeedKind::Unknown {
                 need.from = need.from.max(reach);
             }
-            need.end > reach
-                && !(need.kind == NeedKind::Plain && need.deps.is_empty() && need.unchecked.is_none())
+            let is_bare = need.deps.is_empty() && need.unchecked.is_none() && need.borrowed.is_none();
+            need.end > reach && !(need.kind == NeedKind::Plain && is_bare)
         };
         let first = self.needs.front().map(|need| need.from);
         while self.needs.pop_front_if(|need| !is_open(need)).is_some() {}
@@ -135,7 +130,8 @@ impl Tracker {
     pub fn record(&mut self, index: &BatchIndex<'_>, range: Range<Offset>, cut: &Cut) {
         self.upto = range.end;
         self.time = index.chunks.iter().fold(self.time, |time, chunk| time.max(chunk.time));
-        needs_of(index, range, cut).for_each(|(log, need)| self.logs.entry(log).or_default().push(need));
+        needs_of(index, (self.lane, range), cut)
+            .for_each(|(log, need)| self.logs.entry(log).or_default().push(need));
     }
 
     /// Passes over batches that are lost, or that `cut` has but for the logs that it holds back.

@@ -1,9 +1,10 @@
-//! Frees what the cluster no longer retains.
+//! Frees what the site no longer retains, and fetches what it should have kept.
 //!
 //! A holder frees a byte only when one replica of every shard has answered one and the same question
 //! without naming it. Nothing is remembered that the next sweep could not find again, so a message that
 //! is lost, late or repeated, a restart and an empty disk all cost only time.
 
+mod refill;
 mod surveyor;
 mod sweeper;
 
@@ -13,6 +14,7 @@ use std::time::Duration;
 use plait_model::usage::Survey;
 use plait_model::{NodeId, Retained, ShardId};
 
+use self::refill::Supplier;
 use self::surveyor::Surveyor;
 use self::sweeper::Sweeper;
 use super::context::Context;
@@ -29,13 +31,17 @@ fn differ(a: &Retained, b: &Retained) -> bool {
     a.floor.lanes != b.floor.lanes || a.kept != b.kept
 }
 
-#[derive(Default)]
 pub struct Reclaimer {
     pub sweeper: Sweeper,
+    pub supplier: Supplier,
     surveyors: BTreeMap<ShardId, Surveyor>,
 }
 
 impl Reclaimer {
+    pub fn new(cx: &Context) -> Self {
+        Self { sweeper: Sweeper::new(cx), supplier: Supplier::default(), surveyors: BTreeMap::new() }
+    }
+
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Sweep) {
         match message {
             Sweep::Ask(shard, question) => {
@@ -44,6 +50,8 @@ impl Reclaimer {
                 }
             }
             Sweep::Answer { id, shard, finding } => self.sweeper.answered(cx, id, shard, finding),
+            Sweep::Seek { id, lack } => self.supplier.asked(cx, (from, id), lack),
+            Sweep::Refill { id, batches } => self.sweeper.seeker.answered(cx, id, batches),
         }
     }
 
@@ -57,7 +65,7 @@ impl Reclaimer {
     pub fn tick(&mut self, cx: &mut Context, replicas: &[(ShardId, bool)]) {
         self.surveyors.retain(|shard, _| replicas.iter().any(|(open, _)| open == shard));
         for &(shard, _) in replicas.iter().filter(|(_, ready)| *ready) {
-            self.surveyors.entry(shard).or_insert_with(|| Surveyor::new(cx, shard)).tick(cx);
+            self.surveyors.entry(shard).or_insert_with(|| Surveyor::new(cx.now, shard)).tick(cx);
         }
         self.sweeper.tick(cx);
     }

@@ -6,16 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::usage::{Region, Survey, Usage};
-use plait_model::{Cut, NodeId, Retained, ShardId};
+use plait_model::{Cut, NodeId, ShardId};
 
 use super::{differ, interval};
 use crate::node::context::Context;
 use crate::node::io::{IndexJob, Output};
+use crate::wire::floor::Revision;
 use crate::wire::peer::{Channel, Message};
-use crate::wire::sweep::{Finding, Question, Sweep};
+use crate::wire::sweep::{Finding, Haste, Question, Sweep};
 use crate::{Now, ms};
 
-/// A replica rests this many times as long as a pass took, up to `LONG_REST`, and always `LEAST_RESTS` times.
+/// A replica rests this many times as long as a pass took, up to `LONG_REST`. It rests `LEAST_RESTS` times
+/// for a holder that is short of room, and once if something waits.
 const RESTS: u32 = 24;
 const LONG_REST: Duration = ms(40_000);
 const LEAST_RESTS: u32 = 4;
@@ -28,6 +30,7 @@ type Questions = BTreeMap<NodeId, Arc<Question>>;
 struct Pass {
     id: u64,
     began: Now,
+    revision: u64,
     questions: Questions,
 }
 
@@ -36,28 +39,19 @@ pub struct Surveyor {
     waiting: Questions,
     running: Option<Pass>,
     /// What the last pass went by. The replica may have been pruned by it.
-    retained: Arc<Retained>,
-    /// What the node has retained since, oldest first, for questions that are a little behind it.
-    recalled: VecDeque<Arc<Retained>>,
+    last: Option<Arc<Revision>>,
+    /// That and the node's revisions since, oldest first and of one term, for questions that are a little behind.
+    recalled: VecDeque<Arc<Revision>>,
     /// Another pass by that would find nothing to prune.
     is_pruned: bool,
-    /// When the next pass may begin: for a holder that is running out of room, and for any other.
-    rested: [Now; 2],
+    /// When the next pass may begin, for each [`Haste`].
+    rested: [Now; 3],
 }
 
 impl Surveyor {
-    pub fn new(cx: &Context, shard: ShardId) -> Self {
-        let (waiting, retained) = (Questions::new(), cx.retained().clone());
-        let is_pruned = retained.floor.lanes.is_empty();
-        Self {
-            shard,
-            waiting,
-            running: None,
-            retained,
-            recalled: VecDeque::new(),
-            is_pruned,
-            rested: [cx.now; 2],
-        }
+    pub fn new(now: Now, shard: ShardId) -> Self {
+        let (waiting, running, last, recalled) = Default::default();
+        Self { shard, waiting, running, last, recalled, is_pruned: false, rested: [now; 3] }
     }
 
     fn answer(&self, cx: &mut Context, to: NodeId, question: &Question, finding: Finding) {
@@ -76,25 +70,41 @@ impl Surveyor {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        if self.recalled.back().is_none_or(|last| !Arc::ptr_eq(last, cx.retained())) {
-            self.recalled.push_back(cx.retained().clone());
+        let Some(revision) = cx.floor.revision.clone() else { return };
+        if self.recalled.back().is_none_or(|last| !Arc::ptr_eq(last, &revision)) {
+            self.recalled.retain(|it| it.term == revision.term);
+            self.recalled.push_back(revision.clone());
             self.thin_out();
         }
-        let [soonest, usual] = self.rested;
-        let urgent = self.waiting.values().any(|question| question.urgent);
-        if self.running.is_some() || cx.now < if urgent { soonest } else { usual } {
+        let haste = self.waiting.values().map(|question| question.haste).max().unwrap_or(Haste::None);
+        if self.running.is_some() || cx.now < self.rested[haste as usize] {
             return;
         }
-        let is_due = cx.now > usual + interval(cx) * UNASKED
-            && (!self.is_pruned || differ(cx.retained(), &self.retained));
-        if is_due || !self.waiting.is_empty() {
-            self.begin(cx);
+        let has_news = self.last.as_ref().is_none_or(|last| differ(&revision.retained, &last.retained));
+        let is_due = cx.now > self.rested[0] + interval(cx) * UNASKED && (!self.is_pruned || has_news);
+        // The others wait for a revision that is on its way here, or for the node to follow their cutter.
+        let is_hopeless = |question: &Question| {
+            question.term == revision.term
+                && *question.revisions.end() < revision.id
+                && self.basis_of(question).is_none()
+        };
+        let hopeless: Vec<_> =
+            self.waiting.iter().filter(|(_, it)| is_hopeless(it)).map(|(&from, _)| from).collect();
+        for from in hopeless {
+            self.waiting.remove(&from).inspect(|question| self.answer(cx, from, question, Finding::Unable));
+        }
+        self.waiting.retain(|_, question| question.term == revision.term);
+        // A pass by the earliest finds every block that a pass by a later one would.
+        let earliest =
+            self.waiting.values().filter_map(|question| self.basis_of(question)).min_by_key(|it| it.id);
+        if let Some(basis) = earliest.cloned().or(is_due.then_some(revision)) {
+            self.begin(cx, basis);
         }
     }
 
-    /// The latest that `question` follows.
-    fn basis_of(&self, question: &Question) -> Option<&Arc<Retained>> {
-        self.recalled.iter().rev().chain([&self.retained]).find(|retained| question.follows(retained))
+    /// The latest that will do for `question`.
+    fn basis_of(&self, question: &Question) -> Option<&Arc<Revision>> {
+        self.recalled.iter().rfind(|it| it.term == question.term && question.revisions.contains(&it.id))
     }
 
     /// Forgets the oldest that no waiting question rests on.
@@ -102,45 +112,36 @@ impl Surveyor {
         if self.recalled.len() > MOST_RECALLED {
             let bases: Vec<_> =
                 self.waiting.values().filter_map(|question| self.basis_of(question)).collect();
-            let is_spare = |retained| !bases.iter().any(|basis| Arc::ptr_eq(basis, retained));
+            let is_spare = |revision| !bases.iter().any(|basis| Arc::ptr_eq(basis, revision));
             self.recalled.remove(self.recalled.iter().position(is_spare).unwrap_or(0));
         }
     }
 
-    /// A pass by the lowest floor of all finds every block that a pass by a higher one would.
-    fn begin(&mut self, cx: &mut Context) {
-        let asked =
-            self.waiting.values().filter_map(|question| self.basis_of(question)).chain([cx.retained()]);
-        let lowest = asked
-            .filter(|retained| retained.follows(&self.retained))
-            .reduce(|lowest, other| if lowest.follows(other) { other } else { lowest });
-        self.retained = lowest.unwrap_or(&self.retained).clone();
-        self.recalled.retain(|retained| retained.follows(&self.retained));
-        let (mut questions, mut horizon) = (Questions::new(), Cut::clone(&self.retained.horizon));
-        for (from, question) in std::mem::take(&mut self.waiting) {
-            if question.follows(&self.retained) {
-                horizon.join(&question.horizon);
-                questions.insert(from, question);
-            } else {
-                self.answer(cx, from, &question, Finding::Unable);
-            }
-        }
-        let (id, retained, topology) = (cx.next_id(), self.retained.clone(), cx.topology.clone());
+    fn begin(&mut self, cx: &mut Context, basis: Arc<Revision>) {
+        self.recalled.retain(|it| it.id >= basis.id);
+        let questions: Questions =
+            self.waiting.extract_if(.., |_, it| it.revisions.contains(&basis.id)).collect();
+        let mut horizon = Cut::clone(&basis.retained.horizon);
+        questions.values().for_each(|question| horizon.join(&question.horizon));
+        let (id, retained, topology) = (cx.next_id(), basis.retained.clone(), cx.topology.clone());
         let listed = questions.values().flat_map(|question| question.listed.iter().copied()).collect();
         let job = IndexJob::Survey { id, retained, horizon: horizon.into(), topology, listed };
         cx.outputs.push(Output::Index(self.shard, job));
-        self.running = Some(Pass { id, began: cx.now, questions });
+        self.running = Some(Pass { id, began: cx.now, revision: basis.id, questions });
+        self.last = Some(basis);
     }
 
     /// `found` also says whether the replica had many dead records.
     pub fn surveyed(&mut self, cx: &mut Context, id: u64, found: Option<(Survey, bool)>) {
-        let Some(Pass { began, questions, .. }) = self.running.take_if(|pass| pass.id == id) else { return };
+        let Some(Pass { began, revision, questions, .. }) = self.running.take_if(|pass| pass.id == id) else {
+            return;
+        };
         let took = cx.now - began;
         let least = (took * LEAST_RESTS).max(interval(cx) / 2);
-        self.rested = [cx.now + least, cx.now + (took * RESTS).min(LONG_REST).max(least)];
+        self.rested = [(took * RESTS).min(LONG_REST).max(least), least, took].map(|rest| cx.now + rest);
         self.is_pruned = found.as_ref().is_some_and(|&(_, had_dead)| !had_dead);
         for (to, question) in questions {
-            let exact = question.goes_by(&self.retained);
+            let exact = revision == *question.revisions.end();
             let finding = |(survey, _): &_| Finding::Found { survey: part_for(&question, survey), exact };
             self.answer(cx, to, &question, found.as_ref().map_or(Finding::Unable, finding));
         }
@@ -151,7 +152,9 @@ fn part_for(question: &Question, survey: &Survey) -> Survey {
     let of_lane = |&lane| survey.range(Region { lane, number: 0 }..=Region { lane, number: u64::MAX });
     let usage = |(&region, usage): (&Region, &Usage)| {
         let ranges = usage.ranges.as_ref().filter(|_| question.listed.contains(&region)).cloned();
-        (usage.bytes > 0).then_some((region, Usage { bytes: usage.bytes, ranges }))
+        let mut named_by = usage.named_by.clone();
+        named_by.retain(|&lane, end| *end > question.since.upto(lane));
+        (usage.bytes > 0).then_some((region, Usage { bytes: usage.bytes, ranges, named_by }))
     };
     question.lanes.iter().flat_map(of_lane).filter_map(usage).collect()
 }

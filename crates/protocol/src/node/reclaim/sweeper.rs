@@ -1,19 +1,22 @@
 //! A holder's side of sweeps. The shards count the bytes in use in each of its regions, and list them
-//! only where that count or what it holds has changed. The disk frees the rest.
+//! only where that count or what it holds has changed. The disk frees the rest, and finds what it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::disk::{Job, JobId, Unnamed};
+use plait_model::disk::{Job, JobId, Lack, Unnamed};
+use plait_model::ranges::LaneRanges;
 use plait_model::usage::{Judged, Listed, Region, Survey};
-use plait_model::{LaneId, NodeId, Offset, Retained, ShardId};
+use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, ShardId};
 
+use super::refill::{self, Seeker};
 use super::{differ, interval};
 use crate::node::context::Context;
+use crate::wire::floor::{Checked, Revision};
 use crate::wire::peer::{Channel, Message};
-use crate::wire::sweep::{Finding, Question, Sweep};
+use crate::wire::sweep::{Finding, Haste, Question, Sweep};
 use crate::{Now, ms};
 
 /// Regions whose blocks one sweep lists.
@@ -29,6 +32,9 @@ const MOST_PATIENCE: Duration = ms(30_000);
 /// A sweep is given up when a replica has not answered this many reminders.
 const MOST_SILENCES: u32 = 3;
 
+/// The time between sweeps, and between reminders, while something waits for them.
+const HURRIED: Duration = ms(200);
+
 /// A region as it was when the disk was last told of it.
 struct Settled {
     held: u64,
@@ -43,38 +49,93 @@ struct Tally {
     used: u64,
     /// `None` if a shard has blocks that it did not list.
     blocks: Option<Vec<Listed>>,
+    /// A record that the last sweep had not met names a block here.
+    is_named_anew: bool,
 }
 
 struct Asking {
     question: Arc<Question>,
-    retained: Arc<Retained>,
+    revision: Arc<Revision>,
+    /// What was unchecked when it began. Copies that come later may have been thinned by a later floor.
+    unchecked: LaneRanges,
     /// The shards that have yet to answer, whom to ask, and the reminders since it was last heard.
     awaited: BTreeMap<ShardId, (NodeId, u32)>,
     tallies: BTreeMap<Region, Tally>,
-    /// No answer has gone by a lower floor than the question's.
+    /// No answer has gone by an earlier revision than the holder's.
     exact: bool,
+}
+
+/// A sweep that the disk is working on.
+struct Freeing {
+    job: JobId,
+    revision: Arc<Revision>,
+    checked: LaneRanges,
 }
 
 #[derive(Default)]
 pub struct Sweeper {
     asking: Option<Asking>,
-    freeing: Option<JobId>,
+    freeing: Option<Freeing>,
+    pub seeker: Seeker,
     settled: BTreeMap<Region, Settled>,
-    /// What the last sweep that was complete and exact went by.
-    retained: Arc<Retained>,
+    /// What the last sweep went by, and the last that was exact and could free.
+    swept: Option<Arc<Revision>>,
+    freed_by: Option<Arc<Revision>>,
+    /// The floor at the node's start, or of its last sweep. The checked copies are whole above it.
+    floor: Arc<Cut>,
     /// The last region that was listed. The next sweep goes on from there, so that each has its turn.
     cursor: Option<Region>,
-    next: Now,
+    asked: Option<Now>,
+}
+
+fn may_free(cx: &Context, revision: &Revision) -> bool {
+    revision.permit.get(&cx.me) == Some(&cx.incarnation)
+}
+
+fn is_scarce(cx: &Context) -> bool {
+    cx.disk.space().free < cx.disk.space().total / SCARCE
+}
+
+fn regions_of(ranges: &LaneRanges) -> impl Iterator<Item = Region> {
+    ranges.iter().flat_map(|(lane, range)| Region::split(lane, range)).map(|(region, _)| region)
 }
 
 impl Sweeper {
+    pub fn new(cx: &Context) -> Self {
+        Self { floor: cx.floor.pledge.retained.floor.clone(), ..Self::default() }
+    }
+
+    /// What the cutter of this term may count on.
+    pub fn checked(&self, cx: &Context, term: u64) -> Checked {
+        let (asking, freeing) =
+            (self.asking.as_ref().map(|it| &it.revision), self.freeing.as_ref().map(|it| &it.revision));
+        let mut in_use = freeing.into_iter().chain(asking).chain(&cx.floor.revision).chain(&cx.floor.latest);
+        if !in_use.clone().all(|revision| revision.term == term) {
+            Checked::No
+        } else if !cx.disk.thinning.is_thinned {
+            Checked::Whole(in_use.next().map_or(0, |revision| revision.id))
+        } else {
+            self.swept.as_ref().filter(|it| it.term == term).map_or(Checked::No, |it| Checked::Swept(it.id))
+        }
+    }
+
     pub fn tick(&mut self, cx: &mut Context) {
-        if cx.now < self.next || self.freeing.is_some() {
+        self.seeker.tick(cx);
+        let revision = cx.floor.revision.clone().filter(|_| cx.is_caught_up());
+        self.asking.take_if(|asking| revision.as_ref().is_none_or(|it| it.term != asking.revision.term));
+        let Some(revision) = revision.filter(|_| self.freeing.is_none() && self.seeker.is_idle()) else {
+            return;
+        };
+        let is_hurried = cx.floor.is_awaited || !self.seeker.found.is_empty();
+        if self.asked.is_some_and(|at| cx.now < at + if is_hurried { HURRIED } else { interval(cx) }) {
             return;
         }
-        self.next = cx.now + interval(cx);
-        self.asking.take_if(|asking| asking.awaited.values().any(|&(_, silences)| silences > MOST_SILENCES));
-        self.asking = self.asking.take().or_else(|| self.begin(cx));
+        self.asked = Some(cx.now);
+        self.asking.take_if(|asking| {
+            asking.awaited.values().any(|&(_, silences)| silences > MOST_SILENCES)
+                || (is_hurried && asking.question.haste < Haste::Awaited)
+        });
+        self.asking = self.asking.take().or_else(|| self.begin(cx, revision, is_hurried));
         let Some(Asking { question, awaited, .. }) = &mut self.asking else { return };
         for (&shard, (replica, silences)) in awaited {
             *silences += 1;
@@ -82,30 +143,54 @@ impl Sweeper {
         }
     }
 
-    /// `None` if nothing can have died, or a shard has no replica to ask.
-    fn begin(&mut self, cx: &mut Context) -> Option<Asking> {
-        let retained = cx.retained().clone();
-        let mut tallies = BTreeMap::new();
-        for (&lane, held) in &cx.disk.held {
-            let below_floor = held.within(0..retained.floor.upto(lane));
-            for (region, part) in below_floor.flat_map(|range| Region::split(lane, range)) {
-                let empty = Tally { held: 0, used: 0, blocks: Some(Vec::new()) };
-                tallies.entry(region).or_insert(empty).held += part.end - part.start;
-            }
-        }
+    /// The regions to list, those that count for no flush first.
+    fn due(&mut self, cx: &Context, revision: &Revision, tallies: &BTreeMap<Region, Tally>) -> Vec<Region> {
         self.settled.retain(|region, settled| {
             tallies.get(region).is_some_and(|now| now.held == settled.held)
                 && cx.now < settled.at + LIST_AGAIN_AFTER
         });
+        let (thinning, horizon) = (&cx.disk.thinning, &revision.retained.horizon);
+        // Where the last floor ends, new records name young blocks all the time, and only a list tells which.
+        let edges =
+            self.floor.lanes.iter().filter(|&(&lane, _)| {
+                thinning.is_thinned && horizon.upto(lane) > thinning.horizon.upto(lane)
+            });
+        let edges = edges.map(|(&lane, edge)| Region { lane, number: edge.upto / Region::BYTES });
+        let doubtful: BTreeSet<_> =
+            edges.chain(regions_of(&thinning.in_doubt())).chain(regions_of(&thinning.gone)).collect();
+        let is_unsettled = |region: &Region| may_free(cx, revision) && !self.settled.contains_key(region);
         let mut due: Vec<_> =
-            tallies.keys().copied().filter(|region| !self.settled.contains_key(region)).collect();
-        if tallies.is_empty() || (due.is_empty() && !differ(&retained, &self.retained)) {
-            return None;
-        }
-        let passed = due.partition_point(|&region| Some(region) <= self.cursor);
-        due.rotate_left(passed);
+            tallies.keys().copied().filter(|it| doubtful.contains(it) || is_unsettled(it)).collect();
+        due.sort_by_key(|&region| (!doubtful.contains(&region), Some(region) <= self.cursor));
         due.truncate(MOST_LISTED);
         self.cursor = due.last().copied();
+        due
+    }
+
+    /// `None` if there is nothing to free or to check, or a shard has no replica to ask.
+    fn begin(&mut self, cx: &mut Context, revision: Arc<Revision>, is_hurried: bool) -> Option<Asking> {
+        let (retained, mut tallies) = (&revision.retained, BTreeMap::new());
+        for (&lane, held) in &cx.disk.held {
+            let below_floor = held.within(0..retained.floor.upto(lane));
+            for (region, part) in below_floor.flat_map(|range| Region::split(lane, range)) {
+                let empty = Tally { held: 0, used: 0, blocks: Some(Vec::new()), is_named_anew: false };
+                tallies.entry(region).or_insert(empty).held += part.end - part.start;
+            }
+        }
+        let (due, thinning) = (self.due(cx, &revision, &tallies), &cx.disk.thinning);
+        let swept = self.swept.as_ref().filter(|it| it.term == revision.term).map(|it| it.id);
+        let has_deaths = self.freed_by.as_ref().is_none_or(|last| differ(retained, &last.retained));
+        let has_work = !due.is_empty()
+            || !thinning.in_doubt().is_empty()
+            || !thinning.gone.is_empty()
+            || (thinning.is_thinned && swept != Some(revision.id))
+            || (has_deaths && may_free(cx, &revision) && !tallies.is_empty());
+        if !has_work {
+            return None;
+        }
+        // An earlier revision than any that a copy was thinned by would name blocks that are rightly gone.
+        let unchecked = thinning.unchecked.clone();
+        let earliest = swept.filter(|_| unchecked.is_empty()).unwrap_or(revision.id).max(revision.oldest);
 
         let layout = cx.directory.layout(cx.site().shards);
         let choose = |shard| {
@@ -114,11 +199,21 @@ impl Sweeper {
             Some((shard, (cx.pick(&ready)?, 0)))
         };
         let awaited = ShardId::all(layout).map(choose).collect::<Option<_>>()?;
-        let (lanes, listed) = (tallies.keys().map(|region| region.lane).collect(), BTreeSet::from_iter(due));
-        let urgent = cx.disk.space().free < cx.disk.space().total / SCARCE;
-        let (floor, horizon) = (retained.floor.clone(), retained.horizon.clone());
-        let question = Arc::new(Question { id: cx.next_id(), floor, horizon, lanes, listed, urgent });
-        Some(Asking { question, retained, awaited, tallies, exact: true })
+        let question = Arc::new(Question {
+            id: cx.next_id(),
+            term: revision.term,
+            revisions: earliest..=revision.id,
+            horizon: retained.horizon.clone(),
+            since: cx.disk.thinning.horizon.clone(),
+            lanes: tallies.keys().map(|region| region.lane).collect(),
+            listed: BTreeSet::from_iter(due),
+            haste: match () {
+                () if is_hurried => Haste::Awaited,
+                () if is_scarce(cx) => Haste::Scarce,
+                () => Haste::None,
+            },
+        });
+        Some(Asking { question, revision, unchecked, awaited, tallies, exact: true })
     }
 
     pub fn answered(&mut self, cx: &mut Context, id: u64, shard: ShardId, finding: Finding) {
@@ -138,38 +233,112 @@ impl Sweeper {
         }
     }
 
-    fn conclude(&mut self, cx: &mut Context, Asking { question, retained, tallies, exact, .. }: Asking) {
-        if exact {
-            self.retained = retained;
+    fn conclude(
+        &mut self,
+        cx: &mut Context,
+        Asking { question, revision, unchecked, tallies, exact, .. }: Asking,
+    ) {
+        let (floor, permitted) = (&revision.retained.floor, may_free(cx, &revision));
+        assert!(
+            cx.is_caught_up() && cx.floor.pledge.retained.floor.covers(floor),
+            "a node frees only below its floor"
+        );
+        assert!(question.horizon.reaches(floor), "the shards have every record below the floor");
+        if exact && permitted {
+            self.freed_by = Some(revision.clone());
         }
-        let patience =
-            if question.urgent { Duration::ZERO } else { MOST_PATIENCE.min(cx.floor.retention * 4) };
-        let mut lanes: Vec<Unnamed> = Vec::new();
-        for (region, Tally { held, used, blocks }) in tallies {
+        let patience = if is_scarce(cx) { Duration::ZERO } else { MOST_PATIENCE.min(cx.floor.retention * 4) };
+        let (mut lanes, in_doubt) = (BTreeMap::<LaneId, Unnamed>::new(), cx.disk.thinning.in_doubt());
+        let new = |lane| {
+            let (ranges, checked, refills) = (Judged::default(), Ranges::default(), Vec::new());
+            Unnamed { lane, ranges, young: floor.upto(lane), patience, checked, refills }
+        };
+        for (region, Tally { held, used, blocks, is_named_anew }) in tallies {
+            let (lane, Range { start, end }) = (region.lane, region.range());
+            let thinned = start..end.min(self.floor.upto(lane));
+            let is_named_anew = is_named_anew && cx.disk.thinning.is_thinned && !thinned.is_empty();
             let is_same = |settled: &Settled| settled.used.abs_diff(used) <= settled.used / CHANGE;
-            if self.settled.get(&region).is_some_and(is_same) {
-                continue;
-            }
-            let Some(blocks) = blocks else {
-                self.settled.remove(&region);
+            let is_settled = self.settled.get(&region).is_some_and(is_same);
+            // A region that nothing names has an empty list, asked for or not.
+            let Some(blocks) =
+                blocks.filter(|_| question.listed.contains(&region) || (permitted && !is_settled))
+            else {
+                if !is_settled {
+                    self.settled.remove(&region);
+                }
+                let held = cx.disk.held.get(&lane).filter(|_| is_named_anew).map(|held| held.within(thinned));
+                cx.disk.thinning.unchecked.extend(held.into_iter().flatten().map(|range| (lane, range)));
                 continue;
             };
-            self.settled.insert(region, Settled { held, used, at: cx.now });
-            let (lane, young) = (region.lane, question.floor.upto(region.lane));
-            let new = || Unnamed { lane, ranges: Judged::default(), young, patience };
-            let mut unnamed = lanes.pop_if(|last| last.lane == lane).unwrap_or_else(new);
-            unnamed.ranges.0.push((region.range().start..region.range().end.min(young), blocks));
-            lanes.push(unnamed);
+            if permitted {
+                self.settled.insert(region, Settled { held, used, at: cx.now });
+            }
+            let (unnamed, stretch) =
+                (lanes.entry(lane).or_insert_with(|| new(lane)), start..end.min(floor.upto(lane)));
+            let is_doubted = [&in_doubt, &cx.disk.thinning.gone]
+                .iter()
+                .any(|it| it.of(lane).bytes_within(stretch.clone()) > 0);
+            if is_named_anew || is_doubted {
+                unnamed.checked.insert(stretch.clone());
+            }
+            unnamed.ranges.0.push((stretch, blocks));
         }
-        if !lanes.is_empty() {
-            let id = *self.freeing.insert(cx.next_id());
-            cx.submit(Job::Free { id, lanes });
+        // Above the floor a copy should have all of its data.
+        for (lane, range) in in_doubt.iter().chain(cx.disk.thinning.gone.iter()) {
+            if range.end > floor.upto(lane) {
+                lanes
+                    .entry(lane)
+                    .or_insert_with(|| new(lane))
+                    .checked
+                    .insert(range.start.max(floor.upto(lane))..range.end);
+            }
         }
+        for (lane, refills) in std::mem::take(&mut self.seeker.found) {
+            lanes.entry(lane).or_insert_with(|| new(lane)).refills = refills;
+        }
+        let later = cx.disk.thinning.unchecked.clone().without(&unchecked);
+        let mut checked = LaneRanges::default();
+        for Unnamed { lane, checked: stretches, .. } in lanes.values_mut() {
+            let held = cx.disk.held.get(lane).cloned().unwrap_or_default().without(later.of(*lane));
+            *stretches = stretches.iter().flat_map(|stretch| held.within(stretch)).collect();
+            checked.extend(stretches.iter().map(|range| (*lane, range)));
+        }
+        let thinning = &mut cx.disk.thinning;
+        let rest = thinning.unchecked.clone().without(&checked);
+        thinning.checking = std::mem::replace(&mut thinning.unchecked, rest.clone()).without(&rest);
+        let job = cx.next_id();
+        cx.submit(Job::Free { id: job, lanes: lanes.into_values().collect(), permitted });
+        self.freeing = Some(Freeing { job, revision, checked });
     }
 
-    pub fn freed(&mut self, id: JobId, put_off: Vec<(LaneId, Range<Offset>)>) {
-        self.freeing.take_if(|freeing| *freeing == id);
+    /// `total` is how much the disk has freed of all that it holds.
+    pub fn freed(
+        &mut self,
+        cx: &mut Context,
+        id: JobId,
+        put_off: Vec<(LaneId, Range<Offset>)>,
+        (total, lacking): (u64, Vec<Lack>),
+    ) {
+        let Some(Freeing { revision, checked, .. }) = self.freeing.take_if(|it| it.job == id) else { return };
         put_off.into_iter().for_each(|(lane, range)| self.unsettle(lane, range));
+        let sought: LaneRanges = lacking
+            .iter()
+            .filter(|it| !refill::is_gone(cx, it))
+            .map(|it| (it.lane, it.batches.clone()))
+            .collect();
+        let absent: LaneRanges =
+            lacking.iter().flat_map(|it| it.bytes.iter().map(|range| (it.lane, range))).collect();
+        let thinning = &mut cx.disk.thinning;
+        thinning.sought = std::mem::take(&mut thinning.sought).without(&checked);
+        thinning.sought.extend(sought.iter());
+        thinning.gone = std::mem::take(&mut thinning.gone).without(&checked.without(&absent));
+        (thinning.checking, thinning.horizon) = (LaneRanges::default(), revision.retained.horizon.clone());
+        thinning.is_thinned |= total > 0;
+        if thinning.is_thinned {
+            cx.save_pledge();
+        }
+        (self.floor, self.swept) = (revision.retained.floor.clone(), Some(revision));
+        self.seeker.seek(cx, lacking);
     }
 
     /// Has the next sweeps look at this range again.
@@ -185,6 +354,7 @@ impl Asking {
         for (region, usage) in survey {
             let Some(tally) = self.tallies.get_mut(&region) else { continue };
             tally.used += usage.bytes;
+            tally.is_named_anew |= !usage.named_by.is_empty();
             match (&mut tally.blocks, usage.ranges) {
                 (Some(blocks), Some(ranges)) => blocks.push(ranges),
                 (blocks, _) => *blocks = None,

@@ -59,14 +59,22 @@ impl Adoption {
     }
 
     /// Joins to `cut` the other sites' newest cuts within `ready`, which says how far a lane is sealed and indexed.
-    pub fn adopt(&self, cx: &Context, sites: &Sites, cut: &mut Cut, ready: impl Fn(LaneId) -> Offset) {
+    /// It leaves out those that it `must_not` take.
+    pub fn adopt(
+        &self,
+        cx: &Context,
+        sites: &Sites,
+        cut: &mut Cut,
+        ready: impl Fn(LaneId) -> Offset,
+        must_not: impl Fn(&Cut) -> bool,
+    ) {
         // A site with a newer topology may have passed over a lost range that this one still holds and would show.
         if sites.others.values().any(|other| other.topology > cx.topology_stamp) {
             return;
         }
         let heard = sites.others.values().filter_map(|it| Some(&it.uncovered[it.newest_within(&ready)?].1));
         let awaited = self.awaited.iter().map(|it| &it.goal).filter(|goal| goal.is_within(&ready));
-        for theirs in heard.chain(awaited) {
+        for theirs in heard.chain(awaited).filter(|theirs| !must_not(theirs)) {
             // Their names mean nothing here, and the offers give the time.
             cut.join(&Cut { lanes: theirs.lanes.clone(), ..Cut::default() });
         }

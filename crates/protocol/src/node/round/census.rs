@@ -42,19 +42,22 @@ impl Census {
         self.0.get(&lane).map_or(&[], Vec::as_slice)
     }
 
-    /// Whether there is a copy of all of `cut`, apart from the first `losses` lost ranges.
+    /// Lets `narrow` take ranges out of each node's copy of each lane.
+    pub fn narrow(&mut self, narrow: impl Fn(NodeId, LaneId, &mut Ranges)) {
+        for (&lane, holders) in &mut self.0 {
+            holders.iter_mut().for_each(|(node, ranges)| narrow(*node, lane, ranges));
+        }
+    }
+
+    /// Whether there is a copy of all of `range`, apart from the first `losses` lost ranges.
+    pub fn covers(&self, cx: &Context, lane: LaneId, range: &Range<Offset>, losses: usize) -> bool {
+        let held = self.holders(lane).iter().flat_map(|(_, ranges)| ranges.iter());
+        let lost = cx.topology.lost.iter().take(losses).filter(|lost| lost.lane == lane);
+        held.chain(lost.map(|lost| lost.range.clone())).collect::<Ranges>().covers(range)
+    }
+
     pub fn holds(&self, cx: &Context, cut: &Cut, losses: usize) -> bool {
-        cut.lanes.iter().all(|(&lane, cut)| {
-            let held = self.holders(lane).iter().flat_map(|(_, ranges)| ranges.iter());
-            let lost = cx
-                .topology
-                .lost
-                .iter()
-                .take(losses)
-                .filter(|lost| lost.lane == lane)
-                .map(|lost| lost.range.clone());
-            held.chain(lost).collect::<Ranges>().covers(&(0..cut.upto))
-        })
+        cut.lanes.iter().all(|(&lane, cut)| self.covers(cx, lane, &(0..cut.upto), losses))
     }
 
     /// The parts of `cut` that have too few copies, the least copied first.

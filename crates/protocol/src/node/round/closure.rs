@@ -1,5 +1,7 @@
 //! The largest causally closed cut within what is on offer.
 
+use std::collections::BTreeSet;
+
 use plait_model::access::Policy;
 use plait_model::topology::Lost;
 use plait_model::{Cut, LaneCut, LaneId, LogId, Offset, Position};
@@ -52,13 +54,14 @@ fn is_cut_short(
 
 /// Takes each offered lane up to its offset, then holds back logs until nothing lacks a dependency.
 /// `base` is closed and covers the cuts that the offers were made against. One offer for each lane.
-/// `policy` is given once the site has caught up with the revocations.
+/// `policy` is given once the site has caught up with the revocations. The needs that end at `late` wait for bytes.
 pub fn extend(
     base: &Cut,
     offers: &[(&Offer, Offset)],
     lost: &[Lost],
     bar: &Cut,
     policy: Option<&Policy>,
+    late: &BTreeSet<Position>,
 ) -> Cut {
     let mut cut = base.clone();
     for &(offer, upto) in offers.iter().filter(|&&(_, upto)| upto > 0) {
@@ -72,7 +75,7 @@ pub fn extend(
     for (lane, log, need) in needs.clone().filter(|&(lane, log, need)| base.reach(lane, log) < need.end) {
         let is_barred =
             need.unchecked.as_ref().is_some_and(|it| policy.is_none_or(|policy| it.is_revoked(policy)));
-        if is_barred {
+        if is_barred || late.contains(&Position { lane, log, end: need.end }) {
             hold_back(&mut cut, base, (lane, log, need));
         }
     }

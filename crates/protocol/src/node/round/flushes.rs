@@ -1,15 +1,14 @@
 //! Other sites' flushes. One is done when a closed cut covers it and this site holds a copy of all of
-//! that cut now, on disks that will not give it up.
+//! that cut now, with the bytes that its records name.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plait_model::{Cut, NodeId, Position};
 
-use super::census::Census;
+use super::checks::{Checks, Moment};
 use super::roster::Roster;
 use crate::node::context::Context;
-use crate::wire::floor::Assurance;
 use crate::wire::peer::{Message, RequestId};
 use crate::wire::round::Presence;
 use crate::{Now, ms};
@@ -26,16 +25,14 @@ struct Ask {
     /// Only reports to later rounds show what the site holds now.
     round: u64,
     losses: u32,
-    assurance: Assurance,
+    /// The cut's last doubt when it first covered the flush.
+    doubted: Option<Moment>,
     asked: Now,
 }
 
 impl Ask {
     fn counts(&self, roster: &Roster, node: NodeId) -> bool {
-        let attendee = &roster.attendees[&node];
-        roster.presence(node) == Presence::Up
-            && attendee.has_reported_after(self.round)
-            && attendee.report.as_ref().is_some_and(|report| report.assurance >= self.assurance)
+        roster.presence(node) == Presence::Up && roster.attendees[&node].has_reported_after(self.round)
     }
 }
 
@@ -43,9 +40,8 @@ impl Ask {
 pub struct Flushes(BTreeMap<Flush, Ask>);
 
 impl Flushes {
-    pub fn ask(&mut self, now: Now, round: u64, flush: Flush, losses: u32, assurance: Assurance) {
-        let round = self.0.get(&flush).map_or(round, |ask| ask.round);
-        self.0.insert(flush, Ask { round, losses, assurance, asked: now });
+    pub fn ask(&mut self, now: Now, round: u64, flush: Flush, losses: u32) {
+        self.0.entry(flush).or_insert(Ask { round, losses, doubted: None, asked: now }).asked = now;
     }
 
     pub fn expire(&mut self, now: Now) {
@@ -53,17 +49,29 @@ impl Flushes {
     }
 
     /// Answers those that are done at `cut`, and says whether another round might finish more.
-    pub fn answer(&mut self, cx: &mut Context, roster: &Roster, round: u64, cut: &Cut) -> bool {
+    pub fn answer(
+        &mut self,
+        cx: &mut Context,
+        roster: &Roster,
+        checks: &mut Checks,
+        round: u64,
+        cut: &Cut,
+    ) -> bool {
         let (mut verdicts, mut wants_round) = (BTreeMap::new(), false);
         self.0.retain(|&(node, position, id), ask| {
-            let holds = || {
-                let census = Census::of(roster, |node| ask.counts(roster, node));
-                census.holds(cx, cut, ask.losses as usize)
-            };
-            let covered = cut.contains(position);
-            let done =
-                covered && *verdicts.entry((ask.round, ask.losses, ask.assurance)).or_insert_with(holds);
-            wants_round |= covered && !done && round < ask.round + HASTENED;
+            if !cut.contains(position) {
+                return true;
+            }
+            let since = *ask.doubted.get_or_insert(checks.doubted);
+            let done = *verdicts.entry((ask.round, ask.losses, since)).or_insert_with(|| {
+                let copies = checks.copies(roster, since, false, |node| ask.counts(roster, node));
+                let holds = copies.holds(cx, cut, ask.losses as usize);
+                if !holds && round > ask.round && checks.are_pending(roster, since) {
+                    checks.await_sweeps(cx.now, since);
+                }
+                holds
+            });
+            wants_round |= !done && round < ask.round + HASTENED;
             if done {
                 cx.send(node, Message::Flushed(id));
             }

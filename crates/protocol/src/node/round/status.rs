@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::access::Bearer;
-use plait_model::retained::Pledge;
 use plait_model::status::*;
 use plait_model::topology::{Lost, Member, Site};
-use plait_model::{Cut, LaneId, LogId, Offset, Ranges, ShardId};
+use plait_model::{Cut, LaneId, LogId, NodeId, Offset, Ranges, ShardId};
 
 use super::catch_up::CatchUp;
 use super::census::Census;
+use super::late::Late;
 use super::roster::Roster;
 use super::sites::{OtherSite, Sites};
 use super::stragglers::{self, Stragglers};
@@ -25,8 +25,16 @@ pub fn lead(cut: &Cut, other: &Cut) -> u64 {
 
 /// How far the site's disks have each lane. Batches behind a gap past the cut were never acknowledged.
 pub fn written(roster: &Roster, cut: &Cut) -> BTreeMap<LaneId, Offset> {
+    written_by(roster, roster.attendees.keys().copied(), cut)
+}
+
+pub fn written_by(
+    roster: &Roster,
+    nodes: impl Iterator<Item = NodeId>,
+    cut: &Cut,
+) -> BTreeMap<LaneId, Offset> {
     let mut held: BTreeMap<_, Ranges> = cut.lanes.keys().map(|&lane| (lane, Ranges::default())).collect();
-    for (lane, ranges) in roster.attendees.keys().flat_map(|&node| roster.holdings(node)) {
+    for (lane, ranges) in nodes.flat_map(|node| roster.holdings(node)) {
         ranges.iter().for_each(|range| held.entry(lane).or_default().insert(range));
     }
     held.into_iter().map(|(lane, ranges)| (lane, ranges.run_from(cut.upto(lane)))).collect()
@@ -58,7 +66,7 @@ pub fn describe(
     cx: &Context,
     roster: &Roster,
     sites: &Sites,
-    stragglers: &Stragglers,
+    stragglers: (&Stragglers, &Late),
     catch_up: &CatchUp,
     cut: &Cut,
     publishing: bool,
@@ -91,7 +99,7 @@ pub fn describe(
         waiting: catch_up.waiting,
         unshown: unshown(cx, &needs),
         caught_up: publishing
-            && held_back.is_empty()
+            && held_back.iter().all(|log| log.lacks_bytes)
             && links.iter().all(level)
             && sites.others.values().all(|other| other.complete && other.cut.covers(cut))
             && is_complete(roster, cut)
@@ -183,7 +191,12 @@ fn unshown(cx: &Context, first_needs: &Needs<'_>) -> Vec<Unshown> {
     first_needs.iter().filter_map(describe).take(MOST_LISTED).collect()
 }
 
-fn held_back(cx: &Context, first_needs: &Needs<'_>, stragglers: &Stragglers, cut: &Cut) -> Vec<HeldBack> {
+fn held_back(
+    cx: &Context,
+    first_needs: &Needs<'_>,
+    (stragglers, late): (&Stragglers, &Late),
+    cut: &Cut,
+) -> Vec<HeldBack> {
     let awaited = |need: &Need| {
         let positions = need
             .deps
@@ -213,6 +226,7 @@ fn held_back(cx: &Context, first_needs: &Needs<'_>, stragglers: &Stragglers, cut
         log,
         at,
         held_s: cx.now.saturating_sub(stragglers.since(cx.now, (lane, log, at))).as_secs_f64(),
+        lacks_bytes: late.hopeless.contains(&(lane, log)),
         waits_for: first_needs.get(&(lane, log)).map(|need| awaited(need)).unwrap_or_default(),
     };
     let mut held: Vec<_> = held.collect();
@@ -229,9 +243,8 @@ fn missing(
     held: &[HeldBack],
     needs: &Needs<'_>,
 ) -> Vec<Missing> {
-    // The pledge may come from a site that is gone. Reads wait for its bar, and the floor for its horizon.
-    let Pledge { bar, retained } = &cx.floor.pledge;
-    let cuts = sites.others.values().map(|other| &other.cut).chain([bar, &retained.horizon]);
+    // The bar may come from a site that is gone, and reads wait for it.
+    let cuts = sites.others.values().map(|other| &other.cut).chain([&cx.floor.pledge.bar]);
     let elsewhere = cuts.flat_map(|cut| &cut.lanes).map(|(&lane, cut)| (lane, cut.upto));
     let awaited =
         held.iter().flat_map(|log| &log.waits_for).filter_map(|it| Some((it.lane.parse().ok()?, it.offset)));

@@ -12,6 +12,7 @@ use plait_model::{Cut, CutName, LaneId, NodeId, Offset, Time};
 use crate::Now;
 use crate::node::context::Context;
 use crate::wire::TopologyStamp;
+use crate::wire::floor::Checked;
 use crate::wire::peer::Message;
 use crate::wire::round::*;
 
@@ -54,6 +55,7 @@ pub struct Progress {
     pub indexed: Option<Vec<(LaneId, Offset)>>,
     pub card: Card,
     pub tails: Vec<(LaneId, Offset)>,
+    pub checked: Checked,
 }
 
 pub struct Voter {
@@ -113,6 +115,10 @@ impl Voter {
 
     pub fn cutter(&self) -> Option<NodeId> {
         self.followed.as_ref().map(|followed| followed.cutter)
+    }
+
+    pub fn follows(&self, term: u64) -> bool {
+        self.followed.as_ref().is_some_and(|followed| followed.term == term)
     }
 
     pub fn is_quorate(&self, cx: &Context) -> bool {
@@ -252,7 +258,7 @@ impl Voter {
 
     pub fn report(&mut self, cx: &mut Context, route: Route, poll: &Poll, progress: Progress) {
         let round = poll.round;
-        let Progress { offers, indexed, card, tails } = progress;
+        let Progress { offers, indexed, card, tails, checked } = progress;
         let listed = cx.directory.listings().get(&cx.me).is_some_and(|listing| *listing.card == card);
         let card = match self.followed.as_mut().filter(|followed| followed.term == round.term) {
             Some(followed) if listed && followed.card_sent.as_deref() == Some(&card) => None,
@@ -271,12 +277,14 @@ impl Voter {
             wants_outlook: cx.lookout.is_wanted(cx.now),
             known: (!cutter_has_it).then(|| cx.cuts.known.clone()),
             elsewhere: (!cutter_has_it).then(|| cx.cuts.elsewhere.clone()),
+            pledged: (!cutter_has_it)
+                .then(|| (cx.floor.pledge.bar.clone(), cx.floor.pledge.retained.floor.clone())),
             offers,
             indexed,
             index_wait: cx.pressure.own,
             card,
             tails,
-            assurance: cx.assurance(),
+            checked,
             space: cx.disk.space(),
             demands: cx.wan.demands(cx.now),
             busy: cx.cpu.machine.map(|share| (100.0 * share) as u8),

@@ -1,0 +1,128 @@
+//! Every node's part: it stores the bar, says how far that could go, and takes in what the site retains.
+
+use std::sync::Arc;
+
+use plait_model::status::{FloorHold, HoldCause};
+use plait_model::{Cut, LaneId, Offset, Retained};
+
+use super::leases::Leases;
+use crate::Now;
+use crate::node::context::Context;
+use crate::node::pace::Every;
+use crate::node::pledges::kept_checksum;
+use crate::node::round::voter::Route;
+use crate::wire::floor::{Consent, Revision, Survey};
+use crate::wire::round::{Poll, ToCutter};
+
+pub struct Member {
+    started: Now,
+    /// The term of the cutter that the node follows.
+    term: u64,
+    /// The first survey that this process has answered in the last term that surveyed it.
+    first: Option<(u64, u64)>,
+    is_counted: bool,
+    /// The survey that it has yet to answer, and since when.
+    open: Option<(Route, Arc<Survey>, Now)>,
+    asking: Every,
+}
+
+impl Member {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            started: cx.now,
+            term: 0,
+            first: None,
+            is_counted: false,
+            open: None,
+            asking: Every::default(),
+        }
+    }
+
+    /// Takes a poll of the cutter that the node follows. Another cutter's revisions say nothing of its cuts.
+    pub fn polled(&mut self, cx: &mut Context, route: Route, poll: &Poll) {
+        let floor = &mut cx.floor;
+        if std::mem::replace(&mut self.term, poll.round.term) != poll.round.term {
+            (floor.latest, floor.revision) = (None, None);
+            floor.saving.iter_mut().for_each(|(_, revision)| *revision = None);
+        }
+        let has_it = floor.latest.as_ref().map_or(0, |it| it.id) >= poll.revision;
+        (floor.is_current, floor.is_awaited) = (has_it && cx.cuts.published.is_some(), poll.awaits_sweeps);
+        if !has_it && self.asking.due(cx.now, cx.pace.heartbeat) {
+            let lacks = ToCutter::LacksRevision { floor: cx.floor.pledge.retained.floor.clone() };
+            Route { via: None, ..route }.send(cx, lacks);
+        }
+    }
+
+    /// The revision's kept cuts are left out if their checksum is given.
+    pub fn revised(&mut self, cx: &mut Context, mut revision: Arc<Revision>, kept: Option<u32>) {
+        let own = cx.floor.pledge.retained.clone();
+        let is_later =
+            revision.term == self.term && cx.floor.latest.as_ref().is_none_or(|it| it.id < revision.id);
+        if is_later
+            && revision.retained.floor.covers(&own.floor)
+            && kept.is_none_or(|it| it == kept_checksum(&own))
+        {
+            if kept.is_some() {
+                let retained = Retained { kept: own.kept.clone(), ..Retained::clone(&revision.retained) };
+                Arc::make_mut(&mut revision).retained = retained.into();
+            }
+            cx.revise(revision);
+        }
+    }
+
+    pub fn surveyed(&mut self, cx: &mut Context, route: Route, survey: Arc<Survey>) {
+        cx.raise_bar(Some(survey.bar.clone()));
+        self.is_counted |= self.first.is_some_and(|(term, id)| term == survey.term && id <= survey.complete);
+        let since = self.open.as_ref().filter(|(_, open, _)| open.id == survey.id).map(|&(.., since)| since);
+        self.open = Some((route, survey, since.unwrap_or(cx.now)));
+    }
+
+    /// `ends` says where the records of the node's own lanes end that a bar does not allow.
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        leases: &mut Leases,
+        ends: impl FnOnce(&Cut) -> Option<[(LaneId, Offset); 2]>,
+    ) {
+        leases.expire(cx.now);
+        let Some((_, published)) = &cx.cuts.published else { return };
+        cx.floor.remember(cx.now, published);
+        // The cutter counts what the disk holds of other nodes' lanes, so nothing older may be on its way there.
+        let is_settled = |(.., since): &&(_, _, Now)| cx.floor.is_saved() && !cx.disk.has_writes_from(*since);
+        let Some((route, survey, _)) = self.open.as_ref().filter(is_settled).cloned() else { return };
+        let Some(ends) = ends(&survey.bar) else { return };
+        let consent = Consent {
+            id: survey.id,
+            incarnation: cx.incarnation,
+            topology: cx.topology_stamp,
+            ends,
+            short: self.short_of(cx, leases, &survey),
+            bar: Some(cx.floor.pledge.bar.clone()).filter(|own| !survey.bar.covers(own)),
+            is_counted: self.is_counted,
+        };
+        self.first = self.first.filter(|&(term, _)| term == survey.term).or(Some((survey.term, survey.id)));
+        self.open = None;
+        route.send(cx, ToCutter::Consent(Box::new(consent)));
+    }
+
+    fn short_of(&self, cx: &Context, leases: &Leases, survey: &Survey) -> Option<(Arc<Cut>, FloorHold)> {
+        let (mut wish, mut cause, nothing) = (survey.goal.clone(), None, Arc::<Cut>::default());
+        let mut lower_to = |cut: Option<&Arc<Cut>>, why| {
+            let cut = cut.unwrap_or(&nothing);
+            if !cut.covers(&wish) {
+                Arc::make_mut(&mut wish).meet(cut);
+                cause.get_or_insert(why);
+            }
+        };
+        // The sessions that held leases here need time to take them elsewhere.
+        if cx.now < self.started + cx.floor.lease_term() / 4 {
+            lower_to(None, HoldCause::Starting);
+        }
+        lower_to(cx.cuts.published.as_ref().map(|(_, cut)| cut), HoldCause::Behind);
+        if cx.floor.retention > survey.retention {
+            lower_to(cx.floor.goal(cx.now), HoldCause::LongerWindow);
+        }
+        let leased = leases.lower(&mut wish).map(|holder| HoldCause::Lease(holder.into()));
+        leased.or(cause).map(|cause| (wish, FloorHold { by: cx.topology.node_name(cx.me), cause }))
+    }
+}

@@ -1,0 +1,125 @@
+//! Makes the revisions of what the cutter's site retains.
+//!
+//! A revision's horizon is the site's cut of that moment, so it counts every record that the site has taken so far.
+//! One is made for each agreed floor. Others only have the holders check their copies, and permit nothing new.
+
+use std::sync::Arc;
+
+use plait_model::retained::Kept;
+use plait_model::{Cut, LaneCut, Retained};
+
+use super::catalog::CatalogRead;
+use super::scene::Scene;
+use crate::node::context::Context;
+use crate::node::round::checks::Checks;
+use crate::wire::floor::{Processes, Revision};
+
+struct Draft {
+    id: u64,
+    floor: Arc<Cut>,
+    horizon: Arc<Cut>,
+    permit: Arc<Processes>,
+    /// The snapshots are read at the floor, then at the site's cut with and without the logs that it holds back.
+    unread: Vec<CatalogRead>,
+    read: Vec<Vec<Kept>>,
+}
+
+pub struct Reviser {
+    /// The join of the floors of the site's nodes, and of those of other sites too.
+    own: Arc<Cut>,
+    pub heard: Arc<Cut>,
+    pub current: Option<Arc<Revision>>,
+    draft: Option<Draft>,
+}
+
+fn join(cut: &mut Arc<Cut>, other: &Cut) {
+    if !cut.covers(other) {
+        Arc::make_mut(cut).join(other);
+    }
+}
+
+impl Reviser {
+    pub fn new(cx: &Context) -> Self {
+        let floor = &cx.floor.pledge.retained.floor;
+        Self { own: floor.clone(), heard: floor.clone(), current: None, draft: None }
+    }
+
+    /// A node of the site has this floor.
+    pub fn note_own(&mut self, floor: &Cut) {
+        join(&mut self.own, floor);
+        self.note_heard(floor);
+    }
+
+    pub fn note_heard(&mut self, floor: &Cut) {
+        join(&mut self.heard, floor);
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.draft.as_ref().and_then(|draft| draft.unread.last()).is_some_and(|read| read.failed)
+    }
+
+    /// Whether a revision with this floor and permit would be possible, and new.
+    pub fn would_take(&self, floor: &Cut, permit: &Arc<Processes>) -> bool {
+        let is_same = |it: &Arc<Revision>| it.retained.floor.covers(floor) && it.permit == *permit;
+        !floor.lanes.is_empty() && floor.covers(&self.own) && !self.current.as_ref().is_some_and(is_same)
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    pub fn begin(&mut self, cx: &mut Context, scene: &Scene, floor: Arc<Cut>, permit: Arc<Processes>) {
+        assert!(
+            scene.base.covers(&floor) && floor.covers(&self.own),
+            "a floor lies between the last and the cut"
+        );
+        self.note_own(&floor);
+        let lanes = scene.base.lanes.iter().map(|(&lane, cut)| (lane, LaneCut::at(cut.upto))).collect();
+        let horizon = Arc::new(Cut { lanes, ..Cut::default() });
+        let held = Some(scene.base).filter(|base| !base.covers(&horizon));
+        let unread = held.into_iter().chain([&horizon, &floor]).cloned().map(CatalogRead::new).collect();
+        self.draft = Some(Draft { id: cx.next_id(), floor, horizon, permit, unread, read: Vec::new() });
+    }
+
+    /// Begins a revision without an agreement, if the holders need one. `promised` is the site's last promise.
+    pub fn check(&mut self, cx: &mut Context, scene: &Scene, checks: &Checks, promised: Option<&Cut>) {
+        let is_wanted = self.current.as_ref().map_or(0, |it| it.id) < checks.wanted();
+        // A floor that the site has promised usually follows by agreement, and with a permit.
+        let takes_word = checks.are_awaited(cx.now) || !promised.is_some_and(|bar| bar.covers(&self.heard));
+        let floors = [Some(&self.heard).filter(|_| takes_word), Some(&self.own)];
+        let Some(floor) = floors.into_iter().flatten().find(|floor| scene.base.covers(floor)).cloned() else {
+            return;
+        };
+        let same = self.current.as_ref().filter(|it| it.retained.floor.covers(&floor));
+        if is_wanted || (same.is_none() && !floor.lanes.is_empty()) {
+            let permit = same.map(|it| it.permit.clone()).unwrap_or_default();
+            self.begin(cx, scene, floor, permit);
+        }
+    }
+
+    /// The new revision, once its snapshots have been read.
+    pub fn advance(&mut self, cx: &mut Context, term: u64, checks: &mut Checks) -> Option<Arc<Revision>> {
+        self.draft.take_if(|draft| !draft.floor.covers(&self.own));
+        let draft = self.draft.as_mut()?;
+        while let Some(read) = draft.unread.last_mut() {
+            draft.read.push(read.advance(cx)?);
+            draft.unread.pop();
+        }
+        let Draft { id, floor, horizon, permit, mut read, .. } = self.draft.take()?;
+        let before = self.current.as_ref().map_or(&cx.floor.pledge.retained, |it| &it.retained);
+        let mut kept = read.remove(0);
+        // One that was deleted before any revision kept it stays gone.
+        kept.retain(|it| before.has(it) || read.iter().flatten().any(|present| present == it));
+        for present in read.into_iter().flatten().filter(|it| !it.cut.covers(&floor)) {
+            if !kept.contains(&present) {
+                kept.push(present);
+            }
+        }
+        let kept = if kept == *before.kept { before.kept.clone() } else { kept.into() };
+        let retained = Arc::new(Retained { floor, horizon, kept });
+        let oldest =
+            self.current.as_ref().filter(|it| retained.follows(&it.retained)).map_or(id, |it| it.oldest);
+        let permit = if !permit.is_empty() && checks.permit(id) { permit } else { Arc::default() };
+        Some(self.current.insert(Arc::new(Revision { term, id, oldest, retained, permit })).clone())
+    }
+}

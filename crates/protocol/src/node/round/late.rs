@@ -1,0 +1,86 @@
+//! Holds back records that may name freed bytes, until the site's holders have those and will keep them.
+//!
+//! Such a record is *late*: its claim does not allow the floor. It comes from a site that was restored and forgot
+//! its promise, or was never acknowledged and comes from an old disk. Its batch is stored and indexed like any
+//! other, so the next sweeps keep its bytes, or fetch them from wherever they are. If they are nowhere, its log stays
+//! held back and the files that it would have replaced stay as they are.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use plait_model::{Cut, LaneId, LogId, Offset, Position};
+
+use super::checks::{Checks, Moment};
+use super::roster::Roster;
+use crate::node::context::Context;
+use crate::wire::round::{NeedKind, Offer, Presence};
+
+#[derive(Default)]
+pub struct Late {
+    /// The ends of the late needs. Each has the moment by which the cut had passed it, holding its log back.
+    seen: BTreeMap<Position, Option<Moment>>,
+    /// Those that wait for their bytes.
+    pub waiting: BTreeSet<Position>,
+    /// The logs of those whose bytes no holder at any site has.
+    pub hopeless: BTreeSet<(LaneId, LogId)>,
+}
+
+impl Late {
+    /// Finds the needs among `offers` that `base` must not take yet. What some site `had_shown` is not held back.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        (roster, checks): (&Roster, &mut Checks),
+        (base, floor): (&Cut, &Cut),
+        offers: &[(&Offer, Offset)],
+        had_shown: impl Fn(Position) -> bool,
+    ) {
+        let (before, mut copies) = (std::mem::take(&mut self.seen), BTreeMap::new());
+        (self.waiting, self.hopeless) = Default::default();
+        for (lane, (log, need)) in
+            offers.iter().flat_map(|(it, _)| it.needs.iter().map(|need| (it.lane, need)))
+        {
+            let position = Position { lane, log: *log, end: need.end };
+            let borrowed =
+                need.borrowed.as_ref().filter(|it| !it.claim.allows(floor) && !base.contains(position));
+            let Some(borrowed) = borrowed else { continue };
+            let passed = || (base.upto(lane) >= need.end).then(|| cx.next_id());
+            let since = before.get(&position).copied().flatten().or_else(passed);
+            self.seen.insert(position, since);
+            let is_up = |node| roster.presence(node) == Presence::Up;
+            let mut is_covered = |strict| {
+                since.is_some_and(|since| {
+                    let copies = copies
+                        .entry((since, strict))
+                        .or_insert_with(|| checks.copies(roster, since, strict, is_up));
+                    borrowed.ranges.iter().all(|(lane, range)| copies.covers(cx, lane, &range, usize::MAX))
+                })
+            };
+            if is_covered(true) || had_shown(position) {
+                continue;
+            }
+            self.waiting.insert(position);
+            if is_covered(false) {
+                self.hopeless.insert((lane, *log));
+            } else if let Some(since) = since.filter(|&since| checks.are_pending(roster, since)) {
+                checks.await_sweeps(cx.now, since);
+            }
+        }
+    }
+
+    /// Tells `checks` of the late records that a round has taken on its way to `cut`.
+    pub fn note_taken(&self, cx: &mut Context, checks: &mut Checks, cut: &Cut) {
+        for (_, since) in self.seen.iter().filter(|&(&position, _)| cut.contains(position)) {
+            checks.doubt(since.unwrap_or_else(|| cx.next_id()));
+        }
+    }
+}
+
+/// Whether `cut` takes chunks beyond `base` whose needs are not among `offers`.
+pub fn takes_unseen(base: &Cut, cut: &Cut, offers: &BTreeMap<LaneId, &Offer>) -> bool {
+    cut.lanes.differing(&base.lanes).any(|(&lane, taken)| {
+        offers.get(&lane).filter(|offer| !offer.withheld).is_none_or(|offer| {
+            let mut unknown = offer.needs.iter().filter(|(_, need)| need.kind == NeedKind::Unknown);
+            unknown.any(|&(log, ref need)| taken.reach(log) > need.from.max(base.reach(lane, log)))
+        })
+    })
+}

@@ -1,0 +1,65 @@
+//! Which of a disk's thinned copies are known to have the blocks that records name.
+//!
+//! A copy may have been thinned elsewhere, or before a record came that names its bytes again. So it counts for
+//! a flush only once a sweep has checked it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use plait_model::ranges::LaneRanges;
+use plait_model::retained::Intact;
+use plait_model::{Cut, LaneId, Offset, Ranges};
+
+#[derive(Default)]
+pub struct Thinning {
+    /// False only if nothing has been freed from any copy.
+    pub is_thinned: bool,
+    /// The checked copies have what the records up to here name.
+    pub horizon: Arc<Cut>,
+    /// The next sweep checks these.
+    pub unchecked: LaneRanges,
+    /// The disk is checking these.
+    pub checking: LaneRanges,
+    /// Batches that lack bytes which another holder may have.
+    pub sought: LaneRanges,
+    /// Bytes that no holder has.
+    pub gone: LaneRanges,
+}
+
+impl Thinning {
+    pub fn new(thinned: LaneRanges, Intact { horizon, checked, gone }: Intact) -> Self {
+        Self {
+            is_thinned: !thinned.is_empty(),
+            horizon,
+            unchecked: thinned.without(&checked),
+            gone,
+            ..Self::default()
+        }
+    }
+
+    /// The range may lack bytes that records name.
+    pub fn doubt(&mut self, lane: LaneId, range: Range<Offset>) {
+        self.is_thinned = true;
+        self.unchecked.insert(lane, range);
+    }
+
+    /// The disk no longer holds the range.
+    pub fn forget(&mut self, lane: LaneId, range: Range<Offset>) {
+        for ranges in [&mut self.unchecked, &mut self.checking, &mut self.sought, &mut self.gone] {
+            ranges.remove(lane, range.clone());
+        }
+    }
+
+    /// The ranges that count for no flush.
+    pub fn in_doubt(&self) -> LaneRanges {
+        self.unchecked.iter().chain(self.checking.iter()).chain(self.sought.iter()).collect()
+    }
+
+    /// What to store. It names the copies that it speaks for, since others may reach the disk before the next does.
+    pub fn intact(&self, held: &BTreeMap<LaneId, Ranges>) -> Intact {
+        let all = held.iter().flat_map(|(&lane, ranges)| ranges.iter().map(move |range| (lane, range)));
+        let checked = all.collect::<LaneRanges>().without(&self.in_doubt());
+        Intact { horizon: self.horizon.clone(), checked, gone: self.gone.clone() }
+    }
+}
