@@ -52,6 +52,7 @@ pub struct Shape {
     regular: bool,
     /// The operation that began the file, if there is one.
     born: Option<OrderKey>,
+    rewritten: Option<OrderKey>,
 }
 
 /// What one operation did to the bytes: erase some, write its own, and end at `size`.
@@ -76,6 +77,7 @@ impl Shape {
     pub fn admits(&self, born: OrderKey, change: &Change, mask: &Mask) -> bool {
         self.born.is_some_and(|began| began <= born)
             && !mask.hides(born)
+            && (self.rewritten <= Some(born) || !change.has_offset())
             && (self.regular || matches!(change, Change::SetAttrs { .. }))
     }
 
@@ -91,16 +93,18 @@ impl Shape {
                 len => (end, *offset, len, true),
             },
             Change::Truncate { size } => (end.min(*size), *size, 0, true),
+            Change::Rewrite => (0, 0, 0, true),
             Change::SetAttrs { .. } | Change::MovedAway(_) | Change::ToFile { .. } => return None,
         };
         let written = at.min(limits::FILE)..at.saturating_add(len).min(limits::FILE);
         let edit = Edit { was: end, erased: kept..self.size, size: kept.max(written.end), written };
-        let born = match change {
-            Change::Delete => None,
-            _ if self.regular && !resets(change) => self.born,
-            _ => Some(key),
+        let (born, rewritten) = match change {
+            Change::Delete => (None, None),
+            _ if self.regular && !resets(change) => (self.born, self.rewritten),
+            _ => (Some(key), None),
         };
-        *self = Shape { size: edit.size, regular, born };
+        let rewritten = if matches!(change, Change::Rewrite) { Some(key) } else { rewritten };
+        *self = Shape { size: edit.size, regular, born, rewritten };
         Some(edit)
     }
 }
@@ -119,6 +123,7 @@ pub struct Inode {
     /// The put that made it, if one did.
     pub put: Option<OrderKey>,
     born: OrderKey,
+    rewritten: Option<OrderKey>,
     /// The operations on its bytes since it was made, that one included.
     pub writes: u64,
     /// A hash of their keys. A rename and a late append can change the bytes and nothing else here.
@@ -138,14 +143,15 @@ impl Inode {
             last,
             put: None,
             born: last,
+            rewritten: None,
             writes: 0,
             digest: 0,
         }
     }
 
     pub fn into_stat(self, path: Path) -> Stat {
-        let Self { kind, size, mtime, dated, mode, meta, last, born, digest, .. } = self;
-        let lineage = Lineage { born: Some(born), digest };
+        let Self { kind, size, mtime, dated, mode, meta, last, born, rewritten, digest, .. } = self;
+        let lineage = Lineage { born: Some(born), rewritten, digest };
         Stat { path, kind, size, mtime, mode, meta, last: Some(last), lineage, dated }
     }
 
@@ -193,7 +199,9 @@ impl State {
                 mtime = attrs.mtime.unwrap_or(mtime);
             }
             Change::Delete => self.inode = None,
-            Change::Append { .. } | Change::WriteAt { .. } | Change::Truncate { .. } if !continues => {
+            Change::Append { .. } | Change::WriteAt { .. } | Change::Truncate { .. } | Change::Rewrite
+                if !continues =>
+            {
                 self.inode = Some(Inode::new(Kind::File, key));
             }
             Change::SetAttrs { mode, mtime, meta } => {
@@ -212,6 +220,7 @@ impl State {
         }
         if let (Some(inode), Some(edit)) = (&mut self.inode, &edit) {
             (inode.size, inode.mtime, inode.last) = (edit.size, mtime, key);
+            inode.rewritten = self.shape.rewritten;
             inode.writes += 1;
             inode.digest = digest(inode.digest, key);
         }

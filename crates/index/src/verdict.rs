@@ -3,7 +3,7 @@
 //! Records are judged in the order of the table, so a path's come newest first. Leaving some out can
 //! only make others seem to matter.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use plait_model::retained::Kept;
@@ -29,6 +29,8 @@ struct Descent {
     /// Likewise for those that came through open files, by where the file began. They may be void, or turn so,
     /// but not while a lower record of the same file counts.
     decided_in: BTreeMap<OrderKey, Ranges>,
+    /// The files that one of those emptied. Only that covers an append, which outlasts a rewrite that voids the others.
+    emptied: BTreeSet<OrderKey>,
 }
 
 /// The last record of a cut.
@@ -46,7 +48,10 @@ impl Descent {
         match self.last.take() {
             Some(last) if last.key == *key => return self.last.insert(last).applies,
             Some(Last { decides, born, .. }) if !decides.is_empty() => match born {
-                Some(born) => self.decided_in.entry(born).or_default().insert(decides),
+                Some(born) => {
+                    self.emptied.extend((decides == (0..u64::MAX)).then_some(born));
+                    self.decided_in.entry(born).or_default().insert(decides)
+                }
                 None => self.decided.insert(decides),
             },
             _ => {}
@@ -62,6 +67,7 @@ impl Descent {
             }
             Change::WriteAt { offset, .. } => decides = *offset..offset.saturating_add(record.size()),
             Change::Truncate { size } => decides = *size..u64::MAX,
+            Change::Rewrite => decides = 0..u64::MAX,
             _ if fold::resets(change) => self.base = Some(*key),
             _ => {}
         }
@@ -73,8 +79,11 @@ impl Descent {
 
     /// Whether later records have overwritten these bytes of the last.
     fn covers(&self, bytes: &Range<u64>) -> bool {
-        let same_file = self.last.as_ref().and_then(|last| self.decided_in.get(&last.born?));
-        self.decided.covers(bytes) || same_file.is_some_and(|decided| decided.covers(bytes))
+        let covers_in = |born: OrderKey| match *bytes == (0..u64::MAX) {
+            true => self.emptied.contains(&born),
+            false => self.decided_in.get(&born).is_some_and(|decided| decided.covers(bytes)),
+        };
+        self.decided.covers(bytes) || self.last.as_ref().and_then(|last| last.born).is_some_and(covers_in)
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use plait_model::change::Verb;
+use plait_model::change::{Amends, Verb};
 use plait_model::codec::Damaged;
 use plait_model::ids::DAY;
 use plait_model::query::Voided;
@@ -27,31 +27,41 @@ const ENDS: usize = 8;
 /// An answer tells of the last so many writes, in so many files, for so long.
 const LISTED: (usize, usize, Time) = (16 << 10, 64, 7 * DAY);
 
-/// A put, a delete or a rename.
+/// A record that voids the writes through files that were open before it.
 struct End {
     key: OrderKey,
-    moved: Option<Mask>,
+    how: Ending,
+}
+
+enum Ending {
+    /// By a put or a delete.
+    Replaced,
+    Rewritten,
+    Moved(Mask),
 }
 
 impl End {
     fn of(key: OrderKey, position: Position, value: &[u8]) -> Option<Self> {
-        let moved = match record::verb(value)? {
-            Verb::Put | Verb::Delete => None,
+        let how = match record::verb(value)? {
+            Verb::Put | Verb::Delete => Ending::Replaced,
+            Verb::Rewrite => Ending::Rewritten,
             Verb::MovedAway => {
                 let (mut mask, record) = (Mask::default(), Record::decode(key, position, value)?);
                 let Change::MovedAway(moved) = &record.change else { return None };
                 mask.add(key, moved);
-                Some(mask)
+                Ending::Moved(mask)
             }
             _ => return None,
         };
-        Some(Self { key, moved })
+        Some(Self { key, how })
     }
 
-    fn voids(&self, born: OrderKey, write: OrderKey) -> bool {
-        match &self.moved {
-            Some(mask) => mask.hides(born) && !mask.hides(write),
-            None => born < self.key && self.key < write,
+    fn voids(&self, born: OrderKey, how: Amends, write: OrderKey) -> bool {
+        let is_between = born < self.key && self.key < write;
+        match &self.how {
+            Ending::Replaced => is_between,
+            Ending::Rewritten => is_between && how.has_offset(),
+            Ending::Moved(mask) => mask.hides(born) && !mask.hides(write),
         }
     }
 }
@@ -104,12 +114,14 @@ impl OpenFiles {
                 rows.push(&row, &[&[record::NO_CHANGE], name]);
             };
             match verb {
-                Some(Verb::ToFile { born }) => {
-                    if self.open(table, name, born)?.ends.iter().any(|end| end.voids(born, key)) {
+                Some(Verb::ToFile { born, how }) => {
+                    if self.open(table, name, born)?.ends.iter().any(|end| end.voids(born, how, key)) {
                         note(key, position);
                     }
                 }
-                Some(Verb::Put | Verb::Delete | Verb::MovedAway) if !self.recent.is_empty() => {
+                Some(Verb::Put | Verb::Delete | Verb::MovedAway | Verb::Rewrite)
+                    if !self.recent.is_empty() =>
+                {
                     self.end(table, name, key, note)?;
                 }
                 _ => {}
@@ -146,11 +158,13 @@ impl OpenFiles {
         let (mut end, mut writes) = (None, Vec::new());
         rows_above(table, name, open.low, |row, position, value| match record::verb(value) {
             _ if row == key => end = End::of(key, position, value),
-            Some(Verb::ToFile { born }) => writes.push((born, row, position)),
+            Some(Verb::ToFile { born, how }) => writes.push((born, how, row, position)),
             _ => {}
         })?;
         let Some(end) = end else { return Ok(()) };
-        for (_, write, position) in writes.into_iter().filter(|&(born, write, _)| end.voids(born, write)) {
+        for (.., write, position) in
+            writes.into_iter().filter(|&(born, how, write, _)| end.voids(born, how, write))
+        {
             note(write, position);
         }
         open.ends.insert(open.ends.partition_point(|newer| newer.key > key), end);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::checksum;
 use crate::compression::{self, Codec};
+pub use crate::verb::{Amends, Verb};
 use crate::{LaneId, Offset, OrderKey, limits};
 
 pub type Meta = BTreeMap<String, String>;
@@ -137,6 +138,9 @@ pub enum Change {
         born: OrderKey,
         amendment: Amendment,
     },
+    /// Empties the file for a writer who starts it over, and who then gives this key as `born`. Writers who
+    /// opened it earlier can still append, but their changes at an offset are void.
+    Rewrite,
 }
 
 /// The changes that an open file can take.
@@ -160,7 +164,7 @@ impl From<Amendment> for Change {
 }
 
 impl Change {
-    /// The same change, for only the file that began at `born`. A put, a delete or a rename stays as it is.
+    /// The same change, for only the file that began at `born`. One that only a path can take stays as it is.
     pub fn to_file(self, born: OrderKey) -> Self {
         let amendment = match self {
             Change::Append { pieces } => Amendment::Append { pieces },
@@ -168,7 +172,7 @@ impl Change {
             Change::Truncate { size } => Amendment::Truncate { size },
             Change::SetAttrs { mode, mtime, meta } => Amendment::SetAttrs { mode, mtime, meta },
             Change::ToFile { amendment, .. } => amendment,
-            Change::Put { .. } | Change::Delete | Change::MovedAway(_) => return self,
+            Change::Put { .. } | Change::Delete | Change::MovedAway(_) | Change::Rewrite => return self,
         };
         Change::ToFile { born, amendment }
     }
@@ -179,6 +183,11 @@ impl Change {
             Change::ToFile { born, amendment } => (amendment.into(), Some(born)),
             change => (change, None),
         }
+    }
+
+    /// Whether it counts on what lies before some offset.
+    pub fn has_offset(&self) -> bool {
+        matches!(self, Change::WriteAt { .. } | Change::Truncate { size: 1.. })
     }
 
     pub fn pieces(&self) -> &[Piece] {
@@ -215,7 +224,7 @@ impl Change {
             Change::SetAttrs { meta, .. } => {
                 (0, &[], meta.iter().map(|(k, v)| k.len() + v.as_ref().map_or(0, String::len)).sum())
             }
-            Change::Delete | Change::MovedAway(_) => return Ok(()),
+            Change::Delete | Change::MovedAway(_) | Change::Rewrite => return Ok(()),
             Change::ToFile { amendment, .. } => return Change::from(amendment.clone()).check(),
         };
         let overruns = |piece: &Piece| match *piece {
@@ -237,30 +246,6 @@ impl Change {
         } else {
             Ok(())
         }
-    }
-}
-
-/// The start of an encoded [`Change`], which says what it does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub enum Verb {
-    Put,
-    Append,
-    WriteAt,
-    Truncate,
-    Delete,
-    SetAttrs,
-    MovedAway,
-    ToFile { born: OrderKey },
-}
-
-impl Verb {
-    pub fn of(encoded: &[u8]) -> Option<Self> {
-        postcard::take_from_bytes(encoded).ok().map(|(verb, _)| verb)
-    }
-
-    /// Whether it can make, replace or remove a file. A write by path does not know if there is one.
-    pub fn may_change_names(self) -> bool {
-        !matches!(self, Verb::SetAttrs | Verb::ToFile { .. })
     }
 }
 

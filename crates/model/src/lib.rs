@@ -25,6 +25,7 @@ pub mod text;
 pub mod thinned;
 pub mod topology;
 pub mod usage;
+mod verb;
 pub mod wan;
 pub mod xattr;
 

@@ -29,7 +29,13 @@ pub enum Edit {
     Append(Vec<u8>),
     WriteAt(u64, Vec<u8>),
     Truncate(u64),
-    SetAttrs { mode: Option<u16>, mtime: Option<i64>, meta: BTreeMap<String, Option<String>> },
+    /// Opening with `O_TRUNC`.
+    Rewrite,
+    SetAttrs {
+        mode: Option<u16>,
+        mtime: Option<i64>,
+        meta: BTreeMap<String, Option<String>>,
+    },
     Delete,
 }
 
@@ -95,12 +101,13 @@ pub struct Op {
 }
 
 impl Op {
+    /// Whether later operations on the file name its key.
     pub fn begins_file(&self) -> bool {
         self.born.is_none() && !matches!(self.edit, Edit::SetAttrs { .. } | Edit::Delete)
     }
 
     pub fn changes_names(&self) -> bool {
-        self.begins_file() || self.edit == Edit::Delete
+        self.born.is_none() && !matches!(self.edit, Edit::SetAttrs { .. } | Edit::Rewrite)
     }
 }
 

@@ -14,7 +14,7 @@ use plait_model::{OrderKey, SessionId, Time};
 use rustc_hash::FxHashMap;
 
 use crate::backlog::{Edit, Seq};
-use crate::predict::{Prediction, UNSTAMPED, is_same_file, predict};
+use crate::predict::{Prediction, is_same_file, predict, stamp};
 
 /// How long an answer lasts while others write to the container.
 const BRIEFLY: Duration = Duration::from_millis(5);
@@ -227,8 +227,12 @@ impl Cache {
 
     /// Like [`Self::predict`], for an edit of only the file that began at `born`.
     pub fn predict_in(&self, path: &Path, born: OrderKey, edit: &Edit) -> Prediction {
+        let takes_it = |stat: &Stat| {
+            stat.lineage.opening() == Some(born)
+                || (is_same_file(Some(born), stat) && stat.lineage.rewritten < Some(born))
+        };
         match self.entry(path).and_then(|entry| entry.stat.clone()) {
-            Some(stat) if is_same_file(Some(born), &stat) => predict(path, Some(stat), edit),
+            Some(stat) if takes_it(&stat) => predict(path, Some(stat), edit),
             stat => Prediction { stat, stamps_mtime: None, begins_file: false, is_unsure: true },
         }
     }
@@ -269,8 +273,8 @@ impl Cache {
         if *dated_by == seq && stat.is_dir() {
             stat.dated = key.time;
         }
-        if *begun_by == seq && stat.lineage.born == UNSTAMPED {
-            stat.lineage.born = Some(key);
+        if *begun_by == seq {
+            stamp(&mut stat.lineage, key);
         }
     }
 

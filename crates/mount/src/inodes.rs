@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use crate::backlog::Edit;
 use crate::errors::{Result, ensure};
-use crate::predict::{UNSTAMPED, is_same_file, predict};
+use crate::predict::{UNSTAMPED, is_same_file, predict, stamp};
 use crate::scratch::{Scratch, ScratchDir};
 use crate::times;
 use crate::version::Version;
@@ -43,6 +43,8 @@ pub struct Inode {
     lookups: u64,
     pub handles: u32,
     pub writers: u32,
+    /// How often someone else has been seen to start it over.
+    pub takeovers: u64,
     pub version: Option<Arc<Version>>,
     /// Its last queued operation.
     pub written: u64,
@@ -68,6 +70,7 @@ impl Inode {
             lookups: 0,
             handles: 0,
             writers: 0,
+            takeovers: 0,
             version: None,
             written: 0,
             filled: 0,
@@ -85,7 +88,17 @@ impl Inode {
 
     /// Where a change to it must go, and where the file there began. A directory is one with any other that has its path.
     pub fn targets(&self) -> Vec<(Path, Option<OrderKey>)> {
-        self.names().map(|name| (name.path.clone(), name.lineage.born.filter(|_| !name.is_dir()))).collect()
+        self.names()
+            .map(|name| (name.path.clone(), name.lineage.opening().filter(|_| !name.is_dir())))
+            .collect()
+    }
+
+    /// Its later changes wait for the key of a rewrite that has just been queued.
+    pub fn rewrite(&mut self) {
+        [&mut self.stat]
+            .into_iter()
+            .chain(&mut self.twins)
+            .for_each(|name| name.lineage.rewritten = UNSTAMPED);
     }
 
     fn names(&self) -> impl Iterator<Item = &Stat> {
@@ -121,6 +134,7 @@ impl Inode {
             Edit::Append(data) => scratch.write(dir, self.stat.size, data)?,
             Edit::WriteAt(offset, data) => scratch.write(dir, *offset, data)?,
             Edit::Truncate(size) => scratch.truncate(*size),
+            Edit::Rewrite => scratch.truncate(0),
             _ => {}
         }
         let prediction = predict(&self.stat.path, Some(self.stat.clone()), &edit);
@@ -135,18 +149,26 @@ impl Inode {
 
     /// Whether it can stand for the file that is now at its path. An open file keeps its identity.
     fn can_be(&self, now: &Stat, own: SessionId) -> bool {
-        let (old, new) = (self.stat.lineage.born, now.lineage.born);
+        let (old, new) = (self.stat.lineage.opening(), now.lineage.born);
         let is_own = new.is_some_and(|born| born.session == own);
-        let same = is_same_file(old, now) || new == UNSTAMPED || (old == UNSTAMPED && is_own);
+        let same = is_same_file(self.stat.lineage.born, now)
+            || is_same_file(old, now)
+            || new == UNSTAMPED
+            || (old == UNSTAMPED && is_own);
         self.stat.kind == now.kind && (same || self.handles == 0 || now.kind != Kind::File)
     }
 }
 
-/// `now` may have been found before the operation that began the file was stamped.
-fn update(name: &mut Stat, now: &Stat) {
-    let born = if now.lineage.born == UNSTAMPED { name.lineage.born } else { now.lineage.born };
+/// `now` may have been found before an operation of this mount was stamped or, if it is being written, queued.
+fn update(name: &mut Stat, now: &Stat, is_being_written: bool) {
+    let (old, new) = (name.lineage, now.lineage);
     name.clone_from(now);
-    name.lineage.born = born;
+    if new.born == UNSTAMPED {
+        name.lineage.born = old.born;
+    }
+    if new.rewritten == UNSTAMPED || (is_being_written && new.rewritten < old.rewritten) {
+        name.lineage.rewritten = old.rewritten;
+    }
 }
 
 /// Whether only this mount has changed a name since it was `old`.
@@ -242,15 +264,18 @@ impl Inodes {
     pub fn observe(&mut self, ino: u64, path: &Path, now: Option<&Stat>) {
         let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) else { return };
         let (is_linked, is_first) = (!inode.twins.is_empty(), inode.stat.path == *path);
+        let is_being_written = inode.writers > 0;
         let Some(old) = inode.name_mut(path) else { return };
         match now {
-            Some(now) if is_linked && is_untouched(old, now, self.own) => update(old, now),
+            Some(now) if is_linked && is_untouched(old, now, self.own) => update(old, now, is_being_written),
             Some(now)
                 if is_first
                     && inode.can_be(now, self.own)
                     && (!is_linked || inode.stat.lineage.born == now.lineage.born) =>
             {
-                update(&mut inode.stat, now);
+                let rewritten = now.lineage.rewritten.filter(|_| now.lineage.rewritten != UNSTAMPED);
+                inode.takeovers += u64::from(rewritten > inode.stat.lineage.opening());
+                update(&mut inode.stat, now, is_being_written);
                 // Someone else has written to it, and programs that have it open go on to see that.
                 inode.twins.drain(..).for_each(|twin| _ = self.by_path.remove(&twin.path));
             }
@@ -260,11 +285,11 @@ impl Inodes {
         }
     }
 
-    /// Gives the file that this mount has begun at `path` the key of that operation.
+    /// Gives the file that this mount has begun or rewritten at `path` the key of that operation.
     pub fn stamp(&mut self, path: &Path, key: OrderKey) {
         let name = self.at(path).and_then(|ino| self.by_number.get_mut(&ino)?.name_mut(path));
-        if let Some(name) = name.filter(|name| name.lineage.born == UNSTAMPED) {
-            name.lineage.born = Some(key);
+        if let Some(name) = name {
+            stamp(&mut name.lineage, key);
         }
     }
 
@@ -304,7 +329,7 @@ impl Inodes {
             };
             self.by_path.remove(&old);
             self.by_path.insert(path.clone(), ino);
-            (name.path, name.lineage.born) = (path, Some(key));
+            (name.path, name.lineage.born, name.lineage.rewritten) = (path, Some(key), None);
         }
     }
 }

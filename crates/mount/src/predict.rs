@@ -13,9 +13,17 @@ pub struct Prediction {
     pub stat: Option<Stat>,
     /// Whether the mtime is now the operation's time; `None` if it is left alone.
     pub stamps_mtime: Option<bool>,
+    /// Or rewrites it.
     pub begins_file: bool,
     /// The mount knows no such file at the path, so only the site can tell what is there.
     pub is_unsure: bool,
+}
+
+/// Gives a file that this mount has begun or rewritten the key of that operation.
+pub fn stamp(lineage: &mut Lineage, key: OrderKey) {
+    for unknown in [&mut lineage.born, &mut lineage.rewritten].into_iter().filter(|it| **it == UNSTAMPED) {
+        *unknown = Some(key);
+    }
 }
 
 /// Whether `now` is still the file that began at `born`.
@@ -29,6 +37,7 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
     let begins_file = match edit {
         Edit::Put(..) => true,
         Edit::Append(_) | Edit::WriteAt(..) | Edit::Truncate(_) => !is_file,
+        Edit::Rewrite => !is_file,
         Edit::SetAttrs { .. } | Edit::Delete => false,
     };
     let resized = |old: Option<Stat>, size: &dyn Fn(u64) -> u64| {
@@ -51,6 +60,7 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
         }
         Edit::Append(data) => resized(old, &|size| size + data.len() as u64),
         Edit::WriteAt(offset, data) => resized(old, &|size| size.max(offset + data.len() as u64)),
+        Edit::Rewrite => resized(old, &|_| 0),
         Edit::Truncate(size) => resized(old, &|_| *size),
         Edit::SetAttrs { mode, mtime, meta } => {
             let set = |mut stat: Stat| {
@@ -69,6 +79,9 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
         if begins_file {
             stat.lineage.born = UNSTAMPED;
         }
+        if *edit == Edit::Rewrite {
+            stat.lineage.rewritten = UNSTAMPED;
+        }
     }
-    Prediction { stat, stamps_mtime, begins_file, is_unsure: false }
+    Prediction { stat, stamps_mtime, begins_file: begins_file || *edit == Edit::Rewrite, is_unsure: false }
 }

@@ -63,6 +63,8 @@ impl World {
                 }
             }
             4 => Change::WriteAt { offset: rng.random_range(0..40), pieces },
+            5 if rng.random_bool(0.4) => Change::Rewrite,
+            5 if rng.random_bool(0.3) => Change::Truncate { size: 0 },
             5 => Change::Truncate { size: rng.random_range(0..40) },
             6 | 7 => Change::Delete,
             8 => Change::SetAttrs {
@@ -88,7 +90,7 @@ impl World {
     /// For half of the writes, where a file began that the log's writer has open. It may be long gone.
     fn opened(&mut self, path: &str, key: OrderKey, position: Position) -> Option<OrderKey> {
         let may_begin = |record: &&Written| {
-            matches!(record.change, Change::Put { .. } | Change::Append { .. })
+            matches!(record.change, Change::Put { .. } | Change::Append { .. } | Change::Rewrite)
                 && (record.path, record.key < key) == (path, true)
                 && record.position.same_log(&position)
         };
@@ -294,7 +296,8 @@ impl Check<'_> {
         let is_child = |path: &str| path.rsplit_once('/').map_or("", |(parent, _)| parent) == dir;
         let visible = || self.world.visible(&self.asker.view);
         let changes_names = |it: &&Written| {
-            is_child(it.path) && !matches!(it.change, Change::SetAttrs { .. } | Change::ToFile { .. })
+            is_child(it.path)
+                && !matches!(it.change, Change::SetAttrs { .. } | Change::ToFile { .. } | Change::Rewrite)
         };
         let mut made = BTreeMap::new();
         for record in visible() {

@@ -1,6 +1,6 @@
 //! Writes through open files, in every order of arrival.
 
-use plait_model::change::Verb;
+use plait_model::change::{Amends, Verb};
 use plait_model::query::{Detail, Found, Query};
 use plait_model::{Change, Moved, OrderKey, codec};
 
@@ -100,6 +100,20 @@ fn a_write_does_not_land_in_what_a_rename_left_of_another_creators_file() {
 }
 
 #[test]
+fn of_two_writers_who_start_a_file_over_the_later_wins_and_an_appender_goes_on() {
+    let (born, one, other) = (key(1, 2), key(2, 0), key(3, 1));
+    let records = [
+        (born, append(30, 4)),
+        (one, Change::Rewrite),
+        (other, Change::Rewrite),
+        (key(4, 1), write_at(0, 20).to_file(other)),
+        (key(5, 0), write_at(8, 10).to_file(one)),
+        (key(6, 2), append(31, 4).to_file(born)),
+    ];
+    assert_always(&records, Some(&[20, 31]), 1);
+}
+
+#[test]
 fn appenders_that_each_create_the_file_are_all_kept() {
     let (one, other) = (key(1, 0), key(2, 1));
     let records = [
@@ -123,7 +137,14 @@ fn the_start_of_an_encoded_change_says_what_it_does() {
         (Change::Delete, Verb::Delete),
         (set.clone(), Verb::SetAttrs),
         (Change::MovedAway(Moved::default()), Verb::MovedAway),
-        (set.to_file(born), Verb::ToFile { born }),
+        (Change::Rewrite, Verb::Rewrite),
+        (append(1, 1).to_file(born), Verb::ToFile { born, how: Amends::Append }),
+        (write_at(0, 1).to_file(born), Verb::ToFile { born, how: Amends::WriteAt }),
+        (
+            Change::Truncate { size: 9 }.to_file(born),
+            Verb::ToFile { born, how: Amends::Truncate { size: 9 } },
+        ),
+        (set.to_file(born), Verb::ToFile { born, how: Amends::SetAttrs }),
     ] {
         assert_eq!(Verb::of(&codec::encode(&change)), Some(verb));
     }

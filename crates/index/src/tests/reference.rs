@@ -33,6 +33,8 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         if let Some(born) = to_file {
             let is_it = |stat: &Stat| {
                 file.writes.keys().next() <= Some(&born)
+                    && !(stat.lineage.rewritten > Some(born)
+                        && matches!(change, Change::WriteAt { .. } | Change::Truncate { size: 1.. }))
                     && (stat.kind == Kind::File || matches!(change, Change::SetAttrs { .. }))
             };
             if is_moved(born) || !file.stat.as_ref().is_some_and(is_it) {
@@ -71,7 +73,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                 mtime = attrs.mtime.unwrap_or(mtime);
                 let (size, meta, last) = (bytes(pieces).len() as u64, attrs.meta.clone(), Some(key));
                 let dated = if attrs.kind == Kind::Directory { key.time } else { 0 };
-                let lineage = Lineage { born: Some(key), digest: digest(0, key) };
+                let lineage = Lineage { born: Some(key), rewritten: None, digest: digest(0, key) };
                 let stat = Some(Stat { size, mtime, mode, meta, last, lineage, dated, ..fresh(attrs.kind) });
                 file =
                     Folded { stat, bytes: bytes(pieces), writes: [(key, None)].into(), evident: vec![key] };
@@ -80,6 +82,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             Change::Append { pieces } => (None, bytes(pieces), None),
             Change::WriteAt { offset, pieces } => (Some(*offset as usize), bytes(pieces), None),
             Change::Truncate { size } => (None, Vec::new(), Some(*size as usize)),
+            Change::Rewrite => (None, Vec::new(), Some(0)),
         };
         let replaced = file.stat.as_ref().is_some_and(|stat| stat.kind != Kind::File);
         if replaced || file.stat.is_none() {
@@ -95,6 +98,9 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         let stat = file.stat.as_mut().unwrap();
         (stat.size, stat.mtime, stat.last) = (file.bytes.len() as u64, mtime, Some(key));
         stat.lineage.born.get_or_insert(key);
+        if change == Change::Rewrite {
+            stat.lineage.rewritten = Some(key);
+        }
         stat.lineage.digest = digest(stat.lineage.digest, key);
     }
     file

@@ -4,19 +4,20 @@ use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::{AccessFlags, Errno};
 use parking_lot::Mutex;
-use plait_client::{Attrs, Kind, Path};
+use plait_client::{Attrs, Error, Kind, Path};
 use plait_model::limits;
 use plait_model::query::Lineage;
 use rustix::fs::OFlags;
 
-use super::{Changes, Node, State, Volume};
+use super::{Node, State, Volume};
 use crate::backlog::{Edit, Witness};
-use crate::errors::{Result, ensure, errno};
+use crate::errors::{Result, ensure, errno, warn};
 use crate::inodes::{CHECK_EVERY, Inode, Link};
 use crate::predict::UNSTAMPED;
 use crate::read_ahead::ReadAhead;
@@ -27,6 +28,12 @@ pub struct OpenFile {
     pub(super) volume: Arc<Volume>,
     pub ino: u64,
     pub writes: bool,
+    /// It was opened with `O_TRUNC`.
+    truncates: bool,
+    /// The inode's takeovers when it was opened. After another, its offsets mean nothing.
+    takeovers: u64,
+    /// It has written at an offset.
+    has_placed: AtomicBool,
     ahead: Mutex<ReadAhead>,
 }
 
@@ -56,6 +63,14 @@ fn access_of(flags: OFlags) -> AccessFlags {
     }
 }
 
+impl State {
+    fn note_stale(&mut self, path: Path) {
+        let refusal = Error::Stale(path).to_string();
+        warn(format!("a write may not have been saved: {refusal}"));
+        self.refusal.get_or_insert(refusal);
+    }
+}
+
 impl Volume {
     fn hold(self: &Arc<Self>, ino: u64, inode: &mut Inode, flags: OFlags) -> OpenFile {
         let writes = access_of(flags).contains(AccessFlags::W_OK);
@@ -64,7 +79,16 @@ impl Volume {
         }
         inode.handles += 1;
         inode.writers += u32::from(writes);
-        OpenFile { volume: self.clone(), ino, writes, ahead: Mutex::default() }
+        let (truncates, takeovers) = (flags.contains(OFlags::TRUNC), inode.takeovers);
+        OpenFile {
+            volume: self.clone(),
+            ino,
+            writes,
+            truncates,
+            takeovers,
+            has_placed: false.into(),
+            ahead: Mutex::default(),
+        }
     }
 
     pub async fn create(
@@ -102,7 +126,7 @@ impl Volume {
             self.keep_claim(claim, path, node.ino, state.backlog.last());
         }
         // Creating is a write, for which `close` waits.
-        let file = self.hold(node.ino, state.inodes.get(node.ino)?, OFlags::RDWR);
+        let file = self.hold(node.ino, state.inodes.get(node.ino)?, OFlags::RDWR | flags & OFlags::TRUNC);
         Ok((node, file))
     }
 
@@ -112,8 +136,8 @@ impl Volume {
         let (access, truncates) = (access_of(flags), flags.contains(OFlags::TRUNC));
         let node = self.node(ino).await?;
         self.permit(&node.stat, if truncates { access | AccessFlags::W_OK } else { access })?;
-        let file = if truncates || access == AccessFlags::W_OK {
-            self.hold(ino, self.state.lock().inodes.get(ino)?, OFlags::RDWR)
+        let mut file = if truncates || access == AccessFlags::W_OK {
+            self.hold(ino, self.state.lock().inodes.get(ino)?, OFlags::RDWR | flags & OFlags::TRUNC)
         } else {
             // It must stay readable if someone else removes it.
             self.with_version(ino, |inode, _| self.hold(ino, inode, flags)).await?
@@ -131,7 +155,15 @@ impl Volume {
             }
         }
         if truncates {
-            self.change(&node, Changes { size: Some(0), ..Changes::default() }).await?;
+            self.room().await;
+            let state = &mut *self.state.lock();
+            let inode = state.inodes.get(ino)?;
+            (inode.kernel_size, file.takeovers) = (0, inode.takeovers);
+            if inode.is_named() {
+                self.queue_for(state, ino, Edit::Rewrite)?;
+            } else {
+                inode.edit_nameless(Edit::Rewrite, self.scratch.as_ref())?;
+            }
         }
         Ok(file)
     }
@@ -222,11 +254,8 @@ impl Volume {
         let inode = state.inodes.get(ino)?;
         if matches!(inode.link, Link::Stale) && inode.refused.is_none() {
             inode.refused = Some(Errno::ESTALE);
-            let path = &inode.stat.path;
-            let refusal =
-                format!("{path:?}: someone else replaced, removed or renamed it while it was being written");
-            tracing::error!("a write may not have been saved: {refusal}");
-            state.refusal.get_or_insert(refusal);
+            let path = inode.stat.path.clone();
+            state.note_stale(path);
         }
         Ok(())
     }
@@ -286,9 +315,18 @@ impl OpenFile {
     pub async fn write(&self, edits: Vec<Edit>) -> Result<()> {
         let volume = &self.volume;
         volume.room().await;
+        // Programs that wait for a lock file open it with `O_TRUNC`, and that must not fail the one that has it.
+        let shares = self.truncates && volume.locks.has_any(self.ino);
+        if shares {
+            volume.confirm(self.ino).await?;
+        }
         let _paths = volume.paths.read().await;
         let state = &mut *volume.state.lock();
         for edit in edits {
+            if !shares && matches!(edit, Edit::WriteAt(..)) {
+                self.has_placed.store(true, Relaxed);
+                self.check_takeovers(state)?;
+            }
             let inode = state.inodes.get(self.ino)?;
             let end = match &edit {
                 Edit::WriteAt(offset, data) => inode.kernel_size.max(offset + data.len() as u64),
@@ -308,6 +346,16 @@ impl OpenFile {
         Ok(())
     }
 
+    fn check_takeovers(&self, state: &mut State) -> Result<()> {
+        let inode = state.inodes.get(self.ino)?;
+        if self.has_placed.load(Relaxed) && inode.takeovers != self.takeovers {
+            let path = inode.stat.path.clone();
+            state.note_stale(path);
+            return Err(Errno::ESTALE);
+        }
+        Ok(())
+    }
+
     pub async fn sync(&self) -> Result<()> {
         let written = self.volume.state.lock().inodes.get(self.ino)?.written;
         self.volume.acknowledged(written).await;
@@ -315,6 +363,7 @@ impl OpenFile {
             self.volume.confirm(self.ino).await?;
         }
         self.volume.state.lock().inodes.get(self.ino)?.refused.map_or(Ok(()), Err)?;
+        self.check_takeovers(&mut self.volume.state.lock())?;
         if self.writes { self.volume.session.confirm_locks().await.map_err(errno) } else { Ok(()) }
     }
 }

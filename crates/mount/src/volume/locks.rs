@@ -44,6 +44,10 @@ impl Drop for Waiting<'_> {
 }
 
 impl Locks {
+    pub(super) fn has_any(&self, ino: u64) -> bool {
+        [LockKind::File, LockKind::Bytes].into_iter().any(|kind| self.owners((kind, ino), |_| ()).is_some())
+    }
+
     fn owners<T>(&self, target: Target, look: impl FnOnce(&Owners) -> T) -> Option<T> {
         self.held.lock().get(&target).map(|(_, owners)| look(owners))
     }

@@ -68,11 +68,16 @@ impl Volume {
 
     /// Queues a change through an open file, for each of its names.
     pub(super) fn queue_for(&self, state: &mut State, ino: u64, edit: Edit) -> Result<()> {
-        let targets = state.inodes.get(ino)?.targets();
+        let (mut targets, rewrites) = (state.inodes.get(ino)?.targets(), edit == Edit::Rewrite);
+        targets.iter_mut().filter(|_| rewrites).for_each(|(_, born)| *born = None);
         let edits = std::iter::repeat_n(edit, targets.len());
         targets.iter().zip(edits).try_for_each(|((path, born), edit)| {
             self.queue(state, path, *born, Witness::File(ino), edit).map(drop)
-        })
+        })?;
+        if rewrites {
+            state.inodes.get(ino)?.rewrite();
+        }
+        Ok(())
     }
 
     /// Queues an operation at once. The future gives its outcome.
@@ -215,6 +220,7 @@ impl Volume {
             Edit::WriteAt(offset, data) => session.start(path, write(Some(offset)), data).await,
             Edit::Truncate(size) => change(Change::Truncate { size }).await,
             Edit::SetAttrs { mode, mtime, meta } => change(Change::SetAttrs { mode, mtime, meta }).await,
+            Edit::Rewrite => change(Change::Rewrite).await,
             Edit::Delete => change(Change::Delete).await,
         }
     }

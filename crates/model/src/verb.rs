@@ -1,0 +1,45 @@
+//! The start of an encoded [`Change`](crate::Change), which says what it does. The variants are in the same order.
+
+use serde::Deserialize;
+
+use crate::OrderKey;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Verb {
+    Put,
+    Append,
+    WriteAt,
+    Truncate,
+    Delete,
+    SetAttrs,
+    MovedAway,
+    ToFile { born: OrderKey, how: Amends },
+    Rewrite,
+}
+
+/// The start of an [`Amendment`](crate::change::Amendment).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Amends {
+    Append,
+    WriteAt,
+    Truncate { size: u64 },
+    SetAttrs,
+}
+
+impl Verb {
+    pub fn of(encoded: &[u8]) -> Option<Self> {
+        postcard::take_from_bytes(encoded).ok().map(|(verb, _)| verb)
+    }
+
+    /// Whether it can make, replace or remove a file that its writer has not seen. A write by path reads nothing.
+    pub fn may_change_names(self) -> bool {
+        !matches!(self, Verb::SetAttrs | Verb::ToFile { .. } | Verb::Rewrite)
+    }
+}
+
+impl Amends {
+    /// See [`Change::has_offset`](crate::Change::has_offset).
+    pub fn has_offset(self) -> bool {
+        matches!(self, Amends::WriteAt | Amends::Truncate { size: 1.. })
+    }
+}
