@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
 """Plants each bug of planted.toml in a scratch copy of the repository, and shows what catches it.
 
-Usage: crates/sim/plant.py [NAME...]. It fails if a bug goes unnoticed or no longer applies.
+Random seeds get the first try, and the scripted cases what they miss. It fails if a bug goes unnoticed or no
+longer applies. The code must pass those seeds and cases with no bug planted.
 """
 
+import argparse
 import os
 import re
 import shutil
@@ -15,7 +17,6 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
-TEST = ["cargo", "test", "--package", "plait-sim", "--test", "sim"]
 
 
 def substitute(source: str, old: str, new: str) -> str:
@@ -27,46 +28,70 @@ def substitute(source: str, old: str, new: str) -> str:
     return planted
 
 
-def failures(copy: Path) -> list[tuple[str, str]]:
-    """Runs the tests, and gives each that failed with the rule that it names."""
-    env = os.environ | {"RUST_BACKTRACE": "0", "CARGO_TARGET_DIR": str(copy / "target")}
-    run = subprocess.run(TEST, cwd=copy, env=env, capture_output=True, text=True, check=False)
-    if "test result:" not in run.stdout:
-        sys.exit(run.stderr)
-    panics = re.findall(r"---- (\S+) stdout ----\n.*?panicked at [^\n]*\n([^\n]*)", run.stdout, re.DOTALL)
-    rules = [re.match(r"(?:assertion `.*` failed: )?([a-z ]+): ", message) for _, message in panics]
-    return [(test, rule[1] if rule else "") for (test, _), rule in zip(panics, rules, strict=True)]
+class Scratch:
+    """A copy of the crates that shares the repository's compiled dependencies."""
+
+    def __init__(self, path: Path, release: bool) -> None:
+        self.path, self.profile = path, "release" if release else "debug"
+        shutil.copytree(ROOT / "crates", path / "crates", copy_function=shutil.copy)
+        shutil.copy(ROOT / "Cargo.lock", path)
+        # Another version keeps what it compiles apart from the repository's own crates.
+        manifest = re.sub(r'(?m)^version = "(.*)"', r'version = "\1+planted"', (ROOT / "Cargo.toml").read_text())
+        (path / "Cargo.toml").write_text(manifest)
+
+    def run(self, *command: str | Path) -> subprocess.CompletedProcess[str]:
+        env = {"CARGO_BUILD_BUILD_DIR": str(ROOT / "target")} | os.environ
+        env |= {"RUST_BACKTRACE": "0", "CARGO_TARGET_DIR": str(self.path / "target")}
+        return subprocess.run(command, cwd=self.path, env=env, capture_output=True, text=True, check=False)
+
+    def cargo(self, verb: str, *args: str) -> subprocess.CompletedProcess[str]:
+        release = ["--release"] if self.profile == "release" else []
+        return self.run("cargo", verb, "--offline", "--workspace", *release, *args)
+
+    def failing_seed(self, seeds: int, threads: int) -> tuple[str, str] | None:
+        if (build := self.cargo("build", "--bin", "plait-sim")).returncode:
+            sys.exit(build.stderr)
+        binary = self.path / "target" / self.profile / "plait-sim"
+        run = self.run(binary, "seeds", str(seeds), "--threads", str(threads), "--most-failures", "1")
+        found = re.search(r"^(seed \d+) panicked at \S+ (.*)", run.stdout, re.MULTILINE)
+        return (found[1], found[2]) if found else None
+
+    def failing_script(self, threads: int) -> tuple[str, str] | None:
+        run = self.cargo("test", "--test", "sim", "--", "--skip", "seeds::", f"--test-threads={threads}")
+        if "test result:" not in run.stdout:
+            sys.exit(run.stderr)
+        found = re.search(r"---- (\S+) stdout ----\n.*?panicked at [^\n]*\n([^\n]*)", run.stdout, re.DOTALL)
+        return (found[1], found[2]) if found else None
 
 
 def main() -> int:
     bugs = tomllib.loads((HERE / "planted.toml").read_text())
-    names, missed = sys.argv[1:] or list(bugs), 0
-    if unknown := [name for name in names if name not in bugs]:
-        sys.exit(f"planted.toml has no bug named {unknown[0]!r}")
-    with tempfile.TemporaryDirectory() as scratch:
-        copy = Path(scratch)
-        shutil.copytree(ROOT / "crates", copy / "crates")
-        for name in ["Cargo.toml", "Cargo.lock"]:
-            shutil.copy(ROOT / name, copy)
-        files = {name: copy / "crates" / bugs[name]["file"] for name in names}
-        sources = {
-            name: substitute(files[name].read_text(), bugs[name]["old"], bugs[name]["new"]) for name in names
-        }
-        if failed := failures(copy):
-            sys.exit(f"the tests fail with no bug planted: {failed}")
-        print("| planted bug | scripted cases catch it | random seeds catch it | rules broken |")
-        print("| --- | --- | --- | --- |")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", metavar="NAME", help="the bugs to plant; all by default")
+    parser.add_argument("--sample", action="store_true", help="plant only the few that test.sh does")
+    parser.add_argument("--seeds", type=int, default=200, help="how many to try for each bug")
+    parser.add_argument("--threads", type=int, default=os.cpu_count())
+    parser.add_argument("--release", action="store_true", help="compile for longer, and run seeds faster")
+    args = parser.parse_args()
+    if unknown := [name for name in args.names if name not in bugs]:
+        parser.error(f"planted.toml has no bug named {unknown[0]!r}")
+    names = args.names or [name for name, bug in bugs.items() if bug.get("sample") or not args.sample]
+    sources = {
+        name: substitute((ROOT / "crates" / bug["file"]).read_text(), bug["old"], bug["new"])
+        for name, bug in bugs.items()
+    }
+    missed = 0
+    with tempfile.TemporaryDirectory() as path:
+        scratch = Scratch(Path(path), args.release)
         for name in names:
-            original = files[name].read_text()
-            files[name].write_text(sources[name])
-            failed = failures(copy)
-            files[name].write_text(original)
-            kinds = {test.startswith("seeds::") for test, _ in failed}
-            scripted, random = ("yes" if kind in kinds else "no" for kind in (False, True))
-            rules = ", ".join(sorted({rule for _, rule in failed} - {"", "assertion failed"}))
-            print(f"| {name} | {scripted} | {random} | {rules} |", flush=True)
-            missed += not failed
-    print(f"\n{len(names) - missed} of {len(names)} caught")
+            file = scratch.path / "crates" / bugs[name]["file"]
+            original = file.read_text()
+            file.write_text(sources[name])
+            caught = scratch.failing_seed(args.seeds, args.threads) or scratch.failing_script(args.threads)
+            file.write_text(original)
+            print(f"{name}: {f'caught by {caught[0]}: {caught[1][:90]}' if caught else 'MISSED'}", flush=True)
+            missed += not caught
+    print(f"{len(names) - missed} of {len(names)} caught")
     return 1 if missed else 0
 
 

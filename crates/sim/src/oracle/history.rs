@@ -115,7 +115,7 @@ impl Op {
 pub struct History {
     pub ops: Vec<Op>,
     pub by_key: BTreeMap<OrderKey, OpId>,
-    /// Chunks without records, each with what its session had written and seen.
+    /// Chunks that have no records or depend on a whole cut, each with what later ones need not name again.
     links: Vec<(Position, Vec<OpId>)>,
     /// What is declared lost, and its causal past, which nothing may be left to name as a cause.
     pub orphans: OpSet,
@@ -127,7 +127,11 @@ impl History {
         let (outline, lane, end) = (batch.outline(), batch.header.lane, batch.header.end());
         for chunk in outline.decode().expect("a batch decodes").chunks {
             let position = Position { lane, log: chunk.log, end };
-            if chunk.records.is_empty() {
+            if let Some(cut) = &chunk.deps.whole {
+let is_in = |op: &OpId| self.ops[*op].attempts.iter().any(|it| cut.contains(it.last));
+self.links.push((position, (0..self.ops.len()).filter(is_in).collect()));
+}
+if chunk.records.is_empty() {
                 self.links.push((position, causes_of(chunk.session)));
             }
             for record in &chunk.records {

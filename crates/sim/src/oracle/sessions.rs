@@ -249,6 +249,16 @@ impl Oracle {
         Past { ops: self.sessions[session].causes.clone(), taken: self.now }
     }
 
+    /// Adds to `past` all that the session's site had acknowledged by then, unless it may have lost track.
+    pub fn with_site(&self, session: SessionNumber, mut past: Past) -> Past {
+        let site = self.sessions[session].site;
+        if !self.may_have_forgotten(site, Now::ZERO) {
+            let is_here = |&op: &OpId| self.sessions[self.history.ops[op].session].site == site;
+            past.ops.extend(self.acknowledged_before(past.taken).filter(is_here));
+        }
+        past
+    }
+
     /// What a view that the session takes now has to show.
     pub fn due(&self, session: SessionNumber) -> Vec<OpId> {
         let Session { fresh, viewed, own, .. } = &self.sessions[session];
@@ -271,9 +281,7 @@ impl Oracle {
     /// A flush that began with `past` has succeeded.
     pub fn flushed(&mut self, session: SessionNumber, past: &Past) {
         self.checks.count("flushes");
-        let is_own = |op: &Op| op.session == session && !op.is_dropped();
-        let written = self.history.causal_past(past.ops.iter().copied());
-        let ops = self.history.causal_past(written.into_iter().filter(|&op| is_own(&self.history.ops[op])));
+        let ops = self.history.causal_past(past.ops.iter().copied());
         self.note_flushed(self.sessions[session].site, &ops, past.taken);
         self.check_early_flush(session, &ops);
     }

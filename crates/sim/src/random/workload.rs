@@ -274,8 +274,10 @@ impl Actor {
                 client.list(&reader, &sim.pick(&[self.dir(), String::new()]), sim.one_in(2)).await.map(drop)
             }
             72..78 => self.relocate().await,
-            78..85 => client.flush(patience).await,
-            85..89 => client.token().await.map(|token| stage.tokens.borrow_mut().push(token)),
+            78..84 => client.flush(patience).await,
+            84 => client.flush_site(patience).await,
+            85 => client.site_token(TIMEOUT).await.map(|token| stage.tokens.borrow_mut().push(token)),
+            86..89 => client.token().await.map(|token| stage.tokens.borrow_mut().push(token)),
             89..93 => {
                 let Some(token) = stage.tokens.borrow().last().cloned() else { return Ok(()) };
                 client.wait_for(&token, patience).await
