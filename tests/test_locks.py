@@ -14,9 +14,9 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import fsspec
 import pytest
-
-from harness import PATIENCE, eventually
+from harness import PATIENCE, eventually, run
 from mounts import mounted, opened
 
 FLOCK = struct.Struct("hhqqi4x")
@@ -280,3 +280,60 @@ def test_without_a_majority_locks_and_exclusive_creates_fail(new_cluster, tmp_pa
             eventually(lambda: cluster.run("arden", "health", code=None).returncode == 0)
             fcntl.flock(file, fcntl.LOCK_EX)
             (root / "new").mkdir()
+
+
+def test_one_session_wins_each_name_that_it_opens_with_mode_x(cluster, container):
+    config, together = cluster.config("arden"), threading.Barrier(3, timeout=PATIENCE)
+    systems = [fsspec.filesystem("plait", config=config, skip_instance_cache=True) for _ in range(3)]
+
+    def wins(number, side):
+        together.wait()
+        try:
+            with systems[side].open(f"{container}/f{number}", "xb") as file:
+                file.write(b"%d" % side)
+        except FileExistsError:
+            return False
+        return True
+
+    with ThreadPoolExecutor(3) as pool:
+        for number in range(30):
+            (winner,) = [side for side, won in enumerate(pool.map(wins, [number] * 3, range(3))) if won]
+            assert systems[winner].cat(f"{container}/f{number}") == b"%d" % winner
+
+
+def test_a_reader_may_take_only_shared_locks(cluster, container, pair, tmp_path):
+    client = cluster.dir / f"arden.{container}.toml"
+    run("credential", cluster.dir, "arden", container, "--output", client, "--read", container)
+    with (
+        mounted(cluster, client.stem, container, tmp_path / "reader") as root,
+        opened(root / "lock", os.O_RDONLY) as reader,
+        opened(pair[0] / "lock") as writer,
+    ):
+        with pytest.raises(PermissionError):
+            fcntl.flock(reader, fcntl.LOCK_EX)
+        assert takes(reader, fcntl.LOCK_SH) and not takes(writer, fcntl.LOCK_EX)
+        fcntl.flock(reader, fcntl.LOCK_UN)
+        assert takes(writer, fcntl.LOCK_EX)
+
+
+def test_two_programs_of_a_mount_that_wait_for_each_other_are_told_so(pair):
+    script = """
+import errno, fcntl, sys
+file, mine = open(sys.argv[1], "r+"), int(sys.argv[2])
+fcntl.lockf(file, fcntl.LOCK_EX, 1, mine)
+print(flush=True)
+input()
+try:
+    fcntl.lockf(file, fcntl.LOCK_EX, 1, 1 - mine)
+except OSError as error:
+    sys.exit(error.errno)
+"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with (
+        python(script, pair[0] / "lock", "0", **pipes) as one,
+        python(script, pair[0] / "lock", "1", **pipes) as two,
+    ):
+        assert one.stdout.readline() and two.stdout.readline()
+        one.stdin.write(b"\n")
+        two.stdin.write(b"\n")
+        assert sorted([one.wait(PATIENCE), two.wait(PATIENCE)]) == [0, errno.EDEADLK]

@@ -10,6 +10,7 @@ use plait_model::compression::Codec;
 use plait_model::query::{Detail, GrowthCursor, Share};
 use plait_model::*;
 use plait_protocol::wire::client::*;
+use plait_protocol::wire::locks::*;
 
 use crate::bystander::{container, diary};
 use crate::cluster::EPOCH;
@@ -205,7 +206,7 @@ impl<'a> Forger<'a> {
             more: self.pick(8)? == 7,
             source: if self.pick(8)? == 7 { self.deps()?.whole } else { None },
             snapshot: self.pick(16)? == 15,
-            locks: Vec::new(),
+            locks: if self.pick(16)? == 15 { self.few(Self::grant)? } else { Vec::new() },
         })
     }
 
@@ -247,13 +248,43 @@ impl<'a> Forger<'a> {
         })
     }
 
+    fn grant(&mut self) -> Result<Grant> {
+        let kind = *self.input.choose(&[LockKind::File, LockKind::Bytes, LockKind::Name])?;
+        Ok(Grant { key: LockKey { kind, path: self.flag()?.into() }, version: self.number()? })
+    }
+
+    fn span(&mut self) -> Result<Span> {
+        Ok(Span { first: self.number()?, last: self.number()?, exclusive: self.flag()? })
+    }
+
+    fn lock_call(&mut self) -> Result<LockCall> {
+        let grant @ Grant { key, version } = self.grant()?;
+        Ok(match self.pick(8)? {
+            0 => LockCall::Check(grant),
+            1 => LockCall::Test(key, self.span()?),
+            2 => LockCall::Pause(version as u32),
+            _ => {
+                let (granted, held) = (self.maybe(Self::number)?, self.few(Self::span)?);
+                let (want, wrote) = (self.maybe(Self::span)?, self.maybe(Self::position)?);
+                LockCall::Tell(key, Telling { version, granted, held, want, wrote })
+            }
+        })
+    }
+
     fn call(&mut self) -> Result<Call> {
         let at = match self.pick(8)? {
             0..=2 => At::Latest,
             3 => At::Published(self.deps()?),
             4 | 5 => At::Pinned(View { cut: self.cut()?, ahead: self.few(Self::position)? }),
             6 => return Ok(Call::Flush { position: self.position()?, losses: self.number()? as u32 }),
-            _ => return Ok(if self.flag()? { Call::Status } else { Call::Topology }),
+            _ => {
+                return Ok(match self.pick(8)? {
+                    0 => Call::Status,
+                    1 => Call::Topology,
+                    2 => Call::Gather,
+                    _ => Call::Lock(self.lock_call()?),
+                });
+            }
         };
         Ok(Call::Read { at, read: self.read()? })
     }

@@ -21,7 +21,7 @@ use crate::{Now, ms};
 const RENEW_AFTER: Duration = ms(2000);
 
 pub fn answer(cx: &mut Context, keepers: &Keepers, to: NodeId, id: RequestId, container: Option<Container>) {
-    if to.site != cx.me.site {
+    if to.site != cx.me.site || !cx.is_caught_up() {
         return;
     }
     let published = |lane| cx.cuts.published.as_ref().map_or(0, |(_, cut)| cut.upto(lane));

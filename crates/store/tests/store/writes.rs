@@ -3,9 +3,9 @@
 use std::sync::{Arc, Mutex, OnceLock, Weak, mpsc};
 use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
+use plait_model::LaneId;
 use plait_model::batch::{Batch, BatchIndex, HEADER};
 use plait_model::disk::{Job, Outcome};
-use plait_model::LaneId;
 use plait_store::{Error, Options, Store};
 use tempfile::tempdir;
 

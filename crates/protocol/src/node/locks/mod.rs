@@ -28,6 +28,7 @@ use self::voter::LockVoter;
 use super::caller::{self, Caller};
 use super::context::Context;
 use super::io::ConnId;
+use super::refusal::Refusal;
 use super::round::voter::Voter;
 use crate::wire::TopologyStamp;
 use crate::wire::client::{Basis, Response, Value};
@@ -148,6 +149,13 @@ impl Locks {
         (session, container): &Holder,
         turn: Turn,
     ) -> Option<Turn> {
+        let turn = match turn {
+            Turn::Write(op) if op.locks.len() > MOST_LOCKS => {
+                let reason = format!("a write may name {MOST_LOCKS} locks");
+                Turn::Refuse(op, Refusal::anywhere(Error::Invalid(reason)))
+            }
+            turn => turn,
+        };
         if !self.fences.contains_key(&conn) && !matches!(&turn, Turn::Write(op) if !op.locks.is_empty()) {
             return Some(turn);
         }
