@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import plait
 import pytest
-from harness import eventually, noise
+from harness import PATIENCE, eventually, noise, paths
 from mounts import mounted
 
 
@@ -44,3 +44,30 @@ def test_a_write_in_doubt_fails_for_lack_of_space_and_a_mount_goes_on(new_cluste
         assert (top / "f").read_bytes() == b"kept"
         (top / "f").unlink()
         assert not any(top.iterdir())
+
+
+def test_two_sites_that_filled_up_apart_recover_by_deletes_alone(new_cluster):
+    sites = "arden", "brisk"
+    cluster = new_cluster("--sites=arden,brisk", "--nodes=2", "--space-limit=32MiB", "--retention=1s")
+    sessions, kept = [cluster.connect(site) for site in sites], {}
+    cluster.dev("partition", "arden")
+    for site, session in zip(sites, sessions, strict=True):
+        with pytest.raises(plait.NoSpaceError):
+            for number in range(1000):
+                session.put(f"{site}/{number}", noise(200_000, number))
+                last = number
+        # The last file is the furthest behind in the backlog.
+        kept[f"{site}/{last}"] = noise(200_000, last)
+    cluster.dev("heal")
+    for site, session in zip(sites, sessions, strict=True):
+        for path in paths(session.list(site)):
+            if path not in kept:
+                session.delete(path)
+
+    for site, session in zip(sites, sessions, strict=True):
+        eventually(lambda site=site: all(node["has_room"] for node in cluster.status(site)["nodes"]), "room")
+        session.put(f"after-{site}", noise(1 << 20))
+        session.flush(PATIENCE)
+    cluster.dev("partition", "arden")
+    for session in sessions:
+        assert session.get_many(kept) == list(kept.values())

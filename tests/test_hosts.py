@@ -80,3 +80,12 @@ def test_a_node_that_may_not_use_bbr_says_so_once(new_cluster, tmp_path):
     (session := cluster.connect("arden")).put("f", b"data")
     session.flush()
     assert log.read_text().count("cannot use BBR") == 1
+
+
+def test_strict_health_fails_as_soon_as_a_node_has_stopped(new_cluster):
+    cluster = new_cluster("--sites=arden")
+    for node in cluster.nodes():
+        cluster.run("arden", "health", "--strict", "--wait", f"{PATIENCE:.0f}s")
+        cluster.dev("stop", node)
+        cluster.run("arden", "health", "--strict", code=1)
+        cluster.dev("start", node)

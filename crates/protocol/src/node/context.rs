@@ -225,19 +225,11 @@ impl Context {
         self.outputs.push(Output::Disk(job));
     }
 
-    /// The last of a disk's reserve is for the site's own lanes, and for batches without data, such as deletes.
-    pub fn has_room_for(&self, batches: &[Batch]) -> bool {
-        let may_use_reserve =
-            |batch: &Batch| batch.header.data_len == 0 || batch.header.lane.author().site == self.me.site;
-        !self.disk.is_exhausted() || batches.iter().all(may_use_reserve)
-    }
-
-    /// Writes consecutive batches, unless the disk has them, is writing them or has no room for them.
+    /// Writes consecutive batches, unless the disk has them or is writing them.
     pub fn store(&mut self, batches: &[Batch]) {
         let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return };
         let (lane, range) = (first.header.lane, first.header.start..last.header.end());
-        if !self.disk.holds(lane, &range) && !self.disk.is_writing(lane, &range) && self.has_room_for(batches)
-        {
+        if !self.disk.holds(lane, &range) && !self.disk.is_writing(lane, &range) {
             let bytes = batches.iter().map(|batch| batch.bytes.len() as u64).sum();
             self.written.count(bytes);
             for Batch { header, .. } in batches.iter().filter(|batch| batch.is_thinned()) {

@@ -29,6 +29,7 @@ use super::round::quorum::{Quorum, Voters};
 use super::round::rationing;
 use super::round::roster::{Attendee, Roster};
 use super::round::sites::Sites;
+use super::round::status_calls::StatusCalls;
 use super::round::stragglers::Stragglers;
 use super::round::tickets::Tickets;
 use super::round::{closure, outlook, relay, status};
@@ -82,6 +83,7 @@ pub struct Cutter {
     checks: Checks,
     late: Late,
     flushes: Flushes,
+    status_calls: StatusCalls,
     repairs: Every,
     balancer: Balancer,
     /// The cut of the last census: by now every report has caught up with it.
@@ -121,6 +123,7 @@ impl Cutter {
             checks: Checks::new(cx),
             late: Late::default(),
             flushes: Flushes::default(),
+            status_calls: StatusCalls::default(),
             repairs: Every::default(),
             balancer: Balancer::default(),
             settled: Arc::default(),
@@ -229,9 +232,9 @@ impl Cutter {
             }
             Errand::Flush { .. } => {}
             Errand::Floor(account) => self.surveyor.account(cx, from.site, *account),
-            Errand::Status => {
-                let status = self.status(cx);
-                cx.send(from, Message::Status(Box::new(status)));
+            Errand::Status(id) => {
+                self.status_calls.add(cx.now, self.round.round, from, id);
+                self.wanted = true;
             }
         }
         self.wanted |= self.roster.step > self.announced_step;
@@ -343,6 +346,10 @@ impl Cutter {
             } else if cx.now > since + backoff(cx.pace.suspicion / 2, self.failures) {
                 (self.failures, self.phase, self.wanted) = (self.failures + 1, Phase::Idle, true);
             }
+        }
+        for (to, id) in self.status_calls.take_due(cx, &self.roster) {
+            let status = self.status(cx);
+            cx.send(to, Message::Status(id, Box::new(status)));
         }
         let heartbeat_due = cx.now >= self.polled + cx.pace.heartbeat;
         let due =

@@ -2,7 +2,7 @@
 //! twice or late, and no answer changes.
 
 use plait_model::topology::{Member, MemberState};
-use plait_model::{LaneId, NodeId, Offset, ShardId};
+use plait_model::{LaneId, NodeId, Offset, ShardId, SiteId};
 
 use super::context::Context;
 use crate::wire::round::{Duty, OPEN, Presence, Standing};
@@ -68,9 +68,14 @@ impl Context {
         partners
     }
 
-    /// Whether new data would find no room on two machines, as far as the directory knows.
     pub fn site_is_full(&self) -> bool {
-        let up = self.ring(0).filter(|&(node, _)| self.directory.is_up(node));
+        self.is_full(self.me.site)
+    }
+
+    /// Whether new data would find no room on two of the site's machines, as far as the directory knows.
+    pub fn is_full(&self, site: SiteId) -> bool {
+        let members = self.topology.site(site).into_iter().flat_map(|site| site.members());
+        let up = members.filter(|&(node, it)| it.state == MemberState::Active && self.directory.is_up(node));
         let full = |node| {
             if node == self.me {
                 self.disk.is_full()

@@ -2,8 +2,9 @@
 
 use plait_model::SiteId;
 use plait_protocol::wire::peer::Message;
-use plait_sim::{Shape, ms, node};
+use plait_sim::{Crash, Fullness, Shape, ms, node, noise};
 
+use crate::freeing::{frees, put_all};
 use crate::*;
 
 /// Each node of the second site in turn cannot reach the author, whose partner is gone. One of them keeps its lanes.
@@ -75,5 +76,80 @@ fn word_of_a_new_node_may_come_before_the_topology_that_adds_it() {
         sim.world().heal([late]);
         sim.sleep(ms(3000)).await;
         assert!(sim.status_of(SiteId(1)).await.unwrap().caught_up);
+    });
+}
+
+/// The only site that has not restarted is gone, and nobody has retired it.
+#[test]
+fn a_restarted_site_and_a_new_one_confirm_each_others_flushes() {
+    unsettled_case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, node(0, 0), "f", "data").await;
+        sim.sleep(AGES).await;
+        sim.world().destroy_site(SiteId(1));
+        let nodes = sim.world().nodes_of(SiteId(0));
+        nodes.iter().for_each(|&node| sim.world().end_process(node, Crash::PowerLoss));
+        nodes.iter().for_each(|&node| sim.world().start(node));
+        sim.add_site(BRIEF).await;
+        sim.sleep(ms(5000)).await;
+        sim.hand_around(&[node(0, 0), node(2, 0)]).await;
+    });
+}
+
+#[test]
+fn a_status_never_shows_a_node_that_stopped_before_it_was_asked_for() {
+    case(&[THREE], async |sim| {
+        for number in 0..3 {
+            let (stopped, asker) = (node(0, number), open(sim, node(0, (number + 1) % 3)).await);
+            sim.world().end_process(stopped, Crash::Kill);
+            assert!(!asker.status().await.unwrap().nodes[usize::from(number)].up);
+            sim.world().start(stopped);
+            sim.sleep(ms(3000)).await;
+        }
+    });
+}
+
+/// Leaves both sites full, each with a backlog of `SITE/kept` and `SITE/deleted` that the other has no room for.
+async fn fill_up_apart(sim: &Sim) -> [Client; 2] {
+    let partition = sim.world().isolate(SiteId(0));
+    let clients = [open(sim, node(0, 0)).await, open(sim, node(1, 0)).await];
+    for (site, client) in (0..).zip(&clients) {
+        put_all(client, &[&format!("{site}/kept"), &format!("{site}/deleted")]).await;
+        fill(sim, site, Fullness::Nearly);
+    }
+    sim.world().heal(partition);
+    clients
+}
+
+#[test]
+fn sites_that_are_all_full_free_what_is_deleted_and_then_fetch_the_rest() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let clients = fill_up_apart(sim).await;
+        for (site, client) in (0..).zip(&clients) {
+            client.write(&format!("{site}/deleted"), Effect::Delete).await.unwrap();
+        }
+        frees(sim, 0, 1).await;
+        frees(sim, 1, 1).await;
+        sim.sleep(AGES).await;
+        assert_eq!(clients[1].get("0/kept").await.unwrap().unwrap(), noise(0, 1000));
+        assert!(clients[0].flush(SOON).await.is_err(), "no other site has the data");
+
+        (0..2).for_each(|site| fill(sim, site, Fullness::Roomy));
+        clients[0].flush(AGES).await.unwrap();
+        sim.world().isolate(SiteId(0));
+        assert_eq!(clients[1].get("0/kept").await.unwrap().unwrap(), noise(0, 1000));
+    });
+}
+
+#[test]
+fn a_flush_waits_until_its_own_site_has_the_data_of_what_it_saw() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let [_, client] = fill_up_apart(sim).await;
+        sim.sleep(SOON).await;
+        assert!(client.get("0/kept").await.unwrap().is_some());
+        fill(sim, 0, Fullness::Roomy);
+        client.write("1/deleted", Effect::Delete).await.unwrap();
+        assert!(client.flush(AGES).await.is_err(), "only the first site has what the session saw");
+        fill(sim, 1, Fullness::Roomy);
+        client.flush(AGES).await.unwrap();
     });
 }

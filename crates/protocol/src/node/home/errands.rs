@@ -10,6 +10,7 @@ use plait_model::{Position, Topology};
 use crate::node::caller::{self, Caller};
 use crate::node::context::{Context, stamp};
 use crate::node::io::{ConnId, Principal};
+use crate::node::lane::room;
 use crate::node::round::voter::Voter;
 use crate::wire::TopologyStamp;
 use crate::wire::client::Value;
@@ -29,7 +30,7 @@ enum Task {
         position: Position,
         losses: u32,
     },
-    Status,
+    Status(RequestId),
     /// Waits for a round that begins later. Until then the node's reports carry the operator's word.
     Vouch(Ticket),
     /// Waits until the site's cutter has this topology.
@@ -65,9 +66,9 @@ fn ask(cx: &mut Context, voter: Option<&Voter>, task: &Task, retry: bool) {
                 }
             }
         }
-        Task::Status => {
+        Task::Status(id) => {
             if let Some(cutter) = voter.and_then(Voter::cutter) {
-                cx.send_errand(cutter, Errand::Status);
+                cx.send_errand(cutter, Errand::Status(id));
             }
         }
         Task::Spread(_) | Task::Vouch(_) => {}
@@ -101,7 +102,8 @@ impl Errands {
     }
 
     pub fn status(&mut self, cx: &mut Context, voter: &Voter, caller: Caller) {
-        self.start(cx, Some(voter), caller, Task::Status);
+        let id = cx.next_id();
+        self.start(cx, Some(voter), caller, Task::Status(id));
     }
 
     pub fn vouch(&mut self, cx: &mut Context, voter: &mut Voter, caller: Caller) {
@@ -148,6 +150,9 @@ impl Errands {
     }
 
     pub fn flushed(&mut self, cx: &mut Context, flushed: RequestId) {
+        if room::has_hollow_copies(cx) {
+            return;
+        }
         self.finish_where(
             cx,
             |task| matches!(task, Task::Flush { id, .. } if *id == flushed),
@@ -155,10 +160,10 @@ impl Errands {
         );
     }
 
-    pub fn got_status(&mut self, cx: &mut Context, status: &Status) {
+    pub fn got_status(&mut self, cx: &mut Context, answered: RequestId, status: &Status) {
         self.finish_where(
             cx,
-            |task| matches!(task, Task::Status),
+            |task| matches!(task, Task::Status(id) if *id == answered),
             || Value::Status(Box::new(status.clone())),
         );
     }

@@ -222,7 +222,7 @@ impl Home {
                 self.locks.rounded_up(cx, from, &answer);
             }
             Message::Locks(message) => self.locks.receive(cx, from, message),
-            Message::Status(status) => self.errands.got_status(cx, &status),
+            Message::Status(id, status) => self.errands.got_status(cx, id, &status),
             Message::Time { id, time } => self.openings.clock.heard(cx, from, id, time),
             _ => {}
         }

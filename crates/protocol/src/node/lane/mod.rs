@@ -11,6 +11,7 @@ mod intake;
 pub mod keeper;
 pub mod puller;
 pub mod repair;
+pub mod room;
 pub mod scanner;
 pub mod scout;
 pub mod sealer;

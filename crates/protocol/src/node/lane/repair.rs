@@ -12,8 +12,8 @@ use plait_model::batch::Batch;
 use plait_model::{Cut, LaneId, NodeId, Offset};
 
 use super::puller::{MOST_WINDOW, Progress, Puller};
-use super::range_of;
 use super::transit::{Transit, gain};
+use super::{range_of, room};
 use crate::node::context::Context;
 use crate::node::pace::Every;
 use crate::wire::peer::{Message, RequestId};
@@ -114,7 +114,7 @@ impl Repairer {
         fresh.retain(|batch| batch.header.start < progress.limit);
         if !fresh.is_empty() {
             (progress.next, *moved) = (range_of(&fresh).end, cx.now);
-            cx.store(&fresh);
+            room::store(cx, &fresh);
         }
     }
 

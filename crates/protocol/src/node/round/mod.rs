@@ -18,6 +18,7 @@ pub mod relay;
 pub mod roster;
 pub mod sites;
 pub mod status;
+pub mod status_calls;
 pub mod stragglers;
 pub mod tickets;
 pub mod voter;

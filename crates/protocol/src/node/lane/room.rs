@@ -1,0 +1,45 @@
+//! What a disk that is nearly exhausted still takes.
+//!
+//! A delete frees nothing until every site has it, and it follows all that its site wrote before. Two full sites
+//! would each wait for the other to make room. So they take each other's batches hollow: the records without
+//! the data. Sweeps fetch what is still named once there is room.
+
+use std::borrow::Cow;
+
+use plait_model::Ranges;
+use plait_model::batch::Batch;
+use plait_model::thinned::Remains;
+
+use crate::node::context::Context;
+
+/// Writes consecutive batches, in the form for which the disk has room, if any.
+pub fn store(cx: &mut Context, batches: &[Batch]) {
+    if let Some(batches) = fitted(cx, batches) {
+        cx.store(&batches);
+    }
+}
+
+/// The form in which the disk takes these batches of one lane, if it does. The last of its reserve is for the
+/// site's own lanes, and for batches without data.
+pub fn fitted<'a>(cx: &Context, batches: &'a [Batch]) -> Option<Cow<'a, [Batch]>> {
+    let site = batches.first()?.header.lane.author().site;
+    if !cx.disk.is_exhausted() || site == cx.me.site || batches.iter().all(|it| it.header.data_len == 0) {
+        return Some(batches.into());
+    }
+    let hollow = |batch: &Batch| Batch::thinned(&batch.outline(), &Remains::default());
+    // A site that still takes data could send records without end, which would use up the reserve.
+    cx.is_full(site).then(|| batches.iter().map(hollow).collect())
+}
+
+/// Whether the site may show records whose data only another site has. What its sessions write may depend on
+/// those, and so would not outlast that site.
+pub fn has_hollow_copies(cx: &Context) -> bool {
+    let cards = cx.members().filter_map(|node| Some(&cx.directory.listings().get(&node)?.card));
+    let mut doubts = cards.clone().flat_map(|card| card.in_doubt.iter());
+    doubts.any(|(lane, range)| {
+        let sound =
+            cards.clone().filter_map(|card| Some(card.holdings.get(&lane)?.without(card.in_doubt.of(lane))));
+        let sound: Ranges = sound.flat_map(|ranges| ranges.iter().collect::<Vec<_>>()).collect();
+        lane.author().site != cx.me.site && !sound.covers(&range)
+    })
+}
