@@ -108,7 +108,7 @@ def test_expiry_ends_a_watch(cluster, container):
     brief = issue(cluster, "arden", "--write", container, "--expires", "2s")
     with pytest.raises(plait.DeniedError, match="have expired"):
         list(cluster.connect(brief, container).watch(timeout=PATIENCE))
-    assert not is_refused(cluster, issue(cluster, "arden", "--expires", "1h"), container)
+    assert not is_refused(cluster, issue(cluster, "arden", "--write-all", "--expires", "1h"), container)
 
 
 def test_revocation_ends_writers_watches_and_mounts_and_spares_others(cluster, container, tmp_path):
