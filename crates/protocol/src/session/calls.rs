@@ -67,7 +67,7 @@ impl<W> Session<W> {
     pub(super) fn answered(&mut self, now: Now, id: CallId, mut result: Result<Response, Error>) {
         let Some(calling) = self.calls.remove(&id) else { return };
         if self.outbox.is_empty() {
-            self.trouble = None;
+            (self.trouble, self.excuse) = (None, None);
         }
         if let Ok(response) = &result {
             self.past.read(&calling.basis, response);

@@ -85,6 +85,8 @@ pub struct Session<W> {
     overdue: bool,
     /// Why the session has had to retry since it was last served, for the message when time runs out.
     trouble: Option<String>,
+    /// The last such reason that a live node gave, which says more than a dead one's refused connection.
+    excuse: Option<String>,
     /// Some node has taken a connection, whether or not it then answered.
     reached: bool,
     /// See [`Self::outlast_refusals`].
@@ -125,6 +127,7 @@ impl<W> Session<W> {
             calls: BTreeMap::new(),
             overdue: false,
             trouble: None,
+            excuse: None,
             reached: false,
             outlasts_refusals: false,
             refusing: None,
@@ -247,7 +250,7 @@ impl<W> Session<W> {
                         self.past.observe(time);
                         self.heard_time(queued);
                     }
-                    (self.overdue, self.trouble) = (false, None);
+                    (self.overdue, self.trouble, self.excuse) = (false, None, None);
                     self.past.acknowledged(position);
                     self.wake_acknowledged(&staged, &vouchers);
                 }
@@ -255,6 +258,7 @@ impl<W> Session<W> {
             Reply::Refused { seq, error, elsewhere } => self.refused(seq, error, elsewhere),
             Reply::Done { result: Err(Error::Unavailable(reason)), id } if self.calls.contains_key(&id) => {
                 self.leave(&reason);
+                self.excuse = Some(reason);
             }
             Reply::Done { id, result } => self.answered(now, id, result),
             Reply::Joined(nodes) => self.events.push_back(Event::Nodes { nodes, nearer: false }),

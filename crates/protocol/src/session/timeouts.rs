@@ -24,7 +24,7 @@ impl<W> Calling<W> {
 impl<W> Session<W> {
     /// What is known of why things take long.
     pub(super) fn holdup(&self) -> String {
-        match (&self.trouble, self.link == Link::Up) {
+        match (self.excuse.as_ref().or(self.trouble.as_ref()), self.link == Link::Up) {
             (Some(trouble), _) => trouble.clone(),
             (None, true) => "the session's node is connected, but has not finished it".into(),
             (None, false) => "no node of the site answered".into(),

@@ -608,4 +608,3 @@ fn a_site_frees_without_one_silent_machine() {
         }
     });
 }
-

@@ -49,9 +49,7 @@ impl Gatherings {
                     Ok(Response { view, ..response })
                 }
                 None if cx.now < *since + GIVE_UP_AFTER => return true,
-                None if voter.is_stale(cx) => Err(Error::Unavailable(
-                    "the site publishes no cuts without a majority of its nodes".into(),
-                )),
+                None if voter.is_stale(cx) => Err(voter.holdup(cx)),
                 None if roundup.has_answers() => return true,
                 None => {
                     let names: Vec<_> =

@@ -314,13 +314,9 @@ impl Reads {
                 Step::Done(Err(Error::Unavailable(format!("no node that answers {lacking}")))),
             );
         }
-        let reason = match voter.site_is_waiting(cx) {
-            true => "the site has restarted, and gives no views until it has caught up; see `plait status`",
-            false => "the site publishes no cuts without a majority of its nodes",
-        };
         for waiting in [&mut self.parked, &mut self.subscribed].into_iter().filter(|_| stale) {
             for (caller, _) in waiting.extract_if(.., |_, reading| now > reading.since + patience) {
-                cx.finish(caller, Err(Error::Unavailable(reason.into())));
+                cx.finish(caller, Err(voter.holdup(cx)));
             }
         }
         self.turn_due |= self.subscribed.values().any(|reading| reading.is_quiet_over(now));

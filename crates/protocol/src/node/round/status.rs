@@ -14,7 +14,7 @@ use super::roster::Roster;
 use super::sites::{OtherSite, Sites};
 use super::stragglers::{self, Stragglers};
 use crate::node::context::Context;
-use crate::wire::round::{Need, NeedKind, Presence, Standing};
+use crate::wire::round::{Need, NeedKind, OPEN, Presence, Standing};
 
 const MOST_LISTED: usize = 1000;
 
@@ -84,12 +84,7 @@ pub fn describe(
     let heard =
         |site: &Site| site.members().filter(|&(node, _)| roster.presence(node) != Presence::Up).count() < 2;
     let shortages = Census::of_active(cx, roster, Presence::Up).shortages(cx, cut);
-    let mut ends = written;
-    for (&lane, goal) in &catch_up.goal.lanes {
-        let end = ends.entry(lane).or_default();
-        *end = goal.upto.max(*end);
-    }
-    let missing = missing(cx, roster, sites, ends, &held_back, &needs);
+    let missing = missing(cx, roster, sites, (&written, &catch_up.goal), &held_back, &needs);
     Status {
         voided: None,
         site: cx.site().name.clone(),
@@ -234,17 +229,19 @@ fn held_back(
     held.into_iter().take(MOST_LISTED).map(describe).collect()
 }
 
-/// `ends` says how far each lane is known to go at this site.
+/// `written` says how far the site's disks have each lane, and `goal` is what it waits to catch up with.
 fn missing(
     cx: &Context,
     roster: &Roster,
     sites: &Sites,
-    mut ends: BTreeMap<LaneId, Offset>,
+    (written, goal): (&BTreeMap<LaneId, Offset>, &Cut),
     held: &[HeldBack],
     needs: &Needs<'_>,
 ) -> Vec<Missing> {
+    let mut ends = written.clone();
     // The bar may come from a site that is gone, and reads wait for it.
     let cuts = sites.others.values().map(|other| &other.cut).chain([&cx.floor.pledge.bar]);
+    let cuts = cuts.map(|cut| &**cut).chain([goal]);
     let elsewhere = cuts.flat_map(|cut| &cut.lanes).map(|(&lane, cut)| (lane, cut.upto));
     let awaited =
         held.iter().flat_map(|log| &log.waits_for).filter_map(|it| Some((it.lane.parse().ok()?, it.offset)));
@@ -268,7 +265,17 @@ fn missing(
     let gaps = ends.into_iter().flat_map(|(lane, end)| {
         let holders = cx.directory.holders(lane).filter(|&(node, _)| cx.directory.is_up(node));
         let lost = cx.topology.lost.iter().filter(|lost| lost.lane == lane).map(|lost| lost.range.clone());
-        let present: Ranges = holders.flat_map(|(_, ranges)| ranges.iter()).chain(lost).collect();
+        // An open end says only what a node expects to get. Its site has no more than it has shown.
+        let shown = |node: NodeId| match sites.others.get(&node.site) {
+            _ if node == lane.author() && cx.directory.is_authored(lane) => OPEN,
+            Some(other) => other.cut.upto(lane),
+            None => written.get(&lane).copied().unwrap_or(0),
+        };
+        let held = holders.flat_map(|(node, ranges)| {
+            let shown = shown(node);
+            ranges.iter().map(move |it| it.start..if it.end == OPEN { shown.max(it.start) } else { it.end })
+        });
+        let present: Ranges = held.chain(lost).collect();
         let gaps: Vec<_> = present.gaps(0..end).iter().collect();
         gaps.into_iter().map(move |gap| Missing { lane: lane.to_string(), from: gap.start, to: gap.end })
     });

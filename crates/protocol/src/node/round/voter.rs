@@ -9,12 +9,12 @@ use plait_model::disk::{Job, JobId};
 use plait_model::ids::later;
 use plait_model::{Cut, CutName, LaneId, NodeId, Offset, Time};
 
-use crate::Now;
 use crate::node::context::Context;
 use crate::wire::TopologyStamp;
 use crate::wire::floor::Checked;
 use crate::wire::peer::Message;
 use crate::wire::round::*;
+use crate::{Error, Now};
 
 /// The way back to a cutter.
 #[derive(Clone, Copy)]
@@ -140,6 +140,15 @@ impl Voter {
     /// Whether other nodes of the site may well have newer cuts, or get rounds that this one cannot.
     pub fn is_stale(&self, cx: &Context) -> bool {
         cx.now > self.current_at + cx.pace.suspicion * 3
+    }
+
+    /// Why a call that needs a round fails at a node that is stale.
+    pub fn holdup(&self, cx: &Context) -> Error {
+        let reason = match self.site_is_waiting(cx) {
+            true => "the site has restarted, and gives no views until it has caught up",
+            false => "its node is not with a majority, as when most of its site is down",
+        };
+        Error::Unavailable(format!("{reason}; see `plait status`"))
     }
 
     /// Whether it has all that was published `within` this time.
