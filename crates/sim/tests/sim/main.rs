@@ -14,6 +14,7 @@ mod old_disks;
 mod operations;
 mod promises;
 mod regressions;
+mod restarts;
 mod seeds;
 mod stalls;
 mod stranded;

@@ -43,8 +43,13 @@ fn a_restored_site_waits_for_another_and_then_for_its_data() {
             client.put("f", "flushed").await.unwrap();
             client.flush(SOON).await.unwrap();
             client.kill();
-            let (apart, backlog) = (sim.world().isolate(HERE), stop_pulling(sim, |_| true));
-            if is_empty { wipe(sim, 0) } else { restore(sim, disks) }
+            let apart = sim.world().isolate(HERE);
+            let backlog = stop_pulling(sim, |_| true);
+            if is_empty {
+                wipe(sim, 0)
+            } else {
+                restore(sim, disks)
+            }
             assert_eq!(waits(sim, node(0, 1)).await, Waiting::ForAnotherSite);
             sim.world().heal(apart);
             assert!(matches!(waits(sim, node(0, 1)).await, Waiting::ForData { bytes: 1.. }));
@@ -89,7 +94,8 @@ fn a_site_tells_from_its_disks_what_another_published_though_it_waits_itself() {
         stop_pulling(sim, |_| true);
         publish(sim, node(0, 0), "f", "unshipped").await;
         sim.sleep(ms(1000)).await;
-        sim.world().lose(|from, _, it| from.site == HERE && matches!(it, Message::Lasting(Lasting::Tell(..))));
+        sim.world()
+            .lose(|from, _, it| from.site == HERE && matches!(it, Message::Lasting(Lasting::Tell(..))));
         restart_site(sim, SiteId(1));
         restore(sim, disks);
         assert!(matches!(waits(sim, node(0, 0)).await, Waiting::ForData { .. }));
@@ -199,12 +205,34 @@ fn a_revoked_users_write_stays_unshown_though_its_node_dies_before_it_finds_out(
 }
 
 #[test]
+fn a_site_catches_up_with_what_it_had_shown_of_a_user_who_was_revoked_later() {
+    case(&[THREE, THREE], async |sim| {
+        let disks = back_up(sim, 0);
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        let kim = sim.open_as(node(0, 0), users::limited("kim".into()), None, false).await.unwrap();
+        kim.put("f", "in time").await.unwrap();
+        sim.world().heal(apart);
+        kim.flush(SOON).await.unwrap();
+        sim.sleep(ms(1000)).await;
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        sim.sleep(ms(1000)).await;
+        // The other site's cut would release the log too, if this one could adopt it.
+        let backlog = stop_pulling(sim, |lane| lane.author().site != HERE);
+        publish(sim, node(1, 0), "g", "data").await;
+        restore(sim, disks);
+        assert_eq!(read(sim, node(0, 1), "f").await.unwrap(), "in time");
+        sim.world().heal([backlog]);
+    });
+}
+
+#[test]
 fn a_session_that_only_writes_wins_over_what_was_published_a_second_before() {
     for is_split in [false, true] {
         case(&[THREE, THREE], async move |sim| {
             let writer = open(sim, node(0, 0)).await;
             if is_split {
-                sim.world().cut(&[node(0, 0)], &[node(0, 1), node(0, 2)]);
+                sim.world().lose(|from, to, _| from.site == to.site && [from, to].contains(&node(0, 0)));
             }
             set_clocks(sim, 1, 1);
             sim.sleep(SOON).await;
@@ -220,20 +248,15 @@ fn a_session_that_only_writes_wins_over_what_was_published_a_second_before() {
 
 #[test]
 fn a_node_that_is_split_from_its_site_sends_new_sessions_on() {
-    let (split, rest) = ([node(0, 0)], [node(0, 1), node(0, 2)]);
+    let split = node(0, 0);
     for (hears, is_heard) in [(true, false), (false, true), (false, false)] {
         case(&[THREE], async move |sim| {
-            if !hears {
-                sim.world().cut_one_way(&rest, &split);
-            }
-            if !is_heard {
-                sim.world().cut_one_way(&split, &rest);
-            }
+            sim.world().lose(move |from, to, _| (to == split && !hears) || (from == split && !is_heard));
             sim.sleep(SOON).await;
-            publish(sim, rest[0], "f", "data").await;
+            publish(sim, node(0, 1), "f", "data").await;
             let began = sim.now();
-            assert_eq!(read(sim, split[0], "f").await.unwrap(), "data");
-            publish(sim, split[0], "g", "data").await;
+            assert_eq!(read(sim, split, "f").await.unwrap(), "data");
+            publish(sim, split, "g", "data").await;
             assert!(sim.now() < began + SOON, "progress: it took {:?}", sim.now() - began);
         });
     }
