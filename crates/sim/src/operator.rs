@@ -78,7 +78,7 @@ impl Sim {
     }
 
     /// Drains a node until its site's status says that it is no longer needed. `false` if the status lists missing
-/// ranges instead, or the site waits for another that is gone.
+    /// ranges instead, or the site waits for another that is gone.
     pub async fn drain(&self, node: NodeId) -> bool {
         self.set_state(node, MemberState::Draining).await;
         let version = self.world().topology.version;
@@ -86,7 +86,7 @@ impl Sim {
             status if status.topology_version < version => Err(format!("{status:?}")),
             status if !status.missing.is_empty() && self.world().oracle.has_lost_data() => Ok(false),
             status if status.waiting.is_some() && self.world().sites().len() == 1 => Ok(false),
-status if status.short_of_copies_bytes > 0 || !status.index_complete => {
+            status if status.short_of_copies_bytes > 0 || !status.index_complete => {
                 Err(format!("{status:?}"))
             }
             _ => Ok(true),

@@ -496,8 +496,11 @@ impl Cutter {
         if late::takes_unseen(&self.base, &base, &by_lane) {
             self.checks.doubt(cx.next_id());
         }
-        let policy = self.catch_up.waiting.is_none().then_some(&*cx.policy);
-        let cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, policy, &self.late.waiting);
+        let is_barred = |position, need: &Need| {
+            let passes = |bearer| had_shown(position) || self.catch_up.lets_pass(cx, bearer);
+            self.late.waiting.contains(&position) || !need.unchecked.as_deref().is_none_or(passes)
+        };
+        let cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, is_barred);
         self.late.note_taken(cx, &mut self.checks, &cut);
         self.adoption.review(cx, &self.sites, &cut, ready);
         self.base = Arc::new(cut);

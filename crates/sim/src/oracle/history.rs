@@ -128,10 +128,10 @@ impl History {
         for chunk in outline.decode().expect("a batch decodes").chunks {
             let position = Position { lane, log: chunk.log, end };
             if let Some(cut) = &chunk.deps.whole {
-let is_in = |op: &OpId| self.ops[*op].attempts.iter().any(|it| cut.contains(it.last));
-self.links.push((position, (0..self.ops.len()).filter(is_in).collect()));
-}
-if chunk.records.is_empty() {
+                let is_in = |op: &OpId| self.ops[*op].attempts.iter().any(|it| cut.contains(it.last));
+                self.links.push((position, (0..self.ops.len()).filter(is_in).collect()));
+            }
+            if chunk.records.is_empty() {
                 self.links.push((position, causes_of(chunk.session)));
             }
             for record in &chunk.records {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use plait_model::access::Policy;
+use plait_model::access::{Bearer, Policy};
 use plait_model::status::Waiting;
 use plait_model::{Cut, LaneCut, LaneId, NodeId, SiteId};
 
@@ -96,6 +96,12 @@ impl CatchUp {
         } else {
             None
         }
+    }
+
+    /// Whether the site has the revocations, and none of them is for these credentials.
+    pub fn lets_pass(&self, cx: &Context, bearer: &Bearer) -> bool {
+        let is_told = self.question.as_ref().is_some_and(|question| !question.answers.is_empty());
+        (self.waiting.is_none() || is_told) && !bearer.is_revoked(&cx.policy)
     }
 
     /// Asks the sites that have yet to answer.

@@ -1,8 +1,5 @@
 //! The largest causally closed cut within what is on offer.
 
-use std::collections::BTreeSet;
-
-use plait_model::access::Policy;
 use plait_model::topology::Lost;
 use plait_model::{Cut, LaneCut, LaneId, LogId, Offset, Position};
 
@@ -54,14 +51,13 @@ fn is_cut_short(
 
 /// Takes each offered lane up to its offset, then holds back logs until nothing lacks a dependency.
 /// `base` is closed and covers the cuts that the offers were made against. One offer for each lane.
-/// `policy` is given once the site has caught up with the revocations. The needs that end at `late` wait for bytes.
+/// `is_barred` tells of a need, which ends at the position, whether it waits for something other than the cut.
 pub fn extend(
     base: &Cut,
     offers: &[(&Offer, Offset)],
     lost: &[Lost],
     bar: &Cut,
-    policy: Option<&Policy>,
-    late: &BTreeSet<Position>,
+    is_barred: impl Fn(Position, &Need) -> bool,
 ) -> Cut {
     let mut cut = base.clone();
     for &(offer, upto) in offers.iter().filter(|&&(_, upto)| upto > 0) {
@@ -73,9 +69,7 @@ pub fn extend(
     let needs =
         offers.iter().flat_map(|(offer, _)| offer.needs.iter().map(|(log, need)| (offer.lane, *log, need)));
     for (lane, log, need) in needs.clone().filter(|&(lane, log, need)| base.reach(lane, log) < need.end) {
-        let is_barred =
-            need.unchecked.as_ref().is_some_and(|it| policy.is_none_or(|policy| it.is_revoked(policy)));
-        if is_barred || late.contains(&Position { lane, log, end: need.end }) {
+        if is_barred(Position { lane, log, end: need.end }, need) {
             hold_back(&mut cut, base, (lane, log, need));
         }
     }
