@@ -30,7 +30,7 @@ enum Job {
     Files { count: u64 },
     /// Surveys the blocks in use, as files are written and deleted.
     Sweeps { count: u64 },
-    /// Lists one folder.
+    /// Lists one folder, and finds its mtime.
     Folder { count: u64 },
     /// Reads one file of many appends.
     Appends {
@@ -162,9 +162,25 @@ fn folder(load: &mut Load, count: u64) -> Result<()> {
         if after.is_none() {
             ensure!(names == count);
             println!("listing: {:.0} names per CPU-second", names as f64 / (cpu() - start).as_secs_f64());
-            return Ok(());
+            return folder_time(load, count);
         }
     }
+}
+
+fn folder_time(load: &mut Load, count: u64) -> Result<()> {
+    let (query, view, start) = (Query::EntryTimes(vec![Path::dir("flat")?]), load.view()?, cpu());
+    load.answer(&view, None, query.clone())?;
+    println!("its mtime, the first time: {:.1?} of CPU", cpu() - start);
+    let mut spent = Vec::new();
+    for first in (count..).step_by(20).take(101) {
+        (first..first + 20).try_for_each(|it| load.write(it % WRITERS, &format!("flat/{it}"), &put(it), 0))?;
+        let (view, start) = (load.view()?, Instant::now());
+        load.answer(&view, None, query.clone())?;
+        spent.push(start.elapsed());
+    }
+    spent.sort();
+    println!("its mtime, after 20 more files: p50 {:.1?}", spent[50]);
+    Ok(())
 }
 
 fn appends(load: &mut Load, count: u64, writers: u64) -> Result<()> {
