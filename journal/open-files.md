@@ -1,0 +1,45 @@
+# An open file is one incarnation of its path
+
+## The problem
+Every record named only a path. A job that still had its output open wrote into the file that a retry had put there, a
+renamed file came back at its old path with zeros in front, two creators' bytes were blended, and `touch`, which is an empty
+append, revived a deleted file. Each was shown with two mounts. A writer cannot ask first: the other site has not heard yet.
+
+## The options
+Only the last was built.
+
+| Design | Why not |
+| --- | --- |
+| Inode numbers, with names that point to them | Every look-up would ask two shards, and a create would write two records. |
+| A write names its file's put | A file that two appenders create side by side has no put, and each would void the other. |
+| A write follows a rename | The new path is in another shard, which would need the old path's records. |
+| **A write names the operation that began its file, and applies if the file there began no later** | Chosen. |
+
+"No later" is what keeps both appenders: each names its own first write, and the file began with the earlier. A put or a delete
+in between makes the file younger than the name, and a rename masks the named key. The rule needs only the fold's state, so
+summaries, watches and follows needed no change. Plain writes are encoded as before.
+
+## Opening with O_TRUNC
+We first kept it a truncation of the same file, as POSIX has it. A test with two sites that both ran `open(path, "wb")` on an
+existing file then read `shorterger of the two`, and that is how most retries write.
+
+| Design | Why not |
+| --- | --- |
+| Make it a put | `tail -f` and appenders in other mounts would lose the file at each `: > log`. |
+| Start over at the handle's first write | It would erase what other processes had written at their own offsets since the open. |
+| Give a plain truncation to nothing that meaning | It would change what stored records and Python's `truncate` do. |
+| **A record of its own, which voids only earlier openers' writes at an offset** | Chosen. |
+
+Programs that wait for a lock file open it with `O_TRUNC`, which would fail the holder's write. So a handle that was opened that
+way and has a lock looks the file up before each write, and goes on.
+
+## Reclaiming
+Verdicts go from the newest record down, so they meet a write before the record that voids it. A void truncation that counted as
+covering older bytes would free live data. So a write through an open file covers only records that name the same beginning, which
+are void whenever it is. The data of a void write at an offset is found by a second look at the path. A void append's stays until
+the path is next put or deleted: to judge it, every append to a long log would have that log read again.
+
+## Listing void writes
+The writer may be gone before its site hears, so the index finds them. Folding each path as records arrive would slow every put.
+A replica instead remembers the 32,768 to 65,536 paths last written through open files, and stores a row for each write that it
+sees voided. The list can miss a write whose path the replica has forgotten, as after a restart, before the other record arrives.
