@@ -138,6 +138,9 @@ impl Volume {
         self.permit(&node.stat, if truncates { access | AccessFlags::W_OK } else { access })?;
         let mut file = if truncates || access == AccessFlags::W_OK {
             self.hold(ino, self.state.lock().inodes.get(ino)?, OFlags::RDWR | flags & OFlags::TRUNC)
+        } else if is_last_try {
+            // The look-up has kept its bytes.
+            self.hold(ino, self.state.lock().inodes.get(ino)?, flags)
         } else {
             // It must stay readable if someone else removes it.
             self.with_version(ino, |inode, _| self.hold(ino, inode, flags)).await?

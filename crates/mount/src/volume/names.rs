@@ -16,6 +16,9 @@ impl Volume {
     pub async fn lookup(&self, parent: u64, name: &OsStr) -> Result<(Node, bool)> {
         let _paths = self.paths.read().await;
         let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
+        // The site may yet refuse what is queued.
+        let written = self.state.lock().cache.written(&path);
+        self.acknowledged(written).await;
         let acknowledged = self.progress.borrow().acknowledged;
         let missing = if name.len() > NAME { Errno::ENAMETOOLONG } else { Errno::ENOENT };
         let node = self.node_at(&path).await?.ok_or(missing)?;

@@ -29,6 +29,10 @@ pub struct Pages {
     reading: u32,
     originals: Originals,
     is_shrinking: bool,
+    /// A size that it surely has. It may not have taken in a write that was just answered, or may drop a `stat`'s.
+    sure_size: Option<u64>,
+    /// A mapping has changed it.
+    is_changed: bool,
 }
 
 impl Pages {
@@ -133,9 +137,18 @@ impl Volume {
         self.notify(dropping).await;
     }
 
+    /// The least size that the kernel may have. For a file that is written through a mapping it is the likeliest,
+    /// since a byte that is stored without need could replace a change.
+    fn kernel_size(&self, ino: u64) -> Option<u64> {
+        let State { inodes, pages, .. } = &mut *self.state.lock();
+        let (told, pages) = (inodes.get(ino).ok()?.kernel_size, pages.get_mut(&ino)?);
+        let sure = pages.sure_size.filter(|_| !pages.is_changed).map_or(told, |sure| sure.min(told));
+        Some(*pages.sure_size.insert(sure))
+    }
+
     /// `sendfile` ends at the size that the kernel last heard of. Only storing a byte raises that unasked.
     pub(super) async fn tell_size(self: &Arc<Self>, ino: u64, size: u64) {
-        let is_behind = || self.state.lock().inodes.get(ino).is_ok_and(|inode| inode.kernel_size < size);
+        let is_behind = || self.kernel_size(ino).is_some_and(|known| known < size);
         if !is_behind() {
             return;
         }
@@ -146,13 +159,14 @@ impl Volume {
         }
         let storing = move |volume: &Volume, kernel: &Notifier| {
             // The page with the old end has zeros after that, and the stored byte must not pass for a mapping's.
-            let Ok(end) = volume.state.lock().inodes.get(ino).map(|inode| inode.kernel_size) else { return };
+            let Some(end) = volume.kernel_size(ino) else { return };
             let drop_tail = || kernel.inval_inode(INodeNo(ino), end.min(size - 1) as i64, 0);
             let stored = drop_tail().and_then(|()| kernel.store(INodeNo(ino), size - 1, &last));
-            if stored.and_then(|()| drop_tail()).is_ok()
-                && let Ok(inode) = volume.state.lock().inodes.get(ino)
-            {
-                inode.kernel_size = inode.kernel_size.max(size);
+            if stored.and_then(|()| drop_tail()).is_ok() {
+                volume.with_pages(ino, |pages| pages.sure_size = Some(size));
+                if let Ok(inode) = volume.state.lock().inodes.get(ino) {
+                    inode.kernel_size = inode.kernel_size.max(size);
+                }
             }
         };
         self.notify(storing).await;
@@ -207,7 +221,10 @@ impl OpenFile {
             edits.extend(Self::edits(Some(offset + change.start as u64), &data[change])?);
         }
         self.write(edits).await?;
-        volume.with_pages(ino, |pages| pages.originals.note(offset, &data));
+        volume.with_pages(ino, |pages| {
+            pages.originals.note(offset, &data);
+            pages.is_changed = true;
+        });
         Ok(())
     }
 }

@@ -165,9 +165,26 @@ impl Race {
         let since = self.shown.get();
         let then = async |ino, _| match self.volume.clone().open(ino, OFlags::RDONLY, false).await {
             Ok(file) => self.count_stale(&self.stale_reads, self.read_twice(name, since, file).await),
-            Err(errno) => self.count_stale(&self.stale_opens, Err(errno)),
+            Err(errno) => {
+                self.count_stale(&self.stale_opens, Err(errno));
+                self.cat_again(name).await;
+            }
         };
         self.resolve(name, then).await;
+    }
+
+    /// As on the kernel's second try at a path.
+    async fn cat_again(&self, name: &str) {
+        let since = self.shown.get();
+        let (node, _kept) = match self.volume.lookup_and_keep(ROOT, OsStr::new(name)).await {
+            Err(Errno::ENOENT) => return self.show(name, since, None),
+            found => found.unwrap(),
+        };
+        pending!();
+        let opened = self.volume.clone().open(node.ino, OFlags::RDONLY, true).await;
+        let file = opened.unwrap_or_else(|errno| panic!("seed {}: a second try gave {errno:?}", self.seed));
+        self.count_stale(&self.stale_reads, self.read_twice(name, since, file).await);
+        self.volume.state.lock().inodes.forget(node.ino, 1);
     }
 
     async fn read_twice(&self, name: &str, since: Step, file: OpenFile) -> Result<()> {
