@@ -34,6 +34,12 @@ pub async fn floor_passes(sim: &Sim, home: NodeId) {
     assert!(sim.comes_true(AGES, |world| has_passed(world, &view)).await, "progress: the floor stands still");
 }
 
+/// The same, and then until the holders have swept. A record that comes sooner still finds its bytes.
+pub async fn space_is_freed(sim: &Sim, home: NodeId) {
+    floor_passes(sim, home).await;
+    sim.sleep(SOON).await;
+}
+
 /// Requires that the floor stays short of what is published beside `home`, and gives what holds it.
 async fn floor_is_held(sim: &Sim, home: NodeId) -> Vec<(String, HoldCause)> {
     let view = published(sim, home).await;
@@ -250,12 +256,63 @@ fn a_commit_whose_staged_data_has_been_freed_is_refused() {
 }
 
 #[test]
-fn a_silent_node_or_site_holds_the_floor_until_it_is_removed() {
-    case(&[Shape { nodes: 4, ..BRIEF }, BRIEF, BRIEF], async |sim| {
-        sim.world().end_process(node(0, 1), Crash::Kill);
+fn a_site_frees_without_one_silent_machine() {
+    for silent in 0..3 {
+        case(&[BRIEF, BRIEF], async move |sim| {
+            let home = node(0, (silent + 1) % 3);
+            publish(sim, home, "f", "bytes").await;
+            sim.world().end_process(node(0, silent), Crash::Kill);
+            delete(sim, home, "f").await;
+            space_is_freed(sim, home).await;
+            for site in [SiteId(0), SiteId(1)] {
+                assert!(sim.status_of(site).await.unwrap().nodes.iter().any(|node| node.freed_bytes > 0));
+            }
+        });
+    }
+}
+
+#[test]
+fn and_that_machine_acknowledges_no_rename_of_what_the_others_have_freed() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 1), "f", "bytes").await;
+        publish(sim, node(0, 1), "g", "good").await;
+        let client = open(sim, node(0, 0)).await;
+        let freeing = async {
+            sim.world().lose(|from, to, it| {
+                [from, to].contains(&node(0, 0))
+                    && !matches!(it, Message::Copy { .. } | Message::Copied { .. })
+            });
+            delete(sim, node(0, 1), "f").await;
+        };
+        assert!(paused_rename(sim, &client, AGES * 2, freeing).await.is_err());
+        sim.world().heal_all();
+        sim.sleep(SOON).await;
+        assert_eq!(read(sim, node(0, 1), "g").await.unwrap(), "good");
+        let held_back = sim.status_of(SiteId(0)).await.unwrap().held_back;
+        assert!(matches!(&held_back[..], [log] if log.lacks_bytes), "{held_back:?}");
+    });
+}
+
+#[test]
+fn a_silent_machine_holds_the_floor_once_another_has_restarted() {
+    case(&[Shape { nodes: 4, ..BRIEF }], async |sim| {
+        [1, 2].into_iter().for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
+        sim.world().start(node(0, 2));
+        publish(sim, node(0, 0), "f", "v1").await;
+        assert_eq!(floor_is_held(sim, node(0, 0)).await, [("s0-1".into(), HoldCause::Silent)]);
+        sim.world().start(node(0, 1));
+        floor_passes(sim, node(0, 0)).await;
+    });
+}
+
+#[test]
+fn two_silent_machines_or_a_silent_site_hold_the_floor_until_they_are_removed() {
+    case(&[Shape { nodes: 5, ..BRIEF }, BRIEF, BRIEF], async |sim| {
+        [1, 3].into_iter().for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
         publish(sim, node(1, 0), "f", "v1").await;
-        assert_eq!(floor_is_held(sim, node(1, 0)).await, [("s0-1".into(), HoldCause::Silent)]);
-        sim.set_state(node(0, 1), plait_model::topology::MemberState::Removed).await;
+        let silent = ["s0-1", "s0-3"].map(|name| (name.into(), HoldCause::Silent));
+        assert_eq!(floor_is_held(sim, node(1, 0)).await, silent);
+        sim.set_state(node(0, 1), MemberState::Removed).await;
         floor_passes(sim, node(1, 0)).await;
 
         sim.world().destroy_site(SiteId(2));
@@ -381,7 +438,7 @@ fn the_cuts_that_sessions_hold_stay_short_through_restarts() {
 }
 
 #[test]
-fn a_new_site_that_nobody_hears_still_renames() {
+fn a_new_site_that_nobody_hears_takes_writes_and_renames_once_it_is_heard() {
     case(&[BRIEF], async |sim| {
         let unheard = sim
             .world()
@@ -389,8 +446,9 @@ fn a_new_site_that_nobody_hears_still_renames() {
         sim.add_site(BRIEF).await;
         let client = open(sim, node(1, 0)).await;
         client.put("f", "bytes").await.unwrap();
-        client.rename("f", "g").await.unwrap();
+        assert!(matches!(client.rename("f", "g").await, Err(Error::Unavailable(_))));
         sim.world().heal([unheard]);
+        client.rename("f", "g").await.unwrap();
     });
 }
 
@@ -461,7 +519,7 @@ fn a_retired_sites_rename_that_found_no_room_does_not_show_after_its_source_is_f
         fill(sim, 0, Fullness::Wholly);
         client.rename("f", "g").await.unwrap();
         lose_second_site(sim).await;
-        floor_passes(sim, node(0, 0)).await;
+        space_is_freed(sim, node(0, 0)).await;
         fill(sim, 0, Fullness::Roomy);
         sim.sleep(ms(1000)).await;
         assert_eq!(read(sim, node(0, 0), "g").await, None);
@@ -470,28 +528,37 @@ fn a_retired_sites_rename_that_found_no_room_does_not_show_after_its_source_is_f
 
 #[test]
 fn nor_does_it_if_its_lane_was_an_orphan_already() {
-    for is_retired in [true, false] {
-        case(&[Shape { remote_copies: 1, ..BRIEF }, BRIEF], async move |sim| {
-            let client = unaware_of_a_delete(sim).await;
-            fill(sim, 0, Fullness::Wholly);
-            client.rename("f", "g").await.unwrap();
-            client.kill();
-            sim.world().end_process(node(1, 0), Crash::PowerLoss);
-            sim.set_state(node(1, 0), MemberState::Removed).await;
-            sim.sleep(ms(2000)).await;
-            if is_retired {
-                lose_second_site(sim).await;
-            } else {
-                wipe(sim, 1);
-                sim.world().heal_all();
-            }
-            floor_passes(sim, node(0, 0)).await;
-            fill(sim, 0, Fullness::Roomy);
-            sim.sleep(ms(1000)).await;
-            assert_eq!(read(sim, node(0, 0), "g").await, None);
-            sim.world().destroy_site(SiteId(1));
-        });
-    }
+    case(&[Shape { remote_copies: 1, ..BRIEF }, BRIEF], async |sim| {
+        orphaned_rename_finds_no_room(sim).await;
+        lose_second_site(sim).await;
+        space_is_freed(sim, node(0, 0)).await;
+        fill(sim, 0, Fullness::Roomy);
+        sim.sleep(ms(1000)).await;
+        assert_eq!(read(sim, node(0, 0), "g").await, None);
+    });
+}
+
+#[test]
+fn a_wiped_site_that_had_published_it_holds_the_floor_until_it_has_it_back() {
+    case(&[Shape { remote_copies: 1, ..BRIEF }, BRIEF], async |sim| {
+        orphaned_rename_finds_no_room(sim).await;
+        wipe(sim, 1);
+        sim.world().heal_all();
+        floor_is_held(sim, node(0, 0)).await;
+        fill(sim, 0, Fullness::Roomy);
+        sees(sim, &open(sim, node(0, 0)).await, "g", "bytes").await;
+    });
+}
+
+/// The second site's rename is only in a keeper's memory at the first, and its author has been removed.
+async fn orphaned_rename_finds_no_room(sim: &Sim) {
+    let client = unaware_of_a_delete(sim).await;
+    fill(sim, 0, Fullness::Wholly);
+    client.rename("f", "g").await.unwrap();
+    client.kill();
+    sim.world().end_process(node(1, 0), Crash::PowerLoss);
+    sim.set_state(node(1, 0), MemberState::Removed).await;
+    sim.sleep(ms(2000)).await;
 }
 
 #[test]
@@ -543,9 +610,8 @@ fn a_late_list_of_snapshots_does_not_stop_the_floor() {
         });
         publish(sim, node(0, 0), "f", "bytes").await;
         assert!(sim.comes_true(SOON, |_| answers.borrow().len() == 1).await);
-        // A new topology makes the cutter ask afresh, while its first question is still open.
-        sim.reconfigure(|_| {}).await;
-        assert!(sim.comes_true(SOON, |_| answers.borrow().len() == 2).await);
+        // The cutter gives up and asks afresh, while its first question is still open.
+        assert!(sim.comes_true(AGES * 10, |_| answers.borrow().len() == 2).await);
         sim.world().heal([unanswered]);
         for (from, answer) in answers.take().into_values().rev() {
             sim.world().deliver_late(from, cutter, answer);
@@ -561,6 +627,7 @@ fn a_new_site_whose_source_is_destroyed_lists_what_it_lacks_of_the_bar() {
         floor_passes(sim, node(0, 0)).await;
         stop_pulling(sim, |_| true);
         sim.add_site(BRIEF).await;
+        assert!(sim.comes_true(SOON, |world| !world.node(node(1, 0)).unwrap().bar().lanes.is_empty()).await);
         sim.world().destroy_site(SiteId(0));
         sim.retire(SiteId(0)).await;
         sim.sleep(SOON).await;
@@ -606,7 +673,7 @@ fn a_wiped_sites_rename_that_found_no_room_does_not_show_after_its_source_is_fre
         (0..3).for_each(|number| sim.world().replace_disk(node(1, number), None));
         sim.world().heal_all();
         (0..3).for_each(|number| sim.world().start(node(1, number)));
-        floor_passes(sim, node(0, 0)).await;
+        space_is_freed(sim, node(0, 0)).await;
         fill(sim, 0, Fullness::Roomy);
         sim.sleep(ms(1000)).await;
         assert_eq!(read(sim, node(0, 0), "g").await, None);

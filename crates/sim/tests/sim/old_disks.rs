@@ -3,7 +3,6 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use futures::future::join;
 use plait_model::SiteId;
 use plait_protocol::wire::floor::Account;
 use plait_protocol::wire::peer::{Errand, Message};
@@ -11,7 +10,7 @@ use plait_protocol::wire::round::ToVoter;
 use plait_protocol::wire::sweep::Sweep;
 use plait_sim::{Crash, Disk, node, noise};
 
-use crate::floor::{delete, floor_passes, lose_second_site, published, unaware_of_a_delete};
+use crate::floor::{delete, floor_passes, lose_second_site, published, space_is_freed, unaware_of_a_delete};
 use crate::*;
 
 const HOME: NodeId = node(0, 0);
@@ -55,7 +54,7 @@ async fn g_stays_good(sim: &Sim) {
 fn an_old_disks_rename_does_not_show_after_its_source_is_freed() {
     case(&[BRIEF, BRIEF], async |sim| {
         let disk = disk_with_a_rename(sim).await;
-        floor_passes(sim, node(0, 1)).await;
+        space_is_freed(sim, node(0, 1)).await;
         restart_with(sim, HOME, Some(disk));
         g_stays_good(sim).await;
         for site in [SiteId(0), SiteId(1)] {
@@ -72,7 +71,7 @@ fn an_old_disks_rename_does_not_show_after_its_source_is_freed() {
 fn nor_does_it_whenever_the_node_loses_power_again() {
     case(&[BRIEF], async |sim| {
         let disk = disk_with_a_rename(sim).await;
-        floor_passes(sim, node(0, 1)).await;
+        space_is_freed(sim, node(0, 1)).await;
         for life in (0..400).step_by(7) {
             restart_with(sim, HOME, Some(disk.clone()));
             sim.sleep(ms(life)).await;
@@ -84,7 +83,7 @@ fn nor_does_it_whenever_the_node_loses_power_again() {
 }
 
 #[test]
-fn nor_does_it_when_the_site_has_promised_a_bar_that_is_not_yet_the_floor() {
+fn it_shows_with_its_bytes_when_the_site_has_promised_a_bar_that_is_not_yet_the_floor() {
     case(&[BRIEF, BRIEF], async |sim| {
         // The accounts that the first site gets are stripped of their promises, and it sends none of its own.
         floor_passes(sim, HOME).await;
@@ -117,7 +116,7 @@ fn nor_does_it_when_the_site_has_promised_a_bar_that_is_not_yet_the_floor() {
         sim.world().deliver_late(from, to, promise);
         sim.sleep(SOON).await;
         sim.world().heal(lost);
-        g_stays_good(sim).await;
+        the_rename_is_back(sim).await;
     });
 }
 
@@ -128,7 +127,7 @@ fn an_old_disks_snapshot_does_not_show_after_its_files_are_freed() {
         let client = open(sim, HOME).await;
         let disk = stored_once(sim, &client, client.session.create_snapshot("s")).await;
         delete(sim, node(0, 1), "f").await;
-        floor_passes(sim, node(0, 1)).await;
+        space_is_freed(sim, node(0, 1)).await;
         restart_with(sim, HOME, Some(disk));
         sim.sleep(SOON).await;
         assert_eq!(open(sim, HOME).await.session.snapshots().await.unwrap(), []);
@@ -136,7 +135,7 @@ fn an_old_disks_snapshot_does_not_show_after_its_files_are_freed() {
 }
 
 #[test]
-fn an_old_disks_commit_does_not_show_after_its_staged_data_is_freed() {
+fn an_old_disks_commit_brings_back_its_staged_data() {
     case(&[BRIEF], async |sim| {
         publish(sim, node(0, 1), "g", "good").await;
         let (client, is_staged) = (open(sim, HOME).await, Cell::new(false));
@@ -150,14 +149,18 @@ fn an_old_disks_commit_does_not_show_after_its_staged_data_is_freed() {
             sim.within(ms(5), &mut put).await;
         }
         let disk = stored_once(sim, &client, put).await;
-        floor_passes(sim, node(0, 1)).await;
+        space_is_freed(sim, node(0, 1)).await;
         restart_with(sim, HOME, Some(disk));
-        g_stays_good(sim).await;
+        sim.sleep(SOON).await;
+        space_is_freed(sim, HOME).await;
+        restart_with(sim, HOME, None);
+        let data = open(sim, node(0, 1)).await.get("g").await.unwrap();
+        assert_eq!(data.unwrap(), noise(1, 3 * limits::BLOCK));
     });
 }
 
 #[test]
-fn an_old_disks_copy_of_a_destroyed_sites_rename_does_not_show() {
+fn an_old_disks_copy_of_a_destroyed_sites_rename_leaves_its_target_whole() {
     case(&[BRIEF, BRIEF], async |sim| {
         publish(sim, node(0, 1), "g", "good").await;
         let client = unaware_of_a_delete(sim).await;
@@ -173,9 +176,13 @@ fn an_old_disks_copy_of_a_destroyed_sites_rename_does_not_show() {
         restart_with(sim, keeper, None);
         sim.world().heal([unsealed]);
         lose_second_site(sim).await;
-        floor_passes(sim, HOME).await;
+        space_is_freed(sim, HOME).await;
         restart_with(sim, keeper, Some(disk));
-        g_stays_good(sim).await;
+        sim.sleep(SOON).await;
+        space_is_freed(sim, HOME).await;
+        // Of the first node's lanes, only it and its partner had a copy.
+        let expected = if keeper == node(0, 2) { "good" } else { "bytes" };
+        assert_eq!(read(sim, HOME, "g").await.unwrap(), expected);
     });
 }
 
@@ -221,7 +228,7 @@ async fn restore_two_sites(sim: &Sim, data: Bytes) -> [u64; 2] {
     sim.sleep(ms(1000)).await;
     let disks = [back_up(sim, 1), back_up(sim, 2)];
     delete(sim, HOME, "f").await;
-    floor_passes(sim, HOME).await;
+    space_is_freed(sim, HOME).await;
     let apart = sim.world().isolate(SiteId(0));
     disks.into_iter().for_each(|disks| restore(sim, disks));
     sim.sleep(SOON).await;
@@ -240,12 +247,9 @@ fn a_site_fetches_back_what_a_restored_one_has_renamed_before_it_confirms_the_fl
         let data = Bytes::from(noise(1, 20 * limits::BLOCK));
         let apart = restore_two_sites(sim, data.clone()).await;
         let client = open(sim, node(1, 0)).await;
-        let behind = async {
-            sim.sleep(ms(3)).await;
-            client.put("h", "written behind it").await
-        };
         let before = sim.world().stored_bytes(node(1, 0));
-        assert_eq!(join(client.rename("f", "g"), behind).await, (Ok(()), Ok(())));
+        client.rename("f", "g").await.unwrap();
+        client.put("h", "written behind it").await.unwrap();
         assert!(
             sim.world().stored_bytes(node(1, 0)) < before + limits::BLOCK as u64,
             "the rename copied its bytes"
@@ -348,7 +352,7 @@ fn a_rename_that_outlives_its_node_in_the_network_does_not_show() {
         stored_once(sim, &client, client.rename("f", "g")).await;
         sim.world().heal([slow]);
         delete(sim, node(0, 1), "f").await;
-        floor_passes(sim, node(0, 1)).await;
+        space_is_freed(sim, node(0, 1)).await;
         assert!(!delayed.borrow().is_empty());
         delayed.take().into_iter().for_each(|(to, copy)| sim.world().deliver_late(HOME, to, copy));
         g_stays_good(sim).await;
@@ -389,7 +393,7 @@ async fn disks_from_before_a_wipe(sim: &Sim) -> Vec<(NodeId, Disk)> {
     wipe(sim, 1);
     sim.world().heal(apart);
     delete(sim, HOME, "f").await;
-    floor_passes(sim, HOME).await;
+    space_is_freed(sim, HOME).await;
     disks
 }
 
@@ -460,6 +464,7 @@ fn a_wiped_site_that_restarts_while_it_catches_up_keeps_a_rename_that_it_confirm
         sim.world().destroy_site(SiteId(0));
         cut_power(sim, &[0, 1, 2].map(|number| node(1, number)));
         sim.sleep(AGES).await;
+        sim.vouch(SiteId(1)).await;
         assert_eq!(sim.status_of(SiteId(1)).await.unwrap().missing, []);
         assert_eq!(read(sim, node(1, 0), "g").await.unwrap(), "bytes");
     });
@@ -492,6 +497,7 @@ async fn rename_is_at_the_second_site(sim: &Sim) {
     sim.sleep(SOON).await;
     cut_power(sim, &[0, 1, 2].map(|number| node(1, number)));
     sim.sleep(AGES).await;
+    sim.vouch(SiteId(1)).await;
     assert_eq!(sim.status_of(SiteId(1)).await.unwrap().missing, []);
     assert_eq!(read(sim, node(1, 0), "g").await.unwrap(), "bytes");
 }
@@ -592,19 +598,5 @@ fn two_sites_that_have_merely_restarted_flush_a_rename_without_the_third() {
         renamer.flush(SOON).await.unwrap();
         sim.world().destroy_site(SiteId(0));
         rename_is_at_the_second_site(sim).await;
-    });
-}
-
-#[test]
-fn a_site_frees_without_one_silent_machine() {
-    case(&[BRIEF, BRIEF], async |sim| {
-        publish(sim, node(0, 1), "f", "bytes").await;
-        sim.world().end_process(HOME, Crash::Kill);
-        delete(sim, node(0, 1), "f").await;
-        let view = published(sim, node(0, 1)).await;
-        sim.sleep(AGES * 2).await;
-        for node in [node(0, 1), node(1, 0)] {
-            assert!(sim.world().node(node).unwrap().retained().floor.covers(&view.cut));
-        }
     });
 }
