@@ -203,6 +203,7 @@ impl Replica {
         asks: &[Ask],
     ) -> Result<Vec<Answer>> {
         let answers = query::answer(self.reader(view, lost), since, &self.recent, &self.folders, asks);
+        self.pruned.check_losses(lost)?;
         self.pruned.check(view, asks)?;
         since.map_or(Ok(()), |since| self.pruned.check_since(since, asks)).and(answers)
     }
@@ -216,6 +217,7 @@ impl Replica {
         let allowance = Cell::new(self.tuning.prompt_rows);
         let reader = Reader { allowance: Some(&allowance), ..self.reader(view, lost) };
         let answers = query::answer(reader, None, &self.recent, &self.folders, asks);
+        self.pruned.check_losses(lost)?;
         self.pruned.check(view, asks).and(answers)
     }
 
@@ -232,6 +234,7 @@ impl Replica {
         listed: &BTreeSet<Region>,
     ) -> Result<Option<(Survey, bool)>> {
         let mut census = self.census.lock();
+        self.pruned.check_losses(lost)?;
         if retained.revives(&self.pruned.by()) {
             return Err(Error::Revived);
         } else if !self.covers(&horizon.clone().into()) || !retained.follows(&self.pruned.by()) {

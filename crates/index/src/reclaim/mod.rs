@@ -55,7 +55,7 @@ impl Inquiry<'_> {
         let pass = Pass::over(self, &mut census)?;
         let had_dead = census.has_many_dead();
         if had_dead {
-            pruned.raise(self.retained);
+            pruned.raise(self.retained, self.lost);
             match pass.prune(self) {
                 Ok(removed) => census.pruned(removed),
                 // The survey is what makes room.

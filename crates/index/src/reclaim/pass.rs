@@ -82,9 +82,10 @@ impl Pass {
             removed += usize::from(!stays);
             Ok(stays)
         };
-        inquiry
-            .table
-            .prune(Sieve { first: (PRUNED_BY, &codec::encode(inquiry.retained)), keeps: &mut keeps })?;
+        inquiry.table.prune(Sieve {
+            first: (PRUNED_BY, &codec::encode(&(inquiry.retained, inquiry.lost.len()))),
+            keeps: &mut keeps,
+        })?;
         Ok(removed)
     }
 

@@ -1,9 +1,11 @@
 //! The floor by which a table has been pruned.
 
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use parking_lot::RwLock;
 use plait_model::query::Ask;
+use plait_model::topology::Lost;
 use plait_model::{Cut, Retained, View, codec};
 
 use crate::error::{Error, Result};
@@ -13,15 +15,21 @@ use crate::table::Table;
 /// The key of the row that says by what the table has been pruned. It sorts before all others.
 pub const PRUNED_BY: &[u8] = &[0, 0];
 
-/// By what a table has been pruned, and so which views it can no longer answer at.
+/// By what a table has been pruned, and so which views it can no longer answer at; and how many ranges had been
+/// declared lost by then.
 #[derive(Default)]
-pub struct Pruned(RwLock<(Arc<Retained>, Weak<Cut>)>);
+pub struct Pruned(RwLock<(Arc<Retained>, Weak<Cut>)>, AtomicUsize);
 
 impl Pruned {
     pub fn of(table: &dyn Table) -> Result<Self> {
         let scan = table.scan(PRUNED_BY, &key::past(PRUNED_BY), None)?;
-        let retained = scan.row().map(|(_, value)| codec::decode(value, "floor of the index")).transpose()?;
-        Ok(Self(RwLock::new((retained.unwrap_or_default(), Weak::new()))))
+        let decode = |(_, value)| {
+            // Tables of 0.3.0 lack the count.
+            codec::decode(value, "floor of the index")
+                .or_else(|_| codec::decode(value, "floor of the index").map(|retained| (retained, 0)))
+        };
+        let (retained, losses) = scan.row().map(decode).transpose()?.unwrap_or_default();
+        Ok(Self(RwLock::new((retained, Weak::new())), AtomicUsize::new(losses)))
     }
 
     pub fn by(&self) -> Arc<Retained> {
@@ -29,8 +37,19 @@ impl Pruned {
     }
 
     /// Must come before the rows go.
-    pub fn raise(&self, retained: &Arc<Retained>) {
+    pub fn raise(&self, retained: &Arc<Retained>, lost: &[Lost]) {
+        self.1.store(lost.len(), SeqCst);
         *self.0.write() = (retained.clone(), Weak::new());
+    }
+
+    /// A range that is declared lost afterwards may have had the records that superseded the pruned ones.
+    pub fn check_losses(&self, lost: &[Lost]) -> Result<()> {
+        let mut later = lost.iter().skip(self.1.load(SeqCst));
+        if later.any(|it| it.range.start < self.0.read().0.floor.upto(it.lane)) {
+            Err(Error::Revived)
+        } else {
+            Ok(())
+        }
     }
 
     /// Must come after the rows are read. The last cut to cover the floor is remembered.

@@ -50,16 +50,15 @@ impl Indexes {
                 IndexOutcome::Applied(runs.into_iter().map(|(lane, to, _)| (lane, to)).collect())
             }
             IndexJob::Answer { asker, view, since, topology, asks } => {
-                let answer = |replica: &Replica| match replica.answer(
-                    &view,
-                    since.as_deref(),
-                    &topology.lost,
-                    &asks,
-                ) {
-                    Err(Error::Expired) => None,
-                    answers => Some(answers.expect("the replica is sound")),
-                };
-                IndexOutcome::Answered { asker, answers: self.open.get(&shard).and_then(answer) }
+                let answer =
+                    |replica: &Replica| replica.answer(&view, since.as_deref(), &topology.lost, &asks);
+                match self.open.get(&shard).map(answer).transpose() {
+                    Err(Error::Revived) => IndexOutcome::Failed,
+                    Err(Error::Expired) => IndexOutcome::Answered { asker, answers: None },
+                    answers => {
+                        IndexOutcome::Answered { asker, answers: answers.expect("the replica is sound") }
+                    }
+                }
             }
             IndexJob::Survey { id, retained, horizon, topology, listed } => {
                 let survey = |replica: &Replica| replica.survey(&retained, &horizon, &topology.lost, &listed);

@@ -85,6 +85,28 @@ fn declaring_a_range_lost_releases_the_logs_that_wait_for_it() {
 }
 
 #[test]
+fn all_replicas_show_the_earlier_file_when_a_put_below_the_floor_is_declared_lost() {
+    case(&[Shape { nodes: 7, shards: 3, ..BRIEF }], async |sim| {
+        let (first, second) = (open(sim, node(0, 3)).await, open(sim, node(0, 0)).await);
+        let names: Vec<_> = (0..9).map(|number| format!("f{number}")).collect();
+        for (client, data) in [(&first, "first"), (&second, "the second")] {
+            for name in &names {
+                client.put(name, data).await.unwrap();
+            }
+            client.session.close().await.unwrap();
+            sim.sleep(AGES).await;
+        }
+        (0..2).for_each(|number| restart_with(sim, node(0, number), None));
+        sim.sleep(ms(2000)).await;
+        sim.declare_lost(&sim.status_of(SiteId(0)).await.unwrap()).await;
+        sim.sleep(ms(500)).await;
+        let reader = open(sim, node(0, 3)).await;
+        let stats = reader.stat_many(&reader.session.latest(), &names).await.unwrap();
+        assert!(stats.iter().all(|stat| stat.as_ref().is_some_and(|stat| stat.size == 5)), "{stats:?}");
+    });
+}
+
+#[test]
 fn reads_of_bytes_that_were_declared_lost_fail_and_others_go_on() {
     case(&[Shape::of(5)], async |sim| {
         publish(sim, node(0, 0), "f", "gone").await;
