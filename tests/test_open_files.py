@@ -121,6 +121,20 @@ def test_a_writer_that_never_syncs_is_told_by_a_write(sites):
     assert (top / "log").read_bytes() == b"new\n"
 
 
+def test_an_open_file_does_not_follow_its_replacement_through_a_rename(sites):
+    top = sites.mount("arden")
+    session = sites.cluster.connect("arden", sites.container)
+    (top / "d").mkdir()
+    with opened(top / "d/f", os.O_WRONLY | os.O_CREAT) as file:
+        session.wait_for(os.getxattr(top, "user.plait.token").decode())
+        session.put("d/f", b"new")
+        session.put("marker", b"")
+        eventually((top / "marker").exists)
+        (top / "d").rename(top / "e")
+        assert_stale(os.write, file, b"old")
+    assert (top / "e/f").read_bytes() == b"new"
+
+
 @pytest.mark.parametrize("mode, exists", [("xb", False), ("wb", False), ("wb", True)])
 def test_of_two_creators_one_whole_file_wins(sites, mode, exists):
     tops, contents = (sites.mount("arden"), sites.mount("brisk")), (b"the longer of the two", b"shorter")

@@ -115,7 +115,8 @@ impl OpenFiles {
             };
             match verb {
                 Some(Verb::ToFile { born, how }) => {
-                    if self.open(table, name, born)?.ends.iter().any(|end| end.voids(born, how, key)) {
+                    let ends = &self.open(table, name, born)?.ends;
+                    if ends.iter().any(|end| end.voids(born, how, key)) {
                         note(key, position);
                     }
                 }
