@@ -266,7 +266,7 @@ impl<'a> Forger<'a> {
             _ => {
                 let (granted, held) = (self.maybe(Self::number)?, self.few(Self::span)?);
                 let (want, wrote) = (self.maybe(Self::span)?, self.maybe(Self::position)?);
-                LockCall::Tell(key, Telling { version, granted, held, want, wrote })
+                LockCall::Tell(key, Telling { version, granted, held, want, wrote, unasked_until: self.number()? })
             }
         })
     }

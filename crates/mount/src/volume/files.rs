@@ -362,6 +362,7 @@ impl OpenFile {
     pub async fn sync(&self) -> Result<()> {
         let written = self.volume.state.lock().inodes.get(self.ino)?.written;
         self.volume.acknowledged(written).await;
+        self.volume.settle_claim(self.ino).await;
         if self.volume.state.lock().inodes.get(self.ino).map(|it| it.is_amended && it.refused.is_none())? {
             self.volume.confirm(self.ino).await?;
         }

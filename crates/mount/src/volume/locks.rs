@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use fuser::Errno;
 use parking_lot::Mutex;
 use plait_client::{Claim, LockKey, LockKind, Path, Span};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use super::Volume;
 use crate::errors::{Result, ensure, errno};
@@ -18,6 +18,9 @@ use crate::turns::Turns;
 /// wait still tries for this long.
 const CLOSING: Duration = Duration::from_millis(30);
 
+/// A tenth of a lease.
+const OLD_CLAIM: Duration = Duration::from_secs(1);
+
 /// A kind of lock, and an inode.
 pub type Target = (LockKind, u64);
 
@@ -27,6 +30,8 @@ pub struct Locks {
     held: Mutex<BTreeMap<Target, (Path, Owners)>>,
     /// Which owner each waits for.
     waits: Mutex<BTreeMap<u64, u64>>,
+    /// By inode, since when each new file's name has been claimed. The channel closes when that has ended.
+    claims: Mutex<BTreeMap<u64, (Instant, watch::Receiver<()>)>>,
     turns: Turns,
     released: Notify,
 }
@@ -210,12 +215,23 @@ impl Volume {
 
     /// Keeps the claim until the operations so far are in the session, without hurrying them.
     pub(super) fn keep_claim(self: &Arc<Self>, claim: Claim, path: Path, ino: u64, seq: u64) {
-        let volume = self.clone();
+        let (volume, (end, ended)) = (self.clone(), watch::channel(()));
+        self.locks.claims.lock().insert(ino, (Instant::now(), ended));
         tokio::spawn(async move {
             volume.sent_in_time(seq).await;
             if let Err(error) = claim.release().await {
                 volume.refuse(&path, crate::backlog::Witness::File(ino), error);
             }
+            volume.locks.claims.lock().remove(&ino);
+            drop(end);
         });
+    }
+
+    /// Waits to hear whether the claim of a new file has held, if it is so old that it may not have.
+    pub(super) async fn settle_claim(&self, ino: u64) {
+        let claim = self.locks.claims.lock().get(&ino).cloned();
+        if let Some((_, mut ended)) = claim.filter(|(since, _)| since.elapsed() > OLD_CLAIM) {
+            let _ = ended.changed().await;
+        }
     }
 }

@@ -5,7 +5,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use plait_model::{Path, path};
+use plait_model::ids::later;
+use plait_model::{Path, Time, path};
 
 use super::{Draft, Event, Outcome, Session};
 use crate::wire::client::{Call, CallId, Response, Seq, Value};
@@ -13,6 +14,9 @@ use crate::wire::locks::*;
 use crate::{Error, Now, ms};
 
 const RENEW_EVERY: Duration = ms(2000);
+/// The writes that follow the claim of a name within this time do not ask whether it stands. However late they
+/// arrive, they sort before those of the next session to create it.
+const UNASKED: Duration = ms(100);
 
 #[derive(Default)]
 struct Holding {
@@ -23,6 +27,7 @@ struct Holding {
     wants: bool,
     is_lost: bool,
     due: Now,
+    unasked_until: Time,
 }
 
 struct Release<W> {
@@ -70,17 +75,18 @@ impl<W> Locks<W> {
     }
 
     /// What a change has to name: every lock on a file, and that on the name which it makes.
-    pub fn guarding(&self, draft: Option<&Draft>) -> Result<Vec<Grant>, Error> {
+    pub fn guarding(&self, draft: Option<&Draft>, time: Time) -> Result<Vec<Grant>, Error> {
         let Some(edit) = draft.and_then(|draft| draft.edits.first()).filter(|_| !self.is_empty()) else {
             return Ok(Vec::new());
         };
         // The first edit of a directory's rename may be to something in it.
-        let above =
-            path::ancestors(edit.path.as_bytes()).filter(|_| draft.is_some_and(|it| it.lease.is_some()));
+        let is_rename = draft.and_then(|draft| draft.lease.as_ref()?.cut()).is_some();
+        let above = path::ancestors(edit.path.as_bytes()).filter(|_| is_rename);
         let names = above.filter_map(|dir| Path::dir(dir).ok()).chain([edit.path.clone()]);
         let claims =
             names.filter_map(|name| self.holdings.get_key_value(&LockKey::new(LockKind::Name, &name)));
-        Self::grants(self.on_files().chain(claims))
+        let asks = |(_, claim): &(_, &Holding)| is_rename || claim.is_lost || time > claim.unasked_until;
+        Self::grants(self.on_files().chain(claims.filter(asks)))
     }
 
     fn telling(&self, key: LockKey) -> Telling {
@@ -90,7 +96,7 @@ impl<W> Locks<W> {
         let mut held: Vec<_> = held.iter().chain(pending).copied().collect();
         held.sort_unstable();
         held.dedup();
-        Telling { version: *version, granted: *granted, held, want: None, wrote: None }
+        Telling { version: *version, granted: *granted, held, want: None, wrote: None, unasked_until: 0 }
     }
 
     /// Moves on to a state that overrides all earlier ones, and any want among them.
@@ -138,9 +144,12 @@ impl<W> Session<W> {
             }
             _ => {
                 self.begin_waiting(now);
+                let clock = later(self.clock.0, now.saturating_sub(self.clock.1)).max(self.past.time());
+                let unasked_until = if key.kind == LockKind::Name { later(clock, UNASKED) } else { 0 };
                 let holding = self.locks.revise(key);
+                holding.unasked_until = unasked_until;
                 (holding.wants, holding.due) = (true, now + RENEW_EVERY);
-                let telling = Telling { want: Some(want), ..self.locks.telling(key) };
+                let telling = Telling { want: Some(want), unasked_until, ..self.locks.telling(key) };
                 let version = telling.version;
                 return Some((
                     self.call(now, Call::Lock(LockCall::Tell(key, telling)), deadline, waiter),

@@ -51,7 +51,8 @@ impl<W> Session<W> {
         if let Some(error) = self.ended.as_ref().or(self.refusing.as_ref().filter(|_| has_data)) {
             return self.events.push_back(Event::Done(waiter, Err(error.clone())));
         }
-        let locks = match self.locks.guarding(drafts.peek()) {
+        let time = self.past.stamp(later(self.clock.0, now.saturating_sub(self.clock.1)));
+        let locks = match self.locks.guarding(drafts.peek(), time) {
             Ok(locks) => locks,
             Err(error) => return self.events.push_back(Event::Done(waiter, Err(error))),
         };
@@ -60,7 +61,6 @@ impl<W> Session<W> {
         if idle {
             self.patience.progress(now);
         }
-        let time = self.past.stamp(later(self.clock.0, now.saturating_sub(self.clock.1)));
         while let Some(Draft { vouchers, lease, snapshot, edits, payload }) = drafts.next() {
             let more = drafts.peek().is_some();
             assert!(idle || !more, "a change in several parts must wait for earlier operations");

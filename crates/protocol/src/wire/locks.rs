@@ -92,6 +92,9 @@ pub struct Telling {
     pub want: Option<Span>,
     /// Its last acknowledged write, which later holders must see.
     pub wrote: Option<Position>,
+    /// With the want of a name: its writes there up to this time will not ask, so if the hold expires, the next
+    /// holder's must be later.
+    pub unasked_until: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

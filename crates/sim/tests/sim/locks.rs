@@ -344,3 +344,30 @@ fn a_node_that_missed_an_expiry_does_not_revive_the_holder_through_one_that_rest
         assert_eq!(read(sim, node(0, 1), "f").await.unwrap(), "rival");
     });
 }
+
+#[test]
+fn a_creator_that_was_stopped_past_its_lease_never_replaces_the_next() {
+    for stamps_first in [true, false] {
+        case(&[THREE], async move |sim| {
+            let (slow, next) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+            let claim = slow.session.claim("f").await.unwrap();
+            slow.stop_before_writing(LEASE * 2);
+            let late = async {
+                if !stamps_first {
+                    slow.stop_for(LEASE * 2);
+                    sim.sleep(LEASE * 2).await;
+                }
+                slow.put("f", "slow").await.and(claim.release().await)
+            };
+            let take_over = async {
+                sim.sleep(LEASE).await;
+                let claim = next.session.claim("f").await?;
+                next.put("f", "next").await.and(claim.release().await)
+            };
+            let (late, taken) = futures::join!(late, take_over);
+            assert!(late.is_err() && taken.is_ok(), "{late:?}, {taken:?}");
+            sim.sleep(LEASE * 2).await;
+            assert_eq!(read(sim, node(0, 2), "f").await.unwrap(), "next");
+        });
+    }
+}

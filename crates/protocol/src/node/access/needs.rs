@@ -40,9 +40,9 @@ pub fn of_call(call: &Call) -> Need {
 }
 
 /// A reader may take shared locks.
-fn of_telling(Telling { held, want, wrote, .. }: &Telling) -> Need {
+fn of_telling(Telling { held, want, wrote, unasked_until, .. }: &Telling) -> Need {
     let is_exclusive = held.iter().chain(want).any(|span: &Span| span.exclusive);
-    if is_exclusive || wrote.is_some() { Need::Write } else { Need::Read }
+    if is_exclusive || wrote.is_some() || *unasked_until > 0 { Need::Write } else { Need::Read }
 }
 
 fn of_read(read: &Read) -> Need {

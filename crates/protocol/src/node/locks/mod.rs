@@ -17,8 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::cut::keep_highest;
-use plait_model::ids::DAY;
-use plait_model::{Container, CutName, NodeId, SessionId, path};
+use plait_model::ids::SECOND;
+use plait_model::{Container, CutName, NodeId, SessionId, Time, path};
 
 use self::fence::Fence;
 pub use self::fence::Turn;
@@ -64,6 +64,11 @@ pub struct Locks {
 
 fn lock_of((session, container): &Holder, key: LockKey) -> (LockId, SessionId) {
     ((key.kind, path::hash(container.as_str(), &key.path.to_le_bytes())), *session)
+}
+
+/// The next holder's writes may have to sort after `time`, so a wild one must not count.
+fn tame(cx: &Context, voter: &Voter, time: Time) -> Time {
+    time.min(voter.clock(cx).max(cx.cuts.known.time).saturating_add(60 * SECOND))
 }
 
 fn rule(cx: &mut Context, caller: Caller, ruling: Ruling) {
@@ -117,7 +122,8 @@ impl Locks {
                 let reason = format!("a lock may have {MOST_SPANS} ranges");
                 return cx.finish(caller, Err(Error::Invalid(reason)));
             }
-            LockCall::Tell(key, telling) => {
+            LockCall::Tell(key, mut telling) => {
+                telling.unasked_until = tame(cx, voter, telling.unasked_until);
                 wanting = telling.want.map(|_| (basis.fresh.then(|| voter.draw_ticket(cx)), basis));
                 (key, Question::Tell { telling, expired: Vec::new() })
             }
@@ -210,8 +216,7 @@ impl Locks {
         self.fences.retain(|&conn, (holder, fence)| {
             turns.extend(fence.take_turns().into_iter().map(|turn| (conn, turn)));
             let (grants, time) = fence.next_questions();
-            // The next holder's writes sort after this, and a wild time will be refused anyway.
-            let time = time.min(voter.clock(cx).max(cx.cuts.known.time).saturating_add(DAY));
+            let time = tame(cx, voter, time);
             for grant in grants {
                 let question = Question::Check { granted: grant.version, time };
                 self.polls.begin(

@@ -92,7 +92,7 @@ impl Table {
     }
 
     fn tell(&mut self, lock: LockId, session: SessionId, telling: Telling) -> Verdict {
-        let Telling { version, granted, held, want, wrote } = telling;
+        let Telling { version, granted, held, want, wrote, unasked_until } = telling;
         let is_known = granted.is_none_or(|granted| self.knows(lock, session, granted));
         let is_new = !self.entries.contains_key(&(lock, session));
         if is_new && self.entries.len() >= MOST_HOLDS {
@@ -124,10 +124,14 @@ impl Table {
             hold.spans.retain(|_| !held.is_empty());
             return verdict;
         }
+        if held.is_empty() && lock.0 == LockKind::Name && hold.expired.is_none() {
+            // What it wrote, if anything, is acknowledged, and the next holder waits for that.
+            hold.time = 0;
+        }
         (entry.heard, hold.spans) = (clock, held);
         if let (Some(want), Verdict::Yes(_)) = (want, &verdict) {
             let first = hold.grants.filter(|_| granted.is_some()).map_or(version, |(first, _)| first);
-            hold.grants = Some((first, version));
+            (hold.grants, hold.time) = (Some((first, version)), hold.time.max(unasked_until));
             hold.spans.push(want);
         }
         verdict
@@ -152,11 +156,12 @@ impl Table {
     }
 
     fn adopt(&mut self, lock: LockId, session: SessionId, telling: Telling) {
-        let Telling { version, granted, mut held, want, wrote } = telling;
+        let Telling { version, granted, mut held, want, wrote, unasked_until } = telling;
         let Some(granted) = want.map(|_| version).or(granted) else { return };
         let (clock, entry) = (self.clock, self.entry(lock, session));
         if version >= entry.hold.version && Some(granted) > entry.hold.expired {
             held.extend(want);
+            entry.hold.time = entry.hold.time.max(unasked_until);
             let (grants, wrote) = (Some((granted, granted)), wrote.or(entry.hold.wrote));
             (entry.heard, entry.hold) = (clock, Hold { version, grants, spans: held, wrote, ..entry.hold });
         }
