@@ -17,7 +17,8 @@ All were judged on paper, from the wrappers' source; only the last was built.
 
 The handling frame is at the head of the exception's traceback. In `with` and `finally` its ordinary control flow
 reaches `RERAISE`, and in `except` it does not. `dis` shows that; it runs only while an exception is being handled. The
-tests hold ten ways of opening to it, so a Python that compiles handlers differently fails them. They have run on 3.11 only.
+tests hold ten ways of opening to it, so a Python that compiles handlers differently fails them. They have run on 3.11;
+the test of the handler alone has also run on 3.12 and 3.13.
 `except: f.close(); raise` saves, because it cannot be told from a report that is followed by the same `raise`.
 `sys.exit(0)` and `GeneratorExit` would hide the loss, so they become errors.
 

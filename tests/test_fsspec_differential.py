@@ -113,6 +113,10 @@ class Reference(LocalFileSystem):
             for it in found
         ]
 
+    def du(self, path, total=True, maxdepth=None, withdirs=False):
+        """A link to nothing is no error."""
+        return {name: self.size(name) for name in self.find(path, maxdepth, withdirs) if self.exists(name)}
+
     def walk(self, path, maxdepth=None, topdown=True, on_error="omit", inner=False, **options):
         """It still does not enter a link."""
         if not (inner and self.islink(path)):
@@ -411,7 +415,8 @@ class Trial:
         if odd and (refused or (after == before and not got)):
             return call, None
         on_file = [it for it in odd if exists[it] and not is_dir[it]]
-        assert not on_file or call in PIECEMEAL | {"cat"}, story
+        # Without recursion `expand_path` looks nothing up, and `cat` can return its errors.
+        assert not on_file or call in PIECEMEAL | {"cat", "expand_path"}, story
         if call.startswith(("rm", "mv")) and isinstance(got, FileNotFoundError) and "glob()" in str(got):
             assert any(has_magic(it) and not exists[it] for it in ours.drawn), story
             return call, None

@@ -143,6 +143,15 @@ def test_a_refusal_reaches_the_caller(cluster, fs, container, how):
         write(file, noise(5000).hex())
 
 
+@pytest.mark.parametrize("codec", ["gzip", "bz2", "xz", "zip"])
+def test_a_compressed_file_reads_back(fs, name, codec):
+    fs.write_text(name, "one\ntwo\n", compression=codec)
+    with fsspec.open(f"plait://{name}", "rt", compression=codec) as text:
+        assert list(text) == ["one\n", "two\n"]
+    with fs.open(name, compression=codec) as file:
+        assert (list(file), file.seek(2), file.read(3), file.tell()) == ([b"one\n", b"two\n"], 2, b"e\nt", 5)
+
+
 def test_a_compressed_append_is_saved_by_its_close(fs, container):
     for line in "one\n", "two\n":
         with fs.open(f"{container}/log.gz", "a", compression="infer") as file:
@@ -489,6 +498,8 @@ def test_kept_errors_do_not_hold_back_freeing(new_cluster):
         lambda: fs.open("c/typo"),
         lambda: fs.open("c/d"),
         lambda: fs.open("c/d/0", cache_type="typo"),
+        lambda: fs.open("c/d/0", compression="zip"),
+        lambda: fs.read_text("c/d/0", compression="gzip"),
         lambda: fs.ls("c/typo"),
         lambda: fs.info("c/link"),
         lambda: fs.cp("c/d/0", "other/x/../y"),
@@ -498,7 +509,7 @@ def test_kept_errors_do_not_hold_back_freeing(new_cluster):
             call()
         except Exception as error:
             kept.append(error)
-    assert len(kept) == 8
+    assert len(kept) == 10
 
     def has_expired():
         session.put("tick", os.urandom(8))

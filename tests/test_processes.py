@@ -139,13 +139,14 @@ except KeyboardInterrupt:
     "save",
     [
         "s.put('checkpoint', b'x')",
-        "s.copy('e/0', 'checkpoint')",
+        "s.copy('state', 'checkpoint')",
         "ThreadPoolExecutor(1).submit(s.put, 'checkpoint', b'x').result()",
     ],
 )
 def test_a_signal_handler_writes_during_a_rename(cluster, container, save):
     script = f"""
 from concurrent.futures import ThreadPoolExecutor
+s.put("state", b"x")
 s.put_many((f"d/{{number}}", b"x") for number in range(20_000))
 signal.signal(signal.SIGALRM, lambda *_: {save})
 signal.setitimer(signal.ITIMER_REAL, 0.01)

@@ -1,24 +1,44 @@
 """Makes closing a compressed file close the file below it.
 
-fsspec's compressors leave that to a finaliser, which saves nothing and has nobody to raise to. `fsspec.open`
-applies them itself, so they are wrapped where they are registered. Other file systems' files pass through.
+fsspec's compressors leave that to a finaliser, which saves nothing, and which a kept exception puts off.
+`fsspec.open` applies them itself, so they are wrapped in its registry. Other files pass through.
 """
 
+import contextlib
 import io
 from collections.abc import Callable
 from typing import Any
 
 from fsspec.compression import compr, register_compression
+from fsspec.spec import AbstractBufferedFile
 
-from ._files import AppendFile, WriteFile
+from ._files import AppendFile, ReadFile, WriteFile
 
 
 class CompressedFile(io.BufferedIOBase):
-    def __init__(self, compressor: Any, file: WriteFile | AppendFile) -> None:
+    def __init__(self, compressor: Any, file: AbstractBufferedFile) -> None:
         self._compressor, self._file = compressor, file
 
+    def readable(self) -> bool:
+        return bool(self._file.readable())
+
+    def seekable(self) -> bool:
+        return self.readable() and bool(self._compressor.seekable())
+
     def writable(self) -> bool:
-        return True
+        return bool(self._file.writable())
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        return bytes(self._compressor.read(-1 if size is None else size))
+
+    def read1(self, size: int = -1, /) -> bytes:
+        return self.read(io.DEFAULT_BUFFER_SIZE if size < 0 else size)
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        return bytes(self._compressor.readline(-1 if size is None else size))
+
+    def seek(self, offset: int, whence: int = 0, /) -> int:
+        return int(self._compressor.seek(offset, whence))
 
     def write(self, data: Any, /) -> int:
         self._compressor.write(data)
@@ -39,7 +59,8 @@ class CompressedFile(io.BufferedIOBase):
             self._compressor.close()
 
     def _dealloc_warn(self, wrapper: object) -> None:
-        self._file._dealloc_warn(wrapper)
+        if isinstance(self._file, WriteFile | AppendFile):
+            self._file._dealloc_warn(wrapper)
 
     def __del__(self) -> None:
         self._dealloc_warn(self)
@@ -55,8 +76,13 @@ class _Closing:
         self._codec = codec
 
     def __call__(self, file: Any, *args: Any, **options: Any) -> Any:
-        wrapped = self._codec(file, *args, **options)
-        return CompressedFile(wrapped, file) if isinstance(file, WriteFile | AppendFile) else wrapped
+        if not isinstance(file, ReadFile | WriteFile | AppendFile):
+            return self._codec(file, *args, **options)
+        with contextlib.ExitStack() as on_failure:
+            on_failure.enter_context(file)
+            wrapped = CompressedFile(self._codec(file, *args, **options), file)
+            on_failure.pop_all()
+        return wrapped
 
 
 def wrap_compressors() -> None:

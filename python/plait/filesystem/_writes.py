@@ -44,9 +44,9 @@ class Writes(Reads):
         return super().open(path, mode, block_size, cache_options, compression, **options)
 
     def _open(self, path: str, mode: str = "rb", **options: Any) -> ReadFile | WriteFile | AppendFile:
+        wrap_compressors()
         if mode == "rb":
             return ReadFile(self, path, **options)
-        wrap_compressors()
         if mode in ("wb", "xb"):
             return WriteFile(self, path, mode, **options)
         if mode == "ab" and options.get("autocommit", True):
