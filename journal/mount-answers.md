@@ -32,3 +32,4 @@ The wait ends at the time-out, with a failure.
 
 ## The differential test
 Its first eight seeds found one difference from a local disk: writing to a file that had no name left its mtime alone.
+Seeds 1 to 60, of 1,500 calls each, are clean. It does not compare the mtime after a write through a mapping, which tmpfs may leave alone.

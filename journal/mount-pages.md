@@ -16,7 +16,9 @@ page erased five bytes that another session had put in it. `pwritev2` with `RWF_
 
 This is also what keeping pages for `read` would need. Dropping pages waits for the file's reads of pages, write-backs and
 truncations, so those answers never wait for it. A read of pages can therefore show something newer while another file's pages stay old
-until the next call. No notice sets a size, so the mount stores the file's last byte, which raises it.
+until the next call. No notice sets a size, so the mount stores the file's last byte, which raises it. It first trusted the sizes
+that its own writes and `stat`s had given the kernel; with six racing programs, `sendfile` then came up short 6 times in 5,700 calls of all
+kinds, and never once it went by the least size that the kernel can have.
 
 A thread that drops pages cannot be killed while it waits. `SIGKILL` at that moment, with a read of pages unanswered, should leave
 the process until `umount -f`. That is reasoned from the kernel's source and was not seen.
