@@ -173,7 +173,8 @@ fn folder_time(load: &mut Load, count: u64) -> Result<()> {
     println!("its mtime, the first time: {:.1?} of CPU", cpu() - start);
     let mut spent = Vec::new();
     for first in (count..).step_by(20).take(101) {
-        (first..first + 20).try_for_each(|it| load.write(it % WRITERS, &format!("flat/{it}"), &put(it), 0))?;
+        (first..first + 20)
+            .try_for_each(|it| load.write(it % WRITERS, &format!("flat/{it}"), &put(it), 0))?;
         let (view, start) = (load.view()?, Instant::now());
         load.answer(&view, None, query.clone())?;
         spent.push(start.elapsed());

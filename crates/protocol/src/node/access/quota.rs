@@ -147,7 +147,8 @@ impl Accounts {
         if (charge.usage.bytes > 0 || charge.may_create) && (!spender.mid_change || op.payload.is_some()) {
             let since = spender.waiting_since.unwrap_or(cx.now);
             let patience = if voter.is_stale(cx) { PATIENCE_IF_STALE } else { PATIENCE };
-            if !account.slow && cx.now < since + patience {
+            // A site that waits has no view to count at.
+            if !account.slow && !voter.site_is_waiting(cx) && cx.now < since + patience {
                 let doubtful =
                     spender.waiting_since.is_none() || account.unacknowledged + account.charges.len() > 0;
                 let answered = spender.ticket.is_some_and(|ticket| ticket <= account.answered.0);

@@ -82,17 +82,22 @@ impl CatchUp {
             self.asking = Every::default();
             Question { id: cx.random(), incarnations: incarnations().collect(), answers: BTreeMap::new() }
         });
-        let Some(nearest) = question.answers.values().map(|theirs| lead(theirs, cut)).min() else {
+        if question.answers.is_empty() {
             return Some(Waiting::ForAnotherSite);
-        };
-        let is_new = quorum.with_data == 0 && self.goal.lanes.is_empty();
+        }
         if cx.topology.version < self.topology_version {
             Some(Waiting::ForTopology { version: self.topology_version })
         } else if !has_reached(cx, cut, &self.goal) {
             Some(Waiting::ForData { bytes: lead(&self.goal, cut) })
-        } else if is_new && !question.answers.values().any(|it| has_reached(cx, cut, it)) {
-            // A new site has published nothing, but its first view should not be an empty one.
-            Some(Waiting::ForData { bytes: nearest })
+        } else if quorum.with_data == 0 && self.goal.lanes.is_empty() {
+            // A new site has published nothing, so any view is right. An empty one would be of little use.
+            let is_in_reach = |site: &SiteId| {
+                cx.other_sites().any(|other| other.id == *site)
+                    && cx.directory.contacts().get(site).is_none_or(|contact| contact.reachable)
+            };
+            let cuts = question.answers.iter().filter(|(site, _)| is_in_reach(site)).map(|(_, cut)| cut);
+            let lacking = cuts.map(|theirs| (!has_reached(cx, cut, theirs)).then(|| lead(theirs, cut)));
+            lacking.min().flatten().map(|bytes| Waiting::ForData { bytes })
         } else {
             None
         }
