@@ -29,3 +29,19 @@ A file system that compresses or ignores allocations, such as ZFS, gives the bal
 ## Descriptors
 Retrying in the store was not enough on paper: the listener takes each descriptor that comes free. So clients get a fixed share,
 and the store also waits instead of reporting a shortage, since the protocol answers "no room" by refusing writes.
+
+## Two full sites
+Two sites that filled up during a partition stayed full for the 90 s that a test waited, with all but one file deleted at each.
+A delete follows its site's backlog, and the floor waits for every site.
+
+| Design | Why not |
+| --- | --- |
+| Deletes in a lane of their own | They would still depend on the backlog, and be held back. |
+| Each site keeps room for the others' backlogs | Writes would stop early in a partition, and for good after a site's loss. |
+| A floor for each site | A second kind of floor, and a full site could show nothing until it had jumped to it. |
+| **Take the records without their data** | Chosen. Thinned batches, their refill and their standing in a flush already existed. |
+
+A write at such a site may depend on data that only the other has, so the home node ignores confirmations of flushes while its
+directory lists a range that the site has only in doubt. The directory follows the cut by one poll, so a node that loses its cutter
+in that moment can miss it. Only a full site's lanes are taken in this way: one with room could send records until no delete fits.
+So a delete that depends on a third site's data, which the other full site lacks, waits until that site is full too.
