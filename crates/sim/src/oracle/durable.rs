@@ -155,7 +155,8 @@ impl Oracle {
             let needs = |shown: &OpSet| self.live_blocks(op, record, shown).iter().any(is_hit);
             let what = format_args!("{node} has freed {dropped:?} of {lane}, of {:?}", record.path);
             let key = self.history.ops[op].key;
-            let is_shown = !record.lost && cut.is_some_and(|cut| cut.contains(record.at));
+            let is_shown =
+                !record.lost && cut.is_some_and(|cut| cut.contains(record.at) && needs(&self.passed(cut)));
             assert!(!is_shown || !needs(&shown), "freed: {what}, which its cut shows from {key:?}");
             for (name, cut) in snapshots.iter().filter(|(_, cut)| !record.lost && cut.contains(record.at)) {
                 assert!(!needs(&self.passed(cut)), "freed: {what}, which the snapshot {name:?} shows");

@@ -20,7 +20,7 @@ const FINISHES_IN: Duration = ms(3000);
 /// What is wrong at this moment.
 #[derive(Default)]
 pub struct Faults {
-    /// Nodes that are down, paused, slow or full, or on the smaller side of a fault inside their site.
+    /// Nodes that are down, paused, slow, full or draining, or on the smaller side of a fault inside their site.
     pub ailing: BTreeSet<NodeId>,
     /// Those last ones, whose machines' clients suffer with them.
     pub severed: BTreeSet<NodeId>,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::batch::{Batch, Part};
 use plait_model::topology::Lost;
-use plait_model::{Block, Change, Offset, OrderKey, Path, Piece, Position, SessionId, codec};
+use plait_model::{Block, Change, Deps, Offset, OrderKey, Path, Piece, Position, SessionId, codec};
 use plait_protocol::Now;
 use plait_protocol::wire::client::Seq;
 
@@ -115,8 +115,9 @@ impl Op {
 pub struct History {
     pub ops: Vec<Op>,
     pub by_key: BTreeMap<OrderKey, OpId>,
-    /// Chunks that have no records or depend on a whole cut, each with what later ones need not name again.
-    links: Vec<(Position, Vec<OpId>)>,
+    /// Each chunk with what later ones of its session need not name again: what it names and, if it has no record
+    /// to stand for that, what the session had seen.
+    links: Vec<(Position, Deps, Vec<OpId>)>,
     /// What is declared lost, and its causal past, which nothing may be left to name as a cause.
     pub orphans: OpSet,
 }
@@ -127,13 +128,8 @@ impl History {
         let (outline, lane, end) = (batch.outline(), batch.header.lane, batch.header.end());
         for chunk in outline.decode().expect("a batch decodes").chunks {
             let position = Position { lane, log: chunk.log, end };
-            if let Some(cut) = &chunk.deps.whole {
-                let is_in = |op: &OpId| self.ops[*op].attempts.iter().any(|it| cut.contains(it.last));
-                self.links.push((position, (0..self.ops.len()).filter(is_in).collect()));
-            }
-            if chunk.records.is_empty() {
-                self.links.push((position, causes_of(chunk.session)));
-            }
+            let seen = if chunk.records.is_empty() { causes_of(chunk.session) } else { Vec::new() };
+            self.links.push((position, chunk.deps.clone(), seen));
             for record in &chunk.records {
                 let op = &mut self.ops[self.by_key[&OrderKey { time: record.time, session: chunk.session }]];
                 assert!(!op.void, "refusal: {:?} was stored, though its caller was told otherwise", op.key);
@@ -178,7 +174,15 @@ impl History {
                 attempt.lost |= record.lost;
             }
         }
-        let linked = self.links.iter().filter(|(at, _)| is_lost(*at)).flat_map(|(_, causes)| causes).copied();
+        let linked = self.links.iter().filter(|(at, ..)| is_lost(*at)).flat_map(|(_, deps, seen)| {
+            let is_named = |at: Position| {
+                deps.whole.as_ref().is_some_and(|cut| cut.contains(at))
+                    || deps.positions.iter().any(|named| named.same_log(&at) && at.end <= named.end)
+            };
+            let ops = &self.ops;
+            let named = (0..ops.len()).filter(move |&op| ops[op].attempts.iter().any(|it| is_named(it.last)));
+            named.chain(seen.iter().copied())
+        });
         // An operator who cannot know where a batch ends declares only its start lost.
         let is_hit = |it: &Record| {
             it.at.lane == lost.lane && it.start < lost.range.end && lost.range.start < it.at.end

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use plait_model::topology::MemberState;
 use plait_model::{NodeId, SiteId};
 
 use super::agenda::Pipe;
@@ -48,7 +49,11 @@ impl World {
             }
         }
         for (&node, host) in self.hosts.iter().filter(|(node, _)| nodes.contains(node)) {
-            if host.process.as_ref().is_none_or(|process| process.paused) || host.conditions.is_slow() {
+            let is_draining = self.topology.member(node).is_some_and(|it| it.state == MemberState::Draining);
+            if host.process.as_ref().is_none_or(|process| process.paused)
+                || host.conditions.is_slow()
+                || is_draining
+            {
                 faults.ailing.insert(node);
             }
             if host.conditions.fullness != Fullness::Roomy {
