@@ -1,12 +1,15 @@
 """Disks come back after the data that they name has been freed."""
 
+import glob
+import os
 import shutil
 
 import plait
 import pytest
-from harness import PATIENCE, eventually, noise
+from harness import PATIENCE, SITES, eventually, noise, run
 
 TWO_SITES = ("--sites=arden,brisk", "--rtt=20", "--retention=1s")
+THREE_SITES = ("--rtt=20", "--retention=1s")
 DATA = noise(1 << 20)
 
 
@@ -20,7 +23,13 @@ def restore(cluster, nodes):
     cluster.destroy(*nodes)
     for node in nodes:
         (cluster.dir / node / "backup").rename(cluster.dir / node / "data")
-    cluster.dev("up")
+
+
+def start(cluster, nodes, clock="+0"):
+    [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    faked = {"LD_PRELOAD": library, "FAKETIME": clock, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    for node in nodes:
+        run("dev", "start", cluster.dir, node, env={**os.environ, **faked})
 
 
 def settle(cluster, site):
@@ -31,14 +40,24 @@ def settle(cluster, site):
     eventually(is_settled, f"{site} to settle")
 
 
-def delete_and_free(cluster, path):
+def freed_bytes(cluster, site):
+    return sum(node["freed_bytes"] for node in cluster.status(site)["nodes"])
+
+
+def delete_and_free(cluster, path, sites):
     with cluster.connect("brisk") as session:
         session.delete(path)
+    eventually(lambda: all(freed_bytes(cluster, it) >= 2 * len(DATA) for it in sites), "the sites to free it")
 
-    def is_freed(site):
-        return sum(node["freed_bytes"] for node in cluster.status(site)["nodes"]) >= 2 * len(DATA)
 
-    eventually(lambda: is_freed("arden") and is_freed("brisk"), "both sites to free it")
+def shows(cluster, site, files):
+    def is_shown():
+        try:
+            return cluster.connect(site, timeout=5).get_many(files) == list(files.values())
+        except plait.UnavailableError:
+            return False
+
+    eventually(is_shown, f"{site} to show {list(files)}")
 
 
 def test_an_old_disks_rename_does_not_hide_a_file_behind_freed_bytes(new_cluster):
@@ -57,34 +76,119 @@ def test_an_old_disks_rename_does_not_hide_a_file_behind_freed_bytes(new_cluster
     back_up(cluster, holders)
     cluster.destroy(*holders)
     cluster.dev("up")
-    delete_and_free(cluster, "f")
+    delete_and_free(cluster, "f", ["arden", "brisk"])
 
     restore(cluster, holders[:1])
+    cluster.dev("up")
     for site in "arden", "brisk":
         settle(cluster, site)
-        # The rename was lost with both its disks. It may come back only if it took its bytes along.
+        # The rename was lost with both its disks. It comes back only if this one has its bytes too.
         assert cluster.connect(site).get("g") in (b"good", DATA)
 
 
-def test_a_restored_site_that_is_cut_off_keeps_what_it_copies(new_cluster):
-    cluster = new_cluster(*TWO_SITES)
+def restore_two_sites(cluster, clock):
+    """Cuts off Corvel, which has freed `f`, and puts the others on disks that still have that file."""
     with cluster.connect("brisk") as brisk:
         brisk.put("f", DATA)
-        brisk.flush(PATIENCE)
-        cluster.connect("arden", after=brisk.token()).close()
-    back_up(cluster, nodes := cluster.nodes("arden"))
+        token = brisk.token()
+    for site in SITES:
+        cluster.connect(site, after=token).close()
+    back_up(cluster, nodes := cluster.nodes("arden") + cluster.nodes("brisk"))
     cluster.dev("up")
-    delete_and_free(cluster, "f")
-    cluster.dev("partition", "arden")
+    delete_and_free(cluster, "f", SITES)
+    cluster.dev("partition", "corvel")
     restore(cluster, nodes)
+    start(cluster, nodes, clock)
 
+
+@pytest.mark.parametrize("clock", ["+0", "-1h"])
+def test_a_site_fetches_back_the_bytes_of_a_restored_sites_rename_and_snapshot(new_cluster, clock):
+    cluster = new_cluster(*THREE_SITES)
+    restore_two_sites(cluster, clock)
     arden = cluster.connect("arden")
-    with pytest.raises(plait.UnavailableError, match="all nodes of the site have restarted"):
-        arden.create_snapshot("early")
-    arden.copy("f", "g")
+    arden.create_snapshot("before")
+    arden.rename("f", "g")
+    cluster.destroy(*cluster.nodes("brisk"))
     cluster.dev("heal")
     arden.flush(PATIENCE)
-    token = arden.token()
-    brisk = cluster.connect("brisk", after=token)
-    cluster.destroy(*nodes)
-    assert brisk.get("g") == DATA
+    corvel = cluster.connect("corvel", after=arden.token())
+    cluster.destroy(*cluster.nodes("arden"))
+    assert corvel.get("g") == DATA
+    assert cluster.run("corvel", "cat", "test@before/f").stdout == DATA
+
+
+@pytest.mark.parametrize("clock", ["+0", "-1h"])
+def test_an_acknowledged_rename_at_a_restored_site_outlasts_a_power_cut_there(new_cluster, clock):
+    cluster = new_cluster(*THREE_SITES)
+    restore_two_sites(cluster, clock)
+    arden = cluster.connect("arden")
+    assert arden.get("f") == DATA
+    cluster.dev("partition", "arden")
+    arden.rename("f", "g")
+    arden.put("later", b"plain")
+    cluster.kill(*cluster.nodes("arden"))
+    start(cluster, cluster.nodes("arden"), clock)
+    cluster.dev("heal")
+    for site in SITES:
+        shows(cluster, site, {"f": None, "g": DATA, "later": b"plain"})
+
+
+@pytest.mark.parametrize("clock", ["+0", "-1h"])
+def test_a_rename_that_was_flushed_to_a_restored_site_outlives_its_own(new_cluster, clock):
+    cluster = new_cluster(*THREE_SITES)
+    back_up(cluster, old := cluster.nodes("brisk")[:2])
+    cluster.dev("up")
+    arden = cluster.connect("arden")
+    arden.put_many({"f": b"result", "scratch": DATA})
+    arden.flush(PATIENCE)
+    shows(cluster, "brisk", {"scratch": DATA})
+    delete_and_free(cluster, "scratch", SITES)
+    cluster.dev("partition", "corvel")
+    cluster.kill(*cluster.nodes("brisk"))
+    arden.rename("f", "g")
+    restore(cluster, old)
+    cluster.kill(*cluster.nodes("arden"))
+    start(cluster, old, clock)
+    start(cluster, cluster.nodes("arden"))
+    arden.flush(PATIENCE)
+
+    cluster.destroy(*cluster.nodes("arden"))
+    cluster.kill(*old)
+    start(cluster, cluster.nodes("brisk"), clock)
+    cluster.dev("heal")
+    for site in "brisk", "corvel":
+        shows(cluster, site, {"f": None, "g": b"result"})
+
+
+def test_a_rename_after_a_restart_with_a_dead_node_copies_no_bytes(new_cluster):
+    cluster = new_cluster(*THREE_SITES)
+    with cluster.connect("arden") as arden:
+        arden.put_many({f"a/{n}": noise(65536, n) for n in range(100)})
+        arden.flush(PATIENCE)
+    cluster.kill(*cluster.nodes())
+    start(cluster, cluster.nodes()[:-1])
+    arden = cluster.connect("arden")
+    assert arden.get("a/0") == noise(65536, 0)
+
+    def held_bytes():
+        return sum(node["held_bytes"] for node in cluster.status("arden")["nodes"])
+
+    eventually(lambda: held_bytes() > 2 * 100 * 65536, "all nodes to report")
+    before = held_bytes()
+    arden.rename("a", "b")
+    arden.create_snapshot("after")
+    arden.flush(PATIENCE)
+    assert held_bytes() < before + 100 * 65536 // 10
+    shows(cluster, "corvel", {"a/7": None, "b/7": noise(65536, 7)})
+
+
+def test_space_comes_back_while_one_machine_is_dead(new_cluster):
+    cluster = new_cluster(*TWO_SITES, "--nodes=3")
+    with cluster.connect("brisk") as brisk:
+        brisk.put_many({"first": DATA, "second": noise(len(DATA), 1)})
+        brisk.flush(PATIENCE)
+    delete_and_free(cluster, "first", ["arden", "brisk"])
+    cluster.kill(cluster.status("arden")["cutter"])
+    with cluster.connect("brisk") as brisk:
+        brisk.delete("second")
+    eventually(lambda: freed_bytes(cluster, "brisk") >= 4 * len(DATA), "the other site to free it")

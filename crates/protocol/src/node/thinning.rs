@@ -17,9 +17,8 @@ pub struct Thinning {
     pub is_thinned: bool,
     /// The checked copies have what the records up to here name.
     pub horizon: Arc<Cut>,
-    /// The next sweep checks these.
+    /// In doubt since the last sweep began, and since before that.
     pub unchecked: LaneRanges,
-    /// The disk is checking these.
     pub checking: LaneRanges,
     /// Batches that lack bytes which another holder may have.
     pub sought: LaneRanges,
@@ -42,6 +41,12 @@ impl Thinning {
     pub fn doubt(&mut self, lane: LaneId, range: Range<Offset>) {
         self.is_thinned = true;
         self.unchecked.insert(lane, range);
+    }
+
+    /// A sweep begins. Whether it has anything to check that no earlier one has.
+    pub fn begin_check(&mut self) -> bool {
+        self.checking.extend(std::mem::take(&mut self.unchecked).iter());
+        !self.checking.is_empty()
     }
 
     /// The disk no longer holds the range.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use plait_model::batch::Batch;
-use plait_model::disk::{Job, Outcome, Unnamed};
+use plait_model::disk::{Job, Lack, Outcome, Unnamed};
 use plait_model::usage::Judged;
 use plait_model::{Offset, Ranges};
 use plait_store::Options;
@@ -108,6 +108,44 @@ fn blocks_deleted_at_random_give_their_bytes_back() {
         rig.check(&batches, &freed);
     }
     assert_eq!(files(dir.path()).len(), 1);
+}
+
+/// Stores `refills`, and gives what the disk then lacks if all but `unused` is named.
+fn check(rig: &mut Rig, (end, unused): (Offset, &Ranges), refills: Vec<Batch>, permitted: bool) -> Ranges {
+    let unnamed =
+        Unnamed { checked: [0..end].into_iter().collect(), refills, ..unnamed(unused.clone(), end) };
+    rig.send(Job::Free { id: 6, lanes: vec![unnamed], permitted });
+    let lacking: Vec<Lack> = rig
+        .wait(|it| if let Outcome::Freed { id: 6, lacking, .. } = it { Some(lacking.clone()) } else { None });
+    Ranges::union(lacking.iter().flat_map(|lack| lack.bytes.iter()).collect())
+}
+
+#[test]
+fn blocks_that_are_named_again_are_found_lacking_and_stay_once_they_are_refilled() {
+    let (dir, batches) = (tempdir().unwrap(), small_files(300));
+    let (end, mut rig) = (spans(&batches).end(), Rig::open(dir.path(), options(SEGMENT)));
+    rig.write(&batches);
+    let (freed, named_again) = (at_random(&batches, 0.6), at_random(&batches, 0.1));
+    assert_eq!(check(&mut rig, (end, &freed), Vec::new(), false), Ranges::default());
+    rig.check(&batches, &Ranges::default());
+    rig.free(&freed, end);
+    let dead = freed.without(&named_again);
+    assert_eq!(check(&mut rig, (end, &dead), Vec::new(), false), named_again);
+
+    let refill = |it: &Batch| Batch::thinned(&it.outline(), &it.remains().without(&named_again.gaps(0..end)));
+    let refills = batches.iter().map(refill).filter(|it| !it.remains().ranges.is_empty()).collect();
+    assert_eq!(check(&mut rig, (end, &dead), refills, false), Ranges::default());
+    drop(rig);
+    let mut rig = Rig::open(dir.path(), options(SEGMENT));
+    assert_eq!(rig.recovered.thinned.of(LANE), &spans(&batches));
+    rig.check(&batches, &dead);
+    let shipped: Ranges =
+        rig.ship(0..end).iter().flat_map(|it| Vec::from_iter(it.remains().ranges.iter())).collect();
+    assert!(named_again.iter().all(|range| shipped.covers(&range)));
+
+    let more = at_random(&batches, 1.0).without(&named_again);
+    assert_eq!(check(&mut rig, (end, &more), Vec::new(), true), Ranges::default());
+    rig.check(&batches, &more);
 }
 
 #[test]

@@ -49,17 +49,22 @@ struct Tally {
     used: u64,
     /// `None` if a shard has blocks that it did not list.
     blocks: Option<Vec<Listed>>,
-    /// A record that the last sweep had not met names a block here.
+    /// A record that the last sweep had not met may name a block that has been freed here.
     is_named_anew: bool,
+}
+
+#[derive(Default)]
+struct Reminders {
+    all: u32,
+    /// Since a replica last said that it is working on the question.
+    silent: u32,
 }
 
 struct Asking {
     question: Arc<Question>,
     revision: Arc<Revision>,
-    /// What was unchecked when it began. Copies that come later may have been thinned by a later floor.
-    unchecked: LaneRanges,
-    /// The shards that have yet to answer, whom to ask, and the reminders since it was last heard.
-    awaited: BTreeMap<ShardId, (NodeId, u32)>,
+    /// The shards that have yet to answer, and whom to ask.
+    awaited: BTreeMap<ShardId, (NodeId, Reminders)>,
     tallies: BTreeMap<Region, Tally>,
     /// No answer has gone by an earlier revision than the holder's.
     exact: bool,
@@ -83,6 +88,9 @@ pub struct Sweeper {
     freed_by: Option<Arc<Revision>>,
     /// The floor at the node's start, or of its last sweep. The checked copies are whole above it.
     floor: Arc<Cut>,
+    /// The regions that were named anew in the last answers, and whether those lacked their lists.
+    named_anew: BTreeSet<Region>,
+    asks_again: bool,
     /// The last region that was listed. The next sweep goes on from there, so that each has its turn.
     cursor: Option<Region>,
     asked: Option<Now>,
@@ -123,23 +131,32 @@ impl Sweeper {
         self.seeker.tick(cx);
         let revision = cx.floor.revision.clone().filter(|_| cx.is_caught_up());
         self.asking.take_if(|asking| revision.as_ref().is_none_or(|it| it.term != asking.revision.term));
-        let Some(revision) = revision.filter(|_| self.freeing.is_none() && self.seeker.is_idle()) else {
-            return;
-        };
-        let is_hurried = cx.floor.is_awaited || !self.seeker.found.is_empty();
+        // The copies that a revived snapshot puts in doubt are checked only by a revision that keeps it.
+        let is_outdated =
+            |it: &Revision| cx.floor.latest.as_ref().is_some_and(|latest| latest.oldest > it.id);
+        let is_idle = self.freeing.is_none() && self.seeker.is_idle();
+        let Some(revision) = revision.filter(|it| is_idle && !is_outdated(it)) else { return };
+        let is_hurried = cx.floor.is_awaited || self.asks_again || !self.seeker.found.is_empty();
         if self.asked.is_some_and(|at| cx.now < at + if is_hurried { HURRIED } else { interval(cx) }) {
             return;
         }
         self.asked = Some(cx.now);
         self.asking.take_if(|asking| {
-            asking.awaited.values().any(|&(_, silences)| silences > MOST_SILENCES)
+            asking.awaited.values().any(|(_, reminders)| reminders.silent > MOST_SILENCES)
                 || (is_hurried && asking.question.haste < Haste::Awaited)
         });
         self.asking = self.asking.take().or_else(|| self.begin(cx, revision, is_hurried));
         let Some(Asking { question, awaited, .. }) = &mut self.asking else { return };
-        for (&shard, (replica, silences)) in awaited {
-            *silences += 1;
-            cx.send_on(*replica, Channel::Bulk, Message::Sweep(Sweep::Ask(shard, question.clone())));
+        for (&shard, (first, reminders)) in awaited {
+            reminders.silent += 1;
+            reminders.all += 1;
+            // Nothing that waits should wait for one slow replica.
+            let others =
+                cx.directory.replicas(shard).iter().filter(|&&(node, ready)| ready && node != *first);
+            let others = others.filter(|_| is_hurried && reminders.all > 2).map(|&(node, _)| node);
+            for replica in others.chain([*first]).collect::<Vec<_>>() {
+                cx.send_on(replica, Channel::Bulk, Message::Sweep(Sweep::Ask(shard, question.clone())));
+            }
         }
     }
 
@@ -149,15 +166,8 @@ impl Sweeper {
             tallies.get(region).is_some_and(|now| now.held == settled.held)
                 && cx.now < settled.at + LIST_AGAIN_AFTER
         });
-        let (thinning, horizon) = (&cx.disk.thinning, &revision.retained.horizon);
-        // Where the last floor ends, new records name young blocks all the time, and only a list tells which.
-        let edges =
-            self.floor.lanes.iter().filter(|&(&lane, _)| {
-                thinning.is_thinned && horizon.upto(lane) > thinning.horizon.upto(lane)
-            });
-        let edges = edges.map(|(&lane, edge)| Region { lane, number: edge.upto / Region::BYTES });
-        let doubtful: BTreeSet<_> =
-            edges.chain(regions_of(&thinning.in_doubt())).chain(regions_of(&thinning.gone)).collect();
+        let mut doubtful = self.named_anew.clone();
+        doubtful.extend(regions_of(&cx.disk.thinning.in_doubt()).chain(regions_of(&cx.disk.thinning.gone)));
         let is_unsettled = |region: &Region| may_free(cx, revision) && !self.settled.contains_key(region);
         let mut due: Vec<_> =
             tallies.keys().copied().filter(|it| doubtful.contains(it) || is_unsettled(it)).collect();
@@ -180,23 +190,25 @@ impl Sweeper {
         let (due, thinning) = (self.due(cx, &revision, &tallies), &cx.disk.thinning);
         let swept = self.swept.as_ref().filter(|it| it.term == revision.term).map(|it| it.id);
         let has_deaths = self.freed_by.as_ref().is_none_or(|last| differ(retained, &last.retained));
-        let has_work = !due.is_empty()
+        let has_work = (may_free(cx, &revision)
+            && (has_deaths || tallies.len() > self.settled.len())
+            && !tallies.is_empty())
             || !thinning.in_doubt().is_empty()
             || !thinning.gone.is_empty()
-            || (thinning.is_thinned && swept != Some(revision.id))
-            || (has_deaths && may_free(cx, &revision) && !tallies.is_empty());
+            || (thinning.is_thinned && swept != Some(revision.id));
         if !has_work {
+            self.asks_again = false;
             return None;
         }
         // An earlier revision than any that a copy was thinned by would name blocks that are rightly gone.
-        let unchecked = thinning.unchecked.clone();
-        let earliest = swept.filter(|_| unchecked.is_empty()).unwrap_or(revision.id).max(revision.oldest);
+        let has_new_copies = cx.disk.thinning.begin_check();
+        let earliest = swept.filter(|_| !has_new_copies).unwrap_or(revision.id).max(revision.oldest);
 
         let layout = cx.directory.layout(cx.site().shards);
         let choose = |shard| {
             let ready = cx.directory.replicas(shard).iter().filter(|(_, ready)| *ready);
             let ready: Vec<_> = ready.map(|&(node, _)| node).collect();
-            Some((shard, (cx.pick(&ready)?, 0)))
+            Some((shard, (cx.pick(&ready)?, Reminders::default())))
         };
         let awaited = ShardId::all(layout).map(choose).collect::<Option<_>>()?;
         let question = Arc::new(Question {
@@ -213,14 +225,14 @@ impl Sweeper {
                 () => Haste::None,
             },
         });
-        Some(Asking { question, revision, unchecked, awaited, tallies, exact: true })
+        Some(Asking { question, revision, awaited, tallies, exact: true })
     }
 
     pub fn answered(&mut self, cx: &mut Context, id: u64, shard: ShardId, finding: Finding) {
         let Some(asking) = self.asking.as_mut().filter(|asking| asking.question.id == id) else { return };
-        let Some((_, silences)) = asking.awaited.get_mut(&shard) else { return };
+        let Some((_, reminders)) = asking.awaited.get_mut(&shard) else { return };
         match finding {
-            Finding::Pending => *silences = 0,
+            Finding::Pending => reminders.silent = 0,
             Finding::Unable => self.asking = None,
             Finding::Found { survey, exact } => {
                 asking.exact &= exact;
@@ -228,16 +240,22 @@ impl Sweeper {
                 asking.add(survey);
             }
         }
-        if let Some(asking) = self.asking.take_if(|asking| asking.awaited.is_empty()) {
+        let Some(asking) = self.asking.take_if(|asking| asking.awaited.is_empty()) else { return };
+        let is_thinned = |region: &Region| {
+            cx.disk.thinning.is_thinned && region.range().start < self.floor.upto(region.lane)
+        };
+        let is_further = !asking.question.since.reaches(&asking.question.horizon);
+        let anew =
+            asking.tallies.iter().filter(|(region, it)| it.is_named_anew && is_further && is_thinned(region));
+        self.named_anew = anew.map(|(&region, _)| region).collect();
+        // A second question, with those lists, spares the flushes a wait for the next sweep.
+        self.asks_again = !self.asks_again && !self.named_anew.is_subset(&asking.question.listed);
+        if !self.asks_again {
             self.conclude(cx, asking);
         }
     }
 
-    fn conclude(
-        &mut self,
-        cx: &mut Context,
-        Asking { question, revision, unchecked, tallies, exact, .. }: Asking,
-    ) {
+    fn conclude(&mut self, cx: &mut Context, Asking { question, revision, tallies, exact, .. }: Asking) {
         let (floor, permitted) = (&revision.retained.floor, may_free(cx, &revision));
         assert!(
             cx.is_caught_up() && cx.floor.pledge.retained.floor.covers(floor),
@@ -253,10 +271,10 @@ impl Sweeper {
             let (ranges, checked, refills) = (Judged::default(), Ranges::default(), Vec::new());
             Unnamed { lane, ranges, young: floor.upto(lane), patience, checked, refills }
         };
-        for (region, Tally { held, used, blocks, is_named_anew }) in tallies {
+        for (region, Tally { held, used, blocks, .. }) in tallies {
             let (lane, Range { start, end }) = (region.lane, region.range());
             let thinned = start..end.min(self.floor.upto(lane));
-            let is_named_anew = is_named_anew && cx.disk.thinning.is_thinned && !thinned.is_empty();
+            let is_named_anew = self.named_anew.contains(&region);
             let is_same = |settled: &Settled| settled.used.abs_diff(used) <= settled.used / CHANGE;
             let is_settled = self.settled.get(&region).is_some_and(is_same);
             // A region that nothing names has an empty list, asked for or not.
@@ -296,16 +314,14 @@ impl Sweeper {
         for (lane, refills) in std::mem::take(&mut self.seeker.found) {
             lanes.entry(lane).or_insert_with(|| new(lane)).refills = refills;
         }
-        let later = cx.disk.thinning.unchecked.clone().without(&unchecked);
+        // Copies that came after the question may have been thinned by a later floor.
+        let later = &cx.disk.thinning.unchecked;
         let mut checked = LaneRanges::default();
         for Unnamed { lane, checked: stretches, .. } in lanes.values_mut() {
             let held = cx.disk.held.get(lane).cloned().unwrap_or_default().without(later.of(*lane));
             *stretches = stretches.iter().flat_map(|stretch| held.within(stretch)).collect();
             checked.extend(stretches.iter().map(|range| (*lane, range)));
         }
-        let thinning = &mut cx.disk.thinning;
-        let rest = thinning.unchecked.clone().without(&checked);
-        thinning.checking = std::mem::replace(&mut thinning.unchecked, rest.clone()).without(&rest);
         let job = cx.next_id();
         cx.submit(Job::Free { id: job, lanes: lanes.into_values().collect(), permitted });
         self.freeing = Some(Freeing { job, revision, checked });
@@ -331,8 +347,9 @@ impl Sweeper {
         let thinning = &mut cx.disk.thinning;
         thinning.sought = std::mem::take(&mut thinning.sought).without(&checked);
         thinning.sought.extend(sought.iter());
-        thinning.gone = std::mem::take(&mut thinning.gone).without(&checked.without(&absent));
-        (thinning.checking, thinning.horizon) = (LaneRanges::default(), revision.retained.horizon.clone());
+        thinning.gone = std::mem::take(&mut thinning.gone).without(&checked.clone().without(&absent));
+        thinning.checking = std::mem::take(&mut thinning.checking).without(&checked);
+        thinning.horizon = revision.retained.horizon.clone();
         thinning.is_thinned |= total > 0;
         if thinning.is_thinned {
             cx.save_pledge();
