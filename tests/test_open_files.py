@@ -7,9 +7,10 @@ import os
 import stat
 
 import fsspec
+import plait
 import pytest
 from conftest import running
-from harness import eventually
+from harness import eventually, run
 from mounts import mounted, opened
 
 OLD = 1_000_000_000
@@ -65,6 +66,11 @@ def assert_stale(call, *args):
     assert raised.value.errno == errno.ESTALE
 
 
+def pass_time(mount, time):
+    """Makes the mount's next write come after `time`. Two sessions' clocks differ by a few milliseconds."""
+    eventually(lambda: (mount / ".clock").touch() or (mount / ".clock").stat().st_mtime_ns > time)
+
+
 def replace(path):
     path.with_name("new").write_bytes(b"finished")
     path.with_name("new").rename(path)
@@ -88,6 +94,8 @@ def test_a_writer_that_has_not_heard_leaves_no_byte_and_is_told(sites, ending):
         sites.meet(here, there)
         with sites.apart():
             end(here / "d/out")
+            (here / ".ended").touch()
+            pass_time(there, (here / ".ended").stat().st_mtime_ns)
             os.write(file, b" and a second, longer line")
             os.fsync(file)
         sites.meet(here, there)
@@ -99,6 +107,23 @@ def test_a_writer_that_has_not_heard_leaves_no_byte_and_is_told(sites, ending):
         assert {str(it.relative_to(top)): it.read_bytes() for it in top.glob("*/out")} == left
     assert sites.voided("arden") == sites.voided("brisk") == {"d/out": 1}
     assert f"{sites.container}/d/out".encode() in sites.cluster.run("arden", "status", "--all").stdout
+
+
+def test_void_writes_are_listed_only_to_those_who_can_read_their_container(sites):
+    cluster, session = sites.cluster, sites.cluster.connect("arden", sites.container)
+    session.put("f", b"")
+    top = sites.mount("brisk")
+    eventually((top / "f").exists)
+    with sites.apart():
+        session.put("f", b"new")
+        pass_time(top, session.stat("f").mtime_ns)
+        os.utime(top / "f")
+    eventually(lambda: sites.voided("arden") == {"f": 1})
+    for readable, listed in [(sites.container, ["f"]), ("another", [])]:
+        output = cluster.dir / f"arden.{readable}.toml"
+        run("credential", cluster.dir, "arden", readable, "--output", output, "--read", readable)
+        with plait.connect(output, readable) as reader:
+            assert [it["path"] for it in reader.status()["voided"]] == listed
 
 
 def test_a_writer_that_never_syncs_is_told_by_a_write(sites):
@@ -125,7 +150,7 @@ def test_an_open_file_does_not_follow_its_replacement_through_a_rename(sites):
     top = sites.mount("arden")
     session = sites.cluster.connect("arden", sites.container)
     (top / "d").mkdir()
-    with opened(top / "d/f", os.O_WRONLY | os.O_CREAT) as file:
+    with opened(top / "d/f", os.O_WRONLY | os.O_CREAT | os.O_EXCL) as file:
         session.wait_for(os.getxattr(top, "user.plait.token").decode())
         session.put("d/f", b"new")
         session.put("marker", b"")

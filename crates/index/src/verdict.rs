@@ -6,14 +6,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use plait_model::change::Amends;
 use plait_model::retained::Kept;
 use plait_model::topology::Lost;
 use plait_model::{Change, Cut, Kind, LaneId, Offset, OrderKey, Position, Ranges, Retained};
 use rustc_hash::FxHashMap;
 
+use crate::error::Result;
 use crate::fold::{self, Mask};
 use crate::key;
 use crate::record::{self, Record};
+use crate::table::Table;
+use crate::voided::{self, End};
 
 const MOST_PUT_OFF: usize = 16;
 
@@ -121,6 +125,8 @@ pub struct Judge<'a> {
     is_open: bool,
     /// A rename above the floor may carry off an overwrite, and leave behind the write under it.
     may_uncover: bool,
+    /// Those of the path that are in the floor, once a write through an open file has needed them.
+    ends: Option<Vec<(End, Position)>>,
 }
 
 impl<'a> Judge<'a> {
@@ -139,6 +145,7 @@ impl<'a> Judge<'a> {
             applying,
             is_open: true,
             may_uncover: false,
+            ends: None,
         }
     }
 
@@ -146,7 +153,7 @@ impl<'a> Judge<'a> {
     pub fn matters(&mut self, name: &[u8], record: &Record, position: Position) -> bool {
         if self.name != name {
             name.clone_into(&mut self.name);
-            (self.at_floor, self.at_kept, self.may_uncover) = Default::default();
+            (self.at_floor, self.at_kept, self.may_uncover, self.ends) = Default::default();
             self.put_off.clear();
         }
         let is_lost = record::is_lost(self.lost, position);
@@ -184,6 +191,24 @@ impl<'a> Judge<'a> {
             self.applying.1.extend(descents.iter_mut().enumerate().filter_map(applies));
         }
         self.put_off.clear();
+    }
+
+    /// Whether the record that was judged last is a write at an offset, and void in every view that has it. An append
+    /// is left alone, or each one to a long log would have that judged again.
+    pub fn is_void(&mut self, table: &dyn Table, record: &Record) -> Result<bool> {
+        let is_placed = !self.is_open && matches!(record.change, Change::WriteAt { .. });
+        let Some(born) = record.to_file.filter(|_| is_placed) else { return Ok(false) };
+        if self.ends.is_none() {
+            let ends = self.ends.insert(voided::final_ends(table, &self.name)?);
+            ends.retain(|&(_, at)| self.floor.contains(at) && !record::is_lost(self.lost, at));
+        }
+        let container = key::container_of(&self.name);
+        let kept =
+            || self.snapshots.kept.iter().filter(|kept| kept.container.as_str().as_bytes() == container);
+        Ok(self.ends.iter().flatten().any(|(end, at)| {
+            end.voids(born, Amends::WriteAt, record.key)
+                && kept().all(|kept| kept.cut.contains(*at) || !record.is_in(&kept.cut))
+        }))
     }
 
     /// Whether some view may show any of these bytes of the operation that was judged last.

@@ -28,7 +28,7 @@ const ENDS: usize = 8;
 const LISTED: (usize, usize, Time) = (16 << 10, 64, 7 * DAY);
 
 /// A record that voids the writes through files that were open before it.
-struct End {
+pub struct End {
     key: OrderKey,
     how: Ending,
 }
@@ -56,7 +56,7 @@ impl End {
         Some(Self { key, how })
     }
 
-    fn voids(&self, born: OrderKey, how: Amends, write: OrderKey) -> bool {
+    pub fn voids(&self, born: OrderKey, how: Amends, write: OrderKey) -> bool {
         let is_between = born < self.key && self.key < write;
         match &self.how {
             Ending::Replaced => is_between,
@@ -97,6 +97,16 @@ fn rows_above(
         cursor.advance()?;
     }
     Ok(())
+}
+
+/// A path's puts, deletes and renames. What one of them voids stays void, whatever else arrives.
+pub fn final_ends(table: &dyn Table, name: &[u8]) -> Result<Vec<(End, Position)>> {
+    let mut ends = Vec::new();
+    rows_above(table, name, OrderKey::default(), |key, position, value| {
+        let end = End::of(key, position, value).filter(|end| !matches!(end.how, Ending::Rewritten));
+        ends.extend(end.map(|end| (end, position)));
+    })?;
+    Ok(ends)
 }
 
 impl OpenFiles {

@@ -76,6 +76,8 @@ async fn no_request_reaches_a_container_without_a_right_to_it() {
         get("f"),
         Read::Stat(vec![path("f")]),
         Read::Layout(path("f")),
+        Read::Written,
+        Read::EntryTimes(vec![dir.clone()]),
         Read::List { dir: dir.clone(), recursive: true, after: None, limit: 9, detail: Detail::Layout },
         Read::Snapshots { name: None, after: None },
         Read::Changes { dir, share: None, since: None, after: None, wait },

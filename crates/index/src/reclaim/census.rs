@@ -188,8 +188,9 @@ impl Census {
         while let Some((key, value)) = cursor.row() {
             if let Some((record, position)) = Record::in_row(key, value)? {
                 let matters = judge.matters(name, &record, position);
+                let counts = matters && !judge.is_void(inquiry.table, &record)?;
                 record.blocks(inquiry.table, name, |bytes, block| {
-                    if !(matters && judge.shows(&record.change, bytes.clone())) {
+                    if !(counts && judge.shows(&record.change, bytes.clone())) {
                         self.ledger.note(Word::Dead, key, bytes.start, block);
                     } else if is_renamed {
                         self.ledger.note(Word::Shown, key, bytes.start, block);

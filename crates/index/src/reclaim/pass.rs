@@ -38,14 +38,14 @@ impl Pass {
         let mut pass = Self { regions: listed.collect(), room, dead_in_parts: FxHashSet::default() };
         census.fill(inquiry, &mut |key, record, position, enter| {
             let matters = judge.matters(key::name_of(key), record, position);
-            if matters {
+            if matters && !judge.is_void(inquiry.table, record)? {
                 record.blocks(inquiry.table, key::name_of(key), |bytes, block| {
                     if judge.shows(&record.change, bytes.clone()) {
                         pass.count(block);
                         enter(bytes.start, block);
                     }
                 })?;
-            } else {
+            } else if !matters {
                 pass.dead_in_parts.extend(record.in_parts.then(|| key.into()));
             }
             Ok(matters)

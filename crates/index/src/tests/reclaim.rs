@@ -94,6 +94,18 @@ fn a_write_through_an_open_file_frees_what_it_overwrites_unless_it_is_void() {
 }
 
 #[test]
+fn a_void_write_is_freed_once_no_snapshot_shows_it() {
+    let mut script = Script::new(Replica::in_memory());
+    script.write(0, 1, "f", put(Vec::new()));
+    script.write(0, 3, "f", write_at(0, 100, 4).to_file(OrderKey { time: 1, session: 0 }));
+    let snapshot = script.cut.clone();
+    script.write(1, 2, "f", Change::Delete);
+    assert_eq!(ids(&script, &retained(&snapshot, &[])), [100]);
+    assert_eq!(ids(&script, &retained(&script.cut, &[&snapshot])), [100]);
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [0; 0]);
+}
+
+#[test]
 fn an_append_that_the_floor_passes_after_its_delete_dies_then() {
     let mut script = Script::new(Replica::in_memory());
     (0..20).for_each(|other| _ = script.write(2, 1, &format!("{other}"), Change::Delete));
