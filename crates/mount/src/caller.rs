@@ -19,8 +19,8 @@ fn dies(stat: &str) -> Option<bool> {
 
 /// Whether its write has `RWF_APPEND`. FUSE sends that as a write at the size that the kernel last heard of.
 pub fn appends(thread: u32) -> bool {
-    /// The call shows only once the thread sleeps, which it is about to.
-    const FALLS_ASLEEP: Duration = Duration::from_millis(200);
+    /// The call shows only once the thread sleeps, which it does as soon as it gets a processor.
+    const FALLS_ASLEEP: Duration = Duration::from_secs(5);
     let (path, began) = (format!("/proc/{thread}/syscall"), Instant::now());
     loop {
         let call = std::fs::read_to_string(&path).unwrap_or_default();
