@@ -48,8 +48,15 @@ impl Sim {
             }))
             .await
         };
-        self.insist("a hand-off", async || attempt().await.map(drop).map_err(|error| error.to_string()))
-            .await;
+        let tended = async || {
+            let Err(error) = attempt().await else { return Ok(()) };
+            // A site that restarts can learn of a loss that nobody had noticed.
+            for node in nodes.iter().filter(|_| self.world().oracle.has_lost_data()) {
+                self.tend(node.site).await?;
+            }
+            Err(error.to_string())
+        };
+        self.insist("a hand-off", tended).await;
     }
 
     /// Heals everything. Then requires that all sites come to show the same files, with every write that

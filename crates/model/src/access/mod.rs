@@ -9,7 +9,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 pub use self::policy::{Policy, Quota, QuotaSetting, Subject, Usage};
-pub use self::proofs::{Secret, SessionKey, Voucher};
+pub use self::proofs::{Allowance, Secret, SessionKey, Voucher};
 use crate::codec::Damaged;
 use crate::{Container, Time, text};
 

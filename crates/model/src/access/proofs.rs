@@ -25,6 +25,13 @@ impl SessionKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voucher(#[serde(with = "postcard::fixint::le")] pub u64);
 
+/// A node's word that operations could have this time, which holds after its clock has gone back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    pub until: Time,
+    proof: Voucher,
+}
+
 /// A key that all nodes share, so that each takes the others' vouchers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Secret {
@@ -37,6 +44,11 @@ impl Secret {
         let mut hasher = blake3::Hasher::new_keyed(&self.key);
         postcard::to_io(&(block, container), &mut hasher).expect("hashing cannot fail");
         Voucher(first_word(hasher.finalize()))
+    }
+
+    pub fn allow(&self, until: Time) -> Allowance {
+        let key = blake3::derive_key("plait allowance", &self.key);
+        Allowance { until, proof: Voucher(first_word(blake3::keyed_hash(&key, &until.to_le_bytes()))) }
     }
 }
 

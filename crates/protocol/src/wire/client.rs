@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use plait_model::access::{Policy, Quota, SessionKey, Usage, Voucher};
+use plait_model::access::{Allowance, Policy, Quota, SessionKey, Usage, Voucher};
 use plait_model::change::Payload;
 use plait_model::page::Pages;
 use plait_model::query::{Detail, Event, File, GrowthCursor, Share, Stat, Voided};
@@ -36,6 +36,8 @@ pub enum Request {
     /// how long it has held leases without a break.
     Lease(Claim, Duration),
     Ping,
+    /// The latest that the session has been given.
+    Allowance(Allowance),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -226,6 +228,8 @@ pub enum Reply {
     Rejected(Error),
     /// The addresses of nodes to try next: some that have joined the site, or a better home.
     Joined(Vec<String>),
+    /// For a session with limited credentials, to show to its later nodes.
+    Allowance(Allowance),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -53,6 +53,7 @@ struct Site {
     /// Nodes that need not have caught up since they started.
     started: BTreeSet<NodeId>,
     changed: Now,
+    has_ever_caught_up: bool,
     /// Since when it has been in touch with each other site, without a break.
     in_touch: BTreeMap<SiteId, Now>,
 }
@@ -113,7 +114,9 @@ impl Oracle {
             let heard = site.in_touch.iter().filter(|(_, since)| **since + ADAPTS_IN <= now);
             let heard: Vec<_> = heard.map(|(&other, _)| other).collect();
             if site.changed + ADAPTS_IN <= now && up.contains(&id) {
-                let is_helped = !heard.is_empty() || (self.is_alone && site.active.is_empty());
+                // A new site is nothing without the past of the cluster.
+                let has_a_past = site.has_ever_caught_up || self.destroyed.is_empty();
+                let is_helped = !heard.is_empty() || (self.is_alone && has_a_past && site.active.is_empty());
                 let helps_itself = self.can_do_without(id, &(&site.started | &site.active));
                 let has_its_data = || {
                     !self.disks.has_lost_one(id)
@@ -123,6 +126,7 @@ impl Oracle {
                 site.ailing.clone_from(&site.active);
                 if !site.started.is_empty() && (is_helped || helps_itself) && has_its_data() {
                     site.started.clear();
+                    site.has_ever_caught_up = true;
                     self.caught_up(id);
                 }
             }

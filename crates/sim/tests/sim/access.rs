@@ -82,6 +82,20 @@ fn limited_credentials_write_on_after_the_sites_clock_steps_back() {
 }
 
 #[test]
+fn and_when_its_nodes_restart_with_a_write_on_its_way() {
+    case(&[THREE], async |sim| {
+        let (client, nodes) = (open_limited(sim, node(0, 0), false).await.unwrap(), sim.world().nodes());
+        client.put("f", "data").await.unwrap();
+        sim.sleep(ms(100)).await;
+        nodes.iter().for_each(|&node| sim.world().end_process(node, plait_sim::Crash::Kill));
+        let queued = client.start("f", append("more")).await.unwrap();
+        set_clocks(sim, 0, -2);
+        sim.heal_everything();
+        queued.acknowledged().await.unwrap();
+    });
+}
+
+#[test]
 fn limited_credentials_write_after_an_early_read_from_a_site_whose_clock_is_ahead() {
     case(&[THREE, THREE], async |sim| {
         set_clocks(sim, 0, 2);

@@ -2,7 +2,8 @@
 //! sorts after it.
 //!
 //! A session stamps from the last clock that it was told, and above all that it has read. So the ceiling
-//! does not fall when the site's clock steps back, and it rises with the cuts that early reads use.
+//! does not fall when the site's clock steps back, and it rises with the cuts that early reads use. A node
+//! that has restarted knows of neither, so sessions carry the ceiling that they were under as an allowance.
 
 use plait_model::Time;
 use plait_model::ids::{SECOND, later};
@@ -11,6 +12,8 @@ use crate::Now;
 use crate::node::context::Context;
 
 const BEYOND_CLOCK: Time = 600 * SECOND;
+/// A session gets a new allowance when the clock has used up this much of its last.
+const RENEW_AFTER: Time = 60 * SECOND;
 /// Where others' writes have gone further than the clock.
 const BEYOND_CUT: Time = SECOND / 100;
 
@@ -32,8 +35,15 @@ impl Ceiling {
         self.early = self.early.max(early.unwrap_or(0));
     }
 
-    pub fn allows(&self, cx: &Context, time: Time) -> bool {
-        time <= self.clock(cx).saturating_add(BEYOND_CLOCK)
-            || time <= cx.cuts.known.time.max(self.early).saturating_add(BEYOND_CUT)
+    fn by_cuts(&self, cx: &Context) -> Time {
+        cx.cuts.known.time.max(self.early).saturating_add(BEYOND_CUT)
+    }
+
+    pub fn height(&self, cx: &Context) -> Time {
+        self.clock(cx).saturating_add(BEYOND_CLOCK).max(self.by_cuts(cx))
+    }
+
+    pub fn has_outgrown(&self, cx: &Context, allowed: Time) -> bool {
+        self.clock(cx).saturating_add(BEYOND_CLOCK - RENEW_AFTER).max(self.by_cuts(cx)) > allowed
     }
 }

@@ -34,13 +34,15 @@ pub struct Client {
     pub discarding: bool,
     pub spender: Spender,
     pub writes: u64,
+    /// The time of the latest allowance that it has shown or been given.
+    pub allowed: Time,
     denials: u32,
 }
 
 impl Client {
     pub fn new(who: Principal) -> Self {
         let (session, held, discarding, spender, writes, denials) = Default::default();
-        Self { who: Arc::new(who), session, held, discarding, spender, writes, denials }
+        Self { who: Arc::new(who), session, held, discarding, spender, writes, allowed: 0, denials }
     }
 
     /// Whether its credentials are for some containers only.

@@ -1,29 +1,46 @@
-//! What the guard does with replies: it adds vouchers, settles quotas, redacts, and records outcomes.
+//! What the guard does with replies: it adds vouchers and allowances, settles quotas, redacts, and records outcomes.
+
+use plait_model::access::Allowance;
 
 use super::vouchers::Signer;
 use super::{Guard, Sequel};
 use crate::Error;
 use crate::node::context::Context;
 use crate::node::io::{AuditEvent, ConnId, Output};
-use crate::wire::client::{Reply, Response, Value};
+use crate::wire::client::{Reply, Response, Value, Welcome};
 
 impl Guard {
     /// Sees the replies among the node's outputs, just before they leave.
     pub fn outgoing(&mut self, cx: &mut Context) {
         let mut outputs = std::mem::take(&mut cx.outputs);
+        let mut allowances = Vec::new();
         for output in &mut outputs {
             if let Output::Reply(conn, reply) = output {
-                self.reply(cx, *conn, reply);
+                allowances.extend(
+                    self.reply(cx, *conn, reply).map(|it| Output::Reply(*conn, Reply::Allowance(it))),
+                );
             }
         }
+        // A session has the allowance before it hears of the time that needs it.
+        outputs.splice(..0, allowances);
         outputs.append(&mut cx.outputs);
         cx.outputs = outputs;
     }
 
-    fn reply(&mut self, cx: &mut Context, conn: ConnId, reply: &mut Reply) {
-        let Some(client) = self.clients.get_mut(&conn) else { return };
-        let Some(container) = client.session.as_ref().map(|session| &session.container) else { return };
+    fn reply(&mut self, cx: &mut Context, conn: ConnId, reply: &mut Reply) -> Option<Allowance> {
+        let client = self.clients.get_mut(&conn)?;
+        let container = &client.session.as_ref()?.container;
         let signer = || Signer::new(&cx.policy, self.clock, container);
+        let mut allowance = None;
+        if client.is_limited() {
+            if let Reply::Welcome(Welcome { clock, .. }) | Reply::Acked { clock, .. } = *reply {
+                self.ceiling.follow(cx, clock);
+            }
+            if self.ceiling.has_outgrown(cx, client.allowed) {
+                client.allowed = self.ceiling.height(cx);
+                allowance = signer().map(|signer| signer.allow(client.allowed));
+            }
+        }
         match reply {
             Reply::Acked { seq, position, staged, vouchers, .. } => {
                 if let Some(signer) = (!staged.is_empty() && client.is_limited()).then(signer).flatten() {
@@ -53,5 +70,6 @@ impl Guard {
             },
             _ => {}
         }
+        allowance
     }
 }

@@ -91,7 +91,7 @@ impl Guard {
             Request::Write(op) => {
                 if let Err(reason) = client.check_op(policy, &op) {
                     return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason)));
-                } else if client.is_limited() && !self.ceiling.allows(cx, op.time) {
+                } else if client.is_limited() && op.time > self.ceiling.height(cx).max(client.allowed) {
                     let error = Error::Invalid("the operation's time is ahead of the site's".into());
                     return Verdict::Refuse(op, Refusal::here(error));
                 }
@@ -135,6 +135,12 @@ impl Guard {
                 Verdict::Pass(request)
             }
             Request::Lease(..) if client.check(Need::Read).is_err() => Verdict::Handled,
+            Request::Allowance(allowance) => {
+                if policy.secrets.iter().any(|secret| secret.allow(allowance.until) == allowance) {
+                    client.allowed = client.allowed.max(allowance.until);
+                }
+                Verdict::Handled
+            }
             Request::Hello(_) | Request::Lease(..) | Request::Ping => Verdict::Pass(request),
         }
     }

@@ -3,7 +3,7 @@
 //! No read takes an extent from a client, but a rename or a commit writes extents into a record. So the
 //! node vouches for each block that it shows such a session, and takes back only blocks with a voucher.
 
-use plait_model::access::{Policy, Secret, Voucher};
+use plait_model::access::{Allowance, Policy, Secret, Voucher};
 use plait_model::ids::SECOND;
 use plait_model::query::File;
 use plait_model::{Container, Piece, Time};
@@ -22,6 +22,10 @@ impl<'a> Signer<'a> {
     pub fn new(policy: &'a Policy, clock: Time, container: &'a Container) -> Option<Self> {
         let settled = policy.secrets.iter().rfind(|secret| secret.made.saturating_add(SETTLING) < clock);
         Some(Self { secret: settled.or(policy.secrets.first())?, container })
+    }
+
+    pub fn allow(&self, until: Time) -> Allowance {
+        self.secret.allow(until)
     }
 
     pub fn vouch(&self, pieces: &[Piece]) -> Vec<Voucher> {

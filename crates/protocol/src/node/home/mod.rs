@@ -138,6 +138,8 @@ impl Home {
         let Some(client) = self.clients.get_mut(&conn) else { return };
         match (request, &client.session) {
             (Request::Ping, _) => cx.reply(conn, Reply::Pong),
+            // The guard takes it.
+            (Request::Allowance(_), _) => {}
             (Request::Hello(Hello { key, container, machine, opening }), None) => {
                 client.session = Some((key.id(), container));
                 client.ticket = opening.then(|| voter.draw_ticket(cx));
