@@ -1,13 +1,15 @@
 """Records a whole deployment with one release, for later ones to open.
 
-    python tests/recording.py PLAIT
+    python tests/recording.py PLAIT [disowned]
 
-It writes tests/samples/VERSION.tar.gz, once for each release. A sample is never recorded again. Its keys
+It writes tests/samples/VERSION.tar.gz, once for each release. With `disowned`, and the program of 0.3.0, it
+writes a deployment in which that release has given up a rename. A sample is never recorded again. Its keys
 were made for it, and open nothing else.
 """
 
 import hashlib
 import json
+import shutil
 import sys
 import tarfile
 import tempfile
@@ -93,16 +95,57 @@ def use_what_came_after_0_1(deployment):
         path.write_text(text)
 
 
-def record(binary):
+def make_it_disown_a_rename(deployment):
+    """Arden comes back from a backup with a rename that never left it, after a wipe."""
+    folder, nodes = deployment.dir, deployment.nodes()
+    arden, brisk = deployment.nodes("arden"), deployment.nodes("brisk")
+    for path in folder.glob("*/node.toml"):
+        path.write_text(path.read_text() + 'retention = "1s"\n')
+
+    def let_the_floor_pass(path):
+        deployment.run("brisk", "put", "--flush", "-", path, input=b"bytes")
+        deployment.settle(*SITES)
+
+        def has_passed(site):
+            floor = deployment.status(site)["floor"]
+            return floor["in_window_bytes"] == floor["overdue_bytes"] == 0
+
+        eventually(lambda: all(map(has_passed, SITES)), "the floor")
+
+    deployment.start(*nodes)
+    let_the_floor_pass("sample/f")
+    deployment.stop(*brisk)
+    deployment.run("arden", "mv", "sample/f", "sample/g")
+    deployment.run("arden", "put", "-", "sample/later", input=b"behind it")
+    deployment.stop(*arden)
+    for node in arden:
+        (folder / node / "data").rename(folder / node / "backup")
+    deployment.start(*nodes)
+    let_the_floor_pass("sample/other")
+    deployment.stop(*arden)
+    for node in arden:
+        shutil.rmtree(folder / node / "data")
+        (folder / node / "backup").rename(folder / node / "data")
+    deployment.start(*arden)
+    eventually(lambda: all("giving up batches" in deployment.log(node) for node in arden), "the verdict")
+    eventually(lambda: deployment.status("arden")["missing"], "the loss")
+    deployment.stop(*nodes)
+
+
+def record(binary, disowned=None):
     with tempfile.TemporaryDirectory() as scratch, Deployment(Path(scratch, "sample"), binary) as deployment:
         version = deployment.plait("--version").stdout.decode().split()[1]
         hosts = [f"--site={site}={NETWORK}{k}1,{NETWORK}{k}2" for k, site in enumerate(SITES, 1)]
         deployment.plait("init", deployment.dir, *hosts, "--space-limit", "1GiB", "--repair-after", "5m")
-        if version != "0.1.0":
-            use_what_came_after_0_1(deployment)
-        deployment.start(*deployment.nodes())
-        expected = write_files(deployment, Path(scratch))
-        deployment.stop(*deployment.nodes())
+        if disowned:
+            make_it_disown_a_rename(deployment)
+            version, expected = f"{version}-disowned", {}
+        else:
+            if version != "0.1.0":
+                use_what_came_after_0_1(deployment)
+            deployment.start(*deployment.nodes())
+            expected = write_files(deployment, Path(scratch))
+            deployment.stop(*deployment.nodes())
         (deployment.dir / "expected.json").write_text(json.dumps(expected, indent=1))
         logs = [f"{node}.log" for node in deployment.nodes()]
         with tarfile.open(FOLDER / f"{version}.tar.gz", "x:gz") as archive:
@@ -110,4 +153,4 @@ def record(binary):
 
 
 if __name__ == "__main__":
-    record(Path(sys.argv[1]).absolute())
+    record(Path(sys.argv[1]).absolute(), *sys.argv[2:])

@@ -24,6 +24,15 @@ def unpack(version, folder):
     return json.loads((folder / "expected.json").read_text())
 
 
+def check(found, recorded):
+    """A directory's time follows its entries, which these releases wrote after it."""
+    for entry, then in zip(found, recorded, strict=True):
+        has_entries = any(it["path"].startswith(then["path"] + "/") for it in recorded)
+        if has_entries and then["mtime_ns"] < entry["mtime_ns"] < then["mtime_ns"] + 60 * 10**9:
+            then = {**then, "mtime_ns": entry["mtime_ns"]}
+        assert entry == then
+
+
 @pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 def test_a_deployment_of_a_release_opens_whole_and_goes_on(version, tmp_path):
     expected = unpack(version, tmp_path)
@@ -32,8 +41,8 @@ def test_a_deployment_of_a_release_opens_whole_and_goes_on(version, tmp_path):
         deployment.settle(*SITES)
         for site in SITES:
             deployment.run(site, "wait", expected["token"])
-            assert describe(deployment, site) == expected["files"]
-            assert describe(deployment, f"{site}.admin", "--cut", expected["cut"]) == expected["at_cut"]
+            check(describe(deployment, site), expected["files"])
+            check(describe(deployment, f"{site}.admin", "--cut", expected["cut"]), expected["at_cut"])
         for node in deployment.nodes():
             assert not re.search("starts empty|replica failed|damaged|torn", deployment.log(node))
 
@@ -55,3 +64,14 @@ def test_snapshots_rights_revocations_and_quotas_stay_in_force(version, tmp_path
         assert b"revoked" in deployment.run("arden.gone", "ls", "sample", code=1).stderr
         assert b"quota" in deployment.run("brisk", "put", "-", "small/file", input=noise(2000), code=1).stderr
         assert re.search(rb"gone\t.*revoked", deployment.plait("admin", "credentials", tmp_path).stdout)
+
+
+def test_a_rename_that_0_3_0_disowned_comes_back_at_every_site(tmp_path):
+    unpack("0.3.0-disowned", tmp_path)
+    with Deployment(tmp_path) as deployment:
+        deployment.start(*deployment.nodes())
+        deployment.settle(*SITES)
+        for site in SITES:
+            files = {path: deployment.text(site, "cat", f"sample/{path}") for path in ["g", "later", "other"]}
+            assert files == {"g": "bytes", "later": "behind it", "other": "bytes"}
+            assert deployment.text(site, "ls", "sample").split() == list(files)

@@ -2,7 +2,7 @@
 
 use plait_model::SiteId;
 use plait_protocol::wire::peer::Message;
-use plait_sim::{node, noise};
+use plait_sim::{Crash, node, noise};
 
 use crate::*;
 
@@ -162,4 +162,42 @@ fn a_replica_that_lacks_records_is_not_taken_to_say_that_their_bytes_are_dead() 
             assert_eq!(freed(sim, 0).await, 0, "freed: bytes went although nothing was deleted");
         }
     });
+}
+
+/// A cluster whose copies of the first node's lanes are thinned.
+async fn thin_the_copies(sim: &Sim) {
+    publish(sim, node(0, 0), "dead", "bytes").await;
+    crate::floor::delete(sim, node(0, 0), "dead").await;
+    crate::floor::space_is_freed(sim, node(0, 0)).await;
+}
+
+#[test]
+fn renames_of_young_files_in_thinned_regions_hold_up_no_flush_while_the_floor_stands_still() {
+    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        thin_the_copies(sim).await;
+        sim.world().isolate(SiteId(2));
+        let (writer, renamer) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        for turn in 0..30 {
+            let path = turn.to_string();
+            writer.put(&path, "young").await.unwrap();
+            sees(sim, &renamer, &path, "young").await;
+            renamer.rename(&path, "g").await.unwrap();
+            renamer.flush(ms(1000)).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_new_cutter_confirms_flushes_from_thinned_copies_beside_one_slow_replica() {
+    for slow in 0..2 {
+        case(&[BRIEF, Shape { nodes: 4, ..BRIEF }], async move |sim| {
+            thin_the_copies(sim).await;
+            sim.world().change(node(1, slow), |it| it.index = ms(8000));
+            sim.world().end_process(node(1, 3), Crash::Kill);
+            sim.world().start(node(1, 3));
+            let writer = open(sim, node(0, 0)).await;
+            writer.put("f", "bytes").await.unwrap();
+            writer.flush(AGES).await.unwrap();
+        });
+    }
 }
