@@ -39,6 +39,7 @@ impl Credentials {
 
     pub(super) fn vouched(&mut self, site: SiteId) {
         self.confirmed.retain(|ban| ban.0.site != site || !self.taken_back.contains(ban));
+        self.unshown.retain(|(_, ban)| self.confirmed.contains(ban));
     }
 
     pub fn node_gets(&mut self, input: &Input) {
@@ -60,7 +61,9 @@ impl Oracle {
         let Some(holder) = holders.get(&conn) else { return };
         let ban = (node, holder.clone());
         match reply {
-            Reply::Acked { position, .. } if taken_back.contains(&ban) => unshown.push((*position, ban)),
+            Reply::Acked { position, .. } if taken_back.contains(&ban) => {
+                unshown.extend(confirmed.contains(&ban).then_some((*position, ban)))
+            }
             Reply::Welcome(_)
             | Reply::Done {
                 result:
@@ -89,8 +92,7 @@ impl Oracle {
     }
 
     pub(super) fn check_nothing_revoked_shows(&self, cut: &Cut) {
-        let Credentials { confirmed, unshown, .. } = &self.credentials;
-        let shown = unshown.iter().find(|(at, ban)| confirmed.contains(ban) && cut.contains(*at));
+        let shown = self.credentials.unshown.iter().find(|(at, _)| cut.contains(*at));
         assert_eq!(shown, None, "access: a cut shows what was written after the revocation");
     }
 
@@ -119,7 +121,10 @@ impl Oracle {
     /// A node with another disk must learn its revocations again from the rest of its site or from any other site.
     /// So it is held to those that all other `disks` have, or all at other sites.
     pub fn policies_changed(&mut self, disks: &BTreeMap<NodeId, &Policy>) {
-        let Credentials { confirmed, taken_back, .. } = &mut self.credentials;
+        let Credentials { confirmed, taken_back, unshown, .. } = &mut self.credentials;
+        taken_back.retain(|(node, subject)| {
+            disks.get(node).is_some_and(|it| !it.revoked_before.contains_key(subject))
+        });
         confirmed.retain(|ban @ (node, subject)| {
             let lacking = disks.iter().filter(|(_, policy)| !policy.revoked_before.contains_key(subject));
             let lacking: Vec<_> = lacking.map(|(node, _)| node).collect();
@@ -130,5 +135,6 @@ impl Oracle {
             lacking.len() == 1
                 || (self.sites.len() > 1 && lacking.iter().all(|other| other.site == node.site))
         });
+        unshown.retain(|(_, ban)| confirmed.contains(ban));
     }
 }

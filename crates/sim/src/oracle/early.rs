@@ -3,10 +3,11 @@
 
 use std::sync::Arc;
 
-use plait_model::{Cut, Position, View};
+use plait_model::{Cut, Position, SiteId, View};
 use plait_protocol::early::EarlyCut;
 
 use super::history::OpId;
+use super::sessions::Session;
 use super::{Oracle, SessionNumber};
 
 /// A view, and for an early read the cut that goes beyond it.
@@ -61,6 +62,14 @@ impl Oracle {
             .causal_past(session.own.iter().chain(seen))
             .into_iter()
             .any(|op| is_foreign(op) && !shown.has(op))
+    }
+
+    /// Whether any early session of the site has such a write, which the site cannot publish on its own.
+    pub fn has_written_ahead(&self, site: SiteId) -> bool {
+        let is_ahead = |(number, session): (_, &Session)| {
+            session.site == site && session.early && self.lacks_a_cause(number, false, &self.newest_cut(site))
+        };
+        self.sessions.iter().enumerate().any(is_ahead)
     }
 
     /// Whether an early session wrote it, and a site that it may have read from is gone. It is due again

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use plait_model::{Cut, NodeId, Path, Retained, View};
+use plait_model::{Block, Cut, NodeId, Path, Retained, View};
 use plait_protocol::node::ConnId;
 use plait_protocol::wire::client::{self as wire, At, Call, CallId, Read, Reply, Request};
 
@@ -90,23 +90,15 @@ impl Oracle {
         })
     }
 
-    /// Whether `view` shows a record of `path` only because what superseded it below a floor is declared lost.
-    fn may_have_freed(&self, view: &View, path: &Path) -> bool {
-        let shown = self.shown(view);
-        let is_passed = |at| self.floors.highest.contains(at);
-        let was_shown = |op: OpId| {
-            shown.has(op) || self.history.ops[op].attempts.iter().any(|it| it.lost && is_passed(it.last))
-        };
-        self.files.state_at(path, &shown).writers().any(|op| !self.is_writer(path, op, was_shown))
-    }
-
-    /// Whether the file has bytes that an operator has declared lost, and whether it has any that were freed
-    /// because of a record that was declared lost afterwards.
+    /// Whether the file has bytes that an operator has declared lost, and whether it has any that no disk has. No
+    /// node may free those, unless what superseded them is declared lost afterwards.
     pub fn has_lost_bytes(&self, view: &View, path: &Path) -> (bool, bool) {
         let shown = self.shown(view);
         let records = self.history.records().filter(|(op, record)| record.path == *path && shown.has(*op));
-        let mut blocks = records.flat_map(|(op, record)| self.live_blocks(op, record, &shown));
-        (blocks.any(|block| self.is_declared(block.lane, block.offset)), self.may_have_freed(view, path))
+        let blocks: Vec<_> = records.flat_map(|(op, record)| self.live_blocks(op, record, &shown)).collect();
+        let is_gone =
+            |block: &Block| self.disks.damaged.is_some() && !self.exists(block.lane, &block.range());
+        (blocks.iter().any(|block| self.is_declared(block.lane, block.offset)), blocks.iter().any(is_gone))
     }
 
     pub fn node_was_asked(&mut self, node: NodeId, conn: ConnId, request: &Request) {

@@ -276,7 +276,12 @@ impl Actor {
             72..78 => self.relocate().await,
             78..84 => client.flush(patience).await,
             84 => client.flush_site(patience).await,
-            85 => client.site_token(TIMEOUT).await.map(|token| stage.tokens.borrow_mut().push(token)),
+            85 => match client.site_token(TIMEOUT).await {
+                Err(Error::Unavailable(_)) if sim.world().oracle.has_written_ahead(client.beside.site) => {
+                    Ok(())
+                }
+                token => token.map(|token| stage.tokens.borrow_mut().push(token)),
+            },
             86..89 => client.token().await.map(|token| stage.tokens.borrow_mut().push(token)),
             89..93 => {
                 let Some(token) = stage.tokens.borrow().last().cloned() else { return Ok(()) };

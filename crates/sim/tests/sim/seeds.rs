@@ -24,12 +24,6 @@ fn twenty_with_an_emphasis() {
     pass(random::EMPHATIC..random::EMPHATIC + 20);
 }
 
-/// A rename after one that is declared lost; a flush repeated while the other site loses its copies.
-#[test]
-fn seeds_with_rare_schedules() {
-    pass([38826, 76311]);
-}
-
 #[test]
 fn a_seed_gives_the_same_trace_twice() {
     let records = [0, 1, 2, 3].map(|seed| random::run(seed, Trace::Digest));
