@@ -38,6 +38,15 @@ async fn unlock(client: &Client, name: &str) -> Result<(), Error> {
     client.session.unlock(key(name), Vec::new()).await
 }
 
+/// Keeps what the node writes out of every cut: it reports none of it, and no other keeper can seal it.
+fn keep_unpublished(sim: &Sim, author: NodeId) -> u64 {
+    sim.world().lose(move |from, _, message| match message {
+        Message::ToCutter(_) | Message::ToVoter(_) => from == author,
+        Message::Copy { run, .. } => from != author && run.lane.author() == author,
+        _ => false,
+    })
+}
+
 async fn count(sim: &Sim, home: NodeId, rounds: usize) {
     let client = open(sim, home).await;
     for _ in 0..rounds {
@@ -151,14 +160,14 @@ fn the_next_holder_sees_the_unpublished_write_of_one_that_died_with_its_node() {
     case(&[THREE], async |sim| {
         let (holder, rival) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
         lock(&holder, "lock").await;
-        let is_feed = |it: &Message| matches!(it, Message::Feed(_) | Message::ScannedEntries(_));
-        let unindexed = sim.world().lose(move |_, _, message| is_feed(message));
+        assert_eq!(text(&rival, "f").await, None);
+        let unpublished = keep_unpublished(sim, node(0, 0));
         holder.put("f", "last words").await.unwrap();
         holder.kill();
         sim.world().end_process(node(0, 0), Crash::PowerLoss);
         let heal = async {
             sim.sleep(LEASE + SOON).await;
-            sim.world().heal([unindexed]);
+            sim.world().heal([unpublished]);
         };
         let take_over = async {
             lock(&rival, "lock").await;
@@ -219,15 +228,15 @@ fn each_name_has_one_creator_at_a_site_and_asks_only_its_panel() {
 fn a_site_token_has_the_unpublished_write_of_a_dead_node_and_fails_without_two() {
     case(&[Shape::of(5), THREE], async |sim| {
         let (writer, driver) = (open(sim, node(0, 0)).await, open(sim, node(0, 4)).await);
-        let is_feed = |it: &Message| matches!(it, Message::Feed(_) | Message::ScannedEntries(_));
-        let unindexed = sim.world().lose(move |_, _, message| is_feed(message));
+        let unpublished = keep_unpublished(sim, node(0, 0));
         writer.put("f", "acknowledged").await.unwrap();
         writer.kill();
         sim.world().end_process(node(0, 0), Crash::PowerLoss);
         sim.world().set_paused(node(0, 1), true);
-        sim.world().heal([unindexed]);
         assert!(matches!(driver.session.site_token(SOON * 2).await, Err(Error::Unavailable(_))));
         sim.world().set_paused(node(0, 1), false);
+        assert!(matches!(driver.session.flush_site(SOON).await, Err(Error::Flush(_))));
+        sim.world().heal([unpublished]);
         driver.session.flush_site(SOON * 3).await.unwrap();
         sim.world().destroy_site(SiteId(0));
         sim.sleep(SOON).await;
