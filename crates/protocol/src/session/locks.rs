@@ -242,6 +242,7 @@ impl<W> Session<W> {
             Ok(Response { value: Value::Lock(ruling), .. }) => ruling,
             _ => &mut Ruling::Again,
         };
+        let is_releasing = self.locks.releases.iter().any(|release| release.key == key);
         let mut holding = self.locks.holdings.get_mut(&key);
         if let Some(holding) = holding.as_mut().filter(|it| *ruling == Ruling::Lost && it.granted == granted)
         {
@@ -263,10 +264,8 @@ impl<W> Session<W> {
                 self.renew(now, key);
             }
             (Some(_), None, Ruling::Yes { .. }) => *ruling = Ruling::Again,
-            (None, Some(holding), _) if holding.granted.is_none() && !holding.wants => {
-                if self.locks.releases.iter().all(|release| release.key != key) {
-                    self.locks.holdings.remove(&key);
-                }
+            (None, Some(holding), _) if holding.granted.is_none() && !holding.wants && !is_releasing => {
+                self.locks.holdings.remove(&key);
             }
             _ => {}
         }

@@ -281,9 +281,7 @@ fn finish(cx: &mut Context, voter: &Voter, caller: Caller, stage: &mut Stage) ->
                         (response.time.max(legacy.time), std::mem::take(&mut legacy.wrote));
                     Ok(Response { time, decided_by, ..response })
                 }
-                None if voter.is_stale(cx) => Err(Error::Unavailable(
-                    "the site publishes no cuts without a majority of its nodes".into(),
-                )),
+                None if voter.is_stale(cx) => Err(voter.holdup(cx)),
                 None => return false,
             }
         }
