@@ -229,8 +229,7 @@ impl<W> Session<W> {
     }
 
     pub fn next_request(&mut self) -> Option<Request> {
-        let write =
-            || (self.link == Link::Up).then(|| self.outbox.next(self.past.last()))?.map(Request::Write);
+        let write = || (self.link == Link::Up).then(|| self.outbox.next(&self.past))?.map(Request::Write);
         self.requests.pop_front().or_else(write)
     }
 
@@ -255,6 +254,7 @@ impl<W> Session<W> {
                     }
                     (self.overdue, self.trouble, self.excuse) = (false, None, None);
                     self.past.acknowledged(position);
+                    self.past.has_unchecked |= time.is_none();
                     self.wake_acknowledged(&staged, &vouchers);
                 }
             }

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
-use plait_model::{Deps, Position};
+use plait_model::Deps;
 
+use super::Past;
 use crate::Now;
 use crate::wire::client::{Op, Seq};
 
@@ -68,14 +69,14 @@ impl Outbox {
         (self.sent, self.chained) = (0, false);
     }
 
-    /// The next operation to send. A log's first depends on `last`, the last acknowledged position.
-    pub fn next(&mut self, last: Option<Position>) -> Option<Op> {
+    /// The next operation to send. A log's first depends on the last acknowledged position.
+    pub fn next(&mut self, past: &Past) -> Option<Op> {
         let queued = self.queue.get_mut(self.sent)?;
         self.sent += 1;
         queued.attempts += 1;
-        let mut op = queued.op.clone();
+        let mut op = Op { follows_unchecked: past.has_unchecked, ..queued.op.clone() };
         if !std::mem::replace(&mut self.chained, true) {
-            op.deps.positions.extend(last);
+            op.deps.positions.extend(past.last());
         }
         Some(op)
     }

@@ -38,6 +38,8 @@ pub struct Past {
     named: FxHashMap<(LaneId, LogId), Offset>,
     /// The last whole cut that was or will be named.
     floor: Option<Arc<Cut>>,
+    /// See [`crate::wire::client::Op::follows_unchecked`].
+    pub(super) has_unchecked: bool,
     /// What an early session's views must cover. An ordinary one has none.
     pub(super) early: Option<EarlyCut>,
 }
@@ -53,6 +55,7 @@ impl Default for Past {
             pending_whole: None,
             named: FxHashMap::default(),
             floor: None,
+            has_unchecked: false,
             early: None,
         }
     }
@@ -116,6 +119,7 @@ impl Past {
                 marks.push(mark);
             }
             own.retain(|own| !basis.own.contains(own) || response.ahead.contains(own));
+            self.has_unchecked &= !own.is_empty();
         }
         response.decided_by.iter().for_each(|&position| self.see(position));
     }

@@ -77,6 +77,7 @@ impl<W> Session<W> {
                     vouchers,
                     source: lease.as_ref().and_then(Lease::cut),
                     snapshot,
+                    follows_unchecked: false,
                     locks: locks.clone(),
                 },
             );

@@ -71,6 +71,8 @@ pub struct Op {
     pub source: Option<Arc<Cut>>,
     /// The edits are to the records of the container's snapshots: they name `source`, or else are deleted.
     pub snapshot: bool,
+    /// The session has writes that a node took before it had caught up, and that may not show yet.
+    pub follows_unchecked: bool,
     /// For the blocks that the edits name, in order, if the node gave any.
     pub vouchers: Vec<Voucher>,
     /// It is refused unless the session still has these.

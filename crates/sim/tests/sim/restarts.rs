@@ -200,7 +200,30 @@ fn a_revoked_users_write_stays_unshown_though_its_node_dies_before_it_finds_out(
             assert_eq!(text(&client, "f").await.unwrap(), "good");
             let unshown = client.status().await.unwrap().unshown;
             assert_eq!(unshown.iter().map(|log| &log.principal).collect::<Vec<_>>(), ["kim"]);
+            client.session.site_token(SOON).await.unwrap();
         }
+    });
+}
+
+#[test]
+fn a_log_that_carries_on_from_an_unshown_one_is_listed_with_it() {
+    case(&[Shape::of(5), THREE], async |sim| {
+        let (apart, holders) = (sim.world().isolate(HERE), [node(0, 0), node(0, 1)]);
+        restart_site(sim, HERE);
+        let kim = sim.open_as(holders[0], users::limited("kim".into()), None, false).await.unwrap();
+        kim.put("f", "unchecked").await.unwrap();
+        holders.iter().for_each(|&holder| sim.world().end_process(holder, Crash::Kill));
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        assert!(sim.status_of(HERE).await.unwrap().floor.sure);
+        kim.put("g", "behind it").await.unwrap();
+        assert!(sim.amend(node(0, 2), &revocation()).await);
+        holders.iter().for_each(|&holder| sim.world().start(holder));
+        sim.sleep(SOON).await;
+        let client = open(sim, node(0, 1)).await;
+        let status = client.status().await.unwrap();
+        assert_eq!((status.unshown.len(), status.held_back.len()), (2, 0));
+        client.session.site_token(SOON).await.unwrap();
     });
 }
 

@@ -56,15 +56,13 @@ fn neighbours(cx: &Context) -> Vec<NodeId> {
     after.chain(before).take(NEIGHBOURS).collect()
 }
 
-/// Two nodes of each site whose cutter is not in direct reach, so that no one link holds up a revocation.
+/// Two nodes of each other site, so that no one link holds up a revocation.
 fn abroad(cx: &mut Context) -> Vec<NodeId> {
     let mut nodes = cx.ways_abroad();
     for node in nodes.clone() {
-        if cx.directory.contacts().get(&node.site).is_none_or(|contact| !contact.straight) {
-            let site = cx.topology.site(node.site).into_iter().flat_map(Site::member_ids);
-            let others: Vec<_> = site.filter(|&other| other != node).collect();
-            nodes.extend(cx.pick(&others));
-        }
+        let site = cx.topology.site(node.site).into_iter().flat_map(Site::member_ids);
+        let others: Vec<_> = site.filter(|&other| other != node).collect();
+        nodes.extend(cx.pick(&others));
     }
     nodes
 }

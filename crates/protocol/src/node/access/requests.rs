@@ -72,12 +72,11 @@ impl Guard {
         let Some(container) = client.session.as_ref().map(|session| session.container.clone()) else {
             // A node that has started and heard nobody could acknowledge nothing either.
             let is_alone = !cx.is_caught_up() && !self.gossip.has_compared;
-            let ready = !is_alone
-                && !is_catching_up(cx, voter)
-                && self.gossip.is_informed(cx.now)
-                && !(client.is_limited() && policy.secrets.is_empty());
+            let lacks_secret = client.is_limited() && policy.secrets.is_empty();
+            let waits =
+                is_alone || is_catching_up(cx, voter) || !self.gossip.is_informed(cx.now) || lacks_secret;
             return match &request {
-                Request::Hello(_) if !ready => Verdict::Hold(request),
+                Request::Hello(_) if waits => Verdict::Hold(request),
                 Request::Hello(hello) => match client.greet(cx, policy, voter.clock(cx), hello) {
                     Ok(()) => Verdict::Pass(request),
                     Err(reason) => Verdict::End(client.deny(cx, reason)),

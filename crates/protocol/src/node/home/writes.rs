@@ -99,6 +99,7 @@ impl Writes {
                 container: container.clone(),
                 principal,
                 opening: Some(Deps::default()),
+                has_unchecked: false,
                 mid_change: false,
                 eager: false,
             })

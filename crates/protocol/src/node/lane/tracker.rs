@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use plait_model::access::Policy;
 use plait_model::batch::{BatchIndex, Opener, Part};
 use plait_model::{Container, Cut, Deps, LaneId, LogId, Offset, Time, codec};
 
@@ -174,12 +175,14 @@ impl Tracker {
     }
 
     /// The waiting logs that belong to other containers, or end in a change that nobody was told is saved.
-    pub fn exempt(&self, container: &Container) -> impl Iterator<Item = Exempt> {
+    pub fn exempt(&self, container: &Container, policy: &Policy) -> impl Iterator<Item = Exempt> {
         let ours = codec::checksum(container.as_str().as_bytes());
         self.logs.iter().filter_map(move |(&log, queue)| {
             let is_foreign = queue.needs.iter().any(|need| need.container.is_some_and(|it| it != ours));
+            let mut unchecked = queue.needs.iter().filter_map(|need| need.unchecked.as_ref());
+            let never_shows = unchecked.any(|bearer| bearer.is_revoked(policy));
             let unfinished = queue.needs.back().filter(|need| need.kind == NeedKind::Unfinished);
-            let from = if is_foreign { 0 } else { unfinished?.from };
+            let from = if is_foreign || never_shows { 0 } else { unfinished?.from };
             Some(Exempt { lane: self.lane, log, from, upto: self.upto })
         })
     }
