@@ -86,7 +86,10 @@ proptest! {
         prop_assert_eq!(Batch::parse(&batch.bytes, LANE, start).unwrap().header, batch.header);
         prop_assert!(Batch::parse(&batch.bytes, LANE, start + 1).is_err());
         prop_assert!(Batch::parse(&batch.bytes, LaneId(78), start).is_err());
-        prop_assert_eq!(codec::encode(&batch.outline().decode().unwrap()), batch.outline().index);
+        let outline = batch.outline();
+        let index = outline.decode().unwrap();
+        let claims = index.claims.iter().flat_map(codec::encode);
+        prop_assert_eq!(codec::encode(&index).into_iter().chain(claims).collect::<Vec<_>>(), outline.index);
     }
 
     #[test]

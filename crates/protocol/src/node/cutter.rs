@@ -20,7 +20,7 @@ use super::round::balance::Balancer;
 use super::round::briefings::{self, Briefings};
 use super::round::catch_up::CatchUp;
 use super::round::census;
-use super::round::checks::Checks;
+use super::round::checks::{self, Checks};
 use super::round::elsewhere::Heard;
 use super::round::flushes::Flushes;
 use super::round::gate::Gate;
@@ -81,6 +81,7 @@ pub struct Cutter {
     outlook: Option<Arc<Outlook>>,
     surveyor: Surveyor,
     checks: Checks,
+    hollow: bool,
     late: Late,
     flushes: Flushes,
     status_calls: StatusCalls,
@@ -121,6 +122,7 @@ impl Cutter {
             outlook: None,
             surveyor: Surveyor::new(cx),
             checks: Checks::new(cx),
+            hollow: true,
             late: Late::default(),
             flushes: Flushes::default(),
             status_calls: StatusCalls::default(),
@@ -169,7 +171,8 @@ impl Cutter {
                 {
                     let bar = Some(cx.floor.pledge.bar.clone());
                     let (change, elsewhere) = (cut.clone(), Some(self.heard.proposed.clone()));
-                    tell(cx, ToVoter::Propose { name: *name, base: None, change, elsewhere, bar });
+                    let (name, hollow) = (*name, self.hollow);
+                    tell(cx, ToVoter::Propose { name, base: None, change, elsewhere, bar, hollow });
                 }
                 if let Some((name, _)) = self.published {
                     tell(cx, ToVoter::Publish { name, tickets: Arc::default(), policy: None });
@@ -404,6 +407,7 @@ impl Cutter {
             outlook: self.outlook.clone(),
             revision: self.surveyor.revision().map_or(0, |revision| revision.id),
             awaits_sweeps: self.checks.are_awaited(cx.now),
+            hollow: self.hollow,
         };
         self.wanted |= poll.busy;
         self.spread(cx, &ToVoter::Poll(Arc::new(poll)));
@@ -439,6 +443,7 @@ impl Cutter {
         }
         self.extend(cx);
         self.sites.recall(&mut self.base);
+        self.hollow = checks::has_hollow_copies(&self.roster);
         self.wanted |=
             is_sure && self.flushes.answer(cx, &self.roster, &mut self.checks, round.round, &self.base);
         self.progressed = self.proposed.as_ref().is_none_or(|(_, cut)| *cut != self.base);
@@ -459,7 +464,7 @@ impl Cutter {
         let bar = Some(&cx.floor.pledge.bar)
             .filter(|bar| self.tickets.are_admitting() || !self.base.covers(bar))
             .cloned();
-        self.spread(cx, &ToVoter::Propose { name: round, base, change, elsewhere, bar });
+        self.spread(cx, &ToVoter::Propose { name: round, base, change, elsewhere, bar, hollow: self.hollow });
         self.phase = Phase::Storing { voters: quorum.voters, lacking: cx.majority(), since: cx.now };
     }
 

@@ -36,6 +36,8 @@ pub enum ToVoter {
         elsewhere: Option<Arc<Elsewhere>>,
         /// Given to nodes that are catching up, and while the cut is below it.
         bar: Option<Arc<Cut>>,
+        /// As in [`Poll`].
+        hollow: bool,
     },
     /// A majority has the cut on disk, and its round began after these tickets were drawn.
     Publish {
@@ -110,6 +112,8 @@ pub struct Poll {
     pub revision: u64,
     /// A flush or a log waits for the holders to sweep.
     pub awaits_sweeps: bool,
+    /// The site may lack bytes that its records name, so its own flushes wait.
+    pub hollow: bool,
 }
 
 /// What other sites have published and this one has not.

@@ -5,12 +5,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use plait_model::status::Status;
-use plait_model::{Position, Topology};
+use plait_model::{CutName, Position, Topology};
 
 use crate::node::caller::{self, Caller};
 use crate::node::context::{Context, stamp};
 use crate::node::io::{ConnId, Principal};
-use crate::node::lane::room;
 use crate::node::round::voter::Voter;
 use crate::wire::TopologyStamp;
 use crate::wire::client::Value;
@@ -29,6 +28,10 @@ enum Task {
         id: RequestId,
         position: Position,
         losses: u32,
+        /// The cuts that the session has read at.
+        marks: Vec<CutName>,
+        /// Another site has it all.
+        is_confirmed: bool,
     },
     Status(RequestId),
     /// Waits for a round that begins later. Until then the node's reports carry the operator's word.
@@ -46,11 +49,12 @@ struct Waiting {
 #[derive(Default)]
 pub struct Errands {
     waiting: BTreeMap<Caller, Waiting>,
+    has_confirmed: bool,
 }
 
 fn ask(cx: &mut Context, voter: Option<&Voter>, task: &Task, retry: bool) {
     match *task {
-        Task::Flush { id, position, losses } => {
+        Task::Flush { id, position, losses, .. } => {
             // A light log's flush that takes long may be waiting for what the session wrote in bulk before.
             if position.lane.is_bulk() || retry {
                 cx.note_awaited(position.lane);
@@ -89,14 +93,26 @@ impl Errands {
         self.waiting.insert(caller, Waiting { task, since: cx.now, asked: cx.now });
     }
 
-    pub fn flush(&mut self, cx: &mut Context, caller: Caller, position: Position, losses: u32) {
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        marks: Vec<CutName>,
+        position: Position,
+        losses: u32,
+    ) {
         let failure = if cx.other_sites().next().is_none() {
             "the cluster has no other site"
         } else if cx.topology.lost.len() > losses as usize {
             "data was declared lost after the session opened, and its writes may depend on that data"
         } else {
             let id = cx.next_id();
-            return self.start(cx, None, caller, Task::Flush { id, position, losses });
+            return self.start(
+                cx,
+                None,
+                caller,
+                Task::Flush { id, position, losses, marks, is_confirmed: false },
+            );
         };
         cx.finish(caller, Err(Error::Flush(failure.into())));
     }
@@ -150,14 +166,28 @@ impl Errands {
     }
 
     pub fn flushed(&mut self, cx: &mut Context, flushed: RequestId) {
-        if room::has_hollow_copies(cx) {
+        for waiting in self.waiting.values_mut() {
+            if let Task::Flush { id, is_confirmed, .. } = &mut waiting.task {
+                *is_confirmed |= *id == flushed;
+            }
+        }
+        self.has_confirmed = true;
+        cx.wake_now();
+    }
+
+    /// Ends the confirmed flushes, once this site too is known to have the bytes that they depend on.
+    pub fn advance(&mut self, cx: &mut Context, voter: &Voter) {
+        if !self.has_confirmed || voter.site_is_hollow() {
             return;
         }
-        self.finish_where(
-            cx,
-            |task| matches!(task, Task::Flush { id, .. } if *id == flushed),
-            || Value::Nothing,
-        );
+        let known = cx.cuts.known.clone();
+        let is_done = |task: &Task| {
+            matches!(task, Task::Flush { position, marks, is_confirmed: true, .. }
+                if known.contains(*position) || marks.iter().all(|&mark| known.covers_name(mark)))
+        };
+        self.finish_where(cx, is_done, || Value::Nothing);
+        self.has_confirmed =
+            self.waiting.values().any(|it| matches!(it.task, Task::Flush { is_confirmed: true, .. }));
     }
 
     pub fn got_status(&mut self, cx: &mut Context, answered: RequestId, status: &Status) {

@@ -198,7 +198,7 @@ impl Home {
                 }
                 self.reads.begin(cx, voter, reading.into());
             }
-            Call::Flush { position, losses } => self.errands.flush(cx, caller, position, losses),
+            Call::Flush { position, losses } => self.errands.flush(cx, caller, basis.marks, position, losses),
             Call::Gather => self.gatherings.begin(cx, caller, basis, container.clone()),
             Call::Lock(call) => {
                 self.locks.call(cx, voter, &(*session, container.clone()), caller, basis, call)
@@ -243,6 +243,7 @@ impl Home {
         }
         self.reads.advance(cx, voter, keepers);
         self.gatherings.advance(cx, voter);
+        self.errands.advance(cx, voter);
     }
 
     fn welcomed(&self) -> impl Iterator<Item = ConnId> {

@@ -6,7 +6,6 @@
 
 use std::borrow::Cow;
 
-use plait_model::Ranges;
 use plait_model::batch::Batch;
 use plait_model::thinned::Remains;
 
@@ -29,17 +28,4 @@ pub fn fitted<'a>(cx: &Context, batches: &'a [Batch]) -> Option<Cow<'a, [Batch]>
     let hollow = |batch: &Batch| Batch::thinned(&batch.outline(), &Remains::default());
     // A site that still takes data could send records without end, which would use up the reserve.
     cx.is_full(site).then(|| batches.iter().map(hollow).collect())
-}
-
-/// Whether the site may show records whose data only another site has. What its sessions write may depend on
-/// those, and so would not outlast that site.
-pub fn has_hollow_copies(cx: &Context) -> bool {
-    let cards = cx.members().filter_map(|node| Some(&cx.directory.listings().get(&node)?.card));
-    let mut doubts = cards.clone().flat_map(|card| card.in_doubt.iter());
-    doubts.any(|(lane, range)| {
-        let sound =
-            cards.clone().filter_map(|card| Some(card.holdings.get(&lane)?.without(card.in_doubt.of(lane))));
-        let sound: Ranges = sound.flat_map(|ranges| ranges.iter().collect::<Vec<_>>()).collect();
-        lane.author().site != cx.me.site && !sound.covers(&range)
-    })
 }

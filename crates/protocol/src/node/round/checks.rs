@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use plait_model::ranges::LaneRanges;
 use plait_model::{NodeId, Ranges};
 
 use super::census::Census;
@@ -92,4 +93,20 @@ impl Checks {
         });
         census
     }
+}
+
+/// Whether the site may show records whose bytes only another site has. What its sessions write may depend on
+/// those, and so would not outlast that site.
+pub fn has_hollow_copies(roster: &Roster) -> bool {
+    let cards = || roster.attendees.keys().filter_map(|&node| Some((node, &roster.listing(node)?.card)));
+    let mut hollow: LaneRanges = cards().flat_map(|(_, card)| card.in_doubt.iter()).collect();
+    if hollow.is_empty() {
+        return false;
+    }
+    for (node, card) in cards() {
+        for (lane, held) in roster.holdings(node) {
+            held.without(card.in_doubt.of(lane)).iter().for_each(|sound| hollow.remove(lane, sound));
+        }
+    }
+    !hollow.is_empty()
 }

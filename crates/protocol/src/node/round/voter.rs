@@ -81,6 +81,8 @@ pub struct Voter {
     /// Drawn at the end of the last pause, after which old polls arrive.
     resumed: Ticket,
     pub site_topology: TopologyStamp,
+    /// The last round in which the site had hollow copies, until a later one has none.
+    hollow_in: Option<CutName>,
 }
 
 impl Voter {
@@ -102,6 +104,7 @@ impl Voter {
             current_at: cx.now,
             resumed: first_ticket,
             site_topology: (0, 0),
+            hollow_in: None,
         }
     }
 
@@ -154,6 +157,18 @@ impl Voter {
     /// Whether it has all that was published `within` this time.
     pub fn is_in_touch(&self, cx: &Context, within: Duration) -> bool {
         self.is_served(self.resumed) && cx.now < self.current_at + within
+    }
+
+    /// Whether the site may lack bytes that the records of this node's cuts name.
+    pub fn site_is_hollow(&self) -> bool {
+        self.hollow_in.is_some()
+    }
+
+    pub fn hear_of_copies(&mut self, round: CutName, hollow: bool) {
+        let is_news = self.hollow_in.is_none_or(|last| last.term != round.term || last.round < round.round);
+        if is_news && (hollow || self.follows(round.term)) {
+            self.hollow_in = hollow.then_some(round);
+        }
     }
 
     pub fn paused(&mut self, cx: &mut Context) {
@@ -243,6 +258,7 @@ impl Voter {
         if poll.quorate {
             cx.set_rations(&poll.rations);
         }
+        self.hear_of_copies(poll.round, poll.hollow);
         cx.pressure.hear(cx.now, poll.index_wait);
         cx.directory.set_contacts(&poll.contacts);
         cx.lookout.polled(cx.now, poll.outlook.clone());
