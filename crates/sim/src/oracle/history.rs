@@ -95,6 +95,8 @@ pub struct Op {
     pub refused: bool,
     /// Its caller was told that it changed nothing.
     pub void: bool,
+    /// It names data or a cut that was stored before it.
+    pub leans: bool,
     /// For a rename or a copy, the blocks that it asked to name.
     pub borrowed: Option<BTreeSet<Block>>,
     /// When its caller was told that it is safe.

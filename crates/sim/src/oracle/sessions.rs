@@ -52,6 +52,7 @@ pub struct Session {
     pub renaming: Option<Relocation>,
     pub planned: Option<(Relocation, OpSet)>,
     last_time: Time,
+    acknowledged: wire::Seq,
     /// The view of the last answer to a follower.
     pub followed: Option<Sight>,
 }
@@ -91,6 +92,7 @@ impl Oracle {
             renaming,
             planned,
             last_time: 0,
+            acknowledged: 0,
             followed,
         });
         self.sessions.len() - 1
@@ -105,6 +107,12 @@ impl Oracle {
         let mut viewed = viewed.clone();
         viewed.extend(own.iter());
         (past.collect(), viewed)
+    }
+
+    /// Whether the session's writes are queued behind a rename or the like, which may yet take effect.
+    pub fn is_behind_a_rename(&self, session: SessionNumber) -> bool {
+        let mut own = self.history.ops.iter().filter(|op| op.session == session && op.returned.is_none());
+        own.any(|op| op.leans && op.seq > self.sessions[session].acknowledged && !op.is_dropped())
     }
 
     pub fn predates_a_restore(&self, session: SessionNumber) -> bool {
@@ -181,13 +189,15 @@ impl Oracle {
         assert!(session.above < key.time, "order: {key:?} sorts before what was published when it opened");
         session.last_time = op.time;
         self.history.by_key.insert(key, id);
-        let (seq, attempts) = (op.seq, Vec::new());
+        let (seq, attempts, leans) =
+            (op.seq, Vec::new(), op.source.is_some() || blocks_of(op).next().is_some());
         let op = Op {
             session: number,
             key,
             seq,
             causes,
             attempts,
+            leans,
             borrowed,
             refused: false,
             void: false,
@@ -202,6 +212,7 @@ impl Oracle {
                 let later = self.history.ops.iter_mut().filter(|op| op.session == session && op.seq >= *seq);
                 later.for_each(|op| op.refused = true);
             }
+            Reply::Acked { seq, .. } => self.sessions[session].acknowledged = *seq,
             Reply::Done { id, result: Ok(response) } => self.answered(session, *id, response),
             Reply::Rejected(error @ Error::Ended(_)) => {
                 self.checks.count("sessions ended by a loss");
