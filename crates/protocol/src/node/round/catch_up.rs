@@ -89,15 +89,15 @@ impl CatchUp {
             Some(Waiting::ForTopology { version: self.topology_version })
         } else if !has_reached(cx, cut, &self.goal) {
             Some(Waiting::ForData { bytes: lead(&self.goal, cut) })
-        } else if quorum.with_data == 0 && self.goal.lanes.is_empty() {
-            // A new site has published nothing, so any view is right. An empty one would be of little use.
+        } else if quorum.with_data == 0 {
+            // The goal would do, but a new or wiped site is of little use before it has what the others show.
             let is_in_reach = |site: &SiteId| {
                 cx.other_sites().any(|other| other.id == *site)
                     && cx.directory.contacts().get(site).is_none_or(|contact| contact.reachable)
             };
             let cuts = question.answers.iter().filter(|(site, _)| is_in_reach(site)).map(|(_, cut)| cut);
-            let lacking = cuts.map(|theirs| (!has_reached(cx, cut, theirs)).then(|| lead(theirs, cut)));
-            lacking.min().flatten().map(|bytes| Waiting::ForData { bytes })
+            let lacking = cuts.filter(|theirs| !has_reached(cx, cut, theirs));
+            lacking.map(|theirs| lead(theirs, cut)).max().map(|bytes| Waiting::ForData { bytes })
         } else {
             None
         }
