@@ -11,7 +11,7 @@ one, and a revoked user replaced a file at the other sites. Nothing on a disk sa
 | Option | Verdict |
 | --- | --- |
 | Wait for all of the site's nodes | A restore of all of them passes, and one dead node stops the site. |
-| Catch up with the other site's whole cut | After a mere power cut, reads would wait for that site's backlog, and for ever at a full site. Only a new site does this. |
+| Catch up with the other site's whole cut | After a mere power cut, reads would wait for that site's backlog, and for ever at a full site. Only an empty site does this, as a courtesy that ends when no data has come for 2 s. Without it, the first view of a wiped site lacked files that were flushed elsewhere; without the limit, one stuck lane stopped its flushes. |
 | Only with the site's own cuts that the other has whole | Under load it has none that is recent, so a flushed file could be missed. |
 | With all that the other has heard it publish, and its own lanes as the other shows them | Chosen. The lanes matter because a flush can return before the next digest leaves. |
 

@@ -34,7 +34,7 @@ def site_metrics(cluster, site, holds):
 
     def check():
         found = metrics(cluster, site)
-        return found.get("site_publishing") and holds(found) and found
+        return "site_caught_up" in found and holds(found) and found
 
     return eventually(check, "the site's metrics")
 
@@ -130,6 +130,7 @@ def test_a_partition_never_looks_caught_up(new_cluster):
     cluster.dev("up")
     found = site_metrics(cluster, "corvel", lambda it: True)
     assert found["link_lag_seconds arden"] == math.inf and found["site_caught_up"] == 0
+    assert (found["site_waiting"], found["site_publishing"]) == (1, 0)
     cluster.dev("heal")
     site_metrics(cluster, "corvel", lambda it: it["site_caught_up"] and it["site_unflushed_bytes"] == 0)
     health(cluster, "corvel", "--strict", "--max-lag", "30")

@@ -42,9 +42,19 @@ pub fn register(registry: &mut Registry, vitals: &Vitals, own: &Credential) {
     registry.register("reclaimed_bytes", "Space freed here", ConstCounter::new(vitals.reclaimed_bytes));
     add(registry, node(vitals, own, COUNTERS.first_expiry().map_or(f64::INFINITY, seconds)));
     if let Some(status) = &vitals.site {
-        add(registry, [("site_publishing", "Whether this cutter publishes cuts", flag(status.publishing))]);
+        add(
+            registry,
+            [
+                ("site_publishing", "Whether this cutter publishes cuts", flag(status.publishing)),
+                (
+                    "site_waiting",
+                    "Whether the site has restarted, and has yet to catch up",
+                    flag(status.waiting.is_some()),
+                ),
+            ],
+        );
         // One that does not may be in a minority, whose picture of the site is old.
-        if status.publishing {
+        if status.publishing || status.waiting.is_some() {
             add(registry, site(status));
             links(registry, &status.links);
         }

@@ -21,7 +21,8 @@ impl<W> Session<W> {
 
     pub(super) fn refused(&mut self, seq: Seq, error: Error, elsewhere: bool) {
         self.outbox.rewind(seq);
-        if elsewhere {
+        // An owner that outlasts refusals also outlasts a site that waits.
+        if elsewhere || (self.outlasts_refusals && matches!(error, Error::Unavailable(_))) {
             return self.leave(&error.to_string());
         }
         if self.outlasts_refusals && error.is_no_space() {

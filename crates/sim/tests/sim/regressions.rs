@@ -271,15 +271,13 @@ fn sessions_open_one_after_another_at_an_empty_site_that_cannot_catch_up() {
 }
 
 #[test]
-fn a_new_site_that_hears_another_but_gets_none_of_its_data_serves_on_an_operators_word() {
+fn a_new_site_that_hears_another_but_gets_none_of_its_data_serves_without_it() {
     case(&[THREE], async |sim| {
         publish(sim, node(0, 0), "far", "data").await;
         stop_shipping(sim, |_| true);
         sim.add_site(THREE).await;
         let client = open(sim, node(1, 0)).await;
         client.put("near", "data").await.unwrap();
-        assert!(matches!(client.get("far").await, Err(plait_client::Error::Unavailable(_))));
-        client.session.vouch().await.unwrap();
         assert_eq!(text(&client, "near").await.unwrap(), "data");
     });
 }

@@ -161,6 +161,22 @@ fn a_waiting_site_takes_writes_and_an_operators_word_holds_for_one_start() {
 }
 
 #[test]
+fn a_rename_that_a_waiting_site_cannot_take_ends_its_session_rather_than_hold_up_its_writes() {
+    case(&[THREE, THREE], async |sim| {
+        publish(sim, node(0, 0), "f", "data").await;
+        let client = open(sim, node(0, 0)).await;
+        sim.world().isolate(HERE);
+        client.stop_before_writing(ms(500));
+        let restarting = async {
+            sim.sleep(ms(200)).await;
+            restart_site(sim, HERE);
+        };
+        let refused = futures::future::join(client.rename("f", "g"), restarting).await.0.unwrap_err();
+        assert!(refused.is_ended(), "{refused}");
+    });
+}
+
+#[test]
 fn the_only_site_does_not_wait_for_a_dead_node() {
     case(&[THREE], async |sim| {
         publish(sim, node(0, 0), "f", "data").await;

@@ -256,7 +256,7 @@ impl Home {
             self.disconnected(conn);
         }
         self.openings.clock.tick(cx, voter);
-        self.writes.tick(cx);
+        self.writes.tick(cx, voter);
         self.locks.tick(cx);
         self.reads.tick(cx, voter);
         self.errands.tick(cx, voter);

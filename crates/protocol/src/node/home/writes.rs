@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use plait_model::access::Bearer;
 use plait_model::ids::DAY;
@@ -17,6 +18,7 @@ use crate::node::lane::author::{Ack, Author, Log};
 use crate::node::lane::keeper::Keepers;
 use crate::node::pace::Every;
 use crate::node::refusal::Refusal;
+use crate::node::round::voter::Voter;
 use crate::wire::client::{Op, Reply};
 use crate::{Error, Now, ms};
 
@@ -25,6 +27,9 @@ use crate::{Error, Now, ms};
 const MOST_AHEAD: Time = 366 * DAY;
 /// A session that writes fewer bytes a second gains too little from another node.
 const ACTIVE: f64 = 1000.0;
+/// A site that waits for longer refuses for good what only a node that has caught up can take, so that the
+/// session's later writes go on.
+const WAITS_FOR_LONG: Duration = ms(3000);
 
 pub struct Writes {
     /// The shared lane and the bulk lane.
@@ -33,6 +38,8 @@ pub struct Writes {
     writers: BTreeMap<ConnId, Writer>,
     /// As of the last tick that looked.
     site_is_full: bool,
+    /// Since when the site has given no views.
+    waiting_since: Option<Now>,
     reassuring: Every,
     /// Whether any writer may be held back.
     holding_back: bool,
@@ -50,6 +57,7 @@ impl Writes {
             borrowers: Default::default(),
             writers: BTreeMap::new(),
             site_is_full: false,
+            waiting_since: None,
             reassuring: Every::default(),
             holding_back: false,
             share: Share::default(),
@@ -148,6 +156,8 @@ impl Writes {
         match appended {
             Ok(()) => writer.appended = seq,
             Err(Refusal { error, elsewhere }) => {
+                let has_waited = self.waiting_since.is_some_and(|since| cx.now > since + WAITS_FOR_LONG);
+                let elsewhere = elsewhere && !(has_waited && matches!(error, Error::Unavailable(_)));
                 (writer.discarding, writer.refusal) = (true, Some(Reply::Refused { seq, error, elsewhere }));
                 self.settle(cx, conn);
             }
@@ -193,7 +203,8 @@ impl Writes {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
+        self.waiting_since = voter.site_is_waiting(cx).then(|| self.waiting_since.unwrap_or(cx.now));
         if std::mem::take(&mut self.holding_back) {
             let still = self.lanes().map(|lane| cx.pressure.holds_back(cx.now, lane));
             for writer in self.writers.values_mut() {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use plait_model::access::{Bearer, Policy};
 use plait_model::status::Waiting;
@@ -17,6 +18,10 @@ use crate::node::pace::Every;
 use crate::wire::access::Notice;
 use crate::wire::lasting::{Lasting, Past};
 use crate::wire::peer::Message;
+use crate::{Now, ms};
+
+/// An empty site that has reached its goal waits for the rest of the others' data only while that keeps coming.
+const STALLED_AFTER: Duration = ms(2000);
 
 /// Its answers speak for the time before these processes started, and their own memory for the time since.
 struct Question {
@@ -34,6 +39,8 @@ pub struct CatchUp {
     /// The newest that an answering site had.
     topology_version: u64,
     asking: Every,
+    /// How many bytes an empty site lacks, and since when.
+    filling: Option<(u64, Now)>,
     /// Why the last round could not publish.
     pub waiting: Option<Waiting>,
 }
@@ -91,13 +98,11 @@ impl CatchUp {
             Some(Waiting::ForData { bytes: lead(&self.goal, cut) })
         } else if quorum.with_data == 0 {
             // The goal would do, but a new or wiped site is of little use before it has what the others show.
-            let is_in_reach = |site: &SiteId| {
-                cx.other_sites().any(|other| other.id == *site)
-                    && cx.directory.contacts().get(site).is_none_or(|contact| contact.reachable)
-            };
-            let cuts = question.answers.iter().filter(|(site, _)| is_in_reach(site)).map(|(_, cut)| cut);
-            let lacking = cuts.filter(|theirs| !has_reached(cx, cut, theirs));
-            lacking.map(|theirs| lead(theirs, cut)).max().map(|bytes| Waiting::ForData { bytes })
+            let bytes = question.answers.values().map(|theirs| lead(theirs, cut)).max().unwrap_or(0);
+            self.filling.take_if(|&mut (before, _)| bytes != before);
+            let (_, since) = *self.filling.get_or_insert((bytes, cx.now));
+            let is_full = question.answers.values().all(|theirs| has_reached(cx, cut, theirs));
+            (!is_full && cx.now < since + STALLED_AFTER).then_some(Waiting::ForData { bytes })
         } else {
             None
         }
