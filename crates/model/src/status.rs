@@ -33,6 +33,8 @@ pub struct Status {
     pub short_of_copies_bytes: u64,
     /// Ranges that some site's cut includes and no live node at any site is known to hold.
     pub missing: Vec<Missing>,
+    /// Bytes that this site's records name, and that it has sought at every holder in vain.
+    pub gone_bytes: u64,
     /// Whether every shard of the topology's layout has two ready replicas on active nodes.
     pub index_complete: bool,
     pub floor: FloorStatus,

@@ -127,6 +127,7 @@ fn warnings(status: &Status) -> Vec<String> {
         (short > 0).then(|| format!("{} short of copies", ByteSize(short))),
         (!status.index_complete).then(|| "the index is short of replicas".into()),
         (!status.missing.is_empty()).then(|| "no node in reach holds some of the data".into()),
+        (status.gone_bytes > 0).then(|| format!("{} of files are on no disk", ByteSize(status.gone_bytes))),
     ];
     warnings.into_iter().flatten().collect()
 }

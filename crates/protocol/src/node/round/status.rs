@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::access::Bearer;
+use plait_model::ranges::LaneRanges;
 use plait_model::status::*;
 use plait_model::topology::{Lost, Member, Site};
 use plait_model::{Cut, LaneId, LogId, NodeId, Offset, Ranges, ShardId};
@@ -108,11 +109,18 @@ pub fn describe(
             .map(|shortage| shortage.range.end - shortage.range.start)
             .sum(),
         missing,
+        gone_bytes: gone_bytes(roster),
         index_complete: ShardId::all(cx.site().shards).all(|shard| cx.is_safe(shard)),
         links,
         held_back,
         floor: FloorStatus::default(),
     }
+}
+
+fn gone_bytes(roster: &Roster) -> u64 {
+    let cards = roster.attendees.keys().filter_map(|&node| Some(&roster.listing(node)?.card));
+    let gone: LaneRanges = cards.flat_map(|card| card.gone.iter()).collect();
+    gone.iter().map(|(_, range)| range.end - range.start).sum()
 }
 
 fn nodes(cx: &Context, roster: &Roster) -> Vec<NodeStatus> {
