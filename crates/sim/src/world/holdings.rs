@@ -22,7 +22,7 @@ impl World {
     pub(super) fn report_kept(&mut self, node: NodeId) {
         let disk = &mut self.host(node).disk;
         let (batches, cut) = (std::mem::take(&mut disk.unreported), disk.cut());
-        batches.iter().for_each(|batch| self.oracle.kept(node, batch, cut.as_deref()));
+        batches.iter().for_each(|batch| self.check(|oracle| oracle.kept(node, batch, cut.as_deref())));
     }
 
     /// The clients that the policy on some node's disk has revoked.

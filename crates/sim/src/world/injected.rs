@@ -62,6 +62,6 @@ impl World {
         }
         faults.ailing.extend(faults.severed.iter().chain(&faults.full));
         self.reviewed = self.now();
-        self.oracle.review(&faults);
+        self.check(|oracle| oracle.review(&faults));
     }
 }

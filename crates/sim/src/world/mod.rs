@@ -57,6 +57,8 @@ pub struct World {
     net: Net,
     isolation: Isolation,
     pub(crate) oracle: Oracle,
+    /// False in a measurement that is too large for the oracle to follow.
+    pub(crate) is_checked: bool,
     pub(crate) faults: Tally,
     /// Passing faults may last until then.
     pub(crate) faults_until: Now,
@@ -81,6 +83,7 @@ impl World {
             net: Net::default(),
             isolation: Isolation::default(),
             oracle: Oracle::default(),
+            is_checked: true,
             faults: Tally::default(),
             faults_until: Now::ZERO,
             recovery: Duration::ZERO,
@@ -138,6 +141,13 @@ impl World {
 
     pub fn nodes(&self) -> Vec<NodeId> {
         self.sites().into_iter().flat_map(|site| self.nodes_of(site)).collect()
+    }
+
+    /// Tells the oracle something, if it follows this run.
+    pub(crate) fn check(&mut self, tell: impl FnOnce(&mut Oracle)) {
+        if self.is_checked {
+            tell(&mut self.oracle);
+        }
     }
 
     fn host(&mut self, node: NodeId) -> &mut Host {

@@ -33,14 +33,8 @@ fn a_seed_gives_the_same_trace_twice() {
 
 #[test]
 fn the_scale_mode_counts_messages_by_kind() {
-    let table = scale::run(scale::Plan {
-        nodes: 9,
-        shards: 2,
-        writes_per_s: 5,
-        seconds: 1,
-        restarts: 0,
-        retention: ms(1000),
-    });
+    let plan = "scale --nodes 9 --shards 2 --seconds 1 --retention 1";
+    let table = scale::run(clap::Parser::parse_from(plan.split(' ')));
     assert!(table.contains("| ToCutter Report |") && table.contains("| Shipped |"), "{table}");
 }
 
