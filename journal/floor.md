@@ -40,6 +40,10 @@ lies above every node's bar, and every bar above every floor, so the bar has the
 tells when it no longer does. The nodes' own cuts still grow with restarts.
 
 ## Old disks
+**All from here on proved wrong, and is gone from the code.** Each option below guesses whether a disk is old, and a wrong guess
+destroyed acknowledged renames. "The test must never hold for a disk that only restarted" did not hold either. See
+[late-records.md](late-records.md) for what replaced it. The horizon above is now each site's own cut, and one machine may be silent.
+
 A disk that was away while its site promised can hold the only copy of a rename. Sealing it later made the target
 unreadable; scripted cases showed that for renames, commits, snapshots and a destroyed site's lane.
 

@@ -148,7 +148,7 @@ impl LaneRanges {
     /// Fills the gaps of each lane that has more than `most` ranges.
     pub fn coarsen(&mut self, most: usize) {
         for ranges in self.0.values_mut().filter(|ranges| ranges.0.len() > most) {
-            *ranges = Ranges::from_iter([ranges.0[0].start..ranges.end()]);
+            ranges.insert(ranges.0[0].start..ranges.end());
         }
     }
 }

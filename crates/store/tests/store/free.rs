@@ -113,7 +113,7 @@ fn blocks_deleted_at_random_give_their_bytes_back() {
 /// Stores `refills`, and gives what the disk then lacks if all but `unused` is named.
 fn check(rig: &mut Rig, (end, unused): (Offset, &Ranges), refills: Vec<Batch>, permitted: bool) -> Ranges {
     let unnamed =
-        Unnamed { checked: [0..end].into_iter().collect(), refills, ..unnamed(unused.clone(), end) };
+        Unnamed { checked: std::iter::once(0..end).collect(), refills, ..unnamed(unused.clone(), end) };
     rig.send(Job::Free { id: 6, lanes: vec![unnamed], permitted });
     let lacking: Vec<Lack> = rig
         .wait(|it| if let Outcome::Freed { id: 6, lacking, .. } = it { Some(lacking.clone()) } else { None });

@@ -149,7 +149,7 @@ pub async fn connect(dir: &Path, site: &Site) -> Result<Session> {
     let mut config = ClientConfig::load(&deploy::admin_file(dir, &site.name))?;
     // The file lists the nodes that the site began with.
     config.nodes = site.members().map(|(_, member)| member.address.clone()).collect();
-    Ok(remote::connect(&config, ANY_CONTAINER, PATIENCE).await?)
+    remote::connect(&config, ANY_CONTAINER, PATIENCE).await
 }
 
 async fn reach(dir: &Path, site: &Site) -> Result<Reached> {

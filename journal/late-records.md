@@ -1,0 +1,64 @@
+# Late records: check the bytes, and never guess a disk's age
+
+## The problem
+A rename names blocks that were stored before it. The [barrier](floor.md) makes freeing safe while disks only go forward. A backup
+breaks it in two ways: it brings back a rename that no promise counted, or it forgets the promise and takes a new one.
+
+0.3.0 tried to recognise such disks, by a roll call, an inquest and a site's certainty, and gave up their suspect batches. Scripts on
+real processes showed what a wrong guess cost:
+
+- An acknowledged, published rename was lost with no site lost.
+- A flushed one was lost in the two ways that the manual admitted.
+- After a restart with one node dead, a folder's rename copied its bytes, filled all three sites and stopped every write.
+
+Each fix had added a case. So the aim was a design in which no step destroys a record, whatever is believed about any disk.
+
+## Options
+| design | outcome |
+| --- | --- |
+| More evidence for the inquest | Not tried again. A restore of every disk that knows is indistinguishable from a power cut. |
+| Stamp each batch with its author's bar, or have lanes sworn in by a survey | On paper. It tells which records are late, which is needed, but a stamp says nothing of whether the bytes are still there. The stamp survives as the chunk's claim. |
+| A "keep these blocks" exchange for each late rename | On paper. The promise to keep lives in a process, so it needs renewing after each restart, repair and change of cutter: a second protocol beside the sweep. |
+| Trust a stored `intact` cut that travels with each thinned run | On paper. A cut for each run is large, and the receiver's index may name more than the sender's did. A received run is simply in doubt until its holder sweeps. |
+| **Index the record, hold its log back, and let the ordinary sweep keep or fetch its bytes** | Chosen. |
+
+The sweep already asks the index what is named. Making it work both ways gives keeping and fetching with one mechanism, and holding a
+log back is what cuts already do for a missing cause. Five rules remain:
+
+1. A process frees only by a survey that it took part in.
+2. A borrowing record is acknowledged only if the partner's bar allows it too.
+3. A survey leaves out a silent machine only if no other has restarted since the last complete one.
+4. A record whose claim does not allow the floor waits for its bytes.
+5. A flush counts a thinned copy only after a sweep by a later revision of the present cutter.
+
+Rules 2 and 3 exist only so that one silent machine need not stop freeing. The silent one may go on acknowledging with a partner, and
+each record that it has acknowledged is on a surveyed disk unless that disk was replaced.
+
+## The model
+`crates/spec` (stateright) has one file with one block, and lets any subset of a site's disks go back. It was written before the code.
+
+| nodes' sites | faults | states |
+| --- | --- | --- |
+| 0, 0, 0 | 1 | 2.40 million |
+| 0, 1, 2 | 1 | 1.28 million |
+| 0, 1, 1 | 1 | 129,000 |
+| 0, 1 | 2 | 290,000 |
+
+It finds the three losses of 0.3.0's design, and a counterexample for each of the five rules when that is left out. The first version
+allowed two faults in every layout, and was stopped at 41 GB. So three nodes with two faults are covered only by the simulation.
+
+## What went wrong on the way
+- **The horizon as an agreed value.** A late record lies beyond any agreed horizon, so no sweep would have kept its bytes. Each site now
+  revises for itself, with its own cut as the horizon.
+- **A sweep put every changed region in doubt.** Under load some region always was, and flushes never ended.
+- **A sweep waited for one slow replica**, and so did the flushes behind it.
+- **Hollow copies were judged from the directory**, which trails the cut. A session could read a record whose bytes only the other site
+  had, write, and have that site confirm. The cutter now says so with the cut.
+- **"Smaller than what it replaces" was missed.** Outside tests the change added 2,106 lines and removed 1,515. The roll, inquest, recall and
+  carrier went, but fetching bytes back (store, wire and sweeper) and the silent machine are new work that the old code did not do.
+
+## What it costs
+A new cutter cannot know what earlier ones let in, so its first flush over thinned copies waits for a sweep. A silent machine together
+with another's restart stops freeing, since rule 3 puts safety first. A late snapshot whose bytes are partly gone pins the rest.
+A crowded lane that is taken by adoption shows no needs, so its late records show unchecked, as at the site that published them; flushes
+still wait for the check.
