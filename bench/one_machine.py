@@ -130,7 +130,7 @@ class Bench:
     def search(self, size: str) -> Iterator[Figure]:
         """Bisects among the size's rates, with a new cluster for each try."""
         mean_bytes, _, rates = SIZES[size]
-        rates, best = sorted(self.args.ladder or rates), 0
+        rates, best, flaws = sorted(self.args.ladder or rates), 0, []
         while rates:
             middle = len(rates) // 2
             rate, report = rates[middle], self.hand_off(size, rates[middle])
@@ -138,8 +138,12 @@ class Bench:
             yield figure(f"{tried}: ack p99", report["ack_p99_ms"], "ms") | {"report": report}
             yield figure(f"{tried}: visibility p99", report["visible_p99_ms"], "ms")
             yield figure(f"{tried}: per server CPU-s", report["writes_per_server_cpu_s"])
-            best, rates = (rate, rates[middle + 1 :]) if report["fresh"] else (best, rates[:middle])
-        yield figure(f"{size}: fresh rate", best, "/s")
+            if report["within_limits"]:
+                best, flaws, rates = rate, report["not_fresh_because"], rates[middle + 1 :]
+            else:
+                rates = rates[:middle]
+        what = f"rate within the limits, but {flaws[0]}" if flaws else "fresh rate"
+        yield figure(f"{size}: {what}", best, "/s")
         for name, limit in self.limits.items():
             yield figure(f"  against the {name} limit", round(100 * best * mean_bytes * COPIES / limit), "%")
         if size == "4k" and best:

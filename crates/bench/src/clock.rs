@@ -32,6 +32,10 @@ impl Clock {
         self.0 + time
     }
 
+    pub fn left_until(&self, time: Duration) -> Duration {
+        self.at(time).duration_since(Instant::now())
+    }
+
     pub async fn until(&self, time: Duration) {
         tokio::time::sleep_until(self.at(time)).await;
     }

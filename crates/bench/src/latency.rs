@@ -39,6 +39,10 @@ impl Latency {
         self.0.len()
     }
 
+    pub fn mean_ms(&self) -> f64 {
+        self.0.mean().round() / 1000.0
+    }
+
     /// In milliseconds; zero if nothing was recorded.
     pub fn ms(&self, quantile: f64) -> f64 {
         self.0.value_at_quantile(quantile) as f64 / 1000.0

@@ -28,7 +28,7 @@ const HOPS: f64 = 5.0;
 const MEETING: Duration = Duration::from_secs(60);
 
 /// A nameless file that is synced after every append.
-struct Log {
+pub(crate) struct Log {
     file: File,
     end: u64,
     /// It starts over at this size.
@@ -36,7 +36,7 @@ struct Log {
 }
 
 impl Log {
-    fn new(dir: &Path, flags: OFlags, longest: u64) -> Result<Self> {
+    pub(crate) fn new(dir: &Path, flags: OFlags, longest: u64) -> Result<Self> {
         let open = |path: &Path| {
             OpenOptions::new().write(true).create_new(true).custom_flags(flags.bits() as i32).open(path)
         };
@@ -48,7 +48,7 @@ impl Log {
         })
     }
 
-    fn append(&mut self, data: &[u8]) -> io::Result<()> {
+    pub(crate) fn append(&mut self, data: &[u8]) -> io::Result<()> {
         if self.end >= self.longest {
             self.file.set_len(0)?;
             self.end = 0;
@@ -163,7 +163,7 @@ impl<'a> Streams<'a> {
     }
 }
 
-fn outcome<T>(thread: ScopedJoinHandle<Result<T>>) -> Result<T> {
+pub(crate) fn outcome<T>(thread: ScopedJoinHandle<Result<T>>) -> Result<T> {
     thread.join().map_err(|_| anyhow!("a thread panicked"))?
 }
 
@@ -255,7 +255,7 @@ pub fn ring(dir: &Path, listen: SocketAddr, next: &str, time: Duration) -> Resul
 }
 
 /// Retries while the other machine starts.
-fn meet<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
+pub(crate) fn meet<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
     let began = Instant::now();
     loop {
         match attempt() {

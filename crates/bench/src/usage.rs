@@ -1,11 +1,13 @@
 //! What processes cost, from /proc.
 
-use std::fs;
 use std::time::Duration;
+use std::{fmt, fs};
 
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
+use crate::rounded;
 
 /// The cost of one run's timed window.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,6 +18,70 @@ pub struct Usage {
     /// The highest resident size of any one server.
     pub server_rss: u64,
     pub generator_rss: u64,
+    pub machines: Vec<Machine>,
+}
+
+/// Where one machine's processors went during the window, in percent of one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Machine {
+    pub part: u32,
+    pub servers: f64,
+    /// The writers and readers.
+    pub generators: f64,
+    /// The kernel's own threads, and all other programs.
+    pub rest: f64,
+    /// Taken by the host of a virtual machine.
+    pub stolen: f64,
+    pub idle: f64,
+    pub switches_per_s: f64,
+}
+
+/// What the kernel counts for the whole machine.
+pub struct Whole {
+    cores: f64,
+    seconds: f64,
+    idle_s: f64,
+    stolen_s: f64,
+    switches: f64,
+}
+
+impl Whole {
+    /// From the clock's start until `end`.
+    pub async fn measure(clock: Clock, end: Duration) -> Result<Self> {
+        let read = async |time| {
+            clock.until(time).await;
+            Self::read(clock).context("cannot read /proc/stat")
+        };
+        let (first, last) = (read(Duration::ZERO).await?, read(end).await?);
+        Ok(Self {
+            cores: last.cores,
+            seconds: last.seconds - first.seconds,
+            idle_s: last.idle_s - first.idle_s,
+            stolen_s: last.stolen_s - first.stolen_s,
+            switches: last.switches - first.switches,
+        })
+    }
+
+    fn read(clock: Clock) -> Option<Self> {
+        let stat = fs::read_to_string("/proc/stat").ok()?;
+        let field = |name, number| {
+            stat.lines()
+                .find(|line| line.starts_with(name))?
+                .split_whitespace()
+                .nth(number)?
+                .parse::<f64>()
+                .ok()
+        };
+        let seconds = |number| Some(field("cpu ", number)? / rustix::param::clock_ticks_per_second() as f64);
+        Some(Self {
+            cores: stat.lines().skip(1).take_while(|line| line.starts_with("cpu")).count() as f64,
+            seconds: clock.now().as_secs_f64(),
+            // Idle time is measured, while busy time is only sampled at ticks.
+            idle_s: seconds(4)? + seconds(5)?,
+            stolen_s: seconds(8)?,
+            switches: field("ctxt ", 1)?,
+        })
+    }
 }
 
 impl Usage {
@@ -37,7 +103,24 @@ impl Usage {
             wan_cpu_s: cpu(wan),
             server_rss: rss(servers),
             generator_rss: rss(generator),
+            machines: Vec::new(),
         }
+    }
+
+    /// Accounts for the whole of the machine where these processes ran.
+    pub fn on_machine(mut self, part: u32, whole: Whole) -> Self {
+        let percent = |cpu_s: f64| rounded(100.0 * cpu_s / whole.seconds);
+        let known_s = self.server_cpu_s + self.generator_cpu_s + whole.idle_s + whole.stolen_s;
+        self.machines.push(Machine {
+            part,
+            servers: percent(self.server_cpu_s),
+            generators: percent(self.generator_cpu_s),
+            rest: percent((whole.cores * whole.seconds - known_s).max(0.0)),
+            stolen: percent(whole.stolen_s),
+            idle: percent(whole.idle_s),
+            switches_per_s: (whole.switches / whole.seconds).round(),
+        });
+        self
     }
 
     pub fn add(&mut self, other: &Self) {
@@ -46,6 +129,15 @@ impl Usage {
         self.wan_cpu_s += other.wan_cpu_s;
         self.server_rss = self.server_rss.max(other.server_rss);
         self.generator_rss = self.generator_rss.max(other.generator_rss);
+        self.machines.extend_from_slice(&other.machines);
+    }
+}
+
+impl fmt::Display for Machine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { servers, generators, rest, stolen, idle, switches_per_s, .. } = self;
+        write!(f, "servers {servers:.0}%, generators {generators:.0}%, the rest {rest:.0}%, ")?;
+        write!(f, "stolen {stolen:.0}%, idle {idle:.0}%; {switches_per_s} task switches a second")
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
@@ -48,6 +49,9 @@ fn the_handoff_starts_its_cluster_and_verifies_every_write() {
     let _cluster = cluster(dir.path());
     let run = report(start(dir.path(), &format!("bench handoff --dev . --json {LOAD}")));
     assert_all_verified(&run);
+    assert_eq!(run.1["stages"].as_array().unwrap().len(), 10, "{}", run.1);
+    assert!(run.1["machines"][0]["switches_per_s"].as_f64() > Some(0.0), "{}", run.1);
+    assert!(run.1["not_fresh_because"].to_string().contains("shorter than 30 s"), "{}", run.1);
     // Each of the other two sites needs every byte.
     assert!(run.1["wan_bytes_per_byte"].as_f64().unwrap() >= 2.0, "{}", run.1);
 }
@@ -98,7 +102,7 @@ fn parts_in_separate_processes_merge_into_one_report() {
     let merge = |files: &str| start(dir.path(), &format!("bench merge --json {files}"));
     let whole = report(merge("0.out 1.out 2.out 3.out"));
     assert_all_verified(&whole);
-    assert_eq!(whole.1["processes"], 8);
+    assert_eq!((&whole.1["processes"], whole.1["machines"].as_array().unwrap().len()), (&8.into(), 4));
     let (code, partial) = report(merge("0.out 1.out 2.out"));
     assert_eq!((code, &partial["fresh"]), (Some(1), &false.into()));
     assert_eq!(finish(merge("0.out 0.out")), (Some(1), String::new()));
@@ -160,4 +164,25 @@ fn an_interrupted_demo_leaves_nothing() {
     for (node, pid) in nodes {
         assert!(fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default().is_empty(), "{node} still runs");
     }
+}
+
+#[test]
+fn the_bare_path_acknowledges_every_write_of_the_load_and_is_never_fresh() {
+    let dir = tempfile::tempdir().unwrap();
+    let free = [(); 18].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let hosts = free.map(|port| port.local_addr().unwrap().to_string()).join(",");
+    let at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 10;
+    let line = format!("bench limit . --hosts {hosts} --start {at} --rate 540 --seconds 2");
+    let parts: Vec<_> =
+        (0..18).map(|part| start(dir.path(), &format!("{line} --part {part} --out {part}"))).collect();
+    parts.into_iter().for_each(|part| assert_eq!(finish(part).0, Some(0)));
+
+    let files: String = (0..18).map(|part| format!(" {part}")).collect();
+    let (code, whole) = report(start(dir.path(), &format!("bench merge --json{files}")));
+    assert_eq!((code, &whole["fresh"], &whole["errors"]), (Some(0), &false.into(), &0.into()), "{whole}");
+    // One of the 108 writers is hot. The others each have nine writes due, and perhaps a tenth.
+    assert!((107 * 9 + 100..=107 * 10 + 100).contains(&whole["acked"].as_u64().unwrap()), "{whole}");
+    assert_eq!(whole["machines"].as_array().unwrap().len(), 18);
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 18);
+    assert_eq!(finish(start(dir.path(), &line)).0, Some(2));
 }

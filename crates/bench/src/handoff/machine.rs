@@ -14,7 +14,7 @@ use super::part::Part;
 use super::plan::Plan;
 use crate::Pool;
 use crate::clock::Clock;
-use crate::usage::Usage;
+use crate::usage::{Usage, Whole};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
@@ -32,6 +32,7 @@ impl Assignment {
     /// `plait bench process` the others.
     pub async fn perform_in(mut self, processes: u32, program: &Program) -> Result<Outcome> {
         self.plan.site_of(self.part)?;
+        let (machine, clock) = (self.part, Clock::starting_at(self.start)?);
         self.plan.divide(processes);
         self.part *= processes;
         let scratch = tempfile::tempdir()?;
@@ -43,14 +44,17 @@ impl Assignment {
             Ok((command.args(["bench", "process"]).arg(&file).kill_on_drop(true).spawn()?, file))
         };
         let children = (1..processes).map(start).collect::<Result<Vec<_>>>()?;
-        let mut outcomes = vec![self.perform().await?];
+        let (whole, own) = tokio::try_join!(Whole::measure(clock, self.plan.window()), self.perform())?;
+        let mut outcomes = vec![own];
         for (mut child, file) in children {
             // One that failed has said why, and the report counts it as absent.
             if child.wait().await?.success() {
                 outcomes.push(Outcome::load(&file)?);
             }
         }
-        Outcome::merge(outcomes.into_iter().map(Ok))
+        let mut outcome = Outcome::merge(outcomes.into_iter().map(Ok))?;
+        outcome.tally.usage = outcome.tally.usage.on_machine(machine, whole);
+        Ok(outcome)
     }
 
     /// Performs the assignment in `file`, and replaces it with the outcome.

@@ -2,6 +2,7 @@
 //!
 //! A run is made of parts, each at one site. On a dev cluster one process runs a part for each site.
 
+mod bare;
 mod exchange;
 mod machine;
 mod outcome;
@@ -12,6 +13,7 @@ mod reader;
 mod reckon;
 mod report;
 mod run;
+mod stages;
 mod verify;
 mod workload;
 mod writer;
@@ -19,6 +21,7 @@ mod writer;
 use std::time::Duration;
 
 use anyhow::Result;
+pub use bare::{Bare, WRITERS_EACH};
 use futures::future::try_join_all;
 pub use machine::Assignment;
 pub use outcome::Outcome;
@@ -30,7 +33,7 @@ pub use report::{Moment, Report};
 
 use crate::Pool;
 use crate::clock::Clock;
-use crate::usage::Usage;
+use crate::usage::{Usage, Whole};
 
 /// Runs the hand-off on a dev cluster that is up.
 pub async fn on_dev(cluster: &Cluster, pool: &Pool, run: String, load: Load) -> Result<Report> {
@@ -61,15 +64,16 @@ pub(crate) async fn on_dev_beside(
 
     let clock = Clock::starting_in(Duration::from_millis(200));
     let running = try_join_all(parts.into_iter().map(|part| tokio::spawn(part.run(clock))));
-    let (outcomes, usage, ()) = tokio::try_join!(
+    let (outcomes, usage, whole, ()) = tokio::try_join!(
         async { Ok(running.await?) },
         async { Ok(Usage::measure(clock, plan.window(), &servers, wan).await) },
+        Whole::measure(clock, plan.window()),
         async {
             clock.until(Duration::ZERO).await;
             disturbance.await
         },
     )?;
     let mut outcome = Outcome::merge(outcomes.into_iter().map(Ok))?;
-    (outcome.processes, outcome.tally.usage) = (1, usage);
+    (outcome.processes, outcome.tally.usage) = (1, usage.on_machine(0, whole));
     Ok(Report::new(outcome, wan_bytes()?.checked_sub(wan_before)))
 }

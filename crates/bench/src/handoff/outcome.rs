@@ -13,10 +13,11 @@ use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 
 use super::plan::Plan;
+use super::stages::Stages;
 use crate::Latency;
 use crate::usage::Usage;
 
-const MAGIC: &[u8] = b"plait handoff result 1\n";
+const MAGIC: &[u8] = b"plait handoff result 2\n";
 
 /// How long writes waited for something, overall and second by second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -115,6 +116,7 @@ pub struct Tally {
     pub wrong: Mishaps,
     pub errors: Mishaps,
     pub usage: Usage,
+    pub stages: Stages,
 }
 
 impl Tally {
@@ -141,6 +143,7 @@ impl Tally {
         self.wrong.add(&other.wrong);
         self.errors.add(&other.errors);
         self.usage.add(&other.usage);
+        self.stages.add(&other.stages);
     }
 }
 

@@ -12,11 +12,12 @@ use plait_client::{ClientConfig, Options, Session, Token};
 use tokio::time::timeout;
 
 use super::exchange::{Exchange, Ledger, summary_path};
-use super::outcome::{Outcome, Waits};
+use super::outcome::{Outcome, Tally};
 use super::plan::Plan;
 use super::reader::{Lookout, Reader};
 use super::reckon;
 use super::run::Run;
+use super::stages::Page;
 use super::verify::{self, Checker};
 use super::workload::Workload;
 use super::writer::Writer;
@@ -37,6 +38,8 @@ pub struct Part {
     control: Session,
     writers: Vec<Session>,
     readers: Vec<(u32, Session)>,
+    /// The metrics of its share of the site's nodes, before the window.
+    pages: Vec<Option<Page>>,
 }
 
 impl Part {
@@ -53,11 +56,26 @@ impl Part {
         let summary = control.latest().stat_many([summary_path(name)]).await?;
         ensure!(summary == [None], "the run id {:?} has been used", plan.run);
         let freezer = (plan.load.stopped > 0).then(|| Pool::new(Some(NonZeroUsize::MIN))).transpose()?;
-        let mut part =
-            Self { plan, number, site, config, pool, freezer, control, writers: vec![], readers: vec![] };
+        let (writers, readers, pages) = Default::default();
+        let mut part = Self { plan, number, site, config, pool, freezer, control, writers, readers, pages };
         part.writers = part.open_writers().await?;
         part.readers = part.open_readers().await?;
+        part.pages = part.scrape().await;
         Ok(part)
+    }
+
+    async fn scrape(&self) -> Vec<Option<Page>> {
+        let parts = self.plan.parts_at(self.site);
+        let nodes = self.config.nodes.iter().skip((self.number - parts.start) as usize).step_by(parts.len());
+        Page::scrape(&self.config, &nodes.collect::<Vec<_>>()).await
+    }
+
+    async fn time_nodes(&self, run: &Run) {
+        run.clock.until(self.plan.window()).await;
+        let pages = self.scrape().await.into_iter().zip(&self.pages);
+        for page in pages.filter_map(|(after, before)| after?.since(before.as_ref()?)) {
+            run.tally.lock().stages.nodes.add(&page);
+        }
     }
 
     fn pool_of(&self, writer: u32) -> &Pool {
@@ -98,7 +116,8 @@ impl Part {
             site: self.site,
             tally: Mutex::default(),
         });
-        run.tolerate("the run", self.perform(&run).await);
+        let (performed, ()) = tokio::join!(self.perform(&run), self.time_nodes(&run));
+        run.tolerate("the run", performed);
         let tally = run.tally.lock().clone();
         Outcome { plan: self.plan, parts: vec![self.number], processes: 1, tally }
     }
@@ -143,9 +162,10 @@ impl Part {
                 std::thread::sleep(window.saturating_sub(clock.now()));
             });
         }
-        let waits: Vec<Arc<Mutex<Waits>>> = (0..self.pool.threads()).map(|_| Arc::default()).collect();
+        let tallies: Vec<Arc<Mutex<Tally>>> = (0..self.pool.threads()).map(|_| Arc::default()).collect();
         let writing = run.writers().zip(&self.writers).map(|(number, session)| {
-            let mut writer = Writer::new(run.clone(), number, waits[number as usize % waits.len()].clone());
+            let mut writer =
+                Writer::new(run.clone(), number, tallies[number as usize % tallies.len()].clone());
             let (run, session) = (run.clone(), session.clone());
             self.pool_of(number).spawn(number as usize, async move {
                 let written = async {
@@ -161,7 +181,7 @@ impl Part {
         run.clock.until(self.plan.window()).await;
         let mut ledger = Ledger::default();
         writers.iter().for_each(|writer| ledger.add(reckon::writes(run, writer)));
-        waits.iter().for_each(|waits| run.tally.lock().ack.add(&waits.lock()));
+        tallies.iter().for_each(|tally| run.tally.lock().add(&tally.lock()));
         Ok((writers, ledger, tokens.into_iter().flatten().collect()))
     }
 

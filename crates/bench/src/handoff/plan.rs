@@ -182,6 +182,12 @@ impl Plan {
         if writer % 100 == 99 { 10.0 } else { (all - 10.0 * hot) / (all - hot) }
     }
 
+    /// A writer's writes a second; `None` for as fast as possible.
+    pub fn rate_of(&self, writer: u32) -> Option<f64> {
+        let Load { rate, writers, .. } = self.load;
+        (rate > 0).then(|| self.weight(writer) * f64::from(rate) / f64::from(writers))
+    }
+
     pub fn is_stopped(&self, writer: u32) -> bool {
         writer % 100 < self.load.stopped
     }

@@ -23,6 +23,8 @@ const READS_AT_ONCE: usize = 16;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sighting {
     pub id: WriteId,
+    /// When a watch or follow reported it, or a write before it to the same file.
+    pub noticed: Stamp,
     pub at: Stamp,
 }
 
@@ -72,8 +74,9 @@ impl Reader {
         let (mut reads, mut follows, mut followed) = (JoinSet::new(), JoinSet::new(), Vec::new());
         let mut outputs = 0;
         while !self.is_done(&watch) {
-            let mut files = Vec::new();
-            for Event { path, stat } in watch.next_batch(Some(QUIET)).await? {
+            let events = watch.next_batch(Some(QUIET)).await?;
+            let (mut files, noticed) = (Vec::new(), self.run.clock.now().into());
+            for Event { path, stat } in events {
                 match stat.and(self.run.workload.file_named(path.as_bytes())) {
                     Some(File::Private(id)) if self.local_writers.contains(&id.writer) => {}
                     Some(File::Private(id)) => files.push((path, id)),
@@ -90,25 +93,25 @@ impl Reader {
                     reads.join_next().await.transpose()?.transpose()?;
                 }
                 outputs += 1;
-                reads.spawn(self.clone().read(files.to_vec(), outputs));
+                reads.spawn(self.clone().read(files.to_vec(), noticed, outputs));
             }
         }
         reads.join_all().await.into_iter().chain(follows.join_all().await).collect()
     }
 
-    fn saw(&self, writes: Vec<WriteId>) {
+    fn saw(&self, writes: Vec<WriteId>, noticed: Stamp) {
         let at = self.run.clock.now().into();
         let remote = writes.into_iter().filter(|id| !self.local_writers.contains(&id.writer));
-        self.lookout.sightings.lock().extend(remote.map(|id| Sighting { id, at }));
+        self.lookout.sightings.lock().extend(remote.map(|id| Sighting { id, noticed, at }));
     }
 
-    async fn read(self, files: Vec<(Path, WriteId)>, output: u64) -> Result<()> {
+    async fn read(self, files: Vec<(Path, WriteId)>, noticed: Stamp, output: u64) -> Result<()> {
         let paths: Vec<_> = files.iter().map(|(path, _)| path.clone()).collect();
         let mut inputs = Inputs::new();
         for ((path, id), data) in files.into_iter().zip(self.session.latest().get_many(paths).await?) {
             let data = data.unwrap_or_default();
             match self.run.workload.check_private(id, &data) {
-                Some(writes) => self.saw(writes),
+                Some(writes) => self.saw(writes, noticed),
                 None => self.run.wrong(format_args!("a reader got wrong bytes from {path:?}")),
             }
             inputs.push((path, data.len() as u64));
@@ -138,7 +141,7 @@ impl Reader {
                 self.run.wrong(format_args!("a follower got wrong bytes from {path:?}"));
                 return Ok(());
             };
-            self.saw(writes);
+            self.saw(writes, self.run.clock.now().into());
         }
     }
 

@@ -37,8 +37,8 @@ pub fn writes(run: &Run, writer: &Writer) -> Ledger {
 /// Times each sampled write from its acknowledgement until the last of the other sites had it.
 /// One that some site never saw is wrong, and is timed until now.
 pub fn visibility(run: &Run, writers: &[Writer], sites: Vec<Vec<Sighting>>) {
-    let index = |sightings: Vec<Sighting>| sightings.into_iter().map(|seen| (seen.id, seen.at)).collect();
-    let sites: Vec<HashMap<WriteId, _>> = sites.into_iter().map(index).collect();
+    let index = |sightings: Vec<Sighting>| sightings.into_iter().map(|seen| (seen.id, seen)).collect();
+    let sites: Vec<HashMap<WriteId, Sighting>> = sites.into_iter().map(index).collect();
     let (sample, now, mut tally) = (run.plan.sample(), run.clock.now(), Tally::default());
     for writer in writers.iter().filter(|writer| writer.is_timed() && !sites.is_empty()) {
         let mut last_seen = None::<Duration>;
@@ -47,7 +47,12 @@ pub fn visibility(run: &Run, writers: &[Writer], sites: Vec<Vec<Sighting>>) {
             if !sample.includes(path.as_bytes()) {
                 continue;
             }
-            let at_each = sites.iter().map(|site| site.get(&id).map(|&at| Duration::from(at)));
+            for seen in sites.iter().filter_map(|site| site.get(&id)) {
+                let (noticed, at) = (Duration::from(seen.noticed), Duration::from(seen.at));
+                tally.stages.notice.record(noticed.saturating_sub(acked));
+                tally.stages.read.record(at - noticed);
+            }
+            let at_each = sites.iter().map(|site| site.get(&id).map(|seen| Duration::from(seen.at)));
             let seen = at_each.reduce(|a, b| Some(a?.max(b?))).flatten().unwrap_or_else(|| {
                 tally.wrong.note(1, format_args!("a site's readers never saw write {} to {path}", id.seq));
                 now

@@ -5,17 +5,23 @@ use std::fmt;
 use serde::Serialize;
 
 use super::outcome::{Outcome, Second, Tally, Waits};
-use super::plan::Size;
+use super::plan::{Load, Size};
+use super::stages::Stage;
+use crate::usage::Machine;
 use crate::{Latency, rounded};
 
 const ACK_P99_MS: f64 = 25.0;
 const VISIBLE_P99_MS: f64 = 1000.0;
 const VISIBLE_MAX_MS: f64 = 5000.0;
+/// The least seconds, and percentage of the bytes checked, of a fresh run.
+const ON_ONE_MACHINE: (u32, f64) = (30, 100.0);
+const ON_MANY: (u32, f64) = (60, 1.0);
 
 /// docs/benchmarks.md describes each field.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     pub fresh: bool,
+    pub within_limits: bool,
     pub not_fresh_because: Vec<String>,
     pub acked_per_s: f64,
     pub ack_p50_ms: f64,
@@ -54,6 +60,9 @@ pub struct Report {
     pub burst: u32,
     pub size: Size,
     pub seconds: u32,
+    pub stages: Vec<Stage>,
+    /// The idlest first.
+    pub machines: Vec<Machine>,
     pub timeline: Vec<Moment>,
 }
 
@@ -78,10 +87,12 @@ impl Report {
             let mishaps = if tally.errors.count == 0 { &mut tally.wrong } else { &mut tally.errors };
             mishaps.note(missing, format_args!("{missing} files were not listed at {}", site.name));
         }
+        tally.usage.machines.sort_by(|a, b| b.idle.total_cmp(&a.idle));
         let (Tally { ack, visible, usage, .. }, load) = (&tally, &plan.load);
         let longest_gap = |waits: &Waits| waits.seconds.iter().map(|second| second.gap_ms).max().unwrap_or(0);
         let mut report = Self {
             fresh: false,
+            within_limits: false,
             not_fresh_because: Vec::new(),
             acked_per_s: rounded(tally.acked as f64 / plan.window().max(tally.last_ack).as_secs_f64()),
             ack_p50_ms: ack.all.ms(0.5),
@@ -122,15 +133,29 @@ impl Report {
             burst: load.burst,
             size: load.size,
             seconds: load.seconds,
+            stages: tally.stages.list(&ack.all),
+            machines: usage.machines.clone(),
             timeline: timeline(ack, visible),
         };
         report.not_fresh_because = report.shortfalls();
+        report.within_limits = report.not_fresh_because.is_empty();
+        report.not_fresh_because.extend(report.lacks_of_proof(load));
         report.fresh = report.not_fresh_because.is_empty();
         report
     }
 
     pub fn is_correct(&self) -> bool {
         self.wrong == 0 && self.errors == 0
+    }
+
+    /// Why the run would not be fresh however well it went.
+    fn lacks_of_proof(&self, load: &Load) -> impl Iterator<Item = String> + use<> {
+        let (seconds, percent) = if self.machines.len() > 1 { ON_MANY } else { ON_ONE_MACHINE };
+        // A random sample may come out small, but not by half.
+        let is_checked =
+            load.verify >= percent && 200.0 * self.verified as f64 >= percent * self.acked as f64;
+        let short = (self.seconds < seconds).then(|| format!("it was shorter than {seconds} s"));
+        short.into_iter().chain((!is_checked).then(|| format!("less than {percent}% was verified")))
     }
 
     fn shortfalls(&self) -> Vec<String> {
@@ -222,10 +247,53 @@ impl fmt::Display for Report {
         if let Some(bytes) = self.wan_bytes_per_byte {
             writeln!(f, "WAN         {bytes:.2} bytes per byte written")?;
         }
+        if let (Some(median), Some(busiest)) =
+            (self.machines.get(self.machines.len() / 2), self.machines.last())
+        {
+            writeln!(f, "machine     {median}")?;
+            if self.machines.len() > 1 {
+                writeln!(f, "busiest     {busiest}, at part {}", busiest.part)?;
+            }
+        }
+        self.stages.iter().try_for_each(|stage| writeln!(f, "stage       {stage}"))?;
         self.problems.iter().try_for_each(|problem| writeln!(f, "problem     {problem}"))?;
         match self.fresh {
             true => write!(f, "fresh       yes"),
             false => write!(f, "fresh       no: {}", self.not_fresh_because.join("; ")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::handoff::{Plan, SiteParts};
+
+    /// A run of 1,000 quick writes.
+    fn report(machines: usize, seconds: u32, verify: f64, verified: u64) -> Report {
+        let mut tally = Tally { acked: 1000, ..Tally::default() };
+        tally.visible.record(Duration::ZERO, Duration::ZERO, Duration::ZERO);
+        tally.found_at(0).verified = verified;
+        let (part, servers, generators, rest, stolen, idle, switches_per_s) = Default::default();
+        tally.usage.machines =
+            vec![Machine { part, servers, generators, rest, stolen, idle, switches_per_s }; machines];
+        let (load, sites) =
+            (Load { verify, ..Load::new(1, 10, seconds) }, vec![SiteParts { name: "a".into(), parts: 1 }]);
+        Report::new(
+            Outcome { plan: Plan { run: "r".into(), load, sites }, parts: vec![0], processes: 1, tally },
+            None,
+        )
+    }
+
+    #[test]
+    fn a_run_that_is_too_short_or_too_little_verified_is_not_fresh() {
+        assert!(report(1, 30, 100.0, 1000).fresh && report(9, 60, 1.0, 9).fresh);
+        let short = [report(1, 29, 100.0, 1000), report(9, 59, 1.0, 10)];
+        let unchecked = [report(1, 30, 99.0, 990), report(9, 60, 0.9, 10), report(9, 60, 1.0, 4)];
+        for report in short.iter().chain(&unchecked) {
+            assert!(report.within_limits && !report.fresh && report.not_fresh_because.len() == 1, "{report}");
         }
     }
 }

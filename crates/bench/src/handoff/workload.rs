@@ -5,6 +5,7 @@
 //! appends that follow it, up to its writer's next create.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use plait_client::Meta;
@@ -96,6 +97,15 @@ impl Workload {
         };
         let len = self.size.bytes(|| rng.random());
         Op { action, len, phase: rng.random(), key }
+    }
+
+    /// When a write is meant to be sent, if the load is paced: at a random moment of its burst's time slot.
+    pub fn due(&self, plan: &Plan, id: WriteId) -> Option<Duration> {
+        let (burst, rate) = (plan.load.burst, plan.rate_of(id.writer)?);
+        let first = id.seq - id.seq % burst;
+        Some(Duration::from_secs_f64(
+            (f64::from(first) + f64::from(burst) * self.op(id.at(first)).phase) / rate,
+        ))
     }
 
     fn pick(&self, id: WriteId, among: &Zipf<f64>) -> u32 {

@@ -8,7 +8,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use plait_client::{Attrs, Pending, Session, Write};
 
-use super::outcome::Waits;
+use super::outcome::Tally;
 use super::run::Run;
 use super::workload::{Action, WriteId};
 use crate::clock::Stamp;
@@ -24,19 +24,18 @@ pub struct Writer {
     /// Writes a second; `None` for as fast as possible.
     rate: Option<f64>,
     /// Shared with the other writers of this thread.
-    waits: Arc<Mutex<Waits>>,
+    tally: Arc<Mutex<Tally>>,
     pub sent: u32,
     /// When each write was acknowledged.
     pub acks: Vec<Stamp>,
 }
 
 impl Writer {
-    pub fn new(run: Arc<Run>, number: u32, waits: Arc<Mutex<Waits>>) -> Self {
+    pub fn new(run: Arc<Run>, number: u32, tally: Arc<Mutex<Tally>>) -> Self {
         let load = &run.plan.load;
-        let rate =
-            (load.rate > 0).then(|| run.plan.weight(number) * f64::from(load.rate) / f64::from(load.writers));
+        let rate = run.plan.rate_of(number);
         let acks = Vec::with_capacity(rate.map_or(0, |rate| (rate * f64::from(load.seconds)) as usize + 1));
-        Self { run, number, rate, waits, sent: 0, acks }
+        Self { run, number, rate, tally, sent: 0, acks }
     }
 
     pub fn id(&self, seq: u32) -> WriteId {
@@ -55,13 +54,8 @@ impl Writer {
         self.rate.map_or(unpaced.min(256.0), paced).ceil() as usize
     }
 
-    /// When a write is meant to be sent: at a random moment of its burst's time slot.
     fn due(&self, seq: u32, now: Duration) -> Option<Duration> {
-        let burst = self.run.plan.load.burst;
-        let first = seq - seq % burst;
-        let paced =
-            |rate| (f64::from(first) + f64::from(burst) * self.run.workload.op(self.id(first)).phase) / rate;
-        let due = self.rate.map_or(now, |rate| Duration::from_secs_f64(paced(rate)));
+        let due = self.run.workload.due(&self.run.plan, self.id(seq)).unwrap_or(now);
         (due < self.run.plan.window()).then_some(due)
     }
 
@@ -88,7 +82,11 @@ impl Writer {
                     self.note_ack(acked?);
                 }
                 _ = OptionFuture::from(early.map(|_| timer.as_mut())), if due.is_some() => {
-                    pending.push_back((due.unwrap_or(now), self.send(session).await?));
+                    let due = due.unwrap_or(now);
+                    pending.push_back((due, self.send(session).await?));
+                    if self.is_timed() {
+                        self.tally.lock().stages.send.record(clock.now().saturating_sub(due));
+                    }
                 }
                 else => return Ok(()),
             }
@@ -109,7 +107,7 @@ impl Writer {
         let now = self.run.clock.now();
         if self.is_timed() {
             let waiting_since = self.acks.last().map_or(due, |&last| due.max(last.into()));
-            self.waits.lock().record(now, now.saturating_sub(due), now.saturating_sub(waiting_since));
+            self.tally.lock().ack.record(now, now.saturating_sub(due), now.saturating_sub(waiting_since));
         }
         self.acks.push(now.into());
     }

@@ -39,7 +39,7 @@ pub async fn calm(rig: &Rig<'_>, load: Load) -> Result<Report> {
     disturbed(rig, &Options::default(), load, async |_| Ok(())).await
 }
 
-/// The fastest fresh run of `attempt`, which takes a rate. It halves `rates` until no more than `step` is left.
+/// Reports the fastest run of `attempt` that is within the limits. It halves `rates` until no more than `step` is left.
 pub async fn bisect(
     rig: &Rig<'_>,
     name: &str,
@@ -53,11 +53,14 @@ pub async fn bisect(
         let report = attempt((rate as u32).max(1)).await?;
         let verdict = report.not_fresh_because.first().map_or("fresh", String::as_str);
         rig.say(format!("{name}: tried, {verdict}"), report.rate.into(), "/s")?;
-        match report.fresh {
+        match report.within_limits {
             true => (rates.start, best) = (rate, Some(report)),
             false => rates.end = rate,
         }
     }
+    let flaw = best.as_ref().and_then(|best| best.not_fresh_because.first());
+    let what = flaw.map_or("fresh rate".into(), |flaw| format!("rate within the limits, but {flaw}"));
+    rig.say(format!("{name}: {what}"), best.as_ref().map_or(0, |best| best.rate).into(), "/s")?;
     Ok(best)
 }
 
@@ -70,7 +73,6 @@ pub async fn search(rig: &Rig<'_>, size: Size) -> Result<u32> {
     let attempt = async |rate| calm(rig, Load { size, ..load(rig, rate) }).await;
     let best = bisect(rig, name, 0.0..1.1 * unpaced, unpaced / 20.0, attempt).await?;
     let rate = best.as_ref().map_or(0, |best| best.rate);
-    rig.say(format!("{name}: fresh rate"), rate.into(), "/s")?;
     if let Some(best) = best {
         let disk = limit::disk_rates(&rig.settings.dir, 9, rig.window())?;
         let stored = f64::from(rate) * size.mean_bytes() * limit::COPIES;

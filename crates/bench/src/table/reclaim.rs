@@ -120,7 +120,6 @@ pub async fn fresh_rates(rig: &Rig<'_>) -> Result<()> {
         };
         let best = fresh::bisect(rig, name, most / 2.0..most, most / 20.0, attempt).await?;
         rates.push(best.map_or(0.0, |best| best.rate.into()));
-        rig.say(format!("{name}: fresh rate"), rates[rates.len() - 1], "/s")?;
     }
     rig.say("  with reclaiming against without", rates[1] / rates[0], "x")
 }

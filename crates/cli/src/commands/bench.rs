@@ -5,12 +5,14 @@ use std::fs::File;
 use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result};
 use clap::{Args, value_parser};
-use plait_bench::handoff::{self, Assignment, Load, Outcome, Plan, Report, SiteParts};
+use plait_bench::handoff::{
+    self, Assignment, Bare, Load, Outcome, Plan, Report, SiteParts, Size, WRITERS_EACH,
+};
 use plait_bench::{Pool, fresh_name, limit, table};
 use plait_dev::{Cluster, Options, interruptible};
 use serde::Serialize;
@@ -51,7 +53,7 @@ pub enum Command {
         #[command(flatten)]
         output: Output,
     },
-    /// Measure the bare limit of a disk or, with --listen, of a machine in a ring
+    /// Measure the bare limit of a disk, of a machine in a ring (--listen) or of acknowledgements (--hosts)
     Limit(Limit),
     /// Measure rows of the one-machine table, each on temporary clusters
     Table {
@@ -132,8 +134,8 @@ pub struct Limit {
     /// A folder on the disk to measure
     dir: PathBuf,
     /// How long to write; as long as the run that it is compared with
-    #[arg(long, value_name = "S", default_value_t = 30, value_parser = value_parser!(u64).range(1..=3600))]
-    seconds: u64,
+    #[arg(long, value_name = "S", default_value_t = 30, value_parser = value_parser!(u32).range(1..=3600))]
+    seconds: u32,
     /// Files written at once
     #[arg(long, value_name = "N", default_value_t = 9, value_parser = value_parser!(u16).range(1..=256))]
     streams: u16,
@@ -147,7 +149,38 @@ pub struct Limit {
     #[arg(long, value_name = "HOST:PORT", requires = "listen")]
     to: Option<String>,
     #[command(flatten)]
+    acks: Option<Acks>,
+    #[command(flatten)]
     output: Output,
+}
+
+#[derive(Args)]
+#[group(requires_all = ["hosts", "part", "start", "rate", "out"], conflicts_with_all = ["steady", "listen", "streams"])]
+#[command(
+    next_help_heading = "This machine's part of a hand-off's bare acknowledgements, for `plait bench merge`"
+)]
+pub struct Acks {
+    /// Every machine: three equal sites, in order
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", required = false)]
+    hosts: Vec<String>,
+    /// This machine's place among them, from 0
+    #[arg(long, value_name = "K", required = false)]
+    part: u32,
+    /// When the window opens, in seconds since the Unix epoch
+    #[arg(long, value_name = "TIME", required = false)]
+    start: u32,
+    /// Writes a second, from all machines together
+    #[arg(long, value_name = "R", required = false, value_parser = value_parser!(u32).range(1..))]
+    rate: u32,
+    /// The size of each write
+    #[arg(long, default_value = "4k")]
+    size: Size,
+    /// Copies that each site keeps of the other sites' data
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(1..=2))]
+    remote_copies: u8,
+    /// Where to write the result
+    #[arg(long, value_name = "FILE", required = false)]
+    out: PathBuf,
 }
 
 impl Command {
@@ -170,8 +203,9 @@ impl Command {
                 let figures = runtime()?.block_on(handoff::probe(&plan, &config))?;
                 figures.iter().try_for_each(|figure| output.print(figure)).map(|()| 0)
             }
-            Self::Limit(Limit { dir, seconds, streams, steady, listen, to, output }) => {
-                let time = Duration::from_secs(seconds);
+            Self::Limit(Limit { dir, seconds, acks: Some(acks), .. }) => acks.run(dir, seconds).map(|()| 0),
+            Self::Limit(Limit { dir, seconds, streams, steady, listen, to, output, acks: None }) => {
+                let time = Duration::from_secs(seconds.into());
                 let figures = match (listen.zip(to), steady) {
                     (Some((listen, to)), _) => limit::ring(&dir, listen, &to, time),
                     (None, Some(mb)) => limit::steady(&dir, streams.into(), time, f64::from(mb) * 1e6),
@@ -214,17 +248,35 @@ impl Output {
     }
 }
 
+fn unix_time(seconds: u32) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into())
+}
+
+/// So that a run fails before it begins rather than after.
+fn check_writable(file: &Path) -> Result<()> {
+    File::create(file).map(drop).with_context(|| format!("cannot write {}", file.display()))
+}
+
+impl Acks {
+    fn run(self, dir: PathBuf, seconds: u32) -> Result<()> {
+        let Self { hosts, part, start, rate, size, remote_copies, out } = self;
+        check_writable(&out)?;
+        let load = Load { size, ..Load::new(WRITERS_EACH * hosts.len() as u32, rate, seconds) };
+        let bare = Bare { dir, hosts, part, start: unix_time(start), load, remote_copies };
+        runtime()?.block_on(bare.perform())?.save(&out)
+    }
+}
+
 impl Part {
     fn run(self, context: &Context) -> Result<()> {
-        // Fail now rather than after the run.
         context.client_config()?;
-        File::create(&self.out).with_context(|| format!("cannot write {}", self.out.display()))?;
+        check_writable(&self.out)?;
         let Run { run, sites, processes, load } = self.whole;
         let assignment = Assignment {
             plan: Plan { run, load, sites },
             part: self.part,
             client_file: context.config.clone().unwrap_or_default(),
-            start: SystemTime::UNIX_EPOCH + Duration::from_secs(self.start.into()),
+            start: unix_time(self.start),
             threads: self.threads.threads,
             servers: self.server_pid,
         };

@@ -3,6 +3,7 @@
 mod counters;
 mod gauges;
 mod meter;
+mod stages;
 
 use std::io;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub async fn serve(shared: &Arc<Shared>, own: &Identity, stream: Stream, peer: P
         let (mut registry, mut page) = (Registry::with_prefix("plait"), String::new());
         COUNTERS.register(&mut registry, &vitals.topology, shared.router.me.site);
         gauges::register(&mut registry, &vitals, &own.credential());
+        stages::register(&mut registry, vitals.stages);
         encode(&mut page, &registry).map(|()| page).map_err(|error| error.to_string())
     };
     http::serve_metrics(stream, scrape).await

@@ -19,6 +19,7 @@ use super::lookout::Lookout;
 use super::pace::{Meter, Pace, Pacer};
 use super::pledges::Floor;
 use super::pressure::Pressure;
+use super::stages::Stages;
 use super::thinning::Thinning;
 use super::wan::Wan;
 use crate::wire::TopologyStamp;
@@ -51,6 +52,7 @@ pub struct Context {
     pub own_reads: OwnReads,
     pub disk: Ledger,
     pub wan: Wan,
+    pub stages: Stages,
     pub outputs: Vec<Output>,
     /// Messages from this node to itself.
     pub loopback: VecDeque<Message>,
@@ -94,6 +96,7 @@ impl Context {
             own_reads: OwnReads::default(),
             disk,
             wan: Wan::default(),
+            stages: Stages::default(),
             lookout: Lookout::default(),
             outputs: Vec::new(),
             loopback: VecDeque::new(),

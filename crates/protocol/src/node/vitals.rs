@@ -5,7 +5,7 @@ use std::sync::Arc;
 use plait_model::status::Status;
 use plait_model::{Time, Topology};
 
-use super::{Clocks, Node};
+use super::{Clocks, Node, Stages};
 use crate::wire::round::Space;
 
 #[derive(Clone, Debug)]
@@ -22,6 +22,7 @@ pub struct Vitals {
     pub reclaimed_bytes: u64,
     /// That of the newest write below the floor; `None` if there is none.
     pub floor_time: Option<Time>,
+    pub stages: Stages,
     /// Only at the site's cutter.
     pub site: Option<Status>,
 }
@@ -38,6 +39,7 @@ impl Node {
             full: cx.disk.is_full(),
             reclaimed_bytes: cx.disk.freed,
             floor_time: Some(cx.floor.pledge.retained.floor.time).filter(|&time| time > 0),
+            stages: cx.stages.clone(),
             site: self.cutter.as_mut().map(|cutter| cutter.status(cx)),
         }
     }
