@@ -1,6 +1,6 @@
 use std::panic::catch_unwind;
 
-use plait_sim::{Trace, ms, random, scale};
+use plait_sim::{Trace, random, scale};
 
 fn pass(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
