@@ -20,7 +20,14 @@ use crate::{Now, ms};
 /// The only copy of an unsealed batch may have gone since its node answered, so a slow roundup starts anew.
 const RENEW_AFTER: Duration = ms(2000);
 
-pub fn answer(cx: &mut Context, keepers: &Keepers, to: NodeId, id: RequestId, container: Option<Container>) {
+pub fn answer(
+    cx: &mut Context,
+    keepers: &Keepers,
+    own: [LaneId; 2],
+    to: NodeId,
+    id: RequestId,
+    container: Option<Container>,
+) {
     if to.site != cx.me.site || !cx.is_caught_up() {
         return;
     }
@@ -30,7 +37,8 @@ pub fn answer(cx: &mut Context, keepers: &Keepers, to: NodeId, id: RequestId, co
     };
     let held = cx.disk.held.iter().filter(is_open).map(|(&lane, ranges)| (lane, ranges.clone())).collect();
     let exempt = container.map_or(Vec::new(), |container| keepers.exempt(cx, &container));
-    cx.send(to, Message::Roundup(roundup::Roundup::Answer { id, held, exempt }));
+    let sealed = own.into_iter().filter_map(|lane| Some((lane, keepers.get(lane)?.sealed()))).collect();
+    cx.send(to, Message::Roundup(roundup::Roundup::Answer { id, held, exempt, sealed }));
 }
 
 pub struct Roundup {
@@ -46,21 +54,26 @@ pub struct Roundup {
     /// How far a cut has to take the site's lanes.
     goal: Option<BTreeMap<LaneId, Offset>>,
     exempt: BTreeMap<(LaneId, LogId), Exempt>,
+    /// An author whose disk is full or slow may not seal for long what its partner holds.
+    sealed: BTreeMap<LaneId, Offset>,
 }
 
 impl Roundup {
     pub fn new(cx: &mut Context, container: Option<Container>) -> Self {
-        let (asking, heard, held, ticket, goal, exempt) = Default::default();
+        let (asking, heard, held, ticket, goal, exempt, sealed) = Default::default();
         cx.wake_now();
-        Self { container, id: cx.next_id(), began: cx.now, asking, heard, held, ticket, goal, exempt }
+        Self { container, id: cx.next_id(), began: cx.now, asking, heard, held, ticket, goal, exempt, sealed }
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
-        let roundup::Roundup::Answer { id, held, exempt } = message else { return };
+        let roundup::Roundup::Answer { id, held, exempt, sealed } = message else { return };
         if *id != self.id || from.site != cx.me.site {
             return;
         }
         self.exempt.extend(exempt.iter().map(|it| ((it.lane, it.log), *it)));
+        for &(lane, end) in sealed.iter().filter(|_| self.container.is_some()) {
+            self.sealed.entry(lane).or_insert(end);
+        }
         if self.ticket.is_none() && self.heard.insert(from) {
             for (lane, ranges) in held {
                 ranges.iter().for_each(|range| self.held.entry(*lane).or_default().insert(range));
@@ -116,7 +129,10 @@ impl Roundup {
 
     /// Each set of answers gives a goal that is far enough, so the nearest counts.
     fn set_goal(&mut self, cx: &Context, cut: &Cut) {
-        let reach = |lane| self.held.get(&lane).map_or(cut.upto(lane), |held| held.run_from(cut.upto(lane)));
+        let reach = |lane| {
+            let held = self.held.get(&lane).map_or(cut.upto(lane), |held| held.run_from(cut.upto(lane)));
+            self.sealed.get(&lane).map_or(held, |&sealed| sealed.min(held))
+        };
         match &mut self.goal {
             Some(goal) => goal.iter_mut().for_each(|(&lane, end)| *end = reach(lane).min(*end)),
             None => {

@@ -16,6 +16,8 @@ pub enum Roundup {
         /// What is on the disk, of the site's lanes that go beyond the node's published cut.
         held: Vec<(LaneId, Ranges)>,
         exempt: Vec<Exempt>,
+        /// How far the lanes that the node is writing are sealed. It has acknowledged nothing beyond.
+        sealed: Vec<(LaneId, Offset)>,
     },
 }
 

@@ -245,6 +245,17 @@ fn a_site_token_has_the_unpublished_write_of_a_dead_node_and_fails_without_two()
 }
 
 #[test]
+fn a_site_token_does_not_wait_for_a_batch_that_a_full_node_cannot_seal() {
+    case(&[THREE], async |sim| {
+        let (writer, driver) = (open(sim, node(0, 0)).await, open(sim, node(0, 2)).await);
+        writer.put("f", "acknowledged").await.unwrap();
+        sim.world().change(node(0, 0), |it| it.fullness = plait_sim::Fullness::Wholly);
+        writer.put("g", "stored elsewhere").await.unwrap();
+        driver.site_token(SOON).await.unwrap();
+    });
+}
+
+#[test]
 fn a_site_token_does_not_wait_for_a_rename_that_was_never_finished() {
     case(&[THREE], async |sim| {
         let (writer, driver) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
