@@ -5,7 +5,7 @@ import os
 
 import pytest
 from harness import eventually, noise
-from mounts import opened
+from mounts import mounted, opened
 
 
 def sent(file, offset=0):
@@ -53,6 +53,36 @@ def test_a_mapping_writes_only_what_it_changed(mount, arden, step):
             arden.publish()
             mapping.flush()
             eventually(lambda: arden.get("table") == expected)
+
+
+def test_two_sites_fill_alternate_columns_through_mappings(new_cluster, container, tmp_path):
+    cluster, size = new_cluster("--sites", "arden,brisk"), 1 << 20
+    with cluster.connect("arden", container) as session:
+        session.put("table", b"." * size)
+        after = "--after", session.token()
+    with (
+        mounted(cluster, "arden", container, tmp_path / "a", *after) as one,
+        mounted(cluster, "brisk", container, tmp_path / "b", *after) as other,
+    ):
+        cluster.dev("partition", "brisk")
+        for top, column, letter in (one, 0, b"A"), (other, 2, b"B"):
+            with opened(top / "table") as file, mmap.mmap(file, 0) as mapping:
+                mapping[column::4] = letter * (size // 4)
+        cluster.dev("heal")
+        for top in one, other:
+            eventually(lambda top=top: (top / "table").read_bytes() == b"A.B." * (size // 4))
+
+
+def test_a_file_that_a_mapping_has_changed_densely_can_be_renamed(mount):
+    top, size = mount(), 8 << 20
+    with opened(top / "table") as file:
+        os.truncate(file, size)
+        with mmap.mmap(file, 0) as mapping:
+            for column, letter in enumerate([b"A", b"B"]):
+                mapping[column::4] = letter * (size // 4)
+                mapping.flush()
+    (top / "table").rename(top / "done")
+    assert (top / "done").read_bytes() == b"AB\0\0" * (size // 4)
 
 
 def test_a_write_with_the_append_flag_keeps_what_others_wrote(mount, arden):

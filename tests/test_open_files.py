@@ -339,3 +339,23 @@ def test_a_put_does_not_hide_a_directory_and_is_not_lost(mount, arden):
     (top / "run/reads").unlink()
     eventually((top / "run").is_file)
     assert (top / "run").read_bytes() == b"x"
+
+
+def test_plain_writes_leave_a_directory_and_a_link_alone_and_are_listed(sites):
+    with sites.cluster.connect("arden", sites.container) as session:
+        session.mkdir("empty"), session.mkdir("full", 0o700), session.symlink("full/f", "link")
+        session.put_many({"full/f": b"kept", "empty": b"x", "full": b"x"})
+        session.append("link", b"x"), session.write_at("link", 0, b"x")
+        session.publish()
+        assert [(stat.path, stat.kind) for stat in session.list()] == [
+            ("empty", "directory"),
+            ("full", "directory"),
+            ("link", "symlink"),
+        ]
+        assert (session.stat("full").mode, session.get("link")) == (0o700, b"kept")
+        eventually(lambda: sites.voided("arden") == {"empty": 1, "full": 1, "link": 2})
+
+        session.rename("empty", "moved"), session.delete("full", recursive=True)
+        assert not session.exists("empty")
+        session.put_many({"empty": b"1", "full": b"2", "link": b"3"})
+        assert session.get_many(["empty", "full", "link"]) == [b"1", b"2", b"3"]

@@ -23,6 +23,7 @@ mod entry_times;
 mod find;
 mod link;
 mod locks;
+mod patch;
 mod place;
 mod port;
 mod read;

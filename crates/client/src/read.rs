@@ -264,7 +264,11 @@ impl Reader {
     }
 
     pub(crate) async fn layout(&self, path: Path) -> Result<Option<File>> {
-        match self.clone().request(Read::Layout(path)).await? {
+        self.file(Read::Layout(path)).await
+    }
+
+    pub(crate) async fn file(&self, read: Read) -> Result<Option<File>> {
+        match self.clone().request(read).await? {
             Value::Layout(file) => Ok(file.map(|file| *file)),
             _ => Err(unexpected()),
         }

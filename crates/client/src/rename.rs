@@ -5,7 +5,7 @@ use plait_model::query::{Detail, File, Stat};
 use plait_model::{Change, OrderKey, Path, limits};
 use plait_protocol::Error;
 use plait_protocol::session::Draft;
-use plait_protocol::wire::client::Edit;
+use plait_protocol::wire::client::{Edit, Read};
 
 use crate::{Reader, Result, Session};
 
@@ -24,10 +24,7 @@ struct Plan {
 impl Plan {
     fn push(&mut self, path: Path, change: Change) -> Result<()> {
         change.check().map_err(Error::Invalid)?;
-        let meta = match &change {
-            Change::Put { attrs, .. } => meta_bytes(&attrs.meta),
-            _ => 0,
-        };
+        let meta = change.attrs().map_or(0, |attrs| meta_bytes(&attrs.meta));
         let size = path.as_bytes().len() + meta + 32 * (1 + change.pieces().len());
         // It stays with the put before it, so that no loss of a batch takes a file from both of its paths.
         if size > self.room && !matches!(change, Change::MovedAway(_)) {
@@ -41,7 +38,7 @@ impl Plan {
 
     fn add(&mut self, file: File, to: Path, keep_source: bool) -> Result<()> {
         let File { stat, pieces, moved, vouchers } = file;
-        self.push(to, Change::Put { attrs: stat.attrs(), pieces })?;
+        self.push(to, Change::put(stat.attrs(), pieces))?;
         let number = self.drafts.len() - 1;
         self.drafts[number].vouchers.extend(vouchers);
         self.dirs.extend(stat.is_dir().then(|| (stat.clone(), number, self.drafts[number].edits.len() - 1)));
@@ -53,7 +50,7 @@ impl Plan {
         let mut dirs: Vec<_> = self.dirs.iter().map(|(dir, ..)| dir.clone()).collect();
         view.add_entry_times(&mut dirs).await?;
         for (dir, &(_, draft, edit)) in dirs.iter().zip(&self.dirs) {
-            if let Change::Put { attrs, .. } = &mut self.drafts[draft].edits[edit].change {
+            if let Change::PutSpecial { attrs, .. } = &mut self.drafts[draft].edits[edit].change {
                 attrs.mtime = Some(dir.mtime);
             }
         }
@@ -70,8 +67,12 @@ async fn plan(
 ) -> Result<Plan> {
     let mut children = view.listing(from.clone(), true, Detail::Layout);
     let mut occupants = view.listing(to.clone(), true, Detail::Stat);
-    let (top, mut child, occupant) =
-        futures::try_join!(view.layout(from.clone()), children.next_file(), occupants.next())?;
+    let (top, target, mut child, occupant) = futures::try_join!(
+        view.layout(from.clone()),
+        view.file(Read::Pieces { path: to.clone(), offset: 0, len: 0 }),
+        children.next_file(),
+        occupants.next()
+    )?;
     let mut plan = Plan::default();
     if top.is_none() && child.is_none() {
         return Err(Error::NotFound(from.clone()));
@@ -83,13 +84,19 @@ async fn plan(
         return Err(Error::Invalid(format!("cannot put the directory {from:?} inside itself")));
     } else if occupant.is_some() {
         return Err(Error::NotEmpty(to.clone()));
+    } else if top
+        .as_ref()
+        .zip(target.as_ref())
+        .is_some_and(|(top, old)| old.stat.is_dir() && !top.stat.is_dir())
+    {
+        return Err(Error::IsDirectory(to.clone()));
     }
     match top {
         Some(file) => {
             each(&file.stat);
             plan.add(file, to.clone(), keep_source)?
         }
-        None if view.layout(to.clone()).await?.is_some() => plan.push(to.clone(), Change::Delete)?,
+        None if target.is_some() => plan.push(to.clone(), Change::Delete)?,
         None => {}
     }
     let mut count = 0;

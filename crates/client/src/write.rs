@@ -7,8 +7,9 @@ use std::task::{Context, Poll};
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use plait_model::access::Voucher;
-use plait_model::change::Payload;
+use plait_model::change::{Amendment, Payload};
 use plait_model::compression::looks_compressible;
+use plait_model::stencil::Stencil;
 use plait_model::{Attrs, Change, Kind, OrderKey, Path, Piece, limits};
 use plait_protocol::Error;
 use plait_protocol::session::{Draft, Lease, Outcome};
@@ -33,6 +34,12 @@ pub enum Write {
         born: OrderKey,
         offset: Option<u64>,
     },
+    /// The same, for only some of the bytes. See [`Reader::patch`](crate::Reader::patch).
+    Patch {
+        born: OrderKey,
+        offset: u64,
+        stencil: Box<Stencil>,
+    },
 }
 
 impl Write {
@@ -42,11 +49,14 @@ impl Write {
 
     fn change(self, pieces: Vec<Piece>) -> Change {
         match self {
-            Write::Put(attrs) => Change::Put { attrs, pieces },
+            Write::Put(attrs) => Change::put(attrs, pieces),
             Write::Append => Change::Append { pieces },
             Write::At(offset) => Change::WriteAt { offset, pieces },
             Write::ToFile { born, offset } => {
                 offset.map_or(Write::Append, Write::At).change(pieces).to_file(born)
+            }
+            Write::Patch { born, offset, stencil } => {
+                Change::ToFile { born, amendment: Amendment::Patch { offset, pieces, stencil } }
             }
         }
     }

@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use plait_model::query::{Detail, File};
-use plait_model::{Moved, OrderKey, Piece, Position};
+use plait_model::{Moved, OrderKey, Piece, Position, Ranges};
 
 use crate::error::Result;
 use crate::fold::{Inode, State, Window};
@@ -29,11 +29,14 @@ impl Reader<'_> {
         detail: Detail,
         decided_by: &mut Vec<Position>,
     ) -> Result<Option<File>> {
-        if let Some(put) = Records::new(cursor, name, self.sight)?.peek_put()? {
+        let records = Records::new(cursor, name, self.sight)?;
+        if let Some(put) = records.peek_put()? {
             decided_by.extend(put.positions());
             return self.file_of_put(name, put, detail);
         }
-        let version = self.version_at(name, cursor)?;
+        // The cursor has passed the hint.
+        let starts_over = records.is_hinted && records.peek()?.is_some();
+        let version = if starts_over { self.version(name)? } else { self.version_at(name, cursor)? };
         decided_by.extend(&version.positions);
         let Some(size) = version.state.inode.as_ref().map(|inode| inode.size) else { return Ok(None) };
         let (range, most) = self.wanted(detail, size);
@@ -93,7 +96,13 @@ impl Reader<'_> {
                 let Some(edit) = edit else { return Ok(ControlFlow::Continue(())) };
                 window.erase(edit.erased);
                 let (written, base) = (window.clip(&edit.written), edit.written.start);
-                if !written.is_empty() {
+                let patched = record.stencil.as_ref().map(|it| window.patched(written.clone(), base, it));
+                let parts = patched.iter().flat_map(Ranges::iter).chain(patched.is_none().then_some(written));
+                for part in parts {
+                    let written = window.clip(&part);
+                    if written.is_empty() {
+                        break;
+                    }
                     window.erase(written.clone());
                     let within = written.start - base..written.end - base;
                     record.pieces(self.table, name, within, |at, piece| window.fill(base + at, piece))?;
@@ -110,13 +119,15 @@ impl Reader<'_> {
     /// What earlier renames took needs no mention: they are never masked, and they are among the
     /// positions that the new one depends on.
     fn moved(&self, name: &[u8], version: &Version) -> Result<Moved> {
-        let mut seen = BTreeMap::new();
+        let through = version.floor.max(version.void.through);
+        let mut seen: BTreeMap<_, _> = version.void.seen.iter().map(|&key| (key.session, key)).collect();
         self.replay(name, version, Wanted::KeysFrom(OrderKey::default()), |record, _, _| {
-            if Some(record.key) > version.floor {
-                seen.insert(record.key.session, record.key);
+            if Some(record.key) > through {
+                let highest = seen.entry(record.key.session).or_insert(record.key);
+                *highest = record.key.max(*highest);
             }
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok(Moved { through: version.floor, seen: seen.into_values().collect() })
+        Ok(Moved { through, seen: seen.into_values().collect() })
     }
 }

@@ -5,7 +5,10 @@ use std::ops::Range;
 
 use plait_model::change::meta_bytes;
 use plait_model::query::{Lineage, Stat};
-use plait_model::{Change, Kind, Meta, Moved, OrderKey, Path, Piece, SessionId, Time, limits};
+use plait_model::stencil::Stencil;
+use plait_model::{
+    Attrs, Block, Change, Kind, Meta, Moved, OrderKey, Path, Piece, Ranges, SessionId, Time, limits,
+};
 
 /// Metadata that a file can gather through attribute changes. Keys that would pass it are not set.
 const META_BYTES: usize = 16 * limits::META;
@@ -39,17 +42,24 @@ impl Mask {
     }
 }
 
-/// Whether nothing older than this change matters.
+/// Whether nothing older than this change matters, unless it is void.
 pub fn resets(change: &Change) -> bool {
-    matches!(change, Change::Put { .. } | Change::Delete)
+    matches!(change, Change::Put { .. } | Change::PutSpecial { .. } | Change::Delete)
+}
+
+/// Whether it resets a path even where a directory stands.
+pub fn always_resets(change: &Change) -> bool {
+    matches!(change, Change::Delete | Change::PutSpecial { attrs: Attrs { kind: Kind::Directory, .. }, .. })
 }
 
 /// All of a path's state that decides where an operation's bytes go.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Shape {
     size: u64,
-    /// False for a missing file and for the other kinds, where a write starts afresh.
+    /// False for a missing file and for the other kinds.
     regular: bool,
+    /// The kind, if a [`Change::PutSpecial`] made the file.
+    special: Option<Kind>,
     /// The operation that began the file, if there is one.
     born: Option<OrderKey>,
     rewritten: Option<OrderKey>,
@@ -75,17 +85,29 @@ impl Shape {
     /// Whether a change for the file that began at `born` applies here, or is void. Writers who start a file
     /// side by side each take their own first write for its beginning, so an earlier one is the same file.
     pub fn admits(&self, born: OrderKey, change: &Change, mask: &Mask) -> bool {
-        self.born.is_some_and(|began| began <= born)
+        self.born.is_some_and(|began| if self.special.is_some() { began == born } else { began <= born })
             && !mask.hides(born)
             && (self.rewritten <= Some(born) || !change.has_offset())
             && (self.regular || matches!(change, Change::SetAttrs { .. }))
+    }
+
+    /// Whether a change by path is void here. Its writer read nothing, and may not undo a link or a directory.
+    pub fn withstands(&self, change: &Change) -> bool {
+        let spares = |kind| match change {
+            Change::SetAttrs { .. } => true,
+            _ if kind == Kind::Directory => always_resets(change),
+            _ => resets(change),
+        };
+        self.special.is_some_and(|kind| !spares(kind))
     }
 
     /// `None` for a change that has nothing to do with the bytes.
     pub fn apply(&mut self, key: OrderKey, change: &Change) -> Option<Edit> {
         let end = if self.regular { self.size } else { 0 };
         let (kept, at, len, regular) = match change {
-            Change::Put { attrs, pieces } => (0, 0, Piece::total_size(pieces), attrs.kind == Kind::File),
+            Change::Put { attrs, pieces } | Change::PutSpecial { attrs, pieces } => {
+                (0, 0, Piece::total_size(pieces), attrs.kind == Kind::File)
+            }
             Change::Delete => (0, 0, 0, false),
             Change::Append { pieces } => (end, end, Piece::total_size(pieces), true),
             Change::WriteAt { offset, pieces } => match Piece::total_size(pieces) {
@@ -104,7 +126,8 @@ impl Shape {
             _ => (Some(key), None),
         };
         let rewritten = if matches!(change, Change::Rewrite) { Some(key) } else { rewritten };
-        *self = Shape { size: edit.size, regular, born, rewritten };
+        let special = if let Change::PutSpecial { attrs, .. } = change { Some(attrs.kind) } else { None };
+        *self = Shape { size: edit.size, regular, special, born, rewritten };
         Some(edit)
     }
 }
@@ -190,7 +213,7 @@ impl State {
         let edit = self.shape.apply(key, change);
         let mut mtime = i64::try_from(key.time).unwrap_or(i64::MAX);
         match change {
-            Change::Put { attrs, .. } => {
+            Change::Put { attrs, .. } | Change::PutSpecial { attrs, .. } => {
                 let inode = self.inode.insert(Inode::new(attrs.kind, key));
                 inode.put = Some(key);
                 inode.date(key);
@@ -228,6 +251,15 @@ impl State {
     }
 }
 
+/// The block of a piece that lies at `at`, and where in the file that would start.
+fn origin(at: u64, piece: &Piece) -> Option<(Block, u64)> {
+    if let Piece::Data { block, skip, .. } = *piece {
+        Some((block, at.wrapping_sub(skip.into())))
+    } else {
+        None
+    }
+}
+
 /// The pieces in one range of a file, as edits are laid over it. To hold at most `most` pieces it
 /// gives up the end of its range.
 pub struct Window {
@@ -260,6 +292,37 @@ impl Window {
                 self.pieces.insert(end, piece.slice(end - at, at + piece.size() - end));
             }
         }
+    }
+
+    /// The parts of `written` that a patch at `offset` decides: what it changed, and all where it repeats these pieces.
+    pub fn patched(&self, written: Range<u64>, offset: u64, stencil: &Stencil) -> Ranges {
+        let mut same = Ranges::default();
+        for (lay, under) in stencil.under(offset) {
+            let Range { start, end } = lay.start.max(written.start)..lay.end.min(written.end);
+            if start >= end {
+                continue;
+            }
+            let first = self.pieces.range(..=start).next_back().map_or(start, |(&at, _)| at);
+            let pieces = self.pieces.range(first..end);
+            let span = |(&at, piece): (&u64, &Piece)| at.max(start)..end.min(at + piece.size());
+            match origin(lay.start, &under) {
+                None => pieces
+                    .map(span)
+                    .collect::<Ranges>()
+                    .gaps(start..end)
+                    .iter()
+                    .for_each(|it| same.insert(it)),
+                wanted => pieces
+                    .filter(|(at, piece)| origin(**at, piece) == wanted)
+                    .for_each(|it| same.insert(span(it))),
+            }
+        }
+        if same.covers(&written) {
+            return same;
+        }
+        let changed = stencil.changed(written.start - offset..written.end - offset);
+        let changed: Ranges = changed.map(|at| offset + at..offset + at + 1).collect();
+        Ranges::union(same.iter().chain(changed.iter()).collect())
     }
 
     /// Puts a piece that lies in the range where [`Window::erase`] has left a gap. Returns whether

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use plait_model::{Change, OrderKey, Position, Ranges, View};
 
 use crate::error::{Error, Result};
-use crate::fold::{self, Edit, Mask, Shape};
+use crate::fold::{Edit, Mask, Shape};
 use crate::key;
 use crate::reclaim::Pruned;
 use crate::record::{Record, Records, Sight};
@@ -72,7 +72,7 @@ impl Descent {
                 found.start.positions.extend(record.positions());
                 found.last_rename.get_or_insert(key);
             } else if !found.start.mask.hides(key) {
-                if fold::resets(&record.change) {
+                if records.end_at(&record.change) {
                     found.start.floor = Some(key);
                 }
                 found.hold(record, tuning);
@@ -272,7 +272,9 @@ impl Reader<'_> {
                         && let Some(edit) = shape.apply(record.key, &record.change)
                     {
                         undecided.remove(edit.erased);
-                        undecided.remove(edit.written);
+                        if record.stencil.is_none() {
+                            undecided.remove(edit.written);
+                        }
                     }
                 }
             };

@@ -6,6 +6,7 @@
 //! part     0 | the record's key | offset at which the part ends | 0
 //! void     1 0 0 | as in the void record's key
 //! below    2 | a directory's name | as in the key of a lane's first record below it
+//! mark     3 0 | its number | 0
 //! ```
 
 use plait_model::codec::Damaged;
@@ -13,6 +14,18 @@ use plait_model::{LaneId, LogId, Offset, OrderKey, Path, Position};
 
 /// Stands for a name in the rows that list void writes.
 pub const VOIDED: &[u8] = &[1, 0, 0];
+
+/// What the rows of marks start with.
+pub const MARKS: &[u8] = &[3, 0];
+
+pub fn mark(number: u32) -> Vec<u8> {
+    [MARKS, &number.to_be_bytes(), &[0]].concat()
+}
+
+pub fn parse_mark(key: &[u8]) -> Result<u32, Damaged> {
+    let number = key.strip_prefix(MARKS).and_then(<[u8]>::first_chunk).ok_or(Damaged("mark in the index"))?;
+    Ok(u32::from_be_bytes(*number))
+}
 
 /// Stands for a directory's name, or the start of it, in the rows of the first writes below it.
 pub fn first_below(name: &[u8]) -> Vec<u8> {

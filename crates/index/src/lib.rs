@@ -10,6 +10,7 @@ mod fold;
 mod folders;
 mod history;
 mod key;
+mod marks;
 mod priority;
 mod query;
 mod recent;

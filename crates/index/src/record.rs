@@ -7,13 +7,14 @@ use std::ops::Range;
 
 use plait_model::change::Verb;
 use plait_model::codec::{self, Damaged};
+use plait_model::stencil::Stencil;
 use plait_model::topology::Lost;
 use plait_model::{Block, Change, Cut, OrderKey, Piece, Position, View};
 
 use crate::error::Result;
-use crate::key;
 use crate::table::{Cursor, Rows, Table};
 use crate::tuning::Tuning;
+use crate::{fold, key};
 
 const INLINE: u8 = 0;
 const IN_PARTS: u8 = 1;
@@ -64,6 +65,8 @@ pub struct Record {
     pub change: Change,
     /// Where the only file that it may change began.
     pub to_file: Option<OrderKey>,
+    /// Which bytes of a write at an offset count, if not all do.
+    pub stencil: Option<Box<Stencil>>,
     position: Position,
     resent: Vec<Position>,
     pub in_parts: bool,
@@ -74,8 +77,11 @@ impl Record {
     /// checksums, so it was written that way, and every replica passes over it alike.
     pub fn decode(key: OrderKey, position: Position, value: &[u8]) -> Option<Self> {
         let (&flag, change) = value.split_first().filter(|(flag, _)| **flag != NO_CHANGE)?;
-        let (change, to_file) = codec::decode::<Change>(change, "change").ok()?.split_file();
-        let record = Self { key, change, to_file, position, resent: Vec::new(), in_parts: flag == IN_PARTS };
+        let change = codec::decode::<Change>(change, "change").ok()?;
+        let stencil = change.stencil().cloned().map(Box::new);
+        let (change, to_file) = change.split_file();
+        let record =
+            Self { key, change, to_file, stencil, position, resent: Vec::new(), in_parts: flag == IN_PARTS };
         record.change.pieces().iter().all(is_sound).then_some(record)
     }
 
@@ -177,6 +183,8 @@ pub struct Records<'a, 'b> {
     cursor: &'a mut Cursor<'b>,
     name: &'a [u8],
     sight: Sight<'a>,
+    /// Whether the path has a hint, as one does that has ever been a directory.
+    pub is_hinted: bool,
     /// Rows read so far.
     pub rows: usize,
     /// The rows passed over because the view lacks them.
@@ -186,10 +194,11 @@ pub struct Records<'a, 'b> {
 impl<'a, 'b> Records<'a, 'b> {
     /// `cursor` is at or past the first row of `name`.
     pub fn new(cursor: &'a mut Cursor<'b>, name: &'a [u8], sight: Sight<'a>) -> Result<Self> {
-        if cursor.row().is_some_and(|(key, _)| key::is_hint(key) && key::name_of(key) == name) {
+        let is_hinted = cursor.row().is_some_and(|(key, _)| key::is_hint(key) && key::name_of(key) == name);
+        if is_hinted {
             cursor.advance()?;
         }
-        Ok(Self { cursor, name, sight, rows: 0, unseen: Vec::new() })
+        Ok(Self { cursor, name, sight, is_hinted, rows: 0, unseen: Vec::new() })
     }
 
     /// The key and position of the next row, whether or not it counts.
@@ -220,11 +229,16 @@ impl<'a, 'b> Records<'a, 'b> {
         }
     }
 
-    /// The next row, if it counts and is a put. It stays the next row.
+    /// Whether no record below this change can matter.
+    pub fn end_at(&self, change: &Change) -> bool {
+        if self.is_hinted { fold::always_resets(change) } else { fold::resets(change) }
+    }
+
+    /// The next row, if it counts and is a put that surely applies. It stays the next row.
     pub fn peek_put(&self) -> Result<Option<Record>> {
         let row = self.peek()?.filter(|&(_, position)| self.sight.has(position)).zip(self.cursor.row());
         let record = row.and_then(|((key, position), (_, value))| Record::decode(key, position, value));
-        Ok(record.filter(|record| matches!(record.change, Change::Put { .. })))
+        Ok(record.filter(|record| record.change.attrs().is_some() && self.end_at(&record.change)))
     }
 
     /// The next operation that counts.

@@ -8,7 +8,7 @@ use plait_model::change::Verb;
 use plait_model::query::{Answer, Ask};
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
-use plait_model::{Cut, LaneId, Offset, Path, Position, Retained, View, entry, limits};
+use plait_model::{Cut, Kind, LaneId, Offset, Path, Position, Retained, View, entry, limits};
 
 use crate::error::{Error, Result};
 use crate::folders::Folders;
@@ -19,7 +19,7 @@ use crate::record::{self, Arrival, Sight};
 use crate::summaries::Summaries;
 use crate::table::{DiskTable, Frontier, MemoryTable, Rows, Table};
 use crate::tuning::Tuning;
-use crate::voided::OpenFiles;
+use crate::voided::Voids;
 use crate::{key, priority, query};
 
 /// Up to this many look-ups are quicker done on the spot than handed to another thread.
@@ -35,7 +35,7 @@ pub struct Replica {
     /// The last cut that the frontier was found to cover.
     covered: RwLock<Weak<Cut>>,
     /// Held while entries are applied.
-    applying: Mutex<OpenFiles>,
+    applying: Mutex<Voids>,
     census: Mutex<Option<Census>>,
     dir: Option<PathBuf>,
     pruned: Pruned,
@@ -126,11 +126,12 @@ impl Replica {
     /// up to `to`, and moves the frontier there. It blocks while the disk is behind. After an error
     /// nothing has changed.
     pub fn apply(&self, lane: LaneId, to: Offset, entries: &[u8]) -> Result<()> {
-        let mut open_files = self.applying.lock();
+        let mut voids = self.applying.lock();
         let from = self.frontier.read().get(&lane).copied().unwrap_or(0);
         if to <= from {
             return Ok(());
         }
+        voids.resume(&*self.table)?;
         let about = entries.len() / 64;
         let mut rows = Rows::with_capacity(about, entries.len() * 5 / 4);
         let mut touches = Touches::with_capacity(about, entries.len());
@@ -145,7 +146,14 @@ impl Replica {
             key::push_name(&mut key, entry.container, entry.path);
             if let Some(stamped) = entry.record.filter(|stamped| !stamped.change.is_empty()) {
                 touches.push(&key, stamped.log, entry.end);
-                keys.push((stamped.key, Verb::of(stamped.change)));
+                let verb = Verb::of(stamped.change);
+                keys.push((stamped.key, verb));
+                voids.mark(&mut rows, &key, verb);
+                if verb == Some(Verb::PutSpecial(Kind::Directory)) {
+                    let mut hint = key.clone();
+                    key::push_hint(&mut hint);
+                    rows.push(&hint, &[]);
+                }
                 key::push_record(&mut key, stamped.key, Position { lane, log: stamped.log, end: entry.end });
                 record::store(&mut rows, &key, stamped.change, &self.tuning);
             } else {
@@ -170,11 +178,11 @@ impl Replica {
             };
             touches.iter().zip(&keys).map(arrival)
         };
-        self.summaries.arrived(records().map(|record| (record.name, record.key, record.position)));
+        self.summaries.arrived(records());
         let first_below =
             first_below.iter().map(|&(ref name, key, position)| Arrival { name, key, position, verb: None });
         self.folders.arrived(records(), first_below, self.tuning.folder_marks);
-        let noted = open_files.arrived(&*self.table, records()).and_then(|voided| match voided.len() {
+        let noted = voids.arrived(&*self.table, records()).and_then(|voided| match voided.len() {
             0 => Ok(()),
             _ => self.table.write(&voided, lane, to),
         });

@@ -9,10 +9,12 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use plait_model::change::Verb;
 use plait_model::topology::Lost;
-use plait_model::{LaneCut, LaneId, LogId, Offset, OrderKey, Position, View};
+use plait_model::{Kind, LaneCut, LaneId, LogId, Offset, OrderKey, Position, View};
 use rustc_hash::FxHashMap;
 
+use crate::record::Arrival;
 use crate::version::Version;
 
 /// A path keeps this many of the summaries that were used last, for readers at slightly older cuts.
@@ -57,6 +59,13 @@ impl Summary {
     }
 }
 
+/// A record that has arrived.
+struct Stored {
+    key: OrderKey,
+    position: Position,
+    is_directory: bool,
+}
+
 /// One path's summaries, the one used last at the end.
 #[derive(Default)]
 pub struct Ladder {
@@ -94,10 +103,11 @@ impl Ladder {
         self.rungs.retain(|_| at.next().is_some_and(keep));
     }
 
-    fn note(&mut self, arrivals: Vec<(OrderKey, Position)>) {
+    fn note(&mut self, arrivals: Vec<Stored>) {
         for rung in &mut self.rungs {
-            for &(key, position) in &arrivals {
-                if key <= rung.top && Some(key) >= rung.version.floor {
+            for &Stored { key, position, is_directory } in &arrivals {
+                // A directory can void the put that is the floor.
+                if key <= rung.top && (Some(key) >= rung.version.floor || is_directory) {
                     rung.unfolded.add(position);
                 }
             }
@@ -120,7 +130,7 @@ pub struct HotPath {
     ladder: Mutex<Ladder>,
     /// Records stored since the ladder last heard. None of them is in the view of a reader that holds
     /// the ladder, because they are listed here before the frontier passes them.
-    arrivals: Mutex<Vec<(OrderKey, Position)>>,
+    arrivals: Mutex<Vec<Stored>>,
     used: AtomicU64,
     weight: AtomicUsize,
     /// The records that would have to be folded again if it were dropped.
@@ -184,15 +194,19 @@ impl Summaries {
     }
 
     /// Reports records that are in the table now, and in no view yet.
-    pub fn arrived<'a>(&self, records: impl Iterator<Item = (&'a [u8], OrderKey, Position)>) {
+    pub fn arrived<'a>(&self, records: impl Iterator<Item = Arrival<'a>>) {
         let paths = self.paths.read();
         if paths.is_empty() {
             return;
         }
-        for (name, key, position) in records {
+        for Arrival { name, key, position, verb } in records {
             if let Some(path) = paths.get(name) {
                 let mut arrivals = path.arrivals.lock();
-                arrivals.push((key, position));
+                arrivals.push(Stored {
+                    key,
+                    position,
+                    is_directory: verb == Some(Verb::PutSpecial(Kind::Directory)),
+                });
                 if arrivals.len() >= WAITING
                     && let Some(mut ladder) = path.ladder.try_lock()
                 {

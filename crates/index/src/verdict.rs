@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use plait_model::change::Amends;
 use plait_model::retained::Kept;
+use plait_model::stencil::Stencil;
 use plait_model::topology::Lost;
-use plait_model::{Change, Cut, Kind, LaneId, Offset, OrderKey, Position, Ranges, Retained};
+use plait_model::{Block, Change, Cut, Kind, LaneId, Offset, OrderKey, Position, Ranges, Retained};
 use rustc_hash::FxHashMap;
 
 use crate::error::Result;
@@ -26,6 +26,8 @@ const MOST_PUT_OFF: usize = 16;
 struct Descent {
     /// Nothing at or below this key applies, apart from copies of the `last` record.
     base: Option<OrderKey>,
+    /// A put has been passed. Below it only those records apply that a directory, which would void it, rests on.
+    is_replaced: bool,
     mask: Mask,
     last: Option<Last>,
     /// The bytes of the file that the records before that one decide.
@@ -35,6 +37,8 @@ struct Descent {
     decided_in: BTreeMap<OrderKey, Ranges>,
     /// The files that one of those emptied. Only that covers an append, which outlasts a rewrite that voids the others.
     emptied: BTreeSet<OrderKey>,
+    /// Likewise the bytes in which patches stand for a block.
+    patched: BTreeMap<(OrderKey, Block), Ranges>,
 }
 
 /// The last record of a cut.
@@ -61,7 +65,11 @@ impl Descent {
             _ => {}
         }
         let is_rename = matches!(change, Change::MovedAway(_));
-        let applies = Some(*key) > self.base && (is_rename || !self.mask.hides(*key));
+        let concerns_directory =
+            is_rename || fold::always_resets(change) || matches!(change, Change::SetAttrs { .. });
+        let applies = Some(*key) > self.base
+            && (is_rename || !self.mask.hides(*key))
+            && (concerns_directory || !self.is_replaced);
         let mut decides = 0..0;
         match change {
             _ if !applies => {}
@@ -69,10 +77,17 @@ impl Descent {
                 self.mask.add(*key, moved);
                 self.base = self.mask.through;
             }
-            Change::WriteAt { offset, .. } => decides = *offset..offset.saturating_add(record.size()),
+            Change::WriteAt { offset, .. } => {
+                let written = *offset..offset.saturating_add(record.size());
+                match record.to_file.zip(record.stencil.as_ref()) {
+                    Some((born, stencil)) => self.patch(born, written, stencil),
+                    None => decides = written,
+                }
+            }
             Change::Truncate { size } => decides = *size..u64::MAX,
             Change::Rewrite => decides = 0..u64::MAX,
-            _ if fold::resets(change) => self.base = Some(*key),
+            _ if fold::always_resets(change) => self.base = Some(*key),
+            _ if fold::resets(change) => self.is_replaced = true,
             _ => {}
         }
         let begins = matches!(change, Change::Put { attrs, .. } if attrs.kind == Kind::File);
@@ -81,11 +96,22 @@ impl Descent {
         applies
     }
 
-    /// Whether later records have overwritten these bytes of the last.
-    fn covers(&self, bytes: &Range<u64>) -> bool {
+    fn patch(&mut self, born: OrderKey, written: Range<u64>, stencil: &Stencil) {
+        for (lay, under) in stencil.under(written.start) {
+            if let Some(block) = under.block() {
+                self.patched.entry((born, block)).or_default().insert(lay.start..lay.end.min(written.end));
+            }
+        }
+    }
+
+    /// Whether later records have overwritten these bytes of the last, which are in `block`.
+    fn covers(&self, bytes: &Range<u64>, block: Block) -> bool {
         let covers_in = |born: OrderKey| match *bytes == (0..u64::MAX) {
             true => self.emptied.contains(&born),
-            false => self.decided_in.get(&born).is_some_and(|decided| decided.covers(bytes)),
+            false => [self.decided_in.get(&born), self.patched.get(&(born, block))]
+                .into_iter()
+                .flatten()
+                .any(|decided| decided.covers(bytes)),
         };
         self.decided.covers(bytes) || self.last.as_ref().and_then(|last| last.born).is_some_and(covers_in)
     }
@@ -170,7 +196,10 @@ impl<'a> Judge<'a> {
     /// Most paths never need them, because all of each record is shown at the floor or is above it.
     fn consult_snapshots(&mut self, name: &[u8], record: &Record, position: Position) {
         let is_shown = self.is_open
-            || (self.applying.0 && self.at_floor.decided.is_empty() && self.at_floor.decided_in.is_empty());
+            || (self.applying.0
+                && self.at_floor.decided.is_empty()
+                && self.at_floor.decided_in.is_empty()
+                && self.at_floor.patched.is_empty());
         if is_shown && self.at_kept.is_none() && self.put_off.len() < MOST_PUT_OFF {
             return self.put_off.push((record.clone(), position));
         }
@@ -193,11 +222,11 @@ impl<'a> Judge<'a> {
         self.put_off.clear();
     }
 
-    /// Whether the record that was judged last is a write at an offset, and void in every view that has it. An append
-    /// is left alone, or each one to a long log would have that judged again.
+    /// Whether the record that was judged last wrote through an open file, and is void in every view that has it.
     pub fn is_void(&mut self, table: &dyn Table, record: &Record) -> Result<bool> {
-        let is_placed = !self.is_open && matches!(record.change, Change::WriteAt { .. });
-        let Some(born) = record.to_file.filter(|_| is_placed) else { return Ok(false) };
+        let Some(born) = record.to_file.filter(|_| !self.is_open && record.size() > 0) else {
+            return Ok(false);
+        };
         if self.ends.is_none() {
             let ends = self.ends.insert(voided::final_ends(table, &self.name)?);
             ends.retain(|&(_, at)| self.floor.contains(at) && !record::is_lost(self.lost, at));
@@ -206,15 +235,17 @@ impl<'a> Judge<'a> {
         let kept =
             || self.snapshots.kept.iter().filter(|kept| kept.container.as_str().as_bytes() == container);
         Ok(self.ends.iter().flatten().any(|(end, at)| {
-            end.voids(born, Amends::WriteAt, record.key)
+            end.voids(born, record.change.has_offset(), record.key)
                 && kept().all(|kept| kept.cut.contains(*at) || !record.is_in(&kept.cut))
         }))
     }
 
     /// Whether some view may show any of these bytes of the operation that was judged last.
-    pub fn shows(&self, change: &Change, bytes: Range<u64>) -> bool {
+    pub fn shows(&self, change: &Change, bytes: Range<u64>, block: Block) -> bool {
         let from = |start: Offset| start.saturating_add(bytes.start)..start.saturating_add(bytes.end);
         let in_file = match change {
+            // What would overwrite it is void.
+            Change::PutSpecial { .. } => return true,
             Change::Put { .. } => from(0),
             Change::WriteAt { offset, .. } => from(*offset),
             // A record that arrives late can move an append anywhere.
@@ -222,6 +253,6 @@ impl<'a> Judge<'a> {
         };
         let kept = self.at_kept.iter().flat_map(|descents| self.applying.1.iter().map(|&at| &descents[at].1));
         let mut applying = self.applying.0.then_some(&self.at_floor).into_iter().chain(kept);
-        self.is_open || self.may_uncover || applying.any(|descent| !descent.covers(&in_file))
+        self.is_open || self.may_uncover || applying.any(|descent| !descent.covers(&in_file, block))
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::checksum;
 use crate::compression::{self, Codec};
+use crate::stencil::Stencil;
 pub use crate::verb::{Amends, Verb};
 use crate::{LaneId, Offset, OrderKey, limits};
 
@@ -141,6 +142,12 @@ pub enum Change {
     /// Empties the file for a writer who starts it over, and who then gives this key as `born`. Writers who
     /// opened it earlier can still append, but their changes at an offset are void.
     Rewrite,
+    /// A put of anything but a regular file. Writes of bytes at its path are void, and at a directory's so are
+    /// puts of other kinds. Versions before 0.4.0 wrote a [`Change::Put`], which any write replaces.
+    PutSpecial {
+        attrs: Attrs,
+        pieces: Vec<Piece>,
+    },
 }
 
 /// The changes that an open file can take.
@@ -150,13 +157,16 @@ pub enum Amendment {
     WriteAt { offset: u64, pieces: Vec<Piece> },
     Truncate { size: u64 },
     SetAttrs { mode: Option<u16>, mtime: Option<i64>, meta: BTreeMap<String, Option<String>> },
+    Patch { offset: u64, pieces: Vec<Piece>, stencil: Box<Stencil> },
 }
 
 impl From<Amendment> for Change {
     fn from(amendment: Amendment) -> Self {
         match amendment {
             Amendment::Append { pieces } => Change::Append { pieces },
-            Amendment::WriteAt { offset, pieces } => Change::WriteAt { offset, pieces },
+            Amendment::WriteAt { offset, pieces } | Amendment::Patch { offset, pieces, .. } => {
+                Change::WriteAt { offset, pieces }
+            }
             Amendment::Truncate { size } => Change::Truncate { size },
             Amendment::SetAttrs { mode, mtime, meta } => Change::SetAttrs { mode, mtime, meta },
         }
@@ -164,6 +174,30 @@ impl From<Amendment> for Change {
 }
 
 impl Change {
+    pub fn put(attrs: Attrs, pieces: Vec<Piece>) -> Self {
+        match attrs.kind {
+            Kind::File => Change::Put { attrs, pieces },
+            _ => Change::PutSpecial { attrs, pieces },
+        }
+    }
+
+    /// Those that a put gives its file.
+    pub fn attrs(&self) -> Option<&Attrs> {
+        if let Change::Put { attrs, .. } | Change::PutSpecial { attrs, .. } = self {
+            Some(attrs)
+        } else {
+            None
+        }
+    }
+
+    pub fn stencil(&self) -> Option<&Stencil> {
+        if let Change::ToFile { amendment: Amendment::Patch { stencil, .. }, .. } = self {
+            Some(stencil)
+        } else {
+            None
+        }
+    }
+
     /// The same change, for only the file that began at `born`. One that only a path can take stays as it is.
     pub fn to_file(self, born: OrderKey) -> Self {
         let amendment = match self {
@@ -172,12 +206,16 @@ impl Change {
             Change::Truncate { size } => Amendment::Truncate { size },
             Change::SetAttrs { mode, mtime, meta } => Amendment::SetAttrs { mode, mtime, meta },
             Change::ToFile { amendment, .. } => amendment,
-            Change::Put { .. } | Change::Delete | Change::MovedAway(_) | Change::Rewrite => return self,
+            Change::Put { .. }
+            | Change::PutSpecial { .. }
+            | Change::Delete
+            | Change::MovedAway(_)
+            | Change::Rewrite => return self,
         };
         Change::ToFile { born, amendment }
     }
 
-    /// The reverse of [`Self::to_file`].
+    /// The reverse of [`Self::to_file`]. A patch comes out as a plain write, without its [`Self::stencil`].
     pub fn split_file(self) -> (Self, Option<OrderKey>) {
         match self {
             Change::ToFile { born, amendment } => (amendment.into(), Some(born)),
@@ -192,9 +230,15 @@ impl Change {
 
     pub fn pieces(&self) -> &[Piece] {
         match self {
-            Change::Put { pieces, .. } | Change::Append { pieces } | Change::WriteAt { pieces, .. } => pieces,
+            Change::Put { pieces, .. }
+            | Change::PutSpecial { pieces, .. }
+            | Change::Append { pieces }
+            | Change::WriteAt { pieces, .. } => pieces,
             Change::ToFile {
-                amendment: Amendment::Append { pieces } | Amendment::WriteAt { pieces, .. },
+                amendment:
+                    Amendment::Append { pieces }
+                    | Amendment::WriteAt { pieces, .. }
+                    | Amendment::Patch { pieces, .. },
                 ..
             } => pieces,
             _ => &[],
@@ -203,11 +247,15 @@ impl Change {
 
     pub fn pieces_mut(&mut self) -> Option<&mut Vec<Piece>> {
         match self {
-            Change::Put { pieces, .. } | Change::Append { pieces } | Change::WriteAt { pieces, .. } => {
-                Some(pieces)
-            }
+            Change::Put { pieces, .. }
+            | Change::PutSpecial { pieces, .. }
+            | Change::Append { pieces }
+            | Change::WriteAt { pieces, .. } => Some(pieces),
             Change::ToFile {
-                amendment: Amendment::Append { pieces } | Amendment::WriteAt { pieces, .. },
+                amendment:
+                    Amendment::Append { pieces }
+                    | Amendment::WriteAt { pieces, .. }
+                    | Amendment::Patch { pieces, .. },
                 ..
             } => Some(pieces),
             _ => None,
@@ -217,7 +265,9 @@ impl Change {
     /// Holds the change to the stated limits. Sessions check it before they send, and nodes again.
     pub fn check(&self) -> Result<(), String> {
         let (offset, pieces, meta): (u64, &[Piece], usize) = match self {
-            Change::Put { attrs, pieces } => (0, pieces, meta_bytes(&attrs.meta)),
+            Change::Put { attrs, pieces } | Change::PutSpecial { attrs, pieces } => {
+                (0, pieces, meta_bytes(&attrs.meta))
+            }
             Change::Append { pieces } => (0, pieces, 0),
             Change::WriteAt { offset, pieces } => (*offset, pieces, 0),
             Change::Truncate { size } => (*size, &[], 0),
@@ -225,6 +275,9 @@ impl Change {
                 (0, &[], meta.iter().map(|(k, v)| k.len() + v.as_ref().map_or(0, String::len)).sum())
             }
             Change::Delete | Change::MovedAway(_) | Change::Rewrite => return Ok(()),
+            _ if self.stencil().is_some_and(|stencil| !stencil.is_within_limits()) => {
+                return Err("a patch may cover one block".into());
+            }
             Change::ToFile { amendment, .. } => return Change::from(amendment.clone()).check(),
         };
         let overruns = |piece: &Piece| match *piece {

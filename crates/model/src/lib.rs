@@ -21,6 +21,7 @@ pub mod ranges;
 pub mod retained;
 pub mod snapshot;
 pub mod status;
+pub mod stencil;
 pub mod text;
 pub mod thinned;
 pub mod topology;

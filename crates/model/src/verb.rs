@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 
-use crate::OrderKey;
+use crate::{Kind, OrderKey};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub enum Verb {
@@ -15,6 +15,7 @@ pub enum Verb {
     MovedAway,
     ToFile { born: OrderKey, how: Amends },
     Rewrite,
+    PutSpecial(Kind),
 }
 
 /// The start of an [`Amendment`](crate::change::Amendment).
@@ -24,6 +25,7 @@ pub enum Amends {
     WriteAt,
     Truncate { size: u64 },
     SetAttrs,
+    Patch,
 }
 
 impl Verb {
@@ -40,6 +42,6 @@ impl Verb {
 impl Amends {
     /// See [`Change::has_offset`](crate::Change::has_offset).
     pub fn has_offset(self) -> bool {
-        matches!(self, Amends::WriteAt | Amends::Truncate { size: 1.. })
+        matches!(self, Amends::WriteAt | Amends::Patch | Amends::Truncate { size: 1.. })
     }
 }

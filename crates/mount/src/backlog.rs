@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use plait_client::{Attrs, Kind, Path};
+use plait_model::stencil::Stencil;
 use plait_model::{OrderKey, limits};
 use tokio::sync::oneshot;
 
@@ -28,6 +29,8 @@ pub enum Edit {
     Put(Attrs, Vec<u8>),
     Append(Vec<u8>),
     WriteAt(u64, Vec<u8>),
+    /// A write at an offset, of which only some bytes count.
+    Patch(u64, Vec<u8>, Box<Stencil>),
     Truncate(u64),
     /// Opening with `O_TRUNC`.
     Rewrite,
@@ -42,7 +45,9 @@ pub enum Edit {
 impl Edit {
     pub fn len(&self) -> usize {
         match self {
-            Edit::Put(_, data) | Edit::Append(data) | Edit::WriteAt(_, data) => data.len(),
+            Edit::Put(_, data) | Edit::Append(data) | Edit::WriteAt(_, data) | Edit::Patch(_, data, _) => {
+                data.len()
+            }
             _ => 0,
         }
     }

@@ -133,6 +133,8 @@ impl Inode {
         match &edit {
             Edit::Append(data) => scratch.write(dir, self.stat.size, data)?,
             Edit::WriteAt(offset, data) => scratch.write(dir, *offset, data)?,
+            Edit::Patch(offset, data, stencil) => (stencil.changed(0..data.len() as u64))
+                .try_for_each(|at| scratch.write(dir, offset + at, &data[at as usize..][..1]))?,
             Edit::Truncate(size) => scratch.truncate(*size),
             Edit::Rewrite => scratch.truncate(0),
             _ => {}

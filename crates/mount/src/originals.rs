@@ -57,20 +57,6 @@ impl Originals {
     }
 }
 
-/// Joins the changes to `data` across short gaps, where the file has those bytes `now`.
-pub fn join(changes: Vec<Range<usize>>, data: &[u8], now: &[u8]) -> Vec<Range<usize>> {
-    const GAP: usize = 64;
-    let mut joined = Vec::<Range<usize>>::new();
-    for change in changes {
-        let is_idle = |gap: Range<usize>| gap.len() < GAP && now.get(gap.clone()) == Some(&data[gap]);
-        match joined.last_mut() {
-            Some(last) if is_idle(last.end..change.start) => last.end = change.end,
-            _ => joined.push(change),
-        }
-    }
-    joined
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -82,10 +68,5 @@ mod tests {
         let mut data = [&b"aXYdeZ"[..], &[0; PAGE]].concat();
         data[PAGE - 1] = 1;
         assert_eq!(originals.changes(4096, &data), [1..3, 5..6, PAGE - 1..PAGE + 6]);
-    }
-
-    #[test]
-    fn a_gap_that_another_has_written_in_is_left_alone() {
-        assert_eq!(join(vec![0..1, 2..3, 4..5], b"X.Y.Z", b"...o."), [0..3, 4..5]);
     }
 }

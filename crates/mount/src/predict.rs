@@ -36,7 +36,7 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
     let is_file = old.as_ref().is_some_and(|old| old.kind == Kind::File);
     let begins_file = match edit {
         Edit::Put(..) => true,
-        Edit::Append(_) | Edit::WriteAt(..) | Edit::Truncate(_) => !is_file,
+        Edit::Append(_) | Edit::WriteAt(..) | Edit::Patch(..) | Edit::Truncate(_) => !is_file,
         Edit::Rewrite => !is_file,
         Edit::SetAttrs { .. } | Edit::Delete => false,
     };
@@ -59,7 +59,9 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
             (Some(stat), Some(attrs.mtime.is_none()))
         }
         Edit::Append(data) => resized(old, &|size| size + data.len() as u64),
-        Edit::WriteAt(offset, data) => resized(old, &|size| size.max(offset + data.len() as u64)),
+        Edit::WriteAt(offset, data) | Edit::Patch(offset, data, _) => {
+            resized(old, &|size| size.max(offset + data.len() as u64))
+        }
         Edit::Rewrite => resized(old, &|_| 0),
         Edit::Truncate(size) => resized(old, &|_| *size),
         Edit::SetAttrs { mode, mtime, meta } => {

@@ -54,7 +54,7 @@ fn first_gain(now: Reader, before: Reader, name: &[u8], version: &Version) -> Re
             // An old write at a fixed offset lands on the bytes of a late append below it.
             only_grew = gained == 0 || matches!(record.change, Change::Append { .. });
         } else {
-            only_grew = edit.only_extends();
+            only_grew = edit.only_extends() && record.stencil.is_none();
             first.get_or_insert(record.key);
             gained += 1;
         }

@@ -15,10 +15,10 @@ use super::ledger::{Ledger, Word};
 use super::scratch::Scratch;
 use super::suspects::{self, Suspects, Trail};
 use crate::error::Result;
-use crate::key;
 use crate::record::Record;
 use crate::table::{self, Cursor, Frontier};
 use crate::verdict::Judge;
+use crate::{key, voided};
 
 /// The table is written anew once one record in this many is dead. While records keep coming, twice as many must be.
 const DEAD_SHARE: usize = 8;
@@ -157,6 +157,10 @@ impl Census {
                     self.suspects.meet(&mut trail, &record, position, judge.as_ref().map(|_| floor));
                 } else {
                     trail.pass_over();
+                    // Nothing else makes a suspect of an append that came after the end of its file.
+                    if trail.name == key::VOIDED && !(judge.is_some() && floor.contains(position)) {
+                        self.suspects.add(voided::parse(value)?.1, position, floor);
+                    }
                 }
             }
             latest.rows.advance()?;
@@ -190,7 +194,7 @@ impl Census {
                 let matters = judge.matters(name, &record, position);
                 let counts = matters && !judge.is_void(inquiry.table, &record)?;
                 record.blocks(inquiry.table, name, |bytes, block| {
-                    if !(counts && judge.shows(&record.change, bytes.clone())) {
+                    if !(counts && judge.shows(&record.change, bytes.clone(), block)) {
                         self.ledger.note(Word::Dead, key, bytes.start, block);
                     } else if is_renamed {
                         self.ledger.note(Word::Shown, key, bytes.start, block);

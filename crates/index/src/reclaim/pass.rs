@@ -40,7 +40,7 @@ impl Pass {
             let matters = judge.matters(key::name_of(key), record, position);
             if matters && !judge.is_void(inquiry.table, record)? {
                 record.blocks(inquiry.table, key::name_of(key), |bytes, block| {
-                    if judge.shows(&record.change, bytes.clone()) {
+                    if judge.shows(&record.change, bytes.clone(), block) {
                         pass.count(block);
                         enter(bytes.start, block);
                     }

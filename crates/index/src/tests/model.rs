@@ -4,14 +4,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use plait_model::change::Amendment;
 use plait_model::query::{Detail, Event, Share, Stat};
+use plait_model::stencil::Stencil;
 use plait_model::topology::Lost;
 use plait_model::{Attrs, Change, Cut, Kind, LaneCut, LaneId, Moved, OrderKey, Piece, Position, View};
 use proptest::prelude::*;
 use rand::prelude::*;
 
 use super::reference::{self, Folded};
-use super::rig::{self, Asker, CONTAINER, Script, Written, bytes, data};
+use super::rig::{self, Asker, Byte, CONTAINER, Script, Written, bytes, data};
 use crate::Replica;
 use crate::tuning::Tuning;
 
@@ -57,10 +59,8 @@ impl World {
             0 => Change::Append { pieces },
             1..=3 => {
                 let kind = *[Kind::File, Kind::File, Kind::Directory, Kind::Symlink].choose(rng).unwrap();
-                Change::Put {
-                    attrs: Attrs { kind, mode, mtime, meta: [(name, "put".into())].into() },
-                    pieces,
-                }
+                let attrs = Attrs { kind, mode, mtime, meta: [(name, "put".into())].into() };
+                if rng.random_bool(0.7) { Change::put(attrs, pieces) } else { Change::Put { attrs, pieces } }
             }
             4 => Change::WriteAt { offset: rng.random_range(0..40), pieces },
             5 if rng.random_bool(0.4) => Change::Rewrite,
@@ -90,13 +90,35 @@ impl World {
     /// For half of the writes, where a file began that the log's writer has open. It may be long gone.
     fn opened(&mut self, path: &str, key: OrderKey, position: Position) -> Option<OrderKey> {
         let may_begin = |record: &&Written| {
-            matches!(record.change, Change::Put { .. } | Change::Append { .. } | Change::Rewrite)
-                && (record.path, record.key < key) == (path, true)
+            matches!(
+                record.change,
+                Change::Put { .. } | Change::PutSpecial { .. } | Change::Append { .. } | Change::Rewrite
+            ) && (record.path, record.key < key) == (path, true)
                 && record.position.same_log(&position)
         };
         let back = *[0, 0, 0, 1, 3].choose(&mut self.rng).unwrap();
         let opened = self.written.iter().rev().filter(may_begin).take(1 + back).last();
         opened.map(|record| record.key).filter(|_| self.rng.random_bool(0.5))
+    }
+
+    /// Over the file as it is, or as it was a few writes ago.
+    fn patch(&mut self, path: &str, born: OrderKey) -> Change {
+        let seen = self.written.len().saturating_sub(self.rng.random_range(0..4));
+        let (offset, pieces) = (self.rng.random_range(0..6), self.pieces());
+        let piece = |byte: Byte| byte.map_or(Piece::Zeros(1), |(id, at)| self.block(id).slice(at.into(), 1));
+        let under = reference::fold(self.written[..seen].iter(), path)
+            .bytes
+            .into_iter()
+            .skip(offset)
+            .map(piece)
+            .collect();
+        let stencil = Stencil::new((0..30).filter(|_| self.rng.random_bool(0.5)), under).into();
+        Change::ToFile { born, amendment: Amendment::Patch { offset: offset as u64, pieces, stencil } }
+    }
+
+    fn block(&self, id: u64) -> Piece {
+        let mut pieces = self.written.iter().flat_map(|record| record.change.pieces());
+        *pieces.find(|piece| piece.block().is_some_and(|block| block.offset == id)).unwrap()
     }
 
     pub fn write_batch(&mut self) {
@@ -127,6 +149,7 @@ impl World {
             } else if !self.written.iter().any(is_taken) {
                 let change = self.change(path, key);
                 let change = match self.opened(path, key, position) {
+                    Some(born) if self.rng.random_bool(0.2) => self.patch(path, born),
                     Some(born) => change.to_file(born),
                     None => change,
                 };

@@ -1,8 +1,8 @@
-//! Writes through open files, in every order of arrival.
+//! Writes that may be void, in every order of arrival.
 
 use plait_model::change::{Amends, Verb};
 use plait_model::query::{Detail, Found, Query};
-use plait_model::{Change, Moved, OrderKey, codec};
+use plait_model::{Attrs, Change, Kind, Moved, OrderKey, Piece, codec};
 
 use super::rig::{self, Script, append, data, put};
 use crate::Replica;
@@ -32,11 +32,14 @@ fn voided(script: &Script) -> u64 {
 
 /// The file is just these blocks of four bytes, and so many writes are listed as void.
 fn assert_always(records: &[(OrderKey, Change)], blocks: Option<&[u64]>, void: u64) {
-    for order in orders(records.len()) {
+    for (order, restarts) in orders(records.len()).iter().flat_map(|order| [(order, false), (order, true)]) {
         let mut script = Script::new(Replica::in_memory_tuned(rig::tiny()));
         for (key, change) in order.iter().map(|&at| &records[at]) {
             script.try_write(key.session, *key, "f", change).unwrap();
             script.now().file("f", Detail::Stat);
+            if restarts {
+                script.replica = script.replica.checkpoint_copy();
+            }
         }
         let size = script.now().file("f", Detail::Stat).0.map(|file| file.stat.size);
         assert_eq!(size, blocks.map(|blocks| 4 * blocks.len() as u64), "{order:?}");
@@ -125,6 +128,41 @@ fn appenders_that_each_create_the_file_are_all_kept() {
     assert_always(&records, Some(&[10, 20, 11, 21]), 0);
 }
 
+fn special(kind: Kind, pieces: Vec<Piece>) -> Change {
+    Change::put(Attrs { kind, ..Attrs::default() }, pieces)
+}
+
+#[test]
+fn a_directory_outlasts_writes_at_its_path_until_it_is_removed() {
+    let mut records = vec![
+        (key(1, 0), special(Kind::Directory, Vec::new())),
+        (key(3, 1), put(vec![data(10, 4)])),
+        (key(4, 2), append(11, 4)),
+        (key(5, 1), put(vec![data(12, 4)])),
+    ];
+    assert_always(&records, Some(&[]), 3);
+    let moved = Change::MovedAway(Moved { through: Some(key(1, 0)), seen: Vec::new() });
+    for removal in [Change::Delete, moved] {
+        assert_always(&[&records[..], &[(key(2, 0), removal)]].concat(), Some(&[12]), 0);
+    }
+    // As 0.3.0 stored it.
+    records[0].1 =
+        Change::Put { attrs: Attrs { kind: Kind::Directory, ..Attrs::default() }, pieces: Vec::new() };
+    assert_always(&records, Some(&[12]), 0);
+}
+
+#[test]
+fn only_a_put_replaces_a_link() {
+    let mut records = vec![
+        (key(1, 0), special(Kind::Symlink, vec![data(10, 4)])),
+        (key(2, 1), append(11, 4)),
+        (key(4, 2), write_at(4, 12)),
+    ];
+    assert_always(&records, Some(&[10]), 2);
+    records.push((key(3, 0), put(vec![data(13, 4)])));
+    assert_always(&records, Some(&[13, 12]), 1);
+}
+
 #[test]
 fn the_start_of_an_encoded_change_says_what_it_does() {
     let born = key(1 << 60, 7);
@@ -138,6 +176,7 @@ fn the_start_of_an_encoded_change_says_what_it_does() {
         (set.clone(), Verb::SetAttrs),
         (Change::MovedAway(Moved::default()), Verb::MovedAway),
         (Change::Rewrite, Verb::Rewrite),
+        (special(Kind::Symlink, Vec::new()), Verb::PutSpecial(Kind::Symlink)),
         (append(1, 1).to_file(born), Verb::ToFile { born, how: Amends::Append }),
         (write_at(0, 1).to_file(born), Verb::ToFile { born, how: Amends::WriteAt }),
         (

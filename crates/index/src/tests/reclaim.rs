@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use plait_model::change::Amendment;
 use plait_model::query::{Ask, Detail, Query};
 use plait_model::retained::Kept;
+use plait_model::stencil::Stencil;
 use plait_model::usage::Region;
 use plait_model::{Change, Cut, LaneCut, LaneId, Moved, OrderKey, Ranges, Retained};
 use proptest::prelude::*;
@@ -103,6 +105,30 @@ fn a_void_write_is_freed_once_no_snapshot_shows_it() {
     assert_eq!(ids(&script, &retained(&snapshot, &[])), [100]);
     assert_eq!(ids(&script, &retained(&script.cut, &[&snapshot])), [100]);
     assert_eq!(ids(&script, &retained(&script.cut, &[])), [0; 0]);
+}
+
+#[test]
+fn a_void_append_is_freed_however_late_it_comes() {
+    let mut script = Script::new(Replica::in_memory());
+    (0..20).for_each(|other| _ = script.write(2, 1, &format!("{other}"), Change::Delete));
+    script.write(0, 1, "f", put(Vec::new()));
+    script.write(1, 2, "f", put(vec![data(100, 4)]));
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [100]);
+    script.write(0, 3, "f", append(200, 4).to_file(OrderKey { time: 1, session: 0 }));
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [100]);
+}
+
+#[test]
+fn a_patch_frees_the_block_that_it_repeats_and_no_other_writers() {
+    let mut script = Script::new(Replica::in_memory());
+    script.write(0, 1, "f", put(vec![data(100, 8)]));
+    script.write(1, 2, "f", write_at(1, 200, 2));
+    let stencil = Stencil::new([0, 2, 4], vec![data(100, 8)]).into();
+    let amendment = Amendment::Patch { offset: 0, pieces: vec![data(300, 8)], stencil };
+    script.write(0, 3, "f", Change::ToFile { born: OrderKey { time: 1, session: 0 }, amendment });
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [200, 300]);
+    let pieces = script.now().file("f", Detail::Layout).0.unwrap().pieces;
+    assert_eq!(pieces, [data(300, 8).slice(0, 1), data(200, 2).slice(0, 1), data(300, 8).slice(2, 6)]);
 }
 
 #[test]

@@ -27,12 +27,14 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         records.filter(|record| record.path == path).map(|record| (record.key, &record.change)).collect();
     let is_moved =
         |key| changes.values().any(|change| matches!(change, Change::MovedAway(m) if hides(m, key)));
-    let mut file = Folded::default();
+    let (mut file, mut special) = (Folded::default(), None);
     for (&key, change) in changes.iter().filter(|(key, _)| !is_moved(**key)) {
+        let stencil = change.stencil();
         let (change, to_file) = Change::clone(change).split_file();
         if let Some(born) = to_file {
             let is_it = |stat: &Stat| {
                 file.writes.keys().next() <= Some(&born)
+                    && (special.is_none() || stat.lineage.born == Some(born))
                     && !(stat.lineage.rewritten > Some(born)
                         && matches!(change, Change::WriteAt { .. } | Change::Truncate { size: 1.. }))
                     && (stat.kind == Kind::File || matches!(change, Change::SetAttrs { .. }))
@@ -41,6 +43,15 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                 continue;
             }
         }
+        special = match (special, &change) {
+            (_, Change::SetAttrs { .. } | Change::MovedAway(_)) => special,
+            (_, Change::PutSpecial { attrs, .. }) if attrs.kind == Kind::Directory => Some(attrs.kind),
+            (_, Change::Delete) => None,
+            (Some(Kind::Directory), _) => continue,
+            (_, Change::PutSpecial { attrs, .. }) => Some(attrs.kind),
+            (None, _) | (_, Change::Put { .. }) => None,
+            _ => continue,
+        };
         let fresh =
             |kind: Kind| Stat { kind, mode: kind.default_mode(), ..Stat::implicit_dir(rig::path(path)) };
         let mut mtime = key.time as i64;
@@ -68,7 +79,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                 }
                 continue;
             }
-            Change::Put { attrs, pieces } => {
+            Change::Put { attrs, pieces } | Change::PutSpecial { attrs, pieces } => {
                 let mode = attrs.mode.unwrap_or(attrs.kind.default_mode());
                 mtime = attrs.mtime.unwrap_or(mtime);
                 let (size, meta, last) = (bytes(pieces).len() as u64, attrs.meta.clone(), Some(key));
@@ -91,8 +102,17 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         let was = file.bytes.len();
         let at = offset.filter(|_| !new.is_empty()).unwrap_or(was);
         file.bytes.resize(size.unwrap_or(was.max(at + new.len())), None);
-        file.bytes.iter_mut().skip(at).zip(&new).for_each(|(byte, new)| *byte = *new);
-        let extends = at >= was && file.bytes.len() >= was;
+        let changed = stencil.map(|it| it.changed(0..u64::MAX).collect::<Vec<_>>());
+        let under =
+            bytes(&stencil.iter().flat_map(|it| it.under(0)).map(|(_, piece)| piece).collect::<Vec<_>>());
+        for (number, (byte, new)) in file.bytes.iter_mut().skip(at).zip(&new).enumerate() {
+            if changed.as_ref().is_none_or(|it| it.contains(&(number as u64)))
+                || under.get(number) == Some(byte)
+            {
+                *byte = *new;
+            }
+        }
+        let extends = stencil.is_none() && at >= was && file.bytes.len() >= was;
         file.writes.insert(key, extends.then(|| file.bytes[was..].to_vec()));
         file.evident.push(key);
         let stat = file.stat.as_mut().unwrap();

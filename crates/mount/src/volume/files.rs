@@ -326,13 +326,15 @@ impl OpenFile {
         let _paths = volume.paths.read().await;
         let state = &mut *volume.state.lock();
         for edit in edits {
-            if !shares && matches!(edit, Edit::WriteAt(..)) {
+            if !shares && matches!(edit, Edit::WriteAt(..) | Edit::Patch(..)) {
                 self.has_placed.store(true, Relaxed);
                 self.check_takeovers(state)?;
             }
             let inode = state.inodes.get(self.ino)?;
             let end = match &edit {
-                Edit::WriteAt(offset, data) => inode.kernel_size.max(offset + data.len() as u64),
+                Edit::WriteAt(offset, data) | Edit::Patch(offset, data, _) => {
+                    inode.kernel_size.max(offset + data.len() as u64)
+                }
                 edit => inode.kernel_size + edit.len() as u64,
             };
             if inode.is_named() {

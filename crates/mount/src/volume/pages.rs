@@ -10,16 +10,18 @@ use bytes::Bytes;
 use fuser::{INodeNo, Notifier};
 use futures::future::join_all;
 use plait_client::Stat;
+use plait_model::limits;
 use plait_model::query::Lineage;
 
 use super::{OpenFile, State, Volume};
-use crate::errors::Result;
-use crate::originals::{self, Originals};
+use crate::backlog::Edit;
+use crate::errors::{Result, errno};
+use crate::originals::Originals;
 
 /// The kernel must give up a file's pages when their originals take this much memory.
 const ORIGINALS: usize = 512 << 20;
-/// A write-back with more changes than this joins those that lie close together.
-const CHANGES: usize = 256;
+/// More changes than this in a block's worth of pages go as one patch.
+const CHANGES: usize = 64;
 
 /// What the kernel has of one file.
 #[derive(Default)]
@@ -207,18 +209,22 @@ impl OpenFile {
     /// Writes what a mapping has changed in these pages.
     pub async fn write_pages(&self, offset: u64, data: Vec<u8>) -> Result<()> {
         let (volume, ino) = (&self.volume, self.ino);
-        let mut changes = volume.state.lock().pages.entry(ino).or_default().originals.changes(offset, &data);
-        if changes.len() > CHANGES {
-            {
-                let state = &mut *volume.state.lock();
-                state.cache.doubt(&state.inodes.get(ino)?.stat.path);
-            }
-            let (now, _) = self.fetch(offset..offset + data.len() as u64).await?;
-            changes = originals::join(changes, &data, &now.concat());
-        }
         let mut edits = Vec::new();
-        for change in changes {
-            edits.extend(Self::edits(Some(offset + change.start as u64), &data[change])?);
+        for (offset, data) in (offset..).step_by(limits::BLOCK).zip(data.chunks(limits::BLOCK)) {
+            let changes = volume.state.lock().pages.entry(ino).or_default().originals.changes(offset, data);
+            let path = volume.path_of(ino)?;
+            if let Some(path) = path.filter(|_| changes.len() > CHANGES) {
+                let written = volume.state.lock().cache.written(&path);
+                volume.acknowledged(written).await;
+                let changed: Vec<_> = changes.into_iter().flatten().collect();
+                let (stencil, data) =
+                    volume.session.latest().patch(&path, offset, data, &changed).await.map_err(errno)?;
+                edits.push(Edit::Patch(offset, data, stencil.into()));
+                continue;
+            }
+            for change in changes {
+                edits.extend(Self::edits(Some(offset + change.start as u64), &data[change])?);
+            }
         }
         self.write(edits).await?;
         volume.with_pages(ino, |pages| {

@@ -218,6 +218,10 @@ impl Volume {
             Edit::Put(attrs, data) => session.start(path, Write::Put(attrs), data).await,
             Edit::Append(data) => session.start(path, write(None), data).await,
             Edit::WriteAt(offset, data) => session.start(path, write(Some(offset)), data).await,
+            Edit::Patch(offset, data, stencil) => {
+                let born = born.ok_or_else(|| Error::NotFound(path.clone()))?;
+                session.start(path, Write::Patch { born, offset, stencil }, data).await
+            }
             Edit::Truncate(size) => change(Change::Truncate { size }).await,
             Edit::SetAttrs { mode, mtime, meta } => change(Change::SetAttrs { mode, mtime, meta }).await,
             Edit::Rewrite => change(Change::Rewrite).await,

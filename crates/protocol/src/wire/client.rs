@@ -122,6 +122,12 @@ pub enum Read {
         len: u64,
     },
     Layout(Path),
+    /// The first pieces of a range, as a layout without vouchers.
+    Pieces {
+        path: Path,
+        offset: u64,
+        len: u64,
+    },
     List {
         dir: Path,
         recursive: bool,

@@ -52,6 +52,7 @@ fn of_read(read: &Read) -> Need {
         Read::Stat(_)
         | Read::Get { .. }
         | Read::Layout(_)
+        | Read::Pieces { .. }
         | Read::List { .. }
         | Read::Snapshots { .. }
         | Read::Changes { .. }
