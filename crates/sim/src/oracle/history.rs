@@ -152,11 +152,7 @@ impl History {
                     pieces: change.pieces().into(),
                 };
                 let is_borrowed = |block| op.borrowed.as_ref().is_none_or(|blocks| blocks.contains(&block));
-                assert!(
-                    true || record.blocks().all(is_borrowed),
-                    "no copying: {:?} has copied its bytes",
-                    op.key
-                );
+                assert!(record.blocks().all(is_borrowed), "no copying: {:?} has copied its bytes", op.key);
                 attempt.records.push(record);
             }
         }
