@@ -54,6 +54,7 @@ struct Site {
     started: BTreeSet<NodeId>,
     changed: Now,
     has_ever_caught_up: bool,
+    was_added: bool,
     /// Since when it has been in touch with each other site, without a break.
     in_touch: BTreeMap<SiteId, Now>,
 }
@@ -100,7 +101,9 @@ impl Oracle {
         excuses.extend(faults.full.iter().map(|node| Excuse::Full(node.site)));
         let mut is_quiet = faults.apart.is_empty() && self.destroyed.is_empty();
         for id in self.sites.clone() {
-            let mut site = self.health.sites.remove(&id).unwrap_or_default();
+            let new = || Site { was_added: !now.is_zero(), ..Site::default() };
+            let mut site = self.health.sites.remove(&id).unwrap_or_else(new);
+
             let active = at(id, &faults.ailing);
             if active != site.active {
                 site.ailing.extend(&active);
@@ -115,7 +118,7 @@ impl Oracle {
             let heard: Vec<_> = heard.map(|(&other, _)| other).collect();
             if site.changed + ADAPTS_IN <= now && up.contains(&id) {
                 // A new site is nothing without the past of the cluster.
-                let has_a_past = site.has_ever_caught_up || self.destroyed.is_empty();
+                let has_a_past = site.has_ever_caught_up || !site.was_added;
                 let is_helped = !heard.is_empty() || (self.is_alone && has_a_past && site.active.is_empty());
                 let helps_itself = self.can_do_without(id, &(&site.started | &site.active));
                 let has_its_data = || {
@@ -139,7 +142,9 @@ impl Oracle {
                     })
             };
             excuses.extend((!self.can_do_without(id, &site.ailing)).then_some(Excuse::Writes(id)));
-            excuses.extend((is_in_doubt || lacks_bytes()).then_some(Excuse::Reads(id)));
+            // It may have heard of a floor above data that is gone, and that it never had.
+            let lacks_the_past = || (site.was_added || self.disks.has_lost_one(id)) && self.has_lost_data();
+            excuses.extend((is_in_doubt || lacks_bytes() || lacks_the_past()).then_some(Excuse::Reads(id)));
             excuses.extend((!unsound.is_empty()).then_some(Excuse::Unsound(id)));
             is_quiet &= unsound.is_empty();
             if site.ailing.is_empty() {
