@@ -25,7 +25,7 @@ so a late answer cannot speak for a later restart. Rounds go on while a site wai
 What a cutter hears travels in its proposals, at most every 250 ms, and without the cuts' names. With names, each site's save
 would be news to the other, and an idle cluster would never rest.
 
-A cluster of one site lost something: its 3 s for a slow node are now the 0.4 s after which a node counts as down.
+A cluster of one site has nobody to ask, and keeps its 3 s for a late node. Dropping them too, as at first, only made it weaker.
 
 ## Writes that nobody could check
 

@@ -9,7 +9,7 @@ use plait_index::Replica;
 use plait_model::batch::Batch;
 use plait_model::disk::{Job, Outcome, Recovered};
 use plait_model::topology::{Member, MemberState, Site};
-use plait_model::{LaneId, NodeId, Offset, ShardId, SiteId, Time, Topology, codec, limits};
+use plait_model::{LaneId, NodeId, Offset, Position, ShardId, SiteId, Time, Topology, codec, limits};
 use plait_protocol::Now;
 use plait_protocol::node::{Clocks, ConnId, IndexJob, IndexOutcome, Input, Node, Output, Principal, Setup};
 use plait_protocol::wire::client::{Reply, Request};
@@ -162,6 +162,10 @@ impl Cluster {
 
     pub fn is_congested(&self, conn: ConnId) -> bool {
         self.nodes[self.conns[conn as usize].0].0.is_congested(conn)
+    }
+
+    pub fn shows(&self, position: Position) -> bool {
+        self.nodes.iter().any(|(node, _)| node.published().expect("it has caught up").contains(position))
     }
 
     pub fn replies(&mut self, conn: ConnId) -> Vec<Reply> {

@@ -132,12 +132,16 @@ fn a_node_with_an_empty_disk_learns_of_revocations_before_it_answers() {
         };
         let mut cluster = Cluster::start_on(disk);
         let conn = greet(&mut cluster);
+        cluster.send(conn, Request::Write(write_at(EPOCH)));
         let call = Call::Read { at: At::Latest, read: Read::View };
         cluster.send(conn, Request::Call { id: 1, basis: Basis::default(), call });
         cluster.run_for(Duration::from_secs(2));
         let replies = cluster.replies(conn);
         assert!(matches!(replies.last(), Some(Reply::Rejected(Error::Denied(_)))), "{replies:?}");
         assert!(!replies.iter().any(|reply| matches!(reply, Reply::Done { .. })), "{replies:?}");
+        let is_shown =
+            |reply: &Reply| matches!(*reply, Reply::Acked { position, .. } if cluster.shows(position));
+        assert!(!replies.iter().any(is_shown), "{replies:?}");
     }
 }
 

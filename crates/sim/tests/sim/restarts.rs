@@ -177,6 +177,27 @@ fn a_rename_that_a_waiting_site_cannot_take_ends_its_session_rather_than_hold_up
 }
 
 #[test]
+fn a_view_that_a_restored_site_cannot_judge_holds_up_none_of_its_sessions_writes() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let disks = back_up(sim, 0);
+        // The view leaves out the lanes that have ended below the floor.
+        for _ in 0..40 {
+            publish(sim, node(1, 0), "f", "data").await;
+            restart(sim, &[node(1, 0)]);
+        }
+        sim.sleep(AGES).await;
+        let client = open(sim, node(0, 0)).await;
+        let view = client.session.view().await.unwrap();
+        assert_ne!(view.view().unwrap().cut.retired, 0);
+        sim.world().isolate(HERE);
+        restore(sim, disks);
+        let (read, written) = futures::future::join(view.stat_many(["f"]), client.put("g", "data")).await;
+        assert!(matches!(read, Err(Error::Unavailable(_))));
+        written.unwrap();
+    });
+}
+
+#[test]
 fn the_only_site_does_not_wait_for_a_dead_node() {
     case(&[THREE], async |sim| {
         publish(sim, node(0, 0), "f", "data").await;

@@ -146,7 +146,12 @@ fn a_node_that_lost_its_disk_and_is_sent_an_older_cut_does_not_count() {
 
 #[test]
 fn an_older_disk_tips_no_majority_while_a_node_with_the_newer_cut_is_only_late() {
-    case(&[THREE, THREE], async |sim| {
+    older_disk_tips_no_majority(&[THREE]);
+    older_disk_tips_no_majority(&[THREE, THREE]);
+}
+
+fn older_disk_tips_no_majority(sites: &[Shape]) {
+    case(sites, async |sim| {
         sim.world().isolate(plait_model::SiteId(0));
         publish(sim, node(0, 0), "f", "old").await;
         let older = sim.world().back_up(node(0, 1));

@@ -20,10 +20,13 @@ use crate::{Error, Now, ms};
 const ASK_EVERY: std::time::Duration = ms(400);
 /// After this the session tries through another node, which may be better connected.
 const GIVE_UP_AFTER: std::time::Duration = ms(4000);
+const REFUSE_AFTER: std::time::Duration = ms(1000);
 /// A connection is not read while it has this many errands.
 const MOST_EACH: usize = 1024;
 
 enum Task {
+    /// Fails with this, but not at once: the session would leave before its other requests were answered.
+    Refusal(Error),
     Flush {
         id: RequestId,
         position: Position,
@@ -75,7 +78,7 @@ fn ask(cx: &mut Context, voter: Option<&Voter>, task: &Task, retry: bool) {
                 cx.send_errand(cutter, Errand::Status(id));
             }
         }
-        Task::Spread(_) | Task::Vouch(_) => {}
+        Task::Spread(_) | Task::Vouch(_) | Task::Refusal(_) => {}
     }
 }
 
@@ -120,6 +123,11 @@ impl Errands {
     pub fn status(&mut self, cx: &mut Context, voter: &Voter, caller: Caller) {
         let id = cx.next_id();
         self.start(cx, Some(voter), caller, Task::Status(id));
+    }
+
+    /// For a call that the node can judge only once it has caught up.
+    pub fn refuse_later(&mut self, cx: &mut Context, caller: Caller, error: Error) {
+        self.start(cx, None, caller, Task::Refusal(error));
     }
 
     pub fn vouch(&mut self, cx: &mut Context, voter: &mut Voter, caller: Caller) {
@@ -209,6 +217,12 @@ impl Errands {
             || Value::Nothing,
         );
         self.waiting.retain(|&caller, waiting| {
+            if let Task::Refusal(error) = &waiting.task
+                && (cx.is_caught_up() || cx.now > waiting.since + REFUSE_AFTER)
+            {
+                cx.finish(caller, Err(error.clone()));
+                return false;
+            }
             let going = cx.now < waiting.since + GIVE_UP_AFTER;
             if !going {
                 cx.finish(caller, Err(Error::Unavailable("no cutter answered".into())));

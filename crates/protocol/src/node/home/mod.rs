@@ -180,7 +180,10 @@ impl Home {
 
     fn call(&mut self, cx: &mut Context, voter: &mut Voter, caller: Caller, basis: Basis, mut call: Call) {
         if let Err(error) = self.reads.abridger.restore(cx, &mut call) {
-            return cx.finish(caller, Err(error));
+            return match cx.is_caught_up() {
+                true => cx.finish(caller, Err(error)),
+                false => self.errands.refuse_later(cx, caller, error),
+            };
         }
         let Some(Client { principal, session: Some((session, container)), ticket }) =
             self.clients.get_mut(&caller.0)

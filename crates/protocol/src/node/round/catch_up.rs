@@ -23,6 +23,10 @@ use crate::{Now, ms};
 /// An empty site that has reached its goal waits for the rest of the others' data only while that keeps coming.
 const STALLED_AFTER: Duration = ms(2000);
 
+/// How long the only site of a cluster waits for all its nodes before it goes by a majority.
+const ALONE_WAITS: Duration = ms(3000);
+const ALONE_AND_EMPTY_WAITS: Duration = ms(10_000);
+
 /// Its answers speak for the time before these processes started, and their own memory for the time since.
 struct Question {
     id: u64,
@@ -39,6 +43,8 @@ pub struct CatchUp {
     /// The newest that an answering site had.
     topology_version: u64,
     asking: Every,
+    /// Since when the only site has had too few nodes that have caught up.
+    short_since: Option<Now>,
     /// How many bytes an empty site lacks, and since when.
     filling: Option<(u64, Now)>,
     /// Why the last round could not publish.
@@ -74,10 +80,11 @@ impl CatchUp {
 
     fn holdup(&mut self, cx: &mut Context, quorum: &Quorum, cut: &Cut) -> Option<Waiting> {
         if cx.other_sites().next().is_none() {
-            // There is nobody to ask, but an empty disk is known to have forgotten.
-            let is_enough = quorum.with_data == 0
-                || meet_every_majority(cx, quorum.with_data)
-                || quorum.voters.len() == cx.members().count();
+            // There is nobody to ask, so the best that it can do is to give its other nodes a moment.
+            let waited = cx.now - *self.short_since.get_or_insert(cx.now);
+            let is_enough = quorum.voters.len() == cx.members().count()
+                || (meet_every_majority(cx, quorum.with_data) && waited > ALONE_WAITS)
+                || (quorum.with_data == 0 && waited > ALONE_AND_EMPTY_WAITS);
             return (!is_enough).then_some(Waiting::ForNodes);
         }
         let incarnations = || quorum.voters.iter().map(|(&node, witness)| (node, witness.incarnation));
