@@ -1,6 +1,10 @@
 //! What `/proc` says of the thread that waits for an answer, where FUSE does not say it.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 /// Whether it is exiting, or has a signal that will end it. Nobody is then left to be misled by an error.
 pub async fn is_dying(thread: u32) -> bool {
@@ -17,17 +21,32 @@ fn dies(stat: &str) -> Option<bool> {
     Some(field(9)? & EXITING != 0 || field(31)? & (1 << (libc::SIGKILL - 1)) != 0)
 }
 
-/// Whether its write has `RWF_APPEND`. FUSE sends that as a write at the size that the kernel last heard of.
-pub fn appends(thread: u32) -> bool {
-    /// The call shows only once the thread sleeps, which it does as soon as it gets a processor.
-    const FALLS_ASLEEP: Duration = Duration::from_secs(5);
-    let (path, began) = (format!("/proc/{thread}/syscall"), Instant::now());
-    loop {
-        let call = std::fs::read_to_string(&path).unwrap_or_default();
-        if !call.starts_with("running") || began.elapsed() > FALLS_ASLEEP {
-            return is_append(&call).unwrap_or(false);
+/// Looks at the system calls that threads are in. Opening the file takes longest, so the last one stays open.
+#[derive(Default)]
+pub struct Syscalls(Mutex<Option<(u32, File)>>);
+
+impl Syscalls {
+    /// Whether its write has `RWF_APPEND`. FUSE sends that as a write at the size that the kernel last heard of.
+    pub fn appends(&self, thread: u32) -> bool {
+        /// The call shows only once the thread sleeps, which it does as soon as it gets a processor.
+        const FALLS_ASLEEP: Duration = Duration::from_secs(5);
+        let (began, mut line) = (Instant::now(), [0; 256]);
+        while let Some(call) = self.read(thread, &mut line) {
+            if !call.starts_with("running") || began.elapsed() > FALLS_ASLEEP {
+                return is_append(call).unwrap_or(false);
+            }
+            std::thread::yield_now();
         }
-        std::thread::yield_now();
+        false
+    }
+
+    fn read<'a>(&self, thread: u32, line: &'a mut [u8]) -> Option<&'a str> {
+        let mut read = |file: File| Some((file.read_at(line, 0).ok()?, file));
+        // One that is kept fails once its thread has ended, and another may have the number.
+        let kept = self.0.lock().take_if(|(last, _)| *last == thread).and_then(|(_, file)| read(file));
+        let (len, file) = kept.or_else(|| read(File::open(format!("/proc/{thread}/syscall")).ok()?))?;
+        *self.0.lock() = Some((thread, file));
+        str::from_utf8(&line[..len]).ok()
     }
 }
 

@@ -10,7 +10,7 @@ use fuser::*;
 use plait_client::{Kind, LockKind, Span};
 use rustix::fs::OFlags;
 
-use crate::caller;
+use crate::caller::Syscalls;
 use crate::calls::Calls;
 use crate::errors::ensure;
 use crate::handles::Handles;
@@ -27,6 +27,7 @@ pub struct Kernel {
     interrupts: Arc<Interrupts>,
     lease: Arc<Lease>,
     retries: Arc<Retries>,
+    syscalls: Syscalls,
     can_revoke: bool,
     owner: Ownership,
     files: Arc<Handles<OpenFile>>,
@@ -73,6 +74,7 @@ impl Kernel {
             interrupts: Arc::default(),
             lease,
             retries: Arc::default(),
+            syscalls: Syscalls::default(),
             can_revoke: false,
             owner,
             files: Arc::default(),
@@ -377,7 +379,7 @@ impl Filesystem for Kernel {
                 .await
                 .map(|()| len));
         }
-        let appends = open_flags(flags).contains(OFlags::APPEND) || caller::appends(request.pid());
+        let appends = open_flags(flags).contains(OFlags::APPEND) || self.syscalls.appends(request.pid());
         let edits = OpenFile::edits((!appends).then_some(offset), data);
         // The kernel sends no `fsync` of its own for files that it does not cache.
         let is_synchronous = open_flags(flags).intersects(OFlags::SYNC);
