@@ -11,6 +11,7 @@ import stat
 import subprocess
 import sys
 
+import plait
 import pytest
 from harness import BINARY, PATIENCE, eventually, noise, paths
 from mounts import mounted
@@ -189,9 +190,34 @@ def test_metadata_travels_as_extended_attributes(cluster, container, arden, tree
 
     arden.put("f", b"data", {"k" * 300: "no attribute has so long a name", "short": "kept"})
     arden.close()
-    done = cluster.run("arden", "cp", f"plait://{container}/f", tmp_path)
+    done = cluster.run("arden", "cp", f"plait://{container}/f", tmp_path, code=1)
     assert b"metadata was not copied" in done.stderr
     assert ((tmp_path / "f").read_bytes(), os.getxattr(tmp_path / "f", "user.short")) == (b"data", b"kept")
+    cluster.run("arden", "cp", "--lose-metadata", f"plait://{container}/f", tmp_path)
+    with cluster.connect("arden", container) as session:
+        with pytest.raises(plait.LocalError, match="metadata was not copied"):
+            session.download("f", tmp_path / "f")
+        session.download("f", tmp_path / "f", lose_metadata=True)
+
+
+@pytest.mark.parametrize("source", ["d", "d/f"])
+def test_a_download_removes_what_a_killed_one_left_and_nothing_of_a_live_one(
+    cluster, container, arden, tmp_path, source
+):
+    arden.truncate("huge", 1 << 50)
+    arden.put("d/f", b"x")
+    arden.publish()
+
+    def left():
+        cluster.run("arden", "cp", "-r", f"plait://{container}/{source}", tmp_path)
+        return len(list(tmp_path.glob(".plait-partial-*")))
+
+    with cluster.spawn("arden", "cp", f"plait://{container}/huge", tmp_path) as download:
+        eventually(lambda: any(tmp_path.glob(".plait-partial-*")))
+        assert left() == 1
+        download.kill()
+        download.wait()
+    assert left() == 0
 
 
 def test_nothing_becomes_more_open_than_it_or_what_it_replaces_was(cluster, container, arden, tmp_path):

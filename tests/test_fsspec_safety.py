@@ -13,6 +13,7 @@ import fsspec
 import numpy as np
 import pandas as pd
 import plait
+import pyarrow.parquet as pq
 import pytest
 import zarr
 from harness import PATIENCE, eventually, noise, paths
@@ -106,6 +107,19 @@ def test_a_good_write_is_saved_while_an_exception_is_handled(fs, name, how):
             raise
         finally:
             save("in finally")
+
+
+@every_opener
+def test_a_close_that_only_cleans_up_in_an_except_block_saves_nothing(fs, name, how):
+    file = plain(OPENERS[how](fs, name))
+    with pytest.raises(KeyError):
+        try:
+            write(file, "half")
+            raise KeyError
+        except KeyError:
+            file.close()
+            raise
+    assert fs.cat(name) == OLD
 
 
 @every_opener
@@ -486,6 +500,29 @@ def test_the_token_and_the_flush_cover_other_writers(new_cluster):
     assert cluster.connect("brisk", "c", after=token).get("f") == b"1"
 
 
+def test_a_mapper_from_a_url_hides_no_refusal(fs, container):
+    fs.pipe(f"{container}/d/f", OLD)
+    with pytest.raises(plait.InvalidError, match="whole container"):
+        fsspec.get_mapper(f"plait://{container}").clear()
+    fs.session(container).create_snapshot("s")
+    with pytest.raises(plait.Error):
+        fsspec.get_mapper(f"plait://{container}@s/d").clear()
+    assert fs.cat(f"{container}/d/f") == OLD
+    fsspec.get_mapper(f"plait://{container}/d").clear()
+    assert fs.ls(f"{container}/d") == []
+    assert type(fsspec.get_mapper("memory://d")) is fsspec.FSMap
+
+
+def test_pyarrow_takes_a_final_slash_for_a_directory(fs, container):
+    fs.pipe(f"{container}/file", OLD)
+    table = pd.DataFrame({"value": [1, 2], "part": ["a", "b"]})
+    with pytest.raises(NotADirectoryError):
+        table.to_parquet(f"plait://{container}/file/")
+    assert fs.cat(f"{container}/file") == OLD
+    table.to_parquet(f"plait://{container}/parts/", partition_cols=["part"])
+    assert pd.read_parquet(f"plait://{container}/parts/").to_dict("list") == table.to_dict("list")
+
+
 def test_kept_errors_do_not_hold_back_freeing(new_cluster):
     cluster = new_cluster("--sites=arden", "--retention=2s")
     fs = fsspec.filesystem("plait", config=cluster.config("arden"))
@@ -500,6 +537,7 @@ def test_kept_errors_do_not_hold_back_freeing(new_cluster):
         lambda: fs.open("c/d/0", cache_type="typo"),
         lambda: fs.open("c/d/0", compression="zip"),
         lambda: fs.read_text("c/d/0", compression="gzip"),
+        lambda: pq.ParquetFile("c/d/0", filesystem=fs),
         lambda: fs.ls("c/typo"),
         lambda: fs.info("c/link"),
         lambda: fs.cp("c/d/0", "other/x/../y"),
@@ -509,7 +547,7 @@ def test_kept_errors_do_not_hold_back_freeing(new_cluster):
             call()
         except Exception as error:
             kept.append(error)
-    assert len(kept) == 10
+    assert len(kept) == 11
 
     def has_expired():
         session.put("tick", os.urandom(8))

@@ -230,3 +230,18 @@ def test_a_plain_put_never_hides_a_directory(cluster, container, arden, mount, f
     assert cluster.run("arden", "cat", f"{container}/a").stdout == b"hidden"
     cluster.run("arden", "rm", f"{container}/a")
     assert cluster.connect("arden", container).get_many(["a", "a/x"]) == [None, b"x"]
+
+
+def test_a_follower_goes_where_a_link_leads_now(arden):
+    arden.put_many({"1/log": b"one", "2/log": b"two", "other": b"three"})
+    follower = arden.follow("latest/log", timeout=PATIENCE)
+    for target, link, expected in (
+        ("1", "latest", b"one"),
+        ("2", "latest", b"two"),
+        ("../other", "2/log", b"three"),
+    ):
+        arden.symlink(target, "new")
+        arden.rename("new", link)
+        assert next(follower) == expected
+    arden.append("other", b"!")
+    assert (next(follower), follower.restarts) == (b"!", 2)

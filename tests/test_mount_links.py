@@ -71,3 +71,11 @@ def test_git_clones_within_a_mount(mount):
         subprocess.run(["sh", "-ec", script], cwd=mount(), check=True, stdout=subprocess.PIPE).stdout
         == b"1\n"
     )
+
+
+def test_a_new_name_moves_the_change_time_alone(mount):
+    (file := mount() / "f").write_bytes(b"x")
+    before = file.stat()
+    os.link(file, file.with_name("g"))
+    assert file.stat().st_ctime_ns > before.st_ctime_ns
+    assert file.stat().st_mtime_ns == before.st_mtime_ns

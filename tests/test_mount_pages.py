@@ -1,5 +1,6 @@
 """Calls that the kernel serves from its own pages, or by its own idea of a file's size."""
 
+import contextlib
 import mmap
 import os
 
@@ -40,6 +41,23 @@ def test_pages_are_never_behind_a_marker(mount, arden):
             arden.put(f"marker{number}", b"")
             eventually((top / f"marker{number}").exists)
             assert (mapping[:], sent(file)) == (text, text + b"." * number)
+
+
+def test_pages_are_never_behind_a_marker_that_is_read_through_a_mapping(mount, arden):
+    arden.put_many({"data": b"0", "marker": bytes(8 << 20)})
+    top = mount("arden", "--after", arden.token())
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(opened(top / name, os.O_RDONLY)) for name in ("data", "marker")]
+        data, marker = (stack.enter_context(mmap.mmap(file, 0, prot=mmap.PROT_READ)) for file in files)
+        assert data[:] == b"0"
+        arden.write_at("data", 0, b"1")
+        arden.write_at("marker", 0, b"!" * len(marker))
+        arden.publish()
+        # Each look is at a page that the kernel has not read yet.
+        marker.madvise(mmap.MADV_RANDOM)
+        places = iter(range(0, len(marker), 4096))
+        eventually(lambda: marker[next(places)] == ord("!"))
+        assert data[:] == b"1"
 
 
 @pytest.mark.parametrize("step", [4096, 8], ids=["sparse", "dense"])

@@ -1,7 +1,6 @@
 """Reads, which sessions and views share."""
 
 import builtins
-import warnings
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from typing import Self
@@ -9,6 +8,7 @@ from typing import Self
 from . import _args, _native
 from ._args import Path
 from ._records import Stat, decode
+from ._saving import check_metadata
 from ._streams import Batched
 from .errors import ClosedError, InvalidError
 
@@ -34,10 +34,9 @@ class Reading(ABC):
         chunks = self._reader().chunks(_args.path(path), *_args.span(offset, length))
         return Batched(lambda: [chunk] if (chunk := chunks.next()) else [])
 
-    def download(self, path: Path, local: Path) -> None:
+    def download(self, path: Path, local: Path, *, lose_metadata: bool = False) -> None:
         """Makes `local` a copy of a file or directory of any size, with its modes, links and mtimes."""
-        if warning := self._reader().download_tree(_args.path(path), _args.local_path(local)):
-            warnings.warn(warning, RuntimeWarning, stacklevel=2)
+        check_metadata(self._reader().download_tree(_args.path(path), _args.local_path(local)), lose_metadata)
 
     def stat(self, path: Path, *, follow_symlinks: bool = False) -> Stat:
         """Describes a file or a directory, under the path that it has without links on the way.

@@ -5,29 +5,38 @@ on its way, and so do finalisers.
 """
 
 import dis
+import itertools
 import sys
 import warnings
 from types import FrameType
 
-from .errors import Error
+from .errors import Error, LocalError
 
 _ENDS_HANDLER = {"POP_EXCEPT", "RAISE_VARARGS"}
 _ALWAYS_JUMPS = {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT"}
 
 
+def _only_closes(code: list[dis.Instruction]) -> bool:
+    """Whether the last handler in `code` has called nothing but `close`, and so has written nothing."""
+    handler = list(itertools.takewhile(lambda step: step.opname != "PUSH_EXC_INFO", reversed(code)))
+    calls = sum(step.opname.startswith("CALL") for step in handler)
+    return sum(step.argval == "close" for step in handler) >= max(calls, 1)
+
+
 def _passes_on(frame: FrameType) -> bool:
-    """Whether a frame that handles an exception does so in `with` or `finally`, and not in `except`."""
+    """Whether a frame cleans up after an exception: in `with`, `finally`, or an `except` that closes and raises."""
     if not frame.f_code.co_exceptiontable:
         return True  # It stands in for compiled code.
     code = list(dis.get_instructions(frame.f_code))
     index = {step.offset: number for number, step in enumerate(code)}
     ahead, seen = [sum(step.offset <= frame.f_lasti for step in code) - 1], set()
+    exits = {"RERAISE", "RAISE_VARARGS"} if _only_closes(code[: ahead[0] + 1]) else {"RERAISE"}
     while ahead:
         if (at := ahead.pop()) in seen or at == len(code):
             continue
         seen.add(at)
         step = code[at]
-        if step.opname == "RERAISE":
+        if step.opname in exits:
             return True
         if step.opcode in dis.hasjrel:
             ahead.append(index[step.argval])
@@ -53,6 +62,12 @@ def _finaliser() -> int | None:
 def warn_unsaved(name: str, why: str) -> None:
     """For a finaliser, which has nobody to raise to."""
     warnings.warn(f"the write to {name!r} was not saved: {why}", RuntimeWarning, stacklevel=2)
+
+
+def check_metadata(lost: str | None, may_lose: bool) -> None:
+    """Ends a copy, which says what it has `lost` on the way."""
+    if lost and not may_lose:
+        raise LocalError(f"{lost}; all else was copied, and lose_metadata=True accepts that")
 
 
 class Attempt:

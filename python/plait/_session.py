@@ -5,7 +5,6 @@ import contextlib
 import errno
 import json
 import os
-import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Self
 
@@ -14,6 +13,7 @@ from ._args import Data, Path
 from ._link import Link
 from ._reading import Reading, View
 from ._records import Event, Occupant, Place, Purpose, Snapshot, decode
+from ._saving import check_metadata
 from ._streams import Batched, Follower, Writer
 from .errors import ConfigError, Error, InvalidError, IsDirectoryError, NotFoundError, _from_errno
 
@@ -134,10 +134,10 @@ class Session(Reading):
         attrs, place = _args.attrs("file", meta, mode), self._place(path, "file")
         return Writer(self._upload(place.path, attrs, "narrow" if mode is None else "replace"), place.path)
 
-    def upload(self, local: Path, path: Path) -> None:
+    def upload(self, local: Path, path: Path, *, lose_metadata: bool = False) -> None:
         """Makes `path` a copy of a local file or directory of any size, with its modes, links and mtimes."""
-        if warning := self._link.connection().upload_tree(_args.local_path(local), _args.path(path)):
-            warnings.warn(warning, RuntimeWarning, stacklevel=2)
+        lost = self._link.connection().upload_tree(_args.local_path(local), _args.path(path))
+        check_metadata(lost, lose_metadata)
 
     def truncate(self, path: Path, size: int) -> None:
         """Cuts a file short or extends it with zeros. A missing one is created."""

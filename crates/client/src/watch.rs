@@ -9,17 +9,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use plait_model::query::{Event, GrowthCursor, Share};
-use plait_model::{Cut, Deps, Path, View};
+use plait_model::{Cut, Deps, Kind, Path, View};
 use plait_protocol::session::Lease;
 use plait_protocol::wire::client::{At, Read, Value};
 use plait_protocol::{Error, Now};
 
 use crate::early::read_call;
 use crate::port::{Calling, unexpected};
-use crate::{Download, EarlyCut, Reader, Result, Session};
+use crate::{Download, EarlyCut, Last, Reader, Result, Session};
 
 /// A node holds a request this long while nothing changes.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// A link on the way to a followed file is looked at this often.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// A view, and in an early session the cut that it is the published part of.
 type Seen = (View, Option<EarlyCut>);
@@ -177,6 +179,10 @@ pub enum Followed {
 pub struct Follow {
     stepper: Stepper<GrowthCursor>,
     path: Path,
+    /// The name that leads to the path, if links count.
+    name: Option<Path>,
+    /// When to look where that leads. A file that has the very name cannot change places unnoticed.
+    look_at: Now,
     /// While the file is being read from its start: at which view, and how far.
     replay: Option<(Reader, u64)>,
     download: Option<Download>,
@@ -188,12 +194,27 @@ impl Follow {
     pub async fn next(&mut self, quiet: Option<Duration>) -> Result<Option<Followed>> {
         let deadline = self.stepper.deadline(quiet);
         loop {
+            let is_due = self.stepper.session.port().now() >= self.look_at;
+            if is_due
+                && self.stepper.partway.is_none()
+                && self.download.is_none()
+                && self.look().await?
+                && std::mem::take(&mut self.has_given)
+            {
+                return Ok(Some(Followed::Restart));
+            }
             let data = match self.next_replayed().await? {
                 Some(data) => data,
                 None => {
                     let read =
                         |since, from, wait| Read::Growth { path: self.path.clone(), since, from, wait };
-                    match finish(self.stepper.start(self.stepper.partway.clone(), deadline, read)).await? {
+                    match finish(self.stepper.start(
+                        self.stepper.partway.clone(),
+                        deadline.min(self.look_at),
+                        read,
+                    ))
+                    .await?
+                    {
                         (Value::Grew { data, next }, view) => {
                             self.stepper.advance(view, next);
                             data
@@ -203,6 +224,9 @@ impl Follow {
                             self.replay =
                                 Some((Reader::pinned_early(&self.stepper.session, fixed, early), 0));
                             self.stepper.advance(view, None);
+                            if self.name.is_some() {
+                                self.look_at = Now::ZERO;
+                            }
                             if std::mem::take(&mut self.has_given) {
                                 return Ok(Some(Followed::Restart));
                             }
@@ -221,6 +245,23 @@ impl Follow {
         }
     }
 
+    /// Whether the name leads to another path than before.
+    async fn look(&mut self) -> Result<bool> {
+        let (Some(name), session) = (&self.name, self.stepper.session.clone()) else { return Ok(false) };
+        let (path, exists) = match session.latest().locate(name, Last::Follow).await {
+            Ok(place) => (place.path, place.stat.is_some()),
+            Err(Error::NotFound(_) | Error::NotDirectory(_)) => (name.clone(), false),
+            Err(error) => return Err(error),
+        };
+        self.look_at =
+            if exists && path == *name { Now::MAX } else { self.stepper.deadline(Some(LOOK_EVERY)) };
+        let has_moved = path != self.path;
+        if has_moved {
+            (self.path, self.stepper, self.replay) = (path, Stepper::new(&session)?, None);
+        }
+        Ok(has_moved)
+    }
+
     async fn next_replayed(&mut self) -> Result<Option<Bytes>> {
         let Some((reader, offset)) = &mut self.replay else { return Ok(None) };
         let mut download = match self.download.take() {
@@ -228,6 +269,7 @@ impl Follow {
             None => reader.download(&self.path, *offset, None).await,
         };
         let chunk = match &mut download {
+            Ok(download) if self.name.is_some() && download.stat.kind == Kind::Symlink => None,
             Ok(download) => download.chunks.try_next().await?,
             Err(Error::NotFound(_) | Error::IsDirectory(_)) => None,
             Err(error) => return Err(error.clone()),
@@ -254,6 +296,24 @@ impl Session {
     /// Waits for a missing file, and starts over when it is replaced, as `tail -F` does.
     pub fn follow(&self, path: impl AsRef<[u8]>) -> Result<Follow> {
         let path = Path::file(path)?;
-        Ok(Follow { stepper: Stepper::new(self)?, path, replay: None, download: None, has_given: false })
+        Ok(Follow {
+            stepper: Stepper::new(self)?,
+            path,
+            name: None,
+            look_at: Now::MAX,
+            replay: None,
+            download: None,
+            has_given: false,
+        })
+    }
+
+    /// Like [`Self::follow`], for the file that `name` leads to. It starts over when a link leads elsewhere.
+    pub async fn follow_name(&self, name: impl AsRef<[u8]>) -> Result<Follow> {
+        let name = Path::file(name)?;
+        let place = self.latest().locate(&name, Last::Follow).await?;
+        if place.is_dir() {
+            return Err(Error::IsDirectory(name));
+        }
+        Ok(Follow { name: Some(name), look_at: Now::ZERO, ..self.follow(place.path)? })
     }
 }

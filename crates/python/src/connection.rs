@@ -319,14 +319,7 @@ impl Connection {
     }
 
     fn follow(&self, py: Python<'_>, path: &[u8]) -> PyResult<Follow> {
-        let session = self.0.get(py)?;
-        let follow = block(py, async {
-            match session.latest().locate(Path::file(path)?, Last::Follow).await? {
-                place if place.is_dir() => Err(Error::IsDirectory(place.path)),
-                place => session.follow(place.path),
-            }
-        });
-        follow.map(Follow::new)
+        block(py, self.0.get(py)?.follow_name(path)).map(Follow::new)
     }
 
     fn was_written(&self, py: Python<'_>) -> PyResult<bool> {

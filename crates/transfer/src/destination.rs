@@ -18,10 +18,10 @@ use rustix::fs::{AtFlags, CWD, Mode, Timespec, Timestamps, UTIME_OMIT};
 use tempfile::{Builder, TempPath};
 
 use crate::sink::Partial;
-use crate::{Error, Progress, Result, metadata};
+use crate::{Error, Progress, Result, metadata, partials};
 
-/// Names a file until it is whole.
-const PARTIAL: &str = ".plait-partial-";
+/// The copy of one file looks at only so many of its neighbours, since a script may make a million.
+const NEIGHBOURS: usize = 4096;
 
 pub struct Destination {
     root: PathBuf,
@@ -48,6 +48,9 @@ impl Destination {
         let root: PathBuf = root.components().collect();
         let parent = root.parent().unwrap_or(&root);
         fs::create_dir_all(parent).map_err(Error::at(parent))?;
+        if !top.is_dir() {
+            partials::remove_abandoned(parent, NEIGHBOURS);
+        }
         let checked = [(parent.into(), Some(0))].into();
         let directories = Mutex::new(Directories { checked, ..Directories::default() });
         let destination = Self { root, top: top.path.clone(), directories, progress: progress.clone() };
@@ -85,7 +88,9 @@ impl Destination {
 
     /// An empty file beside `path`.
     pub fn begin(&self, path: &Path) -> io::Result<Partial> {
-        Ok(Partial::new(Builder::new().prefix(PARTIAL).tempfile_in(self.make_parent(path)?)?.into_parts()))
+        Ok(Partial::new(
+            Builder::new().prefix(&partials::prefix()).tempfile_in(self.make_parent(path)?)?.into_parts(),
+        ))
     }
 
     pub fn complete(&self, file: Partial, stat: &Stat, path: &Path) -> io::Result<()> {
@@ -117,7 +122,7 @@ impl Destination {
         stat: &Stat,
         make: impl FnMut(&Path) -> io::Result<()>,
     ) -> io::Result<()> {
-        let partial = Builder::new().prefix(PARTIAL).make_in(self.make_parent(path)?, make)?;
+        let partial = Builder::new().prefix(&partials::prefix()).make_in(self.make_parent(path)?, make)?;
         self.install(partial.into_temp_path(), stat, path)
     }
 
@@ -139,6 +144,9 @@ impl Destination {
             if old.as_ref().is_some_and(|old| !old.is_dir()) {
                 let reason = format!("{path:?} is a file or a link, where the copy needs a directory");
                 return Err(io::Error::new(io::ErrorKind::NotADirectory, reason));
+            }
+            if old.is_some() {
+                partials::remove_abandoned(path, usize::MAX);
             }
             checked.insert(path.into(), old.as_ref().map(mode_of));
         }

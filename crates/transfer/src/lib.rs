@@ -10,6 +10,7 @@ mod download;
 mod error;
 mod merge;
 mod metadata;
+mod partials;
 mod progress;
 mod remote;
 mod sink;

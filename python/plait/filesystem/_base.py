@@ -15,6 +15,10 @@ from ._sessions import DefaultConfig, Sessions, SharedSession
 class DirectoryName(str):
     """A name that ended in `/`. fsspec needs that stripped, and it must still not pass for a file's."""
 
+    def encode(self, encoding: str = "utf-8", errors: str = "strict") -> bytes:
+        """pyarrow passes a name through C++ this way, and what comes back is a plain `str`."""
+        return f"{self}/".encode(encoding, errors)
+
 
 class Base(AbstractFileSystem):
     protocol = "plait"

@@ -12,6 +12,9 @@ from ..errors import ClosedError, Error, _from_errno
 from ._base import Base
 from ._listings import describe
 
+SMALL = 256 << 10
+"""A file up to this long is fetched when it is opened, and then holds back no freeing."""
+
 
 class ReadFile(AbstractBufferedFile):
     """Reads the file as it was when it was opened, also in a process that unpickles it."""
@@ -25,11 +28,17 @@ class ReadFile(AbstractBufferedFile):
                 raise _from_errno(errno.EISDIR, path)
             self._path, self._details, self._options = stat.path, describe(stat, name), options
             super().__init__(fs, name, "rb", **{**options, "size": stat.size})
+            self._cut, self._whole = self._view.cut, None
+            if stat.size <= SMALL:
+                self._whole = self._view.get(stat.path)
+                self._view.close()
         except BaseException:
             self._view.close()
             raise
 
     def _fetch_range(self, start: int, end: int) -> bytes:
+        if self._whole is not None:
+            return self._whole[start:end]
         return self._view.get(self._path, start, max(0, end - start))
 
     def readline(self, size: int | None = -1) -> bytes:
@@ -46,7 +55,7 @@ class ReadFile(AbstractBufferedFile):
         self._view.close()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _reopen, (self.fs, self.path, self._view.cut, self.tell(), self._options)
+        return _reopen, (self.fs, self.path, self._cut, self.tell(), self._options)
 
 
 def _reopen(fs: Base, name: str, cut: str, position: int, options: dict[str, Any]) -> ReadFile:

@@ -4,6 +4,8 @@ from typing import Any
 
 from fsspec.mapping import FSMap
 
+from ._base import Base
+
 
 class PlaitMap(FSMap):
     """Unlike fsspec's own, it takes no key for a pattern, and no error for a missing key."""
@@ -22,9 +24,19 @@ class PlaitMap(FSMap):
         self.fs.rm_file(self._key_to_str(key))
 
     def clear(self) -> None:
+        if "/" not in self.root:
+            self.fs.rm(self.root, recursive=True)  # It refuses to empty a container.
         self.fs.makedirs(self.root, exist_ok=True)
         self.fs.rm(self.fs.ls(self.root, detail=False), recursive=True)
         self.fs.makedirs(self.root, exist_ok=True)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return PlaitMap, (self.root, self.fs, False, False, self.missing_exceptions)
+
+
+def _new_map(kind: type[FSMap], root: str = "", fs: object = None, *_: Any, **__: Any) -> FSMap:
+    return object.__new__(PlaitMap if kind is FSMap and isinstance(fs, Base) else kind)
+
+
+# `fsspec.get_mapper` asks no file system for its mapping. Other file systems keep theirs.
+FSMap.__new__ = staticmethod(_new_map)

@@ -8,6 +8,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use plait_client::{Error, Last, Path, Purpose, Reader, Session, Stat, View};
 use plait_net::config::ClientConfig;
+use plait_transfer::Progress;
 
 use super::read::find;
 use crate::interrupt;
@@ -19,6 +20,9 @@ pub struct Command {
     /// Copy a directory: DST becomes its copy, merged with what is there
     #[arg(short, long, short_alias = 'R')]
     recursive: bool,
+    /// Succeed even if metadata cannot be copied, as to a file system without extended attributes
+    #[arg(long)]
+    lose_metadata: bool,
     /// A local path or plait://CONTAINER/PATH
     #[arg(value_parser = place())]
     src: Place,
@@ -65,8 +69,7 @@ impl Command {
         let name = from.file_name().filter(|_| !is_dir).map(OsStr::as_bytes);
         let upload = async |session: &Session| {
             let to = target(session, to, name).await?;
-            Ok(with_progress(async |progress| plait_transfer::upload(session, from, &to, progress).await)
-                .await?)
+            self.transfer(async |progress| plait_transfer::upload(session, from, &to, progress).await).await
         };
         self.writing.run(config, &to.container, upload).await
     }
@@ -85,8 +88,8 @@ impl Command {
             std::fs::remove_file(&to).with_context(|| format!("cannot replace {to:?}"))?;
         }
         let download =
-            with_progress(async |progress| plait_transfer::download(&view, top, &to, progress).await);
-        Ok(interrupt::unless_interrupted(download).await??)
+            self.transfer(async |progress| plait_transfer::download(&view, top, &to, progress).await);
+        interrupt::unless_interrupted(download).await?
     }
 
     async fn copy(&self, config: &ClientConfig, from: &Remote, session: &Session, to: &Remote) -> Result<()> {
@@ -108,6 +111,13 @@ impl Command {
             plait_transfer::copy_between(&view, top, session, &to, progress).await
         })
         .await?)
+    }
+
+    async fn transfer(&self, work: impl AsyncFnOnce(&Progress) -> plait_transfer::Result<()>) -> Result<()> {
+        let is_whole =
+            with_progress(async |progress| work(progress).await.map(|()| progress.warning().is_none()));
+        ensure!(is_whole.await? || self.lose_metadata, "all else was copied; --lose-metadata accepts that");
+        Ok(())
     }
 
     async fn source(&self, session: &Session, from: &Remote) -> Result<(Reader, Stat)> {

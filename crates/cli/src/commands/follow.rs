@@ -70,9 +70,7 @@ impl Command {
             Self::Tail { remote, idle, opening, .. } => {
                 let path = remote.file()?;
                 let session = opening.open(config, &remote.container).await?;
-                let place = session.latest().locate(path, Last::Follow).await?;
-                ensure!(!place.is_dir(), Error::IsDirectory(path.clone()));
-                let mut follow = session.follow(place.path)?;
+                let mut follow = session.follow_name(path).await?;
                 while let Some(followed) = follow.next(idle).await? {
                     match followed {
                         Followed::Data(data) => stdout().write_all(&data).and_then(|()| stdout().flush())?,

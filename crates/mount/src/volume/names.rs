@@ -1,5 +1,6 @@
 //! Looking up, making, removing and moving names. Each change returns once it is acknowledged.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::sync::Arc;
 
@@ -193,6 +194,12 @@ impl Volume {
         let to = self.vacancy(parent, name).await?;
         let claim = self.claim(&to).await?;
         ensure(!self.state.lock().closed, Errno::EIO)?;
+        {
+            // This moves its ctime.
+            let state = &mut *self.state.lock();
+            let (born, meta) = (state.inodes.get(ino)?.stat.lineage.opening(), BTreeMap::new());
+            self.queue(state, &from, born, Witness::Mount, Edit::SetAttrs { mode: None, mtime: None, meta })?;
+        }
         self.drain().await;
         // As for a rename, and no write may come before the inode has both names.
         let linking = tokio::spawn(async move {

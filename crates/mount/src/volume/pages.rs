@@ -1,7 +1,8 @@
 //! The kernel's pages of open files. `read` and `write` pass them by, but `mmap` and `sendfile` do not.
 //!
 //! Pages that are out of date are dropped before the mount gives an answer that shows something newer.
-//! Dropping waits for the file's reads of pages, write-backs and truncations, so those never wait for it.
+//! Dropping waits for the file's reads of pages, write-backs and truncations, so those never wait for their own
+//! file's. A read of pages waits only for files with no earlier read under way, so no two wait for each other.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -29,6 +30,8 @@ pub struct Pages {
     /// The states of the file that it has read pages from.
     from: Vec<(Lineage, u64)>,
     reading: u32,
+    /// The session's news when a read of them last checked the other files.
+    news: u64,
     originals: Originals,
     is_shrinking: bool,
     /// A size that it surely has. It may not have taken in a write that was just answered, or may drop a `stat`'s.
@@ -70,6 +73,17 @@ impl Volume {
             }
         }
         result
+    }
+
+    /// Like [`Self::showing`], for a read of the pages of `reader`.
+    async fn check_other_pages(self: &Arc<Self>, reader: u64) {
+        let news = self.session.horizon().news;
+        let is_new = self.with_pages(reader, |pages| std::mem::replace(&mut pages.news, news) < news);
+        if is_new == Some(true) && self.state.lock().pages.len() > 1 {
+            let mut behind = self.maybe_behind().await;
+            behind.retain(|&ino| self.with_pages(ino, |pages| pages.reading) == Some(0));
+            join_all(behind.into_iter().map(|ino| self.check_pages(ino))).await;
+        }
     }
 
     /// The open files that may have changed, found with one question for all.
@@ -189,11 +203,16 @@ impl OpenFile {
         volume.state.lock().pages.entry(ino).or_default().reading += 1;
         let _reading = Reading(self);
         let (parts, from) = self.fetch(range.clone()).await?;
+        volume.check_other_pages(ino).await;
 
         let state = &mut *volume.state.lock();
         let pages = state.pages.entry(ino).or_default();
         if let Some(from) = from.filter(|from| pages.from.len() < 2 && !pages.from.contains(from)) {
             pages.from.push(from);
+            if pages.from.len() > 1 {
+                let volume = volume.clone();
+                tokio::spawn(async move { volume.check_pages(ino).await });
+            }
         }
         // Opening a file drops its pages, so a writer can change none that were read before.
         if state.inodes.get(ino)?.writers > 0 {
