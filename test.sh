@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs every check. It needs Rust and Python 3.11 or later, and installs Python's tools into .venv.
 #   ./test.sh                  everything
-#   ./test.sh rust             rustfmt, clippy and the Rust tests
+#   ./test.sh rust             rustfmt, clippy, the Rust tests and a few planted bugs
 #   ./test.sh python [ARG...]  ruff, mypy and the end-to-end tests; the arguments go to pytest
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -25,6 +25,7 @@ rust() {
     cp Cargo.lock fuzz/
     check cargo clippy --manifest-path fuzz/Cargo.toml --target-dir target --no-default-features -- -D warnings
     check cargo test --workspace --locked --no-fail-fast
+    check crates/sim/plant.py --sample
 }
 
 python_and_end_to_end() {

@@ -36,7 +36,9 @@ class Scratch:
         shutil.copytree(ROOT / "crates", path / "crates", copy_function=shutil.copy)
         shutil.copy(ROOT / "Cargo.lock", path)
         # Another version keeps what it compiles apart from the repository's own crates.
-        manifest = re.sub(r'(?m)^version = "(.*)"', r'version = "\1+planted"', (ROOT / "Cargo.toml").read_text())
+        manifest = re.sub(
+            r'(?m)^version = "(.*)"', r'version = "\1+planted"', (ROOT / "Cargo.toml").read_text()
+        )
         (path / "Cargo.toml").write_text(manifest)
 
     def run(self, *command: str | Path) -> subprocess.CompletedProcess[str]:

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use plait_model::batch::Batch;
 use plait_model::{Block, Cut, LaneId, NodeId, Offset, Ranges, SiteId};
@@ -10,6 +11,10 @@ use plait_protocol::Now;
 use super::Oracle;
 use super::disks::Contents;
 use super::history::{OpId, OpSet, Record};
+use crate::ms;
+
+/// A site may go by what a disk had this long ago.
+const LATELY: Duration = ms(3000);
 
 /// The confirmations that no injected fault has undone.
 #[derive(Default)]
@@ -169,6 +174,33 @@ impl Oracle {
         }
         drop((is_safe, is_flushed));
         self.checks.count("a site's last copies freed");
+    }
+
+    /// No site may be the first to show a record that names bytes which were dead, and are freed everywhere.
+    pub(super) fn check_nothing_freed_comes_back(&self, cut: &Cut) {
+        let since = self.now.saturating_sub(LATELY);
+        let is_freed = |block: &Block| {
+            let was_at = |&site: &SiteId| self.disks.seemed_to_have(site, block.lane, &block.range(), since);
+            !self.is_declared(block.lane, block.offset) && !self.members.keys().any(was_at)
+        };
+        let is_new = |record: &Record| {
+            cut.contains(record.at) && !record.lost && !self.newest.values().any(|it| it.contains(record.at))
+        };
+        let leaning =
+            self.history.records().filter(|(op, record)| self.history.ops[*op].leans && is_new(record));
+        for (op, record) in leaning.filter(|(_, record)| record.blocks().any(|block| is_freed(&block))) {
+            let shown = self.reached(|_| true);
+            let is_live = |block: &Block| {
+                let mut named = self
+                    .history
+                    .records()
+                    .filter(|(op, it)| shown.has(*op) && it.blocks().any(|it| it == *block));
+                named.any(|(op, it)| self.live_blocks(op, it, &shown).contains(block))
+            };
+            let back =
+                self.live_blocks(op, record, &shown).into_iter().find(|it| is_freed(it) && !is_live(it));
+            assert_eq!(back, None, "freed: a cut takes {:?}, whose bytes are gone", self.history.ops[op].key);
+        }
     }
 
     /// The simulator has flipped bits in this batch.

@@ -64,6 +64,7 @@ pub struct Health {
     sites: BTreeMap<SiteId, Site>,
     /// When each last held.
     excuses: BTreeMap<Excuse, Now>,
+    backlog: Option<Now>,
 }
 
 impl Oracle {
@@ -99,6 +100,10 @@ impl Oracle {
         let up: Vec<_> = self.sites.iter().copied().filter(is_up).collect();
         let mut excuses: Vec<_> = faults.severed.iter().map(|&node| Excuse::Severed(node)).collect();
         excuses.extend(faults.full.iter().map(|node| Excuse::Full(node.site)));
+        if faults.backlog {
+            self.health.backlog = Some(now);
+        }
+        let has_had_a_backlog = self.health.backlog.is_some_and(|last| now < last + ADAPTS_IN);
         let mut is_quiet = faults.apart.is_empty() && self.destroyed.is_empty();
         for id in self.sites.clone() {
             let new = || Site { was_added: !now.is_zero(), ..Site::default() };
@@ -109,13 +114,13 @@ impl Oracle {
                 site.ailing.extend(&active);
                 (site.active, site.changed) = (active, now);
             }
-            let reaches = |other: &SiteId| {
-                *other != id && up.contains(&id) && !faults.backlog && !faults.apart.contains(&(id, *other))
-            };
+            let reaches =
+                |other: &SiteId| *other != id && up.contains(&id) && !faults.apart.contains(&(id, *other));
             let since = |other| (other, site.in_touch.get(&other).copied().unwrap_or(now));
             site.in_touch = up.iter().copied().filter(reaches).map(since).collect();
             let heard = site.in_touch.iter().filter(|(_, since)| **since + ADAPTS_IN <= now);
-            let heard: Vec<_> = heard.map(|(&other, _)| other).collect();
+            let told: Vec<_> = heard.map(|(&other, _)| other).collect();
+            let heard = if has_had_a_backlog { Vec::new() } else { told.clone() };
             if site.changed + ADAPTS_IN <= now && up.contains(&id) {
                 // A new site is nothing without the past of the cluster.
                 let has_a_past = site.has_ever_caught_up || !site.was_added;
@@ -148,7 +153,7 @@ impl Oracle {
             excuses.extend((!unsound.is_empty()).then_some(Excuse::Unsound(id)));
             is_quiet &= unsound.is_empty();
             if site.ailing.is_empty() {
-                self.note_told(id, &heard, now.saturating_sub(ADAPTS_IN));
+                self.note_told(id, &told, now.saturating_sub(ADAPTS_IN));
             }
             if is_in_doubt {
                 self.forget_the_untold(id);

@@ -82,6 +82,7 @@ impl Oracle {
             let mut cut = base.map_or_else(Arc::default, |base| self.cuts[&base].clone());
             Arc::make_mut(&mut cut).join(change);
             self.check_cut(cutter.site, &cut);
+            self.check_nothing_freed_comes_back(&cut);
             Arc::make_mut(self.newest.entry(cutter.site).or_default()).join(&cut);
             self.cuts.insert(*name, cut);
         }

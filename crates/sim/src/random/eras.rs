@@ -8,6 +8,7 @@ use plait_model::{NodeId, SiteId};
 
 use super::changes::lose_site;
 use super::nemesis::step_clock;
+use super::probe;
 use super::stage::Stage;
 use crate::{Crash, Disk, ms};
 
@@ -100,7 +101,10 @@ async fn shake(stage: &Stage, site: SiteId, nodes: Vec<NodeId>, upheaval: Upheav
     }
     sim.sleep(sim.a_while(ms(1000))).await;
     sim.world().note(format_args!("{site:?} is back"));
-    nodes.into_iter().for_each(|node| sim.world().start(node));
+    nodes.iter().for_each(|&node| sim.world().start(node));
+    if matches!(upheaval, Restore | Muddle) {
+        probe::begin(stage, sim.pick(&nodes));
+    }
     if sim.one_in(3) {
         sim.world().faults.count("site vouched for, rightly or not");
         sim.sleep(ms(300)).await;

@@ -8,6 +8,7 @@ mod lasting;
 mod lockers;
 mod nemesis;
 mod policy;
+mod probe;
 mod retention;
 mod stage;
 mod workload;
@@ -72,6 +73,7 @@ pub fn run(seed: u64, trace: Trace) -> Record {
             async { if emphasis.eras { eras::run(&stage).await } else { nemesis::run(&stage).await } };
         join5(join_all(actors), lockers::run(&stage), faults, backlog::run(&stage), policy::run(&stage))
             .await;
+        stage.until_visits_end().await;
         if stage.guarded {
             policy::make_room(&sim).await;
         }

@@ -7,8 +7,8 @@ use plait_model::NodeId;
 use plait_protocol::wire::peer::Channel;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
-use super::changes;
 use super::stage::Stage;
+use super::{changes, probe};
 use crate::{Conditions, Crash, Fullness, Scope, ms};
 
 const HOUR: i64 = 3_600_000_000_000;
@@ -174,7 +174,8 @@ async fn strike(stage: &Stage, fault: Fault, node: NodeId) {
             let older = (fault == OlderDisk).then(|| sim.world().back_up(node));
             sim.sleep(older.as_ref().map_or(ms(0), |_| sim.a_while(ms(2000)))).await;
             sim.world().replace_disk(node, older);
-            crash(&[node], Crash::PowerLoss).await
+            crash(&[node], Crash::PowerLoss).await;
+            probe::begin(stage, node)
         }
         DiskReturns => {
             let taken_out = sim.world().back_up(node);
@@ -241,6 +242,7 @@ async fn roll_back(stage: &Stage, node: NodeId, lasting: Duration) {
     }
     nodes.iter().zip(disks).for_each(|(&node, disk)| sim.world().replace_disk(node, Some(disk)));
     nodes.iter().for_each(|&node| sim.world().start(node));
+    probe::begin(stage, node);
     sim.sleep(ms(2000) + lasting).await;
     sim.world().heal(apart.into_iter().flatten());
 }

@@ -5,7 +5,9 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::channel::oneshot;
+use futures::future::join_all;
 use plait_model::{NodeId, View};
 use plait_protocol::Now;
 use plait_protocol::node::Principal;
@@ -35,6 +37,7 @@ pub struct Stage {
     pub tokens: RefCell<Vec<Handoff>>,
     pub views: RefCell<Vec<View>>,
     words: Cell<u32>,
+    visits: RefCell<Vec<oneshot::Receiver<()>>>,
     /// Faults that wait to strike in the middle of a write.
     ambushes: RefCell<Vec<oneshot::Sender<Client>>>,
 }
@@ -69,6 +72,7 @@ impl Stage {
             views,
 
             words,
+            visits: RefCell::default(),
             ambushes,
         }
     }
@@ -100,6 +104,23 @@ impl Stage {
 
     pub fn begins_write(&self, client: &Client) {
         self.ambushes.take().into_iter().for_each(|trigger| _ = trigger.send(client.clone()));
+    }
+
+    /// Starts a task that outlasts the fault that called for it.
+    pub fn spawn_visit(&self, visit: impl Future<Output = ()> + 'static) {
+        let (done, ended) = oneshot::channel();
+        self.visits.borrow_mut().push(ended);
+        self.sim.spawn(visit.map(|()| _ = done.send(())));
+    }
+
+    pub async fn until_visits_end(&self) {
+        join_all(self.visits.take()).await;
+    }
+
+    pub fn revoked_user(&self) -> Option<Principal> {
+        Some(self.revoked.get())
+            .filter(|&last| last > 0)
+            .map(|last| users::limited(self.sim.random(1..=last).to_string()))
     }
 
     pub fn is_on(&self) -> bool {
