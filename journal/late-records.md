@@ -54,6 +54,8 @@ allowed two faults in every layout, and was stopped at 41 GB. So three nodes wit
 - **A sweep waited for one slow replica**, and so did the flushes behind it.
 - **Hollow copies were judged from the directory**, which trails the cut. A session could read a record whose bytes only the other site
   had, write, and have that site confirm. The cutter now says so with the cut.
+- **A record whose bytes are nowhere was held back even if a restored site had published it.** The sites then differed for good, and
+  the floor stood still, with nothing for an operator to declare. It is now taken once every site has sought the bytes in vain.
 - **"Smaller than what it replaces" was missed.** Outside tests the change added 2,106 lines and removed 1,515. The roll, inquest, recall and
   carrier went, but fetching bytes back (store, wire and sweeper) and the silent machine are new work that the old code did not do.
 

@@ -610,13 +610,36 @@ fn a_late_list_of_snapshots_does_not_stop_the_floor() {
         });
         publish(sim, node(0, 0), "f", "bytes").await;
         assert!(sim.comes_true(SOON, |_| answers.borrow().len() == 1).await);
-        // The cutter gives up and asks afresh, while its first question is still open.
-        assert!(sim.comes_true(AGES * 10, |_| answers.borrow().len() == 2).await);
+        // A new topology makes the cutter ask afresh, while its first question is still open.
+        sim.reconfigure(|_| {}).await;
+        assert!(sim.comes_true(SOON, |_| answers.borrow().len() == 2).await);
         sim.world().heal([unanswered]);
         for (from, answer) in answers.take().into_values().rev() {
             sim.world().deliver_late(from, cutter, answer);
         }
         floor_passes(sim, node(0, 0)).await;
+    });
+}
+
+#[test]
+fn a_new_site_whose_source_is_destroyed_before_any_word_starts_empty() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 0), "f", "bytes").await;
+        floor_passes(sim, node(0, 0)).await;
+        stop_pulling(sim, |_| true);
+        sim.add_site(BRIEF).await;
+        sim.world().destroy_site(SiteId(0));
+        sim.sleep(SOON).await;
+        assert!(!sim.status_of(SiteId(1)).await.unwrap().caught_up);
+        sim.retire(SiteId(0)).await;
+        sim.sleep(SOON).await;
+        let status = sim.status_of(SiteId(1)).await.unwrap();
+        let has_bar = !sim.world().node(node(1, 0)).unwrap().bar().lanes.is_empty();
+        assert!(!has_bar || !(status.caught_up || status.missing.is_empty()), "{status:?}");
+        sim.declare_lost(&status).await;
+        assert_eq!(read(sim, node(1, 0), "f").await, None);
+        publish(sim, node(1, 0), "g", "new").await;
+        floor_passes(sim, node(1, 0)).await;
     });
 }
 

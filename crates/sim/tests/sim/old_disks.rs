@@ -1,6 +1,7 @@
 //! Disks that come back after the floor has moved on without them.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use plait_model::SiteId;
@@ -68,7 +69,26 @@ fn an_old_disks_rename_does_not_show_after_its_source_is_freed() {
 }
 
 #[test]
-fn nor_does_it_whenever_the_node_loses_power_again() {
+fn an_old_disks_rename_that_races_with_the_sweep_shows_whole_or_not_at_all() {
+    thread_local!(static OUTCOMES: RefCell<BTreeSet<String>> = RefCell::default());
+    for delay in [0, 10, 30, 60, 100, 150, 220, 300, 450, 700, 1200, 3000] {
+        case(&[BRIEF, BRIEF], async move |sim| {
+            let disk = disk_with_a_rename(sim).await;
+            floor_passes(sim, node(0, 1)).await;
+            sim.sleep(ms(delay)).await;
+            restart_with(sim, HOME, Some(disk));
+            sim.sleep(AGES).await;
+            space_is_freed(sim, HOME).await;
+            let g = read(sim, HOME, "g").await.unwrap();
+            assert_eq!(read(sim, node(1, 0), "g").await.unwrap(), g);
+            OUTCOMES.with_borrow_mut(|seen| seen.insert(g));
+        });
+    }
+    assert_eq!(Vec::from_iter(OUTCOMES.take()), ["bytes", "good"]);
+}
+
+#[test]
+fn a_hopeless_one_stays_unshown_whenever_the_node_loses_power_again() {
     case(&[BRIEF], async |sim| {
         let disk = disk_with_a_rename(sim).await;
         space_is_freed(sim, node(0, 1)).await;
@@ -395,6 +415,34 @@ async fn disks_from_before_a_wipe(sim: &Sim) -> Vec<(NodeId, Disk)> {
     delete(sim, HOME, "f").await;
     space_is_freed(sim, HOME).await;
     disks
+}
+
+#[test]
+fn a_published_rename_that_comes_back_without_its_bytes_is_reported_and_holds_no_floor() {
+    thread_local!(static GONE: Cell<u32> = const { Cell::new(0) });
+    for disk in 0..3 {
+        case(&[BRIEF, Shape { remote_copies: 1, ..BRIEF }], async move |sim| {
+            let disks = disks_from_before_a_wipe(sim).await;
+            restore(sim, disks.into_iter().skip(disk).take(1).collect());
+            sim.sleep(AGES).await;
+            // One of the disks has only the cut.
+            sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
+            sim.sleep(SOON).await;
+            let outcome = async |reader| {
+                let g = open(sim, reader).await.get("g").await;
+                let is_gone = sim.status_of(reader.site).await.unwrap().gone_bytes > 0;
+                assert_eq!(matches!(g, Err(plait_client::Error::Unavailable(_))), is_gone, "{g:?}");
+                g.ok()
+            };
+            let g = outcome(HOME).await;
+            assert_eq!(outcome(node(1, 1)).await, g);
+            GONE.set(GONE.get() + u32::from(g.is_none()));
+            publish(sim, node(1, 1), "g", "again").await;
+            space_is_freed(sim, node(1, 1)).await;
+            assert_eq!(outcome(HOME).await, Some(Some("again".into())));
+        });
+    }
+    assert!(GONE.get() > 0, "every disk with the rename had its bytes too");
 }
 
 #[test]

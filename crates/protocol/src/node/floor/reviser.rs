@@ -64,6 +64,11 @@ impl Reviser {
         !floor.lanes.is_empty() && floor.covers(&self.own) && !self.current.as_ref().is_some_and(is_same)
     }
 
+    /// Its floor was agreed among other sites or nodes than there are now.
+    pub fn drop_draft(&mut self) {
+        self.draft = None;
+    }
+
     pub fn is_busy(&self) -> bool {
         self.draft.is_some()
     }

@@ -107,6 +107,7 @@ impl Surveyor {
         if self.topology != cx.topology_stamp {
             (self.site, self.accounts, self.agreement) = Default::default();
             self.topology = cx.topology_stamp;
+            self.reviser.drop_draft();
         }
         let survey = self.site.advance(cx, scene, |cx, bar| {
             cx.other_sites().all(|site| self.accounts.get(&site.id).is_some_and(|it| it.bar.covers(bar)))

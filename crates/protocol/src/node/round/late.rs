@@ -3,10 +3,12 @@
 //! Such a record is *late*: its claim does not allow the floor. It comes from a site that was restored and forgot
 //! its promise, or was never acknowledged and comes from an old disk. Its batch is stored and indexed like any
 //! other, so the next sweeps keep its bytes, or fetch them from wherever they are. If they are nowhere, its log stays
-//! held back and the files that it would have replaced stay as they are.
+//! held back and the files that it would have replaced stay as they are. Only if another site has published
+//! it already, and lacks the bytes too, is it taken: the sites would otherwise differ, and hold the floor, for good.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use plait_model::ranges::LaneRanges;
 use plait_model::{Cut, LaneId, LogId, Offset, Position};
 
 use super::checks::{Checks, Moment};
@@ -58,8 +60,17 @@ impl Late {
             if is_covered(true) || had_shown(position) {
                 continue;
             }
+            let is_hopeless = is_covered(false);
+            let mut published = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
+            if is_hopeless
+                && published.any(|cut| cut.contains(position))
+                && is_gone_elsewhere(cx, &borrowed.ranges)
+            {
+                continue;
+            }
+            drop(published);
             self.waiting.insert(position);
-            if is_covered(false) {
+            if is_hopeless {
                 self.hopeless.insert((lane, *log));
             } else if let Some(since) = since.filter(|&since| checks.are_pending(roster, since)) {
                 checks.await_sweeps(cx.now, since);
@@ -73,6 +84,14 @@ impl Late {
             checks.doubt(since.unwrap_or_else(|| cx.next_id()));
         }
     }
+}
+
+/// Whether every other site has sought some of these bytes in vain.
+fn is_gone_elsewhere(cx: &Context, ranges: &LaneRanges) -> bool {
+    cx.other_sites().all(|site| {
+        let mut cards = site.member_ids().filter_map(|node| Some(&cx.directory.listings().get(&node)?.card));
+        cards.any(|card| ranges.iter().any(|(lane, range)| card.gone.of(lane).bytes_within(range) > 0))
+    })
 }
 
 /// Whether `cut` takes chunks beyond `base` whose needs are not among `offers`.
