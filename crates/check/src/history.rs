@@ -210,6 +210,36 @@ pub enum Step {
     Waited(u64),
     /// Another thread of the same session logged this token before the next call began.
     Inherited(u64),
+    /// The session took a token for all that its site had acknowledged, in a call that began at `since`.
+    Gathered {
+        since: Micros,
+    },
+}
+
+/// What a program did that contends with those of other mounts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contest {
+    /// It is about to open a file with `O_TRUNC` or `O_EXCL`, and to write so many cells.
+    Creating { path: String, creator: Writer, cells: u32 },
+    /// Not logged after any other failure.
+    Created { creator: Writer, ending: Ending },
+    /// One read of a whole file, with `None` for a hole.
+    Saw { path: String, cells: Vec<Option<Stamp>>, is_final: bool },
+    /// It made a name exclusively, in a call that began at `since`.
+    Won { name: String, since: Micros },
+    /// It was told that the name exists, and then looked.
+    Refused { name: String, is_shown: bool },
+    /// It has got a lock, and under it read the write of the hold `saw`. Next it overwrites that.
+    Locked { lock: String, hold: Writer, asked: Micros, saw: Option<Writer> },
+    /// The hold's write was synced, in a call that began at `since`.
+    Synced { hold: Writer, since: Micros },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Saved,
+    /// It was told that another's file is there.
+    Beaten,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -258,7 +288,7 @@ pub enum Event {
     Level {
         since: Micros,
     },
-    /// The site had only old disks at `since`, and is whole again now.
+    /// An operator vouched for the site's old disks at `since`, and it is whole again now.
     Forgot {
         site: String,
         since: Micros,
@@ -273,6 +303,40 @@ pub enum Event {
         wait: Wait,
         since: Micros,
     },
+    /// The nodes' retention window.
+    Window(Micros),
+    /// The session is about to open this cut's string.
+    Revisiting {
+        cut: u64,
+    },
+    /// A flush of all that the site had acknowledged returned, in a call that began at `since`.
+    SiteFlushed {
+        since: Micros,
+    },
+    /// From `since` until now, the site was whole and no fault struck its nodes or the links among them.
+    Steady {
+        site: String,
+        since: Micros,
+    },
+    /// The site started whole at `since`. Until now it has heard no other, and nobody has vouched for it.
+    Alone {
+        site: String,
+        since: Micros,
+    },
+    /// All of the site's disks are old or empty now, and the sites were level.
+    Reverted {
+        site: String,
+    },
+    /// Two or more disks of each of these sites are back at `backup` now, and the sites were not level. What they
+    /// had published by `heard`, a site that they wait for knows of. A run has at most one of these.
+    Restored {
+        sites: Vec<String>,
+        backup: Micros,
+        heard: Micros,
+    },
+    /// After that, an operator is about to declare a range lost.
+    Declared,
+    Contest(Contest),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

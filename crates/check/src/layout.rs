@@ -25,6 +25,10 @@ pub const WIDE_BUCKET: u8 = 0;
 /// The shortest payload: a writer, a sequence number and a length.
 pub const HEADER: usize = 16;
 pub const META_KEY: &str = "write";
+/// The directory of the files that several mounts create at once.
+pub const DUELS: &str = "duels";
+/// The directory of the files that are replaced, removed and renamed while they are open.
+pub const JOBS: &str = "jobs";
 
 pub fn round_dir(round: Round) -> String {
     format!("r{round}")
@@ -134,6 +138,10 @@ fn cell(bytes: &[u8]) -> Result<Option<Stamp>, String> {
     }
 }
 
+pub fn cells(data: &[u8]) -> Result<Vec<Option<Stamp>>, String> {
+    data.chunks(CELL_BYTES).map(cell).collect()
+}
+
 fn put_of(stat: &Stat) -> Result<Stamp, String> {
     let parse = |text: &String| {
         let (stamp, len) = text.split_once(' ')?;
@@ -150,9 +158,7 @@ pub fn decode(file: File, stat: &Stat, data: Option<&[u8]>) -> Result<Shown, Str
             Err(format!("its size is {}, but it gave {} bytes", stat.size, data.len()))
         }
         (File::Log(_), Some(data)) => payloads(data).map(Shown::Appends),
-        (File::Sheet(_), Some(data)) => {
-            data.chunks(CELL_BYTES).map(cell).collect::<Result<_, _>>().map(Shown::Cells)
-        }
+        (File::Sheet(_), Some(data)) => cells(data).map(Shown::Cells),
         _ => match (put_of(stat)?, data.map(payloads).transpose()?) {
             (put, Some(stamps)) if stamps != [put] => {
                 Err(format!("it has the metadata of {put:?} and the bytes of {stamps:?}"))

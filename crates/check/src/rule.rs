@@ -32,10 +32,16 @@ pub enum Rule {
     Access,
     Quota,
     Errors,
+    Waits,
+    Recency,
+    Incarnation,
+    Creators,
+    Exclusive,
+    Locks,
 }
 
 impl Rule {
-    pub const ALL: [(Rule, &str); 26] = [
+    pub const ALL: [(Rule, &str); 32] = [
         (Rule::Intact, "intact"),
         (Rule::Origin, "origin"),
         (Rule::OwnWrites, "own-writes"),
@@ -62,6 +68,12 @@ impl Rule {
         (Rule::Access, "access"),
         (Rule::Quota, "quota"),
         (Rule::Errors, "errors"),
+        (Rule::Waits, "waits"),
+        (Rule::Recency, "recency"),
+        (Rule::Incarnation, "incarnation"),
+        (Rule::Creators, "creators"),
+        (Rule::Exclusive, "exclusive"),
+        (Rule::Locks, "locks"),
     ];
 }
 

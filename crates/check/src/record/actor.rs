@@ -10,8 +10,8 @@ use rand::prelude::*;
 use super::Process;
 use super::exchange::{Note, Subject};
 use super::siblings::Siblings;
-use crate::Rule;
 use crate::history::{Event, Micros, Round, Step, Tree, Writer};
+use crate::{Rule, log};
 
 /// The client's limit on each request.
 pub const PATIENCE: Duration = Duration::from_secs(8);
@@ -42,7 +42,9 @@ fn is_explained(call: &str, error: &Error) -> bool {
     match error {
         // The client's words for answers that contradict one another.
         Error::Unavailable(text) => !text.contains("wrong kind of answer"),
-        Error::Timeout(_) | Error::Flush(_) | Error::Ended(_) | Error::Expired(_) => true,
+        Error::Timeout(_) | Error::Flush(_) => true,
+        // The verifier holds these against the faults.
+        Error::Ended(_) | Error::Expired(_) | Error::Lost(_) => true,
         Error::NotFound(_) => call == "rename",
         Error::NoSnapshot(_) => call.ends_with("_snapshot"),
         error => error.is_no_space(),
@@ -68,7 +70,7 @@ async fn attempt<T>(
         () = hung() => {
             let text = format!("{name} gave neither an answer nor an error in {HUNG_SECONDS} s");
             process.log.add(writer, [Event::Broke(Rule::Ends, text.clone())])?;
-            Err(Error::Ended(text))
+            Err(Error::Unavailable(text))
         }
     };
     if let Err(error) = &result {
@@ -183,6 +185,7 @@ impl Actor {
             84..87 => self.give_token().await?,
             87..95 => self.take_note().await?,
             95..97 => self.publish().await?,
+            _ if self.rng.random_ratio(1, 4) => self.flush_site().await?,
             _ => self.flush().await?,
         }
         self.siblings.end(&self.process.log, self.writer, self.round)?;
@@ -201,6 +204,17 @@ impl Actor {
             ))?,
         }
         Ok(())
+    }
+
+    async fn flush_site(&mut self) -> Result<()> {
+        let (session, since) = (self.session.clone(), log::now());
+        match self.call("flush", session.flush_site(REMOTE_PATIENCE)).await? {
+            Ok(()) => self.log(Event::SiteFlushed { since }),
+            Err(Error::Flush(_)) => Ok(()),
+            Err(error) => {
+                self.log(Event::Broke(Rule::FlushFails, format!("a site's flush failed with {error:?}")))
+            }
+        }
     }
 
     async fn publish(&mut self) -> Result<()> {
@@ -228,8 +242,13 @@ impl Actor {
     }
 
     async fn give_token(&mut self) -> Result<()> {
-        let session = self.session.clone();
-        if let Ok(token) = self.call("token", session.token()).await? {
+        let (session, since, is_wide) = (self.session.clone(), log::now(), self.rng.random_ratio(1, 4));
+        let token =
+            async { if is_wide { session.site_token(REMOTE_PATIENCE).await } else { session.token().await } };
+        if let Ok(token) = self.call("token", token).await? {
+            if is_wide {
+                self.step(Step::Gathered { since })?;
+            }
             let name = rand::random();
             self.step(Step::Token(name))?;
             self.process

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use plait_client::Error;
 use plait_model::status::Status;
 
 use super::actor::{Actor, PATIENCE, connect};
 use super::{Process, Target, side_container};
-use crate::history::{Event, Round, Scope, SnapshotName, Via};
+use crate::history::{Contest, Event, Round, Scope, SnapshotName, Via};
 use crate::{Rule, layout};
 
 const RETRY: Duration = Duration::from_millis(200);
@@ -77,6 +78,13 @@ async fn finish(process: &Arc<Process>, client: usize, options: &Final) -> Resul
     if !actor.read_kept_snapshots(options.deadline()).await? {
         return stuck("give its snapshots".into());
     }
+    let deadline = options.deadline();
+    while !actor.read_contests().await? {
+        if Instant::now() >= deadline {
+            return stuck("give the files that mounts contended for".into());
+        }
+        tokio::time::sleep(RETRY).await;
+    }
     actor.log(Event::Finished)
 }
 
@@ -114,6 +122,32 @@ impl Actor {
             }
             tokio::time::sleep(RETRY).await;
         }
+    }
+
+    /// Returns whether it has read them all.
+    async fn read_contests(&mut self) -> Result<bool> {
+        let reader = self.session.latest();
+        for dir in [layout::DUELS, layout::JOBS] {
+            let Ok(stats) = self.call("read", reader.list(dir, true)?.collect()).await? else {
+                return Ok(false);
+            };
+            for stat in stats.iter().filter(|stat| !stat.is_dir()) {
+                let path = String::from_utf8_lossy(stat.path.as_bytes()).into_owned();
+                match self
+                    .call("read", self.session.clone().get(&path))
+                    .await?
+                    .map(|data| layout::cells(&data))
+                {
+                    Ok(Ok(cells)) => {
+                        self.log(Event::Contest(Contest::Saw { path, cells, is_final: true }))?
+                    }
+                    Ok(Err(reason)) => self.log(Event::Broke(Rule::Intact, format!("{path}: {reason}")))?,
+                    Err(Error::Lost(_)) => {}
+                    Err(_) => return Ok(false),
+                }
+            }
+        }
+        Ok(true)
     }
 
     async fn read_kept_snapshots(&mut self, deadline: Instant) -> Result<bool> {

@@ -1,6 +1,7 @@
 //! Clients that run the randomized workload and log what they send and get back.
 
 mod actor;
+mod contender;
 mod exchange;
 mod last;
 mod mounted;
@@ -24,6 +25,7 @@ use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::actor::Actor;
+use self::contender::Contender;
 use self::exchange::Exchange;
 pub use self::last::{Final, read_final};
 use self::mounted::Mounted;
@@ -58,6 +60,16 @@ pub struct Workload {
     /// Sessions that each recording process has open at once
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub sessions: u16,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Through {
+    /// Work through this mount of the container, at the first client file's site
+    #[arg(long, value_name = "DIR")]
+    pub mount: Option<PathBuf>,
+    /// There, contend with other mounts for open files, names and locks
+    #[arg(long, requires = "mount")]
+    pub contend: bool,
 }
 
 pub fn container(seed: u64) -> String {
@@ -102,8 +114,8 @@ impl Process {
 }
 
 /// Runs the workload until its time is up or SIGTERM comes. Failed calls are recorded; an error means
-/// that the record could not be written. With a `mount` of the container, it works through that.
-pub async fn record(target: &Target, workload: &Workload, mount: Option<PathBuf>) -> Result<()> {
+/// that the record could not be written.
+pub async fn record(target: &Target, workload: &Workload, through: &Through) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let process = Process::start(target)?;
     let end = Instant::now() + Duration::from_secs(workload.seconds.into());
@@ -116,9 +128,13 @@ pub async fn record(target: &Target, workload: &Workload, mount: Option<PathBuf>
     let mut seeds = StdRng::seed_from_u64(xxh3_64_with_seed(&name, target.seed));
     let courier = tokio::spawn(exchange::courier(process.clone()));
     let mut workers = JoinSet::new();
-    if let Some(dir) = mount {
+    if let Some(dir) = through.mount.as_ref().filter(|_| through.contend) {
+        for program in Contender::programs(&process, dir, &mut seeds)? {
+            workers.spawn_blocking(move || program.work(end));
+        }
+    } else if let Some(dir) = &through.mount {
         let pace = Duration::from_secs(mounted::PROGRAMS.into()) / workload.rate;
-        for program in Mounted::programs(&process, &dir, &mut seeds)? {
+        for program in Mounted::programs(&process, dir, &mut seeds)? {
             workers.spawn_blocking(move || program.work(pace, end));
         }
         workers.spawn(contend(process.clone(), seeds, end));

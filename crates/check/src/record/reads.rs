@@ -146,9 +146,10 @@ impl Actor {
     }
 
     pub async fn revisit(&mut self, view: View, scope: Scope) -> Result<()> {
-        let (session, via) = (self.session.clone(), Via::Revisit { cut: cut_name(&view) });
+        let (session, cut) = (self.session.clone(), cut_name(&view));
+        self.log(Event::Revisiting { cut })?;
         if let Ok(reader) = self.call("view_at", session.view_at(view, REMOTE_PATIENCE)).await? {
-            self.read_at(&reader, via, scope).await?;
+            self.read_at(&reader, Via::Revisit { cut }, scope).await?;
         }
         Ok(())
     }

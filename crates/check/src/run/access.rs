@@ -1,8 +1,9 @@
 //! What operators do to credentials, keys and quotas, while a node is away or before it loses its disk.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use plait_client::{ClientConfig, Error, Session};
 use plait_dev::{Cluster, Program};
 use rand::prelude::*;
@@ -17,6 +18,8 @@ const LIMITED: &str = "limited";
 const AMPLE: &str = "--bytes=1000TiB";
 /// Less than any write, so that no count of the container matters.
 const NO_ROOM: &str = "--bytes=1";
+/// Time enough for a flush to succeed after a heal, if it is going to.
+const INTRUDER_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A client file with rights to the run's containers alone, so that its renames and commits need vouchers.
 pub fn limited_client(cluster: &Cluster, site: &str) -> PathBuf {
@@ -25,21 +28,21 @@ pub fn limited_client(cluster: &Cluster, site: &str) -> PathBuf {
 
 /// Runs the commands that take the deployment directory.
 #[derive(Clone, Copy)]
-struct Operator<'a> {
+pub struct Operator<'a> {
     cluster: &'a Cluster,
     program: &'a Program,
     seed: u64,
 }
 
 impl Operator<'_> {
-    fn run(self, command: &[&str], args: &[&str]) -> Result<()> {
+    pub fn run(self, command: &[&str], args: &[&str]) -> Result<()> {
         let output = self.program.command().args(command).arg(self.cluster.dir()).args(args).output()?;
         ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
         Ok(())
     }
 
     /// A client file for each site.
-    fn issue(self, name: &str) -> Result<Vec<ClientConfig>> {
+    pub fn issue(self, name: &str) -> Result<Vec<ClientConfig>> {
         let container = record::container(self.seed);
         let both = format!("{container},{}", record::side_container(&container));
         let issue = |site: &String| {
@@ -49,7 +52,7 @@ impl Operator<'_> {
         self.cluster.sites()?.iter().map(issue).collect()
     }
 
-    fn revoke(self, name: &str) -> Result<()> {
+    pub fn revoke(self, name: &str) -> Result<()> {
         self.run(&["admin", "revoke"], &[name])
     }
 
@@ -68,7 +71,7 @@ pub fn prepare(cluster: &Cluster, program: &Program, seed: u64) -> Result<Vec<Cl
 }
 
 impl<'a> Nemesis<'a> {
-    fn operator(&self) -> Operator<'a> {
+    pub fn operator(&self) -> Operator<'a> {
         Operator { cluster: self.cluster, program: self.program, seed: self.options.seed }
     }
 
@@ -120,6 +123,40 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
+    /// Writes with revoked credentials at a site that waits, and does not know of that. Then the WAN heals.
+    pub async fn intrude(&mut self, site: &str, clients: Vec<ClientConfig>) -> Result<()> {
+        let (container, path) = (record::container(self.options.seed), format!("intruders/{}", log::now()));
+        let client = clients.iter().find(|client| client.site == site).context("no credentials")?;
+        let write = async {
+            let session = Session::connect(client, &container).await?;
+            session.put(&path, "").await.map(|()| session)
+        };
+        let written = write.await;
+        self.heal(false)?;
+        if let Ok(session) = written
+            && session.flush(INTRUDER_PATIENCE).await.is_ok()
+        {
+            self.record(Event::Broke(
+                Rule::Access,
+                format!("{site} flushed {path} for revoked credentials"),
+            ))?;
+        }
+        self.recover().await?;
+        self.level().await?;
+        for site in &self.sites {
+            let session = Session::connect(&self.cluster.client_config(site)?, &container).await?;
+            self.record(match session.latest().stat_many([&path]).await?[..] {
+                [None] => Event::ShutOut,
+                _ => Event::Broke(
+                    Rule::Access,
+                    format!("{site} shows {path}, which revoked credentials wrote"),
+                ),
+            })?;
+        }
+        self.revoked.add(clients);
+        self.resume_recorders()
+    }
+
     /// Gives all nodes new keys, and revokes their earlier ones.
     pub async fn rotate(&mut self, site: &str, node: String) -> Result<()> {
         let operator = self.operator();
@@ -133,9 +170,7 @@ impl<'a> Nemesis<'a> {
     pub async fn squeeze(&mut self, site: &str, node: String) -> Result<()> {
         let (operator, since) = (self.operator(), log::now());
         self.announce(Fault::Quota, "no room")?;
-        for site in &self.sites {
-            self.mounts.iter_mut().for_each(|mount| mount.expect_refusals(site));
-        }
+        self.expect_refusals(&self.sites.clone());
         let lower = |_: &Self| operator.set_quota(NO_ROOM).map(|()| log::now());
         let lowered = self.behind_the_back(site, node, lower)?;
         self.hold().await;

@@ -10,6 +10,7 @@ use rand::prelude::*;
 
 use super::Fault;
 use super::nemesis::Nemesis;
+use crate::log;
 
 pub fn library() -> Result<PathBuf> {
     let path =
@@ -33,21 +34,45 @@ fn unlink_shared_memory(pid: u32) -> io::Result<()> {
     })
 }
 
+/// A clock that some nodes share.
+pub struct Skew {
+    file: PathBuf,
+    hours: i32,
+}
+
+impl Skew {
+    fn set(&self) -> io::Result<()> {
+        let draft = self.file.with_extension("new");
+        std::fs::write(&draft, format!("{:+}h\n", self.hours))?;
+        std::fs::rename(&draft, &self.file)
+    }
+}
+
 impl Nemesis<'_> {
     /// Restarts one node, or all at a site, with a clock that is hours ahead or behind, then steps that
     /// clock back. It stays wrong until the node's next restart.
     pub async fn skew_clock(&mut self, site: &str, node: String) -> Result<()> {
-        let offset_file = self.cluster.dir().join(format!("{node}.clock"));
         let nodes = self.one_or_all(site, node)?;
-        let set = |hours: i32| {
-            let draft = offset_file.with_extension("new");
-            std::fs::write(&draft, format!("{hours:+}h\n"))?;
-            std::fs::rename(&draft, &offset_file)
-        };
+        self.announce(Fault::Clock, &nodes.join(" "))?;
+        self.cluster.kill_all(&nodes)?;
+        let mut skew = self.start_skewed(&nodes)?;
+        self.hold().await;
+        skew.hours -= self.rng.random_range(1..6);
+        eprintln!("    then {:+} h", skew.hours);
+        skew.set()?;
+        self.hold().await;
+        Ok(())
+    }
+
+    pub fn start_skewed(&mut self, nodes: &[String]) -> Result<Skew> {
+        let hours = self.rng.random_range(1..6) * if self.rng.random() { 1 } else { -1 };
+        let skew = Skew { file: self.cluster.dir().join(format!("{}.clock", log::now())), hours };
+        eprintln!("    the clock is at {hours:+} h");
+        skew.set()?;
         let plain = self.program.command();
         let settings = [
             setting("LD_PRELOAD", library()?),
-            setting("FAKETIME_TIMESTAMP_FILE", &offset_file),
+            setting("FAKETIME_TIMESTAMP_FILE", &skew.file),
             setting("FAKETIME_CACHE_DURATION", "1"),
             setting("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
             setting("FAKETIME_DISABLE_SHM", "1"),
@@ -57,19 +82,10 @@ impl Nemesis<'_> {
             .with_args(settings)
             .with_args([plain.get_program()])
             .with_args(plain.get_args());
-        let first = self.rng.random_range(1..6) * if self.rng.random() { 1 } else { -1 };
-        let second = first - self.rng.random_range(1..6);
-        self.announce(Fault::Clock, &format!("{} {first:+} h, then {second:+} h", nodes.join(" ")))?;
-        set(first)?;
-        self.cluster.kill_all(&nodes)?;
-        let started = Cluster::open(self.cluster.dir(), skewed)?.start_all(&nodes);
-        for node in &nodes {
+        let started = Cluster::open(self.cluster.dir(), skewed)?.start_all(nodes);
+        for node in nodes {
             self.cluster.pid(node)?.map(unlink_shared_memory).transpose()?;
         }
-        started?;
-        self.hold().await;
-        set(second)?;
-        self.hold().await;
-        Ok(())
+        started.map(|()| skew)
     }
 }

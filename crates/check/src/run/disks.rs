@@ -12,6 +12,7 @@ use walkdir::WalkDir;
 
 use super::Fault;
 use super::nemesis::Nemesis;
+use crate::history::Event;
 
 const NO_LIMIT: u64 = 1 << 50;
 
@@ -103,6 +104,7 @@ impl Nemesis<'_> {
         self.cluster.kill_all(&nodes)?;
         nodes.iter().try_for_each(|node| self.cluster.wipe(node))?;
         self.damaged.remove(site);
+        self.record(Event::Reverted { site: site.into() })?;
         self.resume_recorders()?;
         self.hold().await;
         self.cluster.start_all(&nodes)
@@ -132,7 +134,7 @@ impl Nemesis<'_> {
         self.announce(Fault::FullDisk, &nodes.join(" "))?;
         let is_overfull = self.rng.random();
         if nodes.len() > 1 {
-            self.mounts.iter_mut().for_each(|mount| mount.expect_refusals(site));
+            self.expect_refusals(&[site.into()]);
         }
         for node in &nodes {
             // The limit counts only lanes.

@@ -42,6 +42,8 @@ pub enum Fault {
     Revoke,
     Rotate,
     Quota,
+    RestartAlone,
+    PauseHolder,
 }
 
 impl Fault {
@@ -49,9 +51,19 @@ impl Fault {
         matches!(self, Self::IsolateSite | Self::CutLink | Self::OneWay | Self::ThinLinks)
     }
 
+    /// Whether it leaves the nodes of a site alone, if it is or is not the one at which it is aimed.
+    pub(super) fn spares_nodes(self, is_aimed_at: bool) -> bool {
+        match self {
+            Self::Storm | Self::Rotate => false,
+            Self::PauseWriter | Self::KillWriter | Self::PauseHolder => true,
+            _ => self.is_wan_partition() || !is_aimed_at,
+        }
+    }
+
     /// Whether it may strike during a WAN partition.
     pub(super) fn mixes(self) -> bool {
-        let needs_all_sites = matches!(self, Self::StaleDisk | Self::StaleSite | Self::WipeSite);
+        let needs_all_sites =
+            matches!(self, Self::StaleDisk | Self::StaleSite | Self::WipeSite | Self::RestartAlone);
         let changes_topology = matches!(self, Self::AddNode | Self::RemoveNode | Self::Reshard);
         !self.is_wan_partition() && !needs_all_sites && !changes_topology
     }
@@ -103,6 +115,8 @@ impl Nemesis<'_> {
             }
             Fault::SplitSite => self.split(site, &node).await?,
             Fault::PauseWriter | Fault::KillWriter => self.harm_writer(fault).await?,
+            Fault::RestartAlone => self.restart_alone(site).await?,
+            Fault::PauseHolder => self.pause_holders().await?,
             Fault::Clock => self.skew_clock(site, node).await?,
             // A long run uses up a site's node numbers, and goes on with the other faults.
             Fault::AddNode | Fault::RemoveNode if !cluster.has_room(site)? => {}
@@ -161,6 +175,16 @@ impl Nemesis<'_> {
             }
         }
         self.endure().await
+    }
+
+    /// Stops one of the two mounts that contend at each site, for longer than a lock's lease.
+    async fn pause_holders(&mut self) -> Result<()> {
+        self.announce(Fault::PauseHolder, "all sites")?;
+        let which = self.rng.random_range(0..2);
+        let contenders = self.mounts.iter().filter(|mount| mount.contends());
+        contenders.skip(which).step_by(2).try_for_each(|mount| mount.signal(Signal::STOP))?;
+        sleep(Duration::from_millis(self.rng.random_range(9_000..15_000))).await;
+        self.resume_recorders()
     }
 
     async fn harm_writer(&mut self, fault: Fault) -> Result<()> {

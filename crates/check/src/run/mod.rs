@@ -10,7 +10,9 @@ mod members;
 mod nemesis;
 mod old_disks;
 mod recorders;
+mod restore;
 mod revoked;
+mod waiting;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -23,6 +25,9 @@ pub use self::faults::Fault;
 use self::nemesis::Nemesis;
 use crate::record::{self, Final, Target, Workload};
 use crate::verify::{self, Report};
+
+/// Shorter than most faults, so that data is freed while they last.
+const RETENTION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -37,7 +42,10 @@ pub struct Options {
     /// End by destroying one site under load
     #[arg(long)]
     pub destroy: bool,
-    /// Also work through a mount at each site
+    /// End by restoring any set of disks under load, before any destruction
+    #[arg(long)]
+    pub restore: bool,
+    /// Also work through three mounts at each site
     #[arg(long)]
     pub mounts: bool,
     /// Nodes at each of the three sites
@@ -112,8 +120,7 @@ fn node_settings() -> Settings {
         threads: 2.try_into().ok(),
         // Shorter than the longest faults, so that repair races with nodes that come back.
         repair_after: Some(Duration::from_secs(5)),
-        // Shorter than most faults, so that data is freed while they last.
-        retention: Some(Duration::from_secs(2)),
+        retention: Some(RETENTION),
         ..Settings::default()
     }
 }

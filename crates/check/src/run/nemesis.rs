@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::recorders::Recorder;
 use super::revoked::Revoked;
-use super::{Fault, Options, access, clocks};
+use super::{Fault, Options, RETENTION, access, clocks};
 use crate::Rule;
 use crate::history::{Event, Micros, Wait, seconds};
 use crate::log::{self, Log};
@@ -28,7 +28,9 @@ pub struct Nemesis<'a> {
     pub options: &'a Options,
     pub program: &'a Program,
     pub rng: StdRng,
+    /// Those that are left.
     pub sites: Vec<String>,
+    pub destroyed: Vec<String>,
     pub recorders: Vec<Recorder>,
     /// These work through mounts, and meet only the faults of nodes and links.
     pub mounts: Vec<Recorder>,
@@ -59,6 +61,7 @@ impl<'a> Nemesis<'a> {
             sites: cluster.sites()?,
             mounts: Recorder::start_mounts(cluster, records, options, program)?,
             recorders: Recorder::start_all(cluster, records, options, program)?,
+            destroyed: Vec::new(),
             damaged: HashMap::new(),
             revoked,
             apart: Vec::new(),
@@ -78,7 +81,11 @@ impl<'a> Nemesis<'a> {
                 menu.retain(|fault| *fault != Fault::Clock);
             }
         }
-        let (mut deck, mut destroyed) = (Vec::new(), Vec::new());
+        if self.options.faults.is_empty() && !self.options.mounts {
+            menu.retain(|fault| *fault != Fault::PauseHolder);
+        }
+        self.record(Event::Window(RETENTION.as_micros() as Micros))?;
+        let mut deck = Vec::new();
         sleep(WARM_UP).await;
         let mut outcome = self.recover().await;
         while outcome.is_ok() && Instant::now() < end {
@@ -88,30 +95,30 @@ impl<'a> Nemesis<'a> {
             }
             outcome = self.episode(deck.pop().context("there is no fault to draw")?, &menu).await;
         }
-        if outcome.is_ok() && self.options.destroy {
-            // Then only the last seconds' writes can be lost with the site.
-            outcome = self.level().await;
-        }
         self.resume_recorders()?;
-        match outcome {
-            Err(error) => {
-                self.broke(format!("the faults ended early: {error:#}"))?;
-                self.heal(false)?;
+        if outcome.is_ok() && self.options.restore {
+            outcome = self.restore_unlevelled().await;
+        } else if outcome.is_ok() && self.options.destroy {
+            outcome = self.destroy().await;
+        }
+        if let Err(error) = outcome {
+            self.broke(format!("the faults ended early: {error:#}"))?;
+            self.heal(false)?;
+            for site in &self.sites {
                 self.cluster
-                    .start_all(&self.cluster.nodes()?)
+                    .start_all(&self.nodes_at(site)?)
                     .or_else(|error| self.broke(format!("{error:#}")))?;
             }
-            Ok(()) if self.options.destroy => destroyed.push(self.destroy().await?),
-            Ok(()) => {}
         }
         self.recorders.append(&mut self.mounts);
         Recorder::stop_all(&mut self.recorders).await?;
         self.revoked.stop().await?;
-        self.log.finish().map(|()| destroyed)
+        self.log.finish().map(|()| self.destroyed)
     }
 
     /// One fault, a third of the time during a WAN partition.
     async fn episode(&mut self, fault: Fault, menu: &[Fault]) -> Result<()> {
+        let began = log::now();
         let partitions = menu.iter().filter(|fault| fault.is_wan_partition());
         let partition =
             partitions.choose(&mut self.rng).filter(|_| fault.mixes() && self.rng.random_ratio(1, 3));
@@ -126,11 +133,14 @@ impl<'a> Nemesis<'a> {
         sleep(WARM_UP).await;
         self.recover().await?;
         eprintln!("    whole again within {:.1} s", (log::now() - since) as f64 / 1e6);
+        for other in self.sites.iter().filter(|other| fault.spares_nodes(**other == site)) {
+            self.record(Event::Steady { site: other.clone(), since: began })?;
+        }
         self.record(Event::Took { wait: Wait::Recovery, since })
     }
 
     /// Flushes return all the time, so some did just before this.
-    async fn destroy(&mut self) -> Result<String> {
+    async fn destroy(&mut self) -> Result<()> {
         let site = self.any_site();
         sleep(3 * WARM_UP).await;
         if self.rng.random() {
@@ -143,16 +153,29 @@ impl<'a> Nemesis<'a> {
             self.partition(Fault::ThinLinks, &site)?;
             self.hold().await;
         }
-        self.announce("destroy-site", &site)?;
-        self.mounts.iter_mut().for_each(|mount| mount.expect_refusals(&site));
-        let nodes = self.nodes_at(&site)?;
-        // Otherwise the WAN would still deliver what is in flight, and hide a flush that returned early.
-        self.cluster.partition(&site, None)?;
-        self.cluster.kill_all(&nodes)?;
-        nodes.iter().try_for_each(|node| self.cluster.wipe(node))?;
+        self.destroy_now(&site)?;
         self.cluster.set_cap(None)?;
         sleep(3 * WARM_UP).await;
-        Ok(site)
+        Ok(())
+    }
+
+    pub fn destroy_now(&mut self, site: &str) -> Result<()> {
+        self.announce("destroy-site", site)?;
+        self.expect_refusals(&[site.into()]);
+        let nodes = self.nodes_at(site)?;
+        // Otherwise the WAN would still deliver what is in flight, and hide a flush that returned early.
+        self.cluster.partition(site, None)?;
+        self.cluster.kill_all(&nodes)?;
+        self.sites.retain(|other| other != site);
+        self.destroyed.push(site.into());
+        nodes.iter().try_for_each(|node| self.cluster.wipe(node))
+    }
+
+    /// The mounts at these sites may from now on fail to save a write.
+    pub fn expect_refusals(&mut self, sites: &[String]) {
+        for site in sites {
+            self.mounts.iter_mut().for_each(|mount| mount.expect_refusals(site));
+        }
     }
 
     pub fn partition(&mut self, fault: Fault, site: &str) -> Result<()> {

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use rand::prelude::*;
 use tokio::time::sleep;
 use walkdir::WalkDir;
 
@@ -42,12 +43,17 @@ impl Nemesis<'_> {
     }
 
     pub fn restore(&self, nodes: &[String]) -> Result<()> {
+        self.swap_in_backups(nodes).and_then(|()| self.cluster.start_all(nodes))
+    }
+
+    /// Leaves the nodes down.
+    pub fn swap_in_backups(&self, nodes: &[String]) -> Result<()> {
         self.cluster.kill_all(nodes)?;
         for node in nodes {
             fs::remove_dir_all(self.cluster.data_dir(node))?;
             fs::rename(self.shelf(node), self.cluster.data_dir(node))?;
         }
-        self.cluster.start_all(nodes)
+        Ok(())
     }
 
     pub async fn old_disk(&mut self, site: &str, node: String) -> Result<()> {
@@ -77,19 +83,29 @@ impl Nemesis<'_> {
         self.restore(&[node])
     }
 
-    /// A site that is cut off gets disks that name what has been freed. It loses nothing, since the other
-    /// sites have it all.
+    /// A site that is cut off gets disks that name what has been freed, and must wait. It loses nothing, since the
+    /// other sites have it all. Either those disks miss a revocation, or an operator wrongly vouches for them.
     pub async fn stale_site(&mut self, site: &str) -> Result<()> {
-        let nodes = self.nodes_at(site)?;
+        let (nodes, vouches) = (self.nodes_at(site)?, self.rng.random::<bool>());
         self.announce(Fault::StaleSite, site)?;
+        let name = format!("revoked-{}", log::now());
+        let clients = self.operator().issue(&name)?;
         self.back_up(&nodes)?;
+        if !vouches {
+            self.operator().revoke(&name)?;
+        }
         self.age(site).await?;
         self.level().await?;
-        let since = log::now();
         self.partition(Fault::IsolateSite, site)?;
-        self.restore(&nodes)?;
-        self.resume_recorders()?;
-        sleep(self.duration() + Duration::from_secs(5)).await;
+        self.swap_in_backups(&nodes)?;
+        self.record(Event::Reverted { site: site.into() })?;
+        self.start_alone(site).await?;
+        if !vouches {
+            return self.intrude(site, clients).await;
+        }
+        let since = log::now();
+        self.vouch(site).await?;
+        self.endure_for(Duration::from_secs(5)).await?;
         self.heal(false)?;
         self.recover().await?;
         self.level().await?;
@@ -100,7 +116,7 @@ impl Nemesis<'_> {
     }
 
     /// Waits until the site is whole, and has freed space twice since then.
-    async fn age(&self, site: &str) -> Result<()> {
+    pub async fn age(&self, site: &str) -> Result<()> {
         sleep(Duration::from_secs(1)).await;
         self.recover().await?;
         let (deadline, mut amounts) = (Instant::now() + AGING, Vec::new());

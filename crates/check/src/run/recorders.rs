@@ -15,6 +15,9 @@ use crate::record;
 /// The runner stops its recorders. If it dies, they end by themselves this long after the run should have.
 const SPARE_SECONDS: u32 = 900;
 
+/// The name of the mounts that take part in the main workload.
+const MOUNT: &str = "mount";
+
 pub struct Recorder {
     program: Program,
     options: Options,
@@ -61,16 +64,16 @@ impl Recorder {
         local.chain([("everywhere", &sites[..])]).map(start).collect()
     }
 
-    /// If the options ask for them, one process for each site, under `plait run`. They come before all
-    /// others, since a record cannot tell when a mount's session opened.
+    /// If the options ask for them, three processes for each site, each under `plait run`, of which two contend.
+    /// They come before all others, since a record cannot tell when a mount's session opened.
     pub fn start_mounts(
         cluster: &Cluster,
         records: &Path,
         options: &Options,
         program: &Program,
     ) -> Result<Vec<Self>> {
-        let start = |site: String| {
-            let (name, clients) = (format!("mount-{site}"), vec![cluster.client_file(&site)]);
+        let start = |(site, kind): (&String, &str)| {
+            let (name, clients) = (format!("{kind}-{site}"), vec![cluster.client_file(site)]);
             let (stem, dir) = (records.join(&name), records.with_file_name(name));
             std::fs::create_dir(&dir)?;
             let mut recorder = Self::launch(program, options, clients, stem, Some(dir))?;
@@ -81,7 +84,9 @@ impl Recorder {
             }
             Ok(recorder)
         };
-        cluster.sites()?.into_iter().filter(|_| options.mounts).map(start).collect()
+        let sites = cluster.sites()?;
+        let all = sites.iter().flat_map(|site| [MOUNT, "contender1", "contender2"].map(|kind| (site, kind)));
+        all.filter(|_| options.mounts).map(start).collect()
     }
 
     pub fn start(&mut self) -> Result<()> {
@@ -97,6 +102,7 @@ impl Recorder {
         }
         command.args(["check", "record"]).args(&self.clients);
         command.args(self.mount.iter().flat_map(|dir| [Path::new("--mount"), dir]));
+        command.args(self.contends().then_some("--contend"));
         command.arg("--output").arg(self.stem.with_extension(self.starts.to_string()));
         command.arg(format!("--seed={}", self.options.seed));
         command.arg(format!("--seconds={}", workload.seconds.saturating_add(SPARE_SECONDS)));
@@ -112,8 +118,13 @@ impl Recorder {
         Ok(())
     }
 
+    pub fn contends(&self) -> bool {
+        let name = self.mount.as_ref().and_then(|dir| dir.file_name()?.to_str());
+        name.is_some_and(|name| !name.starts_with(MOUNT))
+    }
+
     pub fn expect_refusals(&mut self, site: &str) {
-        self.may_be_refused |= self.stem.ends_with(format!("mount-{site}"));
+        self.may_be_refused |= self.stem.ends_with(format!("{MOUNT}-{site}"));
     }
 
     /// `plait run` passes SIGTERM on to its recorder, and cannot do so with the others.
@@ -137,9 +148,10 @@ impl Recorder {
         for recorder in all {
             if let Some(mut child) = recorder.child.take() {
                 let status = child.wait().await?;
-                // A mount reports the writes that a full or destroyed site did not save. Its record has
-                // them as failed.
-                let is_unsaved = recorder.may_be_refused && status.code() == Some(125);
+                // A mount reports the writes that a full or destroyed site did not save, and those that lost
+                // a contest. Its record has them as failed.
+                let is_unsaved =
+                    (recorder.may_be_refused || recorder.contends()) && status.code() == Some(125);
                 ensure!(
                     status.success() || is_unsaved,
                     "the recorder {} ended with {status}",

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::clock::Clock;
 use super::load::{History, Session};
-use super::report::Report;
+use super::report::{Place, Report};
 use crate::history::{
     Event, File, Micros, Op, Outcome, Read, Round, Scope, Shown, Stamp, Step, Tree, Writer, seconds,
 };
@@ -52,6 +52,10 @@ impl Write {
 
     pub fn clears(&self) -> bool {
         matches!(self.op, Op::Delete(_) | Op::Truncate { .. })
+    }
+
+    pub fn acked(&self) -> Option<Micros> {
+        self.outcome.and_then(|(outcome, at)| (outcome == Outcome::Acked).then_some(at))
     }
 
     pub fn ended(&self, outcome: Outcome) -> bool {
@@ -238,6 +242,13 @@ impl<'a> Catalog<'a> {
     pub fn last_acked(&self, who: Who, seq: u32) -> Option<Id> {
         let is_it = |id: &Id| self.writes[*id].stamp.seq <= seq && self.writes[*id].ended(Outcome::Acked);
         self.actors[who].writes.clone().rfind(is_it)
+    }
+
+    /// The last write of each of a place's sessions that was acknowledged before `time`, and that `counts`.
+    pub fn acked_before(&self, place: &Place, time: Micros, counts: impl Fn(Id) -> bool) -> Vec<Id> {
+        let is_it = |id: &Id| self.writes[*id].acked().is_some_and(|acked| acked < time) && counts(*id);
+        let peers = self.actors.iter().filter(|actor| actor.session.place == *place);
+        peers.filter_map(|actor| actor.writes.clone().rfind(is_it)).collect()
     }
 
     pub fn describe(&self, id: Id) -> String {

@@ -9,9 +9,11 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::catalog::sightings;
+use super::failures::{LEAST_WINDOW, lease};
 use super::report::{Place, Report};
+use super::restore::Restore;
 use crate::history::{
-    Entry, Event, Micros, Outcome, Read, Round, SnapshotName, Stamp, Step, Via, Writer, seconds,
+    Contest, Entry, Event, Micros, Outcome, Read, Round, SnapshotName, Stamp, Step, Via, Writer, seconds,
 };
 use crate::{Rule, log};
 
@@ -19,6 +21,7 @@ use crate::{Rule, log};
 const BUFFERED: usize = 32 << 20;
 
 /// What holds for a session in every round.
+#[derive(Default)]
 pub struct Session {
     pub place: Place,
     pub opened: Micros,
@@ -30,8 +33,47 @@ pub struct Session {
     pub last_sent: Micros,
     pub is_finished: bool,
     pub is_early: bool,
-    /// Those that it created or read.
-    pub snapshots: BTreeSet<SnapshotName>,
+    /// Those that it created or read, and when it first did.
+    pub snapshots: BTreeMap<SnapshotName, Micros>,
+    /// When each flush of all its site's writes began, and when it returned.
+    pub site_flushes: Vec<(Micros, Micros)>,
+    pub first_acked: Option<Micros>,
+    pub first_read: Option<Micros>,
+    /// When it last had an answer.
+    answered: Micros,
+    /// The times without one that were long enough to cost a lease.
+    pub silences: Vec<Range<Micros>>,
+    /// The last cut whose string it tried to open.
+    revisited: Option<u64>,
+}
+
+/// A call that failed in a way that only some faults explain.
+pub struct Failure {
+    pub writer: Writer,
+    pub at: Micros,
+    /// When its session last had an answer.
+    pub answered: Micros,
+    pub call: String,
+    pub error: String,
+    /// The cut whose string it tried to open.
+    pub cut: Option<u64>,
+}
+
+impl Session {
+    /// Notes the event if it is an answer of the site.
+    fn hear(&mut self, at: Micros, event: &Event) {
+        match event {
+            Event::Step(_, Step::Read(_)) => self.first_read = self.first_read.or(Some(at)),
+            Event::Step(_, Step::Done { outcome: Outcome::Acked, .. }) => {
+                self.first_acked = self.first_acked.or(Some(at))
+            }
+            _ => return,
+        }
+        if at - self.answered >= lease(LEAST_WINDOW) {
+            self.silences.push(self.answered..at);
+        }
+        self.answered = at;
+    }
 }
 
 pub struct Isolation {
@@ -55,12 +97,24 @@ pub struct History {
     pub rounds: BTreeMap<Round, Vec<Vec<u8>>>,
     pub isolations: Vec<Isolation>,
     pub squeezes: Vec<Squeeze>,
-    /// When a site may have lacked what it had published, since it had only old disks.
+    /// When a site may have lacked what it had published, since an operator vouched for old disks.
     pub lapses: Vec<(Place, Range<Micros>)>,
     /// For a machine, the last time before which all that was acknowledged or seen has reached every site.
     pub levels: BTreeMap<String, Micros>,
     /// Each session's last write that some final state shows, in any round.
     pub survivors: FxHashMap<Writer, u32>,
+    pub window: Option<Micros>,
+    pub failures: Vec<Failure>,
+    /// For each cut that a session fixed: where it first did, and a time just before.
+    pub pins: FxHashMap<u64, (Place, Micros)>,
+    /// When no fault struck a site's nodes.
+    pub steadies: Vec<(Place, Range<Micros>)>,
+    /// When a site had restarted, and heard no other.
+    pub solitudes: Vec<(Place, Range<Micros>)>,
+    /// When all of a site's disks became old or empty.
+    pub reversions: Vec<(Place, Micros)>,
+    pub restore: Option<Restore>,
+    pub contests: Vec<(Micros, Writer, Contest)>,
 }
 
 impl History {
@@ -79,6 +133,14 @@ impl History {
             all.squeezes.extend(part.history.squeezes);
             all.lapses.extend(part.history.lapses);
             all.levels.extend(part.history.levels);
+            all.window = all.window.or(part.history.window);
+            all.failures.extend(part.history.failures);
+            part.history.pins.into_iter().for_each(|(cut, (place, asked))| all.pin(cut, &place, asked));
+            all.steadies.extend(part.history.steadies);
+            all.solitudes.extend(part.history.solitudes);
+            all.reversions.extend(part.history.reversions);
+            all.restore = all.restore.or(part.history.restore);
+            all.contests.extend(part.history.contests);
             part.history.survivors.into_iter().for_each(|(writer, seq)| all.survives(Stamp { writer, seq }));
             report.merge(part.report);
         }
@@ -92,6 +154,26 @@ impl History {
     fn survives(&mut self, write: Stamp) {
         let last = self.survivors.entry(write.writer).or_default();
         *last = write.seq.max(*last);
+    }
+
+    fn pin(&mut self, cut: u64, place: &Place, asked: Micros) {
+        if self.pins.get(&cut).is_none_or(|(_, first)| asked < *first) {
+            self.pins.insert(cut, (place.clone(), asked));
+        }
+    }
+
+    pub fn is_steady(&self, place: &Place, times: Range<Micros>) -> bool {
+        self.steadies
+            .iter()
+            .any(|(at, steady)| at == place && steady.start <= times.start && times.end <= steady.end)
+    }
+
+    /// Whether the site may have shown less than it had acknowledged, at some of those times.
+    pub fn has_lapsed(&self, place: &Place, times: Range<Micros>) -> bool {
+        self.lapses
+            .iter()
+            .any(|(at, lapse)| at == place && lapse.start <= times.end && times.start <= lapse.end)
+            || self.restore.as_ref().is_some_and(|restore| restore.hits(place) && restore.at <= times.end)
     }
 
     pub fn sites(&self) -> BTreeSet<&str> {
@@ -136,17 +218,7 @@ impl Loader {
         match (&entry.event, session) {
             (Event::Machine(machine), _) => self.machine = machine.clone(),
             (Event::Open { site }, _) => {
-                let (place, flushes, published) = (place(site), Vec::new(), Vec::new());
-                let session = Session {
-                    place,
-                    opened: at,
-                    flushes,
-                    published,
-                    last_sent: 0,
-                    is_finished: false,
-                    is_early: false,
-                    snapshots: BTreeSet::new(),
-                };
+                let session = Session { place: place(site), opened: at, answered: at, ..Session::default() };
                 self.history.sessions.insert(entry.writer, session);
             }
             (Event::Fault { name, .. }, _) => report.tally("Faults", name, 1),
@@ -169,6 +241,20 @@ impl Loader {
             }
             (Event::Forgot { site, since }, _) => self.history.lapses.push((place(site), *since..at)),
             (Event::Level { since }, _) => drop(self.history.levels.insert(self.machine.clone(), *since)),
+            (Event::Window(window), _) => self.history.window = Some(*window),
+            (Event::Steady { site, since }, _) => self.history.steadies.push((place(site), *since..at)),
+            (Event::Alone { site, since }, _) => self.history.solitudes.push((place(site), *since..at)),
+            (Event::Reverted { site }, _) => self.history.reversions.push((place(site), at)),
+            (&Event::Restored { ref sites, backup, heard }, _) => {
+                let (machine, sites) = (self.machine.clone(), sites.clone());
+                self.history.restore = Some(Restore { machine, sites, backup, heard, at, declared: None });
+            }
+            (Event::Declared, _) => {
+                let restore =
+                    self.history.restore.as_mut().context("a loss is declared without a restore")?;
+                restore.declared.get_or_insert(at);
+            }
+            (Event::Revisiting { cut }, Some(session)) => session.revisited = Some(*cut),
             (Event::Broke(rule, text), session) => report.violate(*rule, || match session {
                 Some(session) => format!(
                     "session {:x} at {}, at {}: {text}",
@@ -178,8 +264,20 @@ impl Loader {
                 ),
                 None => text.clone(),
             }),
-            (Event::Failed { call, error }, _) => {
+            (Event::Failed { call, error }, session) => {
                 let kind = error.split('(').next().unwrap_or(error);
+                if let ("Expired" | "Ended" | "Lost", Some(session)) = (kind, session) {
+                    let (writer, answered) = (entry.writer, session.answered);
+                    let (cut, call) = (session.revisited.filter(|_| call == "view_at"), call.clone());
+                    self.history.failures.push(Failure {
+                        writer,
+                        at,
+                        answered,
+                        call,
+                        error: error.clone(),
+                        cut,
+                    });
+                }
                 report.tally("Calls that raised", format!("{call}: {kind}"), 1);
                 report.count(Rule::Ends);
                 report.count(Rule::Errors);
@@ -191,7 +289,17 @@ impl Loader {
                     Rule::Ends,
                     usize::from(!matches!(event, Event::Step(_, Step::Write { .. } | Step::Inherited(_)))),
                 );
+                let asked = session.answered;
+                session.hear(at, event);
                 match *event {
+                    Event::Contest(ref contest) => {
+                        self.history.contests.push((at, entry.writer, contest.clone()))
+                    }
+                    Event::SiteFlushed { since } => session.site_flushes.push((since, at)),
+                    Event::Step(_, Step::Read(Read { via: Via::Pin { cut }, .. })) => {
+                        let place = session.place.clone();
+                        self.history.pin(cut, &place, asked);
+                    }
                     Event::Flushed { seq, sent } => session.flushes.push((seq, sent, at)),
                     Event::Published { seq } => session.published.push((at, seq)),
                     Event::Early => {
@@ -199,11 +307,11 @@ impl Loader {
                         report.tally("History", "sessions with early views", 1);
                     }
                     Event::Snapshot(name) => {
-                        session.snapshots.insert(name);
+                        session.snapshots.entry(name).or_insert(at);
                         report.tally("History", "snapshots", 1);
                     }
                     Event::Step(_, Step::Read(Read { via: Via::Snapshot { name, .. }, .. })) => {
-                        session.snapshots.insert(name);
+                        session.snapshots.entry(name).or_insert(at);
                     }
                     Event::Step(_, Step::Read(Read { via: Via::Latest, .. })) => {
                         report.reads.entry(session.place.clone()).or_default().mark(at);

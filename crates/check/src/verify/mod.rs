@@ -5,11 +5,14 @@
 
 mod catalog;
 mod clock;
+mod contests;
+mod failures;
 mod load;
 mod order;
 mod refusals;
 mod replay;
 mod report;
+mod restore;
 mod snapshots;
 mod state;
 mod timing;
@@ -41,6 +44,9 @@ pub fn verify(records: &[PathBuf], destroyed: &[String]) -> Result<Report> {
         }
     }
     timing::check_isolation(&history, &mut report);
+    timing::check_waiting(&history, &mut report);
+    failures::check_failures(&history, &mut report);
+    contests::check_contests(&history, destroyed, &mut report);
     snapshots::check_kept(&history, destroyed, &mut report);
     let rounds =
         history.rounds.par_iter().map(|(round, chunks)| replay::check(&history, *round, chunks, destroyed));

@@ -52,6 +52,11 @@ impl Order {
         }
     }
 
+    /// The pairs of concurrent writes that reads have put in order, the earlier first.
+    pub fn shown(&self) -> impl Iterator<Item = (Id, Id)> {
+        self.shown.keys().copied()
+    }
+
     /// Explains why no one order fits, if so.
     pub fn contradiction(&self, catalog: &Catalog) -> Option<String> {
         let mut before = self.causes.clone();

@@ -11,7 +11,7 @@ const EXPLAINED_PER_RULE: usize = 5;
 const TICK: Micros = 50_000;
 
 /// A site as seen from one machine, within which times can be compared.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
     pub site: String,
     pub machine: String,

@@ -1,5 +1,7 @@
 //! Whether the state that one read showed includes a given set of writes.
 
+use std::rc::Rc;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::catalog::{Catalog, Id, Slot, Who, sightings};
@@ -16,6 +18,8 @@ pub struct State {
     slots: Vec<Slot>,
     /// One write for each slot, apart from logs.
     shown: FxHashMap<Slot, Vec<Id>>,
+    /// The writes that it may lack, since no copy of them need be left.
+    pub spared: Rc<FxHashSet<Id>>,
 }
 
 pub enum Flaw {
@@ -34,7 +38,14 @@ impl State {
             })?;
             shown.entry(slot).or_default().push(setter);
         }
-        Ok(Self { who, at, via: read.via, slots: catalog.slots_in(&read.scope), shown })
+        Ok(Self {
+            who,
+            at,
+            via: read.via,
+            slots: catalog.slots_in(&read.scope),
+            shown,
+            spared: Rc::default(),
+        })
     }
 
     pub fn writes(&self) -> impl Iterator<Item = Id> {
@@ -61,7 +72,7 @@ impl State {
         let absent = self.slots.iter().filter(|slot| !self.shown.contains_key(slot));
         let cause = |slot: &Slot| match catalog.slots[slot].erasers[..] {
             [only] if self.may_know(catalog, only) => {
-                latest(catalog, *slot, bound).any(|id| !catalog.writes[id].clears()).then_some(only)
+                self.latest(catalog, *slot, bound).any(|id| !catalog.writes[id].clears()).then_some(only)
             }
             _ => None,
         };
@@ -102,9 +113,9 @@ impl State {
                 order.require(catalog, pair[0], pair[1], (self.who, self.at));
             }
         }
-        let is_due = |id: &&Id| catalog.writes[**id].took_effect && catalog.writes[**id].is_in(bound);
+        let is_due = |id: &&Id| self.counts(catalog, **id) && catalog.writes[**id].is_in(bound);
         let due = || catalog.slots[&slot].by_session.iter().flatten().filter(is_due);
-        if due().count() == ids.len() {
+        if self.spared.is_empty() && due().count() == ids.len() {
             return None;
         }
         let present: FxHashSet<_> = ids.iter().collect();
@@ -119,7 +130,7 @@ impl State {
         value: Id,
         bound: &Clock,
     ) -> Option<Flaw> {
-        for other in latest(catalog, slot, bound).filter(|other| *other != value) {
+        for other in self.latest(catalog, slot, bound).filter(|other| *other != value) {
             if order.precedes(catalog, value, other) {
                 return Some(Flaw::Lacks(slot, other));
             }
@@ -135,7 +146,7 @@ impl State {
         let took_it_away = |id: &&Id| {
             let write = &catalog.writes[**id];
             write.op.relocates()
-                && write.took_effect
+                && self.counts(catalog, **id)
                 && write.is_in(bound)
                 && order.precedes(catalog, value, **id)
         };
@@ -143,7 +154,8 @@ impl State {
     }
 
     fn check_absence(&self, catalog: &Catalog, order: &mut Order, slot: Slot, bound: &Clock) -> Option<Flaw> {
-        let sets: Vec<_> = latest(catalog, slot, bound).filter(|id| !catalog.writes[*id].clears()).collect();
+        let sets: Vec<_> =
+            self.latest(catalog, slot, bound).filter(|id| !catalog.writes[*id].clears()).collect();
         let newest = *sets.iter().max_by_key(|id| catalog.writes[**id].mtime)?;
         let explains = |eraser: &Id| {
             // A rename leaves in place whatever came after the value that it moved.
@@ -160,12 +172,16 @@ impl State {
         }
         None
     }
-}
 
-/// Each session's last write to the slot that is within `bound` and is known to have taken effect.
-fn latest(catalog: &Catalog, slot: Slot, bound: &Clock) -> impl Iterator<Item = Id> {
-    catalog.slots[&slot].by_session.iter().filter_map(|ids| {
-        let within = ids.partition_point(|id| catalog.writes[*id].is_in(bound));
-        ids[..within].iter().copied().rfind(|id| catalog.writes[*id].took_effect)
-    })
+    fn counts(&self, catalog: &Catalog, id: Id) -> bool {
+        catalog.writes[id].took_effect && !self.spared.contains(&id)
+    }
+
+    /// Each session's last write to the slot that is within `bound` and is known to have taken effect.
+    fn latest(&self, catalog: &Catalog, slot: Slot, bound: &Clock) -> impl Iterator<Item = Id> {
+        catalog.slots[&slot].by_session.iter().filter_map(|ids| {
+            let within = ids.partition_point(|id| catalog.writes[*id].is_in(bound));
+            ids[..within].iter().copied().rfind(|id| self.counts(catalog, *id))
+        })
+    }
 }

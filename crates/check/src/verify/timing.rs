@@ -28,6 +28,18 @@ pub fn check_isolation(history: &History, report: &mut Report) {
                 }
             }
         }
+        let sent_since = |time| {
+            let writes = sessions().filter(|(_, session)| session.opened > since);
+            writes.filter_map(|(_, session)| session.first_acked).any(|acked| acked < time)
+        };
+        let flushes = sessions().flat_map(|(_, session)| &session.site_flushes);
+        if let Some((began, _)) =
+            flushes.into_iter().find(|(began, ended)| *ended < until && sent_since(*began))
+        {
+            report.violate(Rule::FlushFails, || {
+                format!("{during}, yet a flush of the site's new writes, from {}, succeeded", seconds(*began))
+            });
+        }
         let was_busy = sessions().any(|(_, session)| session.opened < since)
             && sessions().any(|(_, session)| session.last_sent > until);
         if isolation.calm && was_busy && until.saturating_sub(since) >= LONG_ENOUGH {
@@ -36,6 +48,23 @@ pub fn check_isolation(history: &History, report: &mut Report) {
             if !report.acks.get(&isolation.place).is_some_and(|acks| acks.any_within(second_half, until)) {
                 report.violate(Rule::LocalWrites, || {
                     format!("{during}, and acknowledged no write in the second half")
+                });
+            }
+        }
+    }
+}
+
+/// A site that has restarted alone gives no view to a new session.
+pub fn check_waiting(history: &History, report: &mut Report) {
+    for (place, times) in &history.solitudes {
+        let newcomers =
+            history.sessions.iter().filter(|(_, it)| it.place == *place && times.contains(&it.opened));
+        for (writer, session) in newcomers {
+            report.count(Rule::Waits);
+            if let Some(at) = session.first_read.filter(|at| times.contains(at)) {
+                report.violate(Rule::Waits, || {
+                    let (site, since) = (&place.site, seconds(times.start));
+                    format!("{site} restarted alone at {since}, yet {writer:x} had a view at {}", seconds(at))
                 });
             }
         }

@@ -4,7 +4,7 @@ use std::io::{BufWriter, Write, stdout};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use plait_check::record::{self, Final, Target, Workload};
+use plait_check::record::{self, Final, Target, Through, Workload};
 use plait_check::verify::{self, Report};
 use plait_check::{log, run};
 
@@ -21,9 +21,8 @@ pub enum Command {
         target: Target,
         #[command(flatten)]
         workload: Workload,
-        /// Work through this mount of the container, at the first client file's site
-        #[arg(long, value_name = "DIR")]
-        mount: Option<PathBuf>,
+        #[command(flatten)]
+        through: Through,
     },
     /// Record a site's final state, once all workloads and faults have ended
     Final {
@@ -52,7 +51,9 @@ impl Command {
         match self {
             Self::Run(options) => return print(&block_on(run::run(&options, &context.program))?),
             Self::Verify { records, destroyed } => return print(&verify::verify(&records, &destroyed)?),
-            Self::Record { target, workload, mount } => block_on(record::record(&target, &workload, mount))?,
+            Self::Record { target, workload, through } => {
+                block_on(record::record(&target, &workload, &through))?
+            }
             Self::Final { target, options } => block_on(record::read_final(&target, &options))?,
             Self::Show { records } => {
                 let mut out = BufWriter::new(stdout());

@@ -15,6 +15,8 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::daemon::Daemon;
+
 /// The most that is read at once.
 const CHUNK: usize = 256 << 10;
 /// The least that a connection sends in its turn on a capped link.
@@ -61,6 +63,8 @@ impl Link {
 pub struct Way {
     pub link: Arc<Link>,
     pub conditions: watch::Receiver<Conditions>,
+    /// The node that sends this way.
+    pub sender: Option<Arc<Daemon>>,
 }
 
 impl Way {
@@ -69,10 +73,16 @@ impl Way {
         self.conditions.wait_for(|now| !now.blocked).await.map(|now| *now).map_err(io::Error::other)
     }
 
-    /// Returns once a partition has lasted so long that both ends of a real connection would give up.
+    fn process(&self) -> Option<u32> {
+        self.sender.as_ref()?.pid().ok()?
+    }
+
+    /// Returns once a partition has lasted so long that both ends of a real connection would give up, or has
+    /// outlasted the sender, whose bytes nobody would then send again.
     async fn dead(mut self) {
+        let process = self.process();
         while self.conditions.wait_for(|now| now.blocked).await.is_ok() {
-            if timeout(DEAD, self.open()).await.is_err() {
+            if timeout(DEAD, self.open()).await.is_err() || self.process() != process {
                 return;
             }
         }
@@ -99,8 +109,9 @@ pub async fn relay(mut near: TcpStream, target: String, [mut out, mut back]: [Wa
         there.and(home)
     };
     tokio::select! {
-        outcome = carry => outcome,
+        biased;
         _ = futures::future::select_all(dead) => Err(io::ErrorKind::TimedOut.into()),
+        outcome = carry => outcome,
     }
 }
 

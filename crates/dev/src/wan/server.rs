@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use super::relay::{self, Conditions, Link, Way};
 use super::{Plan, Report, Traffic};
+use crate::daemon::Daemon;
 
 const MOST_THREADS: usize = 4;
 
@@ -66,6 +67,7 @@ impl Wan {
                     let ways = [0, 1].map(|way| Way {
                         link: self.links.entry((ends[way].0.site, ends[way].1.site)).or_default().clone(),
                         conditions: conditions[way].subscribe(),
+                        sender: Some(Arc::new(Daemon { folder: dir.join(topology.node_name(ends[way].0)) })),
                     });
                     tokio::spawn(carry(listen(address)?, member.address.clone(), ways));
                     place.insert(Route { from, to, conditions });
@@ -100,7 +102,7 @@ pub fn delay(address: SocketAddr, target: SocketAddr, round_trip: Duration) -> R
         watch::Sender::new(Conditions { delay: round_trip / 2, rate: None, shared: false, blocked: false });
     let listener = listen(address)?;
     tokio::spawn(async move {
-        let way = || Way { link: Arc::default(), conditions: conditions.subscribe() };
+        let way = || Way { link: Arc::default(), conditions: conditions.subscribe(), sender: None };
         carry(listener, target.to_string(), [way(), way()]).await
     });
     Ok(())

@@ -98,7 +98,7 @@ impl Mounted {
     }
 }
 
-fn with_parents(path: &std::path::Path) -> io::Result<&std::path::Path> {
+pub fn with_parents(path: &std::path::Path) -> io::Result<&std::path::Path> {
     match path.parent().map_or(Ok(()), fs::create_dir_all) {
         // It says so too when it cannot look at a directory that exists. The next call gives the real error.
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(path),

@@ -14,6 +14,7 @@ use anyhow::Result;
 use rand::prelude::*;
 use rustix::io::Errno;
 
+pub use self::calls::with_parents;
 use super::Process;
 use super::siblings::Siblings;
 use super::writes::new_tree;

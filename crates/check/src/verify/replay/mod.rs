@@ -1,11 +1,13 @@
 //! Replays one round in causal order, and holds each read against what its session was owed.
 
 mod finals;
+mod recency;
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use anyhow::Result;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::catalog::{Catalog, Id, Steps, Who};
 use super::clock::Clock;
@@ -25,8 +27,12 @@ struct Owed {
     tokens: Option<Clock>,
     /// What was published at its site before it opened.
     published: Option<Clock>,
+    /// The part of that which a restore does not make its site forget.
+    remembered: Option<Clock>,
     /// Its past when the sites were last level, which outlasts the loss of any of them.
     shipped: Clock,
+    /// Its past for as long as that was all on disks that no restore touched.
+    witnessed: Clock,
 }
 
 /// A step that cannot be replayed until another session has got further.
@@ -50,6 +56,10 @@ struct Replay<'a> {
     arrivals: FxHashMap<(usize, Id), Micros>,
     /// For each session, the first one at the same place.
     peers: Vec<Who>,
+    /// When each place first showed each write of another site, in the latest view of a session without early views.
+    showings: FxHashMap<(usize, Id), Micros>,
+    /// The writes that a restore may have cost.
+    endangered: Rc<FxHashSet<Id>>,
 }
 
 pub fn check(history: &History, round: Round, chunks: &[Vec<u8>], destroyed: &[String]) -> Result<Report> {
@@ -59,8 +69,29 @@ pub fn check(history: &History, round: Round, chunks: &[Vec<u8>], destroyed: &[S
     let places = catalog.actors.iter().map(|actor| &actor.session.place).enumerate();
     let peers = places.map(|(who, place)| *firsts.entry(place).or_insert(who)).collect();
     let (order, owed) = (Order::new(catalog.writes.len()), vec![None; catalog.actors.len()]);
-    let (tokens, cuts, finals, arrivals) = Default::default();
-    let mut replay = Replay { history, catalog, order, report, owed, tokens, cuts, finals, arrivals, peers };
+    let (tokens, cuts, finals, arrivals, showings) = Default::default();
+    let is_endangered = |id: &Id| {
+        let write = &catalog.writes[*id];
+        history
+            .restore
+            .as_ref()
+            .is_some_and(|it| it.endangers(catalog.actors[write.who].session, write.acked()))
+    };
+    let endangered = Rc::new((0..catalog.writes.len()).filter(is_endangered).collect());
+    let mut replay = Replay {
+        history,
+        catalog,
+        order,
+        report,
+        owed,
+        tokens,
+        cuts,
+        finals,
+        arrivals,
+        peers,
+        showings,
+        endangered,
+    };
     if replay.run(&steps) {
         replay.check_finals(destroyed);
     }
@@ -119,18 +150,51 @@ impl<'a> Replay<'a> {
         Ok(clock)
     }
 
-    fn open(&self, who: Who) -> Result<Owed, Blocked> {
+    /// What was published at the session's site before it opened, as far as `counts` takes the session that
+    /// published it and the time.
+    fn published(&self, who: Who, counts: impl Fn(Who, Micros) -> bool) -> Result<Option<Clock>, Blocked> {
         let opened = self.catalog.actors[who].session.opened;
         let peers = (0..self.peers.len()).filter(|other| self.peers[*other] == self.peers[who]);
         let published: Vec<_> = peers
             .filter_map(|other| {
-                let (_, seq) =
-                    self.catalog.actors[other].session.published.iter().rfind(|(at, _)| *at < opened)?;
+                let mut all = self.catalog.actors[other].session.published.iter();
+                let (_, seq) = all.rfind(|(at, _)| *at < opened && counts(other, *at))?;
                 self.catalog.last_acked(other, *seq)
             })
             .collect();
-        let published = (!published.is_empty()).then(|| self.closure(self.empty(), published)).transpose()?;
-        Ok(Owed { past: self.empty(), tokens: None, published, shipped: self.empty() })
+        (!published.is_empty()).then(|| self.closure(self.empty(), published)).transpose()
+    }
+
+    fn open(&self, who: Who) -> Result<Owed, Blocked> {
+        let published = self.published(who, |_, _| true)?;
+        let session = |who: Who| self.catalog.actors[who].session;
+        let remembered = match self.history.restore.as_ref().filter(|it| it.hits(&session(who).place)) {
+            Some(restore) => {
+                self.published(who, |by, at| at < restore.heard || restore.at < session(by).opened)?
+            }
+            None => published.clone(),
+        };
+        let (past, shipped, witnessed) = (self.empty(), self.empty(), self.empty());
+        Ok(Owed { past, tokens: None, published, remembered, shipped, witnessed })
+    }
+
+    /// What a token or a flush of the whole site covers, if it was asked for at `since`.
+    fn gathered(&self, place: &Place, since: Micros, returned: Micros) -> Vec<Id> {
+        if self
+            .history
+            .lapses
+            .iter()
+            .any(|(at, lapse)| at == place && since < lapse.end && lapse.start < returned)
+        {
+            return Vec::new();
+        }
+        let is_restored = self.history.restore.as_ref().is_some_and(|restore| restore.at < returned);
+        self.catalog.acked_before(place, since, |id| !(is_restored && self.endangered.contains(&id)))
+    }
+
+    fn is_declared(&self, who: Who, at: Micros) -> bool {
+        let place = &self.catalog.actors[who].session.place;
+        self.history.restore.as_ref().is_some_and(|restore| restore.is_declared(place, at))
     }
 
     fn step(&mut self, who: Who, at: Micros, step: &'a Step) -> Result<(), Blocked> {
@@ -139,6 +203,11 @@ impl<'a> Replay<'a> {
         let level = self.history.levels.get(&self.catalog.actors[who].session.place.machine);
         if level.is_some_and(|level| at < *level) {
             owed.shipped.join(&owed.past);
+        }
+        let session = self.catalog.actors[who].session;
+        let is_witness = self.history.restore.as_ref().is_some_and(|restore| !restore.hits(&session.place));
+        if is_witness && !session.is_early && !self.is_declared(who, at) {
+            owed.witnessed.join(&owed.past);
         }
         self.owed[who] = Some(owed);
         outcome
@@ -158,6 +227,14 @@ impl<'a> Replay<'a> {
                 owed.past.join(token);
                 owed.tokens.get_or_insert_with(|| token.clone()).join(token);
             }
+            Step::Gathered { since } => {
+                let all = self.closure(
+                    self.empty(),
+                    self.gathered(&self.catalog.actors[who].session.place, *since, at),
+                )?;
+                owed.past.join(&all);
+                owed.tokens.get_or_insert_with(|| all.clone()).join(&all);
+            }
             Step::Inherited(name) => owed.past.join(self.tokens.get(name).ok_or(Blocked::Token(*name))?),
             Step::Read(read) if read.via == Via::Final => drop(self.finals.insert(who, (at, read))),
             Step::Read(read) => {
@@ -168,6 +245,10 @@ impl<'a> Replay<'a> {
                     Via::Snapshot { name, .. } => (name.id, Rule::Snapshot),
                     Via::Latest | Via::Follow | Via::Final => return Ok(()),
                 };
+                if self.is_declared(who, at) && !self.endangered.is_empty() {
+                    // Lost records vanish from every cut.
+                    return Ok(());
+                }
                 let first = *self.cuts.entry((cut, &read.scope)).or_insert((who, at, read));
                 let is_watch = matches!(first.2.via, Via::Watch { .. });
                 self.compare(if is_watch { Rule::Watch } else { rule }, first, (who, at, read));
@@ -234,7 +315,10 @@ impl<'a> Replay<'a> {
         owed: &mut Owed,
         rule: Option<Rule>,
     ) -> Result<(), Blocked> {
-        let Some(state) = self.state(who, at, read) else { return Ok(()) };
+        let Some(mut state) = self.state(who, at, read) else { return Ok(()) };
+        if self.is_declared(who, at) {
+            state.spared = self.endangered.clone();
+        }
         let is_old_cut = matches!(read.via, Via::Revisit { .. } | Via::Snapshot { is_new: false, .. });
         let rule = rule.or(match read.via {
             Via::Watch { .. } => Some(Rule::Watch),
@@ -243,7 +327,9 @@ impl<'a> Replay<'a> {
         });
         let place = &self.catalog.actors[who].session.place;
         let has_lapsed = self.history.lapses.iter().any(|(site, times)| site == place && times.contains(&at));
-        let published = owed.published.clone().filter(|_| !has_lapsed);
+        let is_restored = self.history.restore.as_ref().is_some_and(|restore| restore.at < at);
+        let published = if is_restored { &owed.remembered } else { &owed.published };
+        let published = published.clone().filter(|_| !has_lapsed);
         let mut seen = self.closure(self.empty(), state.writes())?;
         let mut bound = seen.clone();
         if !is_old_cut {
@@ -274,10 +360,10 @@ impl<'a> Replay<'a> {
 
         let site = |who: Who| &self.catalog.actors[who].session.place.site;
         for id in state.writes().filter(|id| site(self.catalog.writes[*id].who) != site(who)) {
-            self.arrivals
-                .entry((self.peers[who], id))
-                .and_modify(|first| *first = at.min(*first))
-                .or_insert(at);
+            let is_published = read.via == Via::Latest && !self.catalog.actors[who].session.is_early;
+            for times in [&mut self.arrivals].into_iter().chain(is_published.then_some(&mut self.showings)) {
+                times.entry((self.peers[who], id)).and_modify(|first| *first = at.min(*first)).or_insert(at);
+            }
         }
         Ok(())
     }
@@ -353,6 +439,7 @@ impl<'a> Replay<'a> {
 
     fn finish(mut self) -> Report {
         check_refusals(self.history, &self.catalog, &mut self.report);
+        self.check_recency();
         if let Some(text) = self.order.contradiction(&self.catalog) {
             self.report.violate(Rule::Order, || text);
         }

@@ -1,0 +1,186 @@
+//! The rules for what programs in several mounts contend for: open files, names and locks.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use super::load::History;
+use super::report::{Place, Report};
+use crate::Rule;
+use crate::history::{Contest, Ending, Micros, Stamp, Writer, seconds};
+use crate::layout::DUELS;
+
+type Cells = [Option<Stamp>];
+
+pub fn check_contests(history: &History, destroyed: &[String], report: &mut Report) {
+    check_incarnations(history, report);
+    check_creators(history, destroyed, report);
+    check_claims(history, report);
+    check_locks(history, report);
+}
+
+/// Every file is its creator's first cell, and then only cells that were meant for that same file.
+fn check_incarnations(history: &History, report: &mut Report) {
+    for (at, writer, contest) in &history.contests {
+        let Contest::Saw { path, cells, .. } = contest else { continue };
+        let place = &history.sessions[writer].place;
+        if history.restore.as_ref().is_some_and(|restore| restore.is_declared(place, *at)) {
+            continue;
+        }
+        let is_duel = path.starts_with(DUELS);
+        let first = cells.first().copied().flatten();
+        let belongs = |(seq, cell): (u32, &Option<Stamp>)| {
+            let seq = if is_duel { seq } else { seq.min(1) };
+            first.is_some_and(|first| *cell == Some(Stamp { seq, ..first }))
+        };
+        report.count(Rule::Incarnation);
+        if !(0..).zip(cells).all(belongs) || (cells.is_empty() && !is_duel) {
+            report.violate(Rule::Incarnation, || {
+                format!("at {}, at {}, {path} is no one file: {cells:?}", place.site, seconds(*at))
+            });
+        }
+    }
+}
+
+struct Creator {
+    name: Writer,
+    cells: u32,
+    /// `None` if it failed, or if what it wrote may be lost.
+    ending: Option<Ending>,
+}
+
+/// Of a path's creators, one's whole file is in every final state.
+fn check_creators(history: &History, destroyed: &[String], report: &mut Report) {
+    let (mut endings, mut finals) = (FxHashMap::default(), FxHashMap::<_, &Cells>::default());
+    for (at, writer, contest) in &history.contests {
+        let session = &history.sessions[writer];
+        match contest {
+            Contest::Created { creator, ending } => {
+                let may_perish = history.restore.as_ref().is_some_and(|it| it.endangers(session, Some(*at)));
+                if !may_perish && !destroyed.contains(&session.place.site) {
+                    endings.insert(*creator, *ending);
+                }
+            }
+            Contest::Saw { path, cells, is_final: true } => drop(finals.insert((path, *writer), cells)),
+            _ => {}
+        }
+    }
+    let mut duels = BTreeMap::<_, Vec<_>>::new();
+    for (_, _, contest) in &history.contests {
+        if let Contest::Creating { path, creator, cells } = contest {
+            let creator = Creator { name: *creator, cells: *cells, ending: endings.get(creator).copied() };
+            duels.entry(path).or_default().push(creator);
+        }
+    }
+    let readers =
+        history.sessions.iter().filter(|(_, it)| it.is_finished && !destroyed.contains(&it.place.site));
+    let readers: Vec<_> = readers.collect();
+    for (path, creators) in duels {
+        for (reader, session) in &readers {
+            let cells = finals.get(&(path, **reader));
+            let first = cells.and_then(|cells| *cells.first()?);
+            let winner = creators.iter().find(|it| first.is_some_and(|first| first.writer == it.name));
+            let is_whole = match (winner, cells) {
+                (Some(winner), Some(cells)) => {
+                    winner.ending.is_none() || cells.len() == winner.cells as usize
+                }
+                _ => creators.iter().any(|creator| creator.ending.is_none()),
+            };
+            let site = &session.place.site;
+            report.count(Rule::Creators);
+            if !is_whole {
+                report.violate(Rule::Creators, || {
+                    let all: Vec<_> = creators.iter().map(|it| (it.name, it.cells, it.ending)).collect();
+                    format!("{path} ends at {site} as {cells:?}, the whole file of none of {all:x?}")
+                });
+            }
+            if cells != finals.get(&(path, *readers[0].0)) {
+                report.violate(Rule::Converge, || {
+                    format!("{path} ends as {cells:?} at {site}, and not everywhere")
+                });
+            }
+        }
+    }
+}
+
+/// One maker of a name succeeds, and the others then see it.
+fn check_claims(history: &History, report: &mut Report) {
+    let mut winners = FxHashMap::default();
+    for (at, writer, contest) in &history.contests {
+        let place = &history.sessions[writer].place;
+        let complaint = match contest {
+            Contest::Won { name, since } => winners
+                .insert(name, *since..*at)
+                .filter(|other| !history.has_lapsed(place, other.start.min(*since)..other.end.max(*at)))
+                .map(|other| format!("{name} was made at {} and at {}", seconds(other.end), seconds(*at))),
+            Contest::Refused { name, is_shown } => (!is_shown && !history.has_lapsed(place, *at..*at))
+                .then(|| format!("{name} existed at {}, and then did not show", seconds(*at))),
+            _ => continue,
+        };
+        report.count(Rule::Exclusive);
+        complaint.into_iter().for_each(|text| report.violate(Rule::Exclusive, || text));
+    }
+}
+
+struct Hold {
+    name: Writer,
+    /// It got the lock between these two.
+    asked: Micros,
+    granted: Micros,
+    saw: Option<Writer>,
+    /// When it began and ended an `fsync` that succeeded, which says that it still had the lock.
+    synced: Option<(Micros, Micros)>,
+}
+
+fn check_locks(history: &History, report: &mut Report) {
+    let mut syncs = FxHashMap::default();
+    for (at, _, contest) in &history.contests {
+        if let Contest::Synced { hold, since } = contest {
+            syncs.insert(*hold, (*since, *at));
+        }
+    }
+    let mut locks = BTreeMap::<_, Vec<_>>::new();
+    for (at, writer, contest) in &history.contests {
+        if let Contest::Locked { ref lock, hold, asked, saw } = *contest {
+            let hold = Hold { name: hold, asked, granted: *at, saw, synced: syncs.get(&hold).copied() };
+            locks.entry((lock, &history.sessions[writer].place)).or_default().push(hold);
+        }
+    }
+    for ((lock, place), mut holds) in locks {
+        holds.sort_by_key(|hold| hold.granted);
+        check_holds(history, lock, place, &holds, report);
+    }
+}
+
+fn check_holds(history: &History, lock: &str, place: &Place, holds: &[Hold], report: &mut Report) {
+    let grants: FxHashMap<_, _> = holds.iter().map(|hold| (hold.name, hold.granted)).collect();
+    let synced: Vec<_> = holds.iter().filter_map(|hold| Some((hold, hold.synced?))).collect();
+    for hold in holds {
+        let mut earlier = synced[..synced.partition_point(|(it, _)| it.granted < hold.granted)].iter().rev();
+        // One that never synced may have been stopped, and have logged its grant long after it had lost it.
+        let Some((last, (sync_began, _))) =
+            earlier.find(|(_, (_, ended))| hold.synced.is_some() || *ended < hold.asked)
+        else {
+            continue;
+        };
+        if history.has_lapsed(place, last.asked..hold.granted) {
+            continue;
+        }
+        report.count(Rule::Locks);
+        // Only a holder that never synced can have come in between.
+        let saw_enough = hold.saw.is_some_and(|saw| {
+            // Times of another machine's holds cannot be compared.
+            grants.get(&saw).is_none_or(|granted| *granted >= last.granted)
+        });
+        let flaw = match (hold.granted < *sync_began, saw_enough) {
+            (true, _) => "both had it at once",
+            (_, false) => "the later did not see the earlier's write",
+            _ => continue,
+        };
+        report.violate(Rule::Locks, || {
+            let describe =
+                |it: &Hold| format!("{:x} (at {}, saw {:x?})", it.name, seconds(it.granted), it.saw);
+            format!("{lock} went to {} and to {}: {flaw}", describe(last), describe(hold))
+        });
+    }
+}
