@@ -158,13 +158,13 @@ fn partitions_are_silent_add_up_and_heal() {
 fn a_heal_delivers_nothing_of_a_node_that_died_in_the_partition() {
     let rig = Rig::new(without_delay());
     // A node counts as running while its folder's lock is held.
-    let folder = rig.cluster.dir().join("arden-0");
+    let folder = rig.cluster.dir().join("arden-1");
     std::fs::write(folder.join("pid"), "1").unwrap();
     let life = std::fs::File::create(folder.join("lock")).unwrap();
     life.lock().unwrap();
-    let (mut dying, living) = (rig.connect("arden-0", "brisk-0"), rig.connect("arden-1", "brisk-0"));
+    let (mut dying, living) = (rig.connect("arden-1", "brisk-0"), rig.connect("corvel-0", "brisk-0"));
     passes(&dying.0, &dying.1);
-    rig.cluster.partition("arden", None).unwrap();
+    rig.cluster.partition("brisk", None).unwrap();
     rig.refresh();
     is_held(&dying.0, &dying.1);
     is_held(&living.0, &living.1);

@@ -63,8 +63,8 @@ impl Link {
 pub struct Way {
     pub link: Arc<Link>,
     pub conditions: watch::Receiver<Conditions>,
-    /// The node that sends this way.
-    pub sender: Option<Arc<Daemon>>,
+    /// The nodes that may send this way. Those of a site can share a route.
+    pub senders: Arc<[Daemon]>,
 }
 
 impl Way {
@@ -73,16 +73,16 @@ impl Way {
         self.conditions.wait_for(|now| !now.blocked).await.map(|now| *now).map_err(io::Error::other)
     }
 
-    fn process(&self) -> Option<u32> {
-        self.sender.as_ref()?.pid().ok()?
+    fn processes(&self) -> Vec<Option<u32>> {
+        self.senders.iter().map(|sender| sender.pid().ok()?).collect()
     }
 
     /// Returns once a partition has lasted so long that both ends of a real connection would give up, or has
-    /// outlasted the sender, whose bytes nobody would then send again.
+    /// outlasted a sender, whose bytes nobody would then send again.
     async fn dead(mut self) {
-        let process = self.process();
+        let processes = self.processes();
         while self.conditions.wait_for(|now| now.blocked).await.is_ok() {
-            if timeout(DEAD, self.open()).await.is_err() || self.process() != process {
+            if timeout(DEAD, self.open()).await.is_err() || self.processes() != processes {
                 return;
             }
         }

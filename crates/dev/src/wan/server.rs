@@ -64,10 +64,13 @@ impl Wan {
                     let ends = [(from, to), (to, from)];
                     let conditions =
                         ends.map(|(a, b)| watch::Sender::new(conditions(&plan, &topology, a, b)));
+                    let dials = |node: &NodeId| plan.routes(*node).into_iter().any(|(_, at)| at == address);
+                    let senders = [topology.member_ids().filter(dials).collect(), vec![to]];
+                    let daemon = |node: &NodeId| Daemon { folder: dir.join(topology.node_name(*node)) };
                     let ways = [0, 1].map(|way| Way {
                         link: self.links.entry((ends[way].0.site, ends[way].1.site)).or_default().clone(),
                         conditions: conditions[way].subscribe(),
-                        sender: Some(Arc::new(Daemon { folder: dir.join(topology.node_name(ends[way].0)) })),
+                        senders: senders[way].iter().map(daemon).collect(),
                     });
                     tokio::spawn(carry(listen(address)?, member.address.clone(), ways));
                     place.insert(Route { from, to, conditions });
@@ -102,7 +105,8 @@ pub fn delay(address: SocketAddr, target: SocketAddr, round_trip: Duration) -> R
         watch::Sender::new(Conditions { delay: round_trip / 2, rate: None, shared: false, blocked: false });
     let listener = listen(address)?;
     tokio::spawn(async move {
-        let way = || Way { link: Arc::default(), conditions: conditions.subscribe(), sender: None };
+        let way =
+            || Way { link: Arc::default(), conditions: conditions.subscribe(), senders: Arc::default() };
         carry(listener, target.to_string(), [way(), way()]).await
     });
     Ok(())

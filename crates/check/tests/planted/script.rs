@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use plait_check::Rule;
 use plait_check::history::*;
 use plait_check::log::{self, Log};
 use plait_check::verify::{Report, verify};
@@ -105,4 +106,28 @@ pub fn appends(stamps: &[Stamp]) -> Files {
 
 pub fn now() -> Micros {
     log::now()
+}
+
+/// The history has the sessions `a` at arden, and `b` and `c` at brisk, and no final state.
+pub fn catches(rule: Rule, history: impl Fn(&Script, [Writer; 3], bool)) {
+    for is_planted in [false, true] {
+        let script = Script::new();
+        history(&script, ["arden", "brisk", "brisk"].map(|site| script.open(site)), is_planted);
+        let report = script.verify(&["arden", "brisk"]);
+        assert_eq!(report.broken(), Vec::from_iter(is_planted.then_some(rule)), "{report}");
+    }
+}
+
+/// The history ends with final states. Arden is destroyed, and brisk and corvel are not.
+pub fn catches_at_the_end(rule: Rule, history: impl Fn(&Script, [Writer; 2], bool)) {
+    for is_planted in [false, true] {
+        let script = Script::new();
+        history(&script, ["arden", "brisk"].map(|site| script.open(site)), is_planted);
+        let report = script.verify(&["arden"]);
+        assert_eq!(report.broken(), Vec::from_iter(is_planted.then_some(rule)), "{report}");
+    }
+}
+
+pub fn unless<T>(is_planted: bool, item: T) -> Vec<T> {
+    Vec::from_iter((!is_planted).then_some(item))
 }

@@ -1,43 +1,17 @@
-//! Each history is verified twice: as a correct system would give it, and with one violation planted.
-
-mod script;
+//! Planted violations of the five promises.
 
 use std::thread::sleep;
 use std::time::Duration;
 
+use crate::script::{appends, catches, catches_at_the_end, now, unless, value};
 use plait_check::Rule;
 use plait_check::history::*;
-use script::{Script, appends, now, value};
 
 const X: File = File::Register(0);
 const Y: File = File::Register(1);
 const APPEND: Op = Op::Append { log: 0 };
 const KEPT: SnapshotName = SnapshotName { round: 0, id: 1, is_kept: true };
 const TREE: Tree = Tree { bucket: 1, name: Stamp { writer: 1, seq: 1 }, generation: 0 };
-
-/// The history has the sessions `a` at arden, and `b` and `c` at brisk, and no final state.
-fn catches(rule: Rule, history: impl Fn(&Script, [Writer; 3], bool)) {
-    for is_planted in [false, true] {
-        let script = Script::new();
-        history(&script, ["arden", "brisk", "brisk"].map(|site| script.open(site)), is_planted);
-        let report = script.verify(&["arden", "brisk"]);
-        assert_eq!(report.broken(), Vec::from_iter(is_planted.then_some(rule)), "{report}");
-    }
-}
-
-/// The history ends with final states. Arden is destroyed, and brisk and corvel are not.
-fn catches_at_the_end(rule: Rule, history: impl Fn(&Script, [Writer; 2], bool)) {
-    for is_planted in [false, true] {
-        let script = Script::new();
-        history(&script, ["arden", "brisk"].map(|site| script.open(site)), is_planted);
-        let report = script.verify(&["arden"]);
-        assert_eq!(report.broken(), Vec::from_iter(is_planted.then_some(rule)), "{report}");
-    }
-}
-
-fn unless<T>(is_planted: bool, item: T) -> Vec<T> {
-    Vec::from_iter((!is_planted).then_some(item))
-}
 
 #[test]
 fn only_an_early_session_may_see_what_is_then_lost_with_its_site() {
