@@ -170,7 +170,6 @@ impl<'a> Nemesis<'a> {
     pub async fn squeeze(&mut self, site: &str, node: String) -> Result<()> {
         let (operator, since) = (self.operator(), log::now());
         self.announce(Fault::Quota, "no room")?;
-        self.expect_refusals(&self.sites.clone());
         let lower = |_: &Self| operator.set_quota(NO_ROOM).map(|()| log::now());
         let lowered = self.behind_the_back(site, node, lower)?;
         self.hold().await;

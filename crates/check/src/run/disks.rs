@@ -133,9 +133,6 @@ impl Nemesis<'_> {
         let nodes = self.one_or_all(site, node)?;
         self.announce(Fault::FullDisk, &nodes.join(" "))?;
         let is_overfull = self.rng.random();
-        if nodes.len() > 1 {
-            self.expect_refusals(&[site.into()]);
-        }
         for node in &nodes {
             // The limit counts only lanes.
             let files = files_by_kind(&self.cluster.data_dir(node).join("lanes"));

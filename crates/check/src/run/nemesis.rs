@@ -111,7 +111,9 @@ impl<'a> Nemesis<'a> {
             }
         }
         self.recorders.append(&mut self.mounts);
-        Recorder::stop_all(&mut self.recorders).await?;
+        for complaint in Recorder::stop_all(&mut self.recorders).await? {
+            self.broke(complaint)?;
+        }
         self.revoked.stop().await?;
         self.log.finish().map(|()| self.destroyed)
     }
@@ -161,7 +163,7 @@ impl<'a> Nemesis<'a> {
 
     pub fn destroy_now(&mut self, site: &str) -> Result<()> {
         self.announce("destroy-site", site)?;
-        self.expect_refusals(&[site.into()]);
+        self.strand_mounts(&[site.into()]);
         let nodes = self.nodes_at(site)?;
         // Otherwise the WAN would still deliver what is in flight, and hide a flush that returned early.
         self.cluster.partition(site, None)?;
@@ -171,10 +173,10 @@ impl<'a> Nemesis<'a> {
         nodes.iter().try_for_each(|node| self.cluster.wipe(node))
     }
 
-    /// The mounts at these sites may from now on fail to save a write.
-    pub fn expect_refusals(&mut self, sites: &[String]) {
+    /// The mounts at these sites may end without having published their writes.
+    pub fn strand_mounts(&mut self, sites: &[String]) {
         for site in sites {
-            self.mounts.iter_mut().for_each(|mount| mount.expect_refusals(site));
+            self.mounts.iter_mut().for_each(|mount| mount.strand(site));
         }
     }
 

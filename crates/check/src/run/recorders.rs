@@ -10,11 +10,14 @@ use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use tokio::process::{Child, Command};
 
 use super::{Options, access};
-use crate::record;
+use crate::history::Event;
+use crate::{log, record};
 
 /// The runner stops its recorders. If it dies, they end by themselves this long after the run should have.
 const SPARE_SECONDS: u32 = 900;
 
+/// The exit code of `plait run` when a write was not saved.
+const UNSAVED: i32 = 125;
 /// The name of the mounts that take part in the main workload.
 const MOUNT: &str = "mount";
 
@@ -26,8 +29,8 @@ pub struct Recorder {
     stem: PathBuf,
     /// Where it has a mount made to work through.
     mount: Option<PathBuf>,
-    /// Its whole site has had no room, or is destroyed.
-    may_be_refused: bool,
+    /// Its site is destroyed, or may have lost its writes.
+    is_stranded: bool,
     starts: u32,
     child: Option<Child>,
 }
@@ -42,7 +45,7 @@ impl Recorder {
     ) -> Result<Self> {
         let (program, options) = (program.clone(), options.clone());
         let mut recorder =
-            Self { program, options, clients, stem, mount, may_be_refused: false, starts: 0, child: None };
+            Self { program, options, clients, stem, mount, is_stranded: false, starts: 0, child: None };
         recorder.start().map(|()| recorder)
     }
 
@@ -123,8 +126,8 @@ impl Recorder {
         name.is_some_and(|name| !name.starts_with(MOUNT))
     }
 
-    pub fn expect_refusals(&mut self, site: &str) {
-        self.may_be_refused |= self.stem.ends_with(format!("{MOUNT}-{site}"));
+    pub fn strand(&mut self, site: &str) {
+        self.is_stranded |= self.stem.ends_with(format!("{MOUNT}-{site}"));
     }
 
     /// `plait run` passes SIGTERM on to its recorder, and cannot do so with the others.
@@ -142,24 +145,29 @@ impl Recorder {
         Ok(())
     }
 
-    /// Lets each finish the calls that it is in.
-    pub async fn stop_all(all: &mut [Self]) -> Result<()> {
+    /// Lets each finish the calls that it is in. Returns a complaint for each that failed.
+    pub async fn stop_all(all: &mut [Self]) -> Result<Vec<String>> {
         all.iter().try_for_each(|recorder| recorder.signal(Signal::TERM))?;
+        let mut complaints = Vec::new();
         for recorder in all {
             if let Some(mut child) = recorder.child.take() {
                 let status = child.wait().await?;
-                // A mount reports the writes that a full or destroyed site did not save, and those that lost
-                // a contest. Its record has them as failed.
-                let is_unsaved =
-                    (recorder.may_be_refused || recorder.contends()) && status.code() == Some(125);
-                ensure!(
-                    status.success() || is_unsaved,
-                    "the recorder {} ended with {status}",
-                    recorder.stem.display()
-                );
+                if !(status.success() || status.code() == Some(UNSAVED) && recorder.may_have_unsaved()?) {
+                    complaints.push(format!("the recorder {} ended with {status}", recorder.stem.display()));
+                }
             }
         }
-        Ok(())
+        Ok(complaints)
+    }
+
+    /// A mount reports the writes that it did not save, of which its programs must have been told too.
+    fn may_have_unsaved(&self) -> Result<bool> {
+        let mut was_told = false;
+        log::read(&self.stem.with_extension(self.starts.to_string()), |entry| {
+            was_told |= matches!(entry.event, Event::Failed { call, .. } if call == "write to a mount");
+            Ok(())
+        })?;
+        Ok(was_told || self.is_stranded || self.contends())
     }
 }
 

@@ -53,7 +53,7 @@ impl Nemesis<'_> {
         let vouches = apart == 0 && lossy.contains(&sites[0]) && self.rng.random();
         let heard = if vouches || lossy.len() > 1 { backup } else { backup.max(cut_at - HEARD_WITHIN) };
         self.announce("restore", &nodes.join(" "))?;
-        self.expect_refusals(&lossy);
+        self.strand_mounts(&lossy);
         self.swap_in_backups(&nodes)?;
         self.record(Event::Restored { sites: lossy.clone(), backup, heard })?;
         if self.rng.random() && clocks::library().is_ok() {

@@ -20,7 +20,10 @@ pub fn check_failures(history: &History, report: &mut Report) {
         let Failure { writer, at, ref call, ref error, .. } = *failure;
         let session = &history.sessions[&writer];
         let restore = history.restore.as_ref();
+        // Its site may no longer have the views that it had, or their leases.
+        let is_bereft = restore.is_some_and(|restore| restore.at < at && restore.endangers(session, None));
         let is_explained = match error.split('(').next() {
+            Some("Expired" | "Ended") if is_bereft => true,
             Some("Expired") => may_expire(history, failure),
             Some("Ended") if error.contains("an earlier node may have stored it") => {
                 may_expire(history, failure)
@@ -28,7 +31,6 @@ pub fn check_failures(history: &History, report: &mut Report) {
             Some("Ended") => {
                 let life = session.opened..at;
                 history.reversions.iter().any(|(place, at)| *place == session.place && life.contains(at))
-                    || restore.is_some_and(|restore| restore.at < at && restore.endangers(session, None))
             }
             _ => restore.is_some_and(|restore| restore.is_declared(&session.place, at)),
         };
