@@ -82,3 +82,34 @@ with 96 such faults the hand-off took 0.5 s (median) and 11 s (worst). The slow 
 
 As a control, `cut-link` was made to cut off the whole site, and all three sites broke the rule. A first control, the
 simulation's planted bug `wait-for-every-replica`, passed three pauses of a node, so that bug is left to the simulation.
+
+## Restores that may lose data
+
+The run used to let the sites catch up before it restored or destroyed one, so nothing could be lost and no schedule reached a
+loss. Without that, some writes do go, an operator has to declare them lost, and then a read may lack a cause.
+
+| Option | Verdict |
+| --- | --- |
+| Excuse what the nodes list as missing | A product that drops a copy would excuse itself. |
+| Restore without catching up, many times a run | Each loss weakens every later round that returns to its files, and can end a mount's session for good. |
+| One such restore, at the end, with the endangered writes worked out from the fault | Chosen. Short runs give the repeats. |
+
+A write is endangered if its session was open at the restore, at a site that got two old disks or with early views, and it was
+not acknowledged before the backup. It is safe again if a session at an intact site saw it, or a flush put it at one. Reads may
+lack an endangered write only after the first declaration, and final states only if it is not safe.
+
+The dev WAN kept a dead node's bytes through a partition and delivered them at the heal, as no network does. Closing every cut
+connection at a heal would have lost the late deliveries, which are a fault worth having. A close is not seen either while
+data is queued before it. So the relay compares the sender's process at the heal with the one that opened the connection.
+
+## Open files and locks
+
+These rules need no replay. Each 512-byte cell names the file that its writer had opened, so one read shows a blend or a hole.
+A lock's holder reads the last holder's name from a ledger and writes its own. A successful `fsync` says that it still had the
+lock, so those holds have a true order even when a mount was stopped between a grant and its record. The contenders have mounts
+of their own, since a lost lock fails all of its mount's writes.
+
+## Cost
+
+On a shared 32-core machine with the data in memory, `--seconds 150 --rate 2000 --sessions 24` gave 851,000 events in 22 MiB,
+which took 5.5 s and 44 CPU-seconds to verify. Thirty processes at `--rate 100` record about 9 MiB a minute.
