@@ -23,3 +23,8 @@ fn the_promises_hold_under_faults_and_the_loss_of_a_site() {
 fn the_promises_hold_when_nodes_crash_around_changes_of_access() {
     check(&["--faults", "tear-tails,revoke,rotate,quota"]);
 }
+
+#[test]
+fn the_promises_hold_when_sites_are_restored_under_load() {
+    check(&["--restore", "--faults", "restart-alone"]);
+}

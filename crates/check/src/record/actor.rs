@@ -158,6 +158,9 @@ impl Actor {
     pub async fn act_often(&mut self, times: usize) -> Result<u32> {
         let mut operations = 0;
         for _ in 0..times {
+            if self.process.is_stopping() {
+                break;
+            }
             operations += self.act().await?;
         }
         Ok(operations)

@@ -108,8 +108,12 @@ impl Process {
         self.log.add(writer, [open].into_iter().chain(early.then_some(Event::Early))).map(|()| writer)
     }
 
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
     fn goes_on(&self, until: Instant) -> bool {
-        Instant::now() < until && !self.is_stopping.load(Ordering::Relaxed)
+        Instant::now() < until && !self.is_stopping()
     }
 }
 
