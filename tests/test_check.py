@@ -1,0 +1,14 @@
+"""The history checker, through mounts."""
+
+import re
+
+from harness import run
+
+
+def test_open_files_names_and_locks_hold_while_nodes_die_and_holders_stall():
+    options = ["--seconds=25", "--rate=50", "--mounts", "--faults=kill-node,pause-holder"]
+    done = run("check", "run", *options, code=None)
+    report = done.stdout.decode()
+    assert done.returncode == 0, done.stderr.decode() + report
+    for rule in "incarnation", "creators", "exclusive", "locks":
+        assert re.search(rf"^  {rule} +[1-9]\d* +0$", report, re.MULTILINE), report
