@@ -187,7 +187,8 @@ pub struct Scope {
 
 impl Scope {
     fn includes(&self, name: &[u8]) -> bool {
-        name.starts_with(&self.prefix) && self.share.is_none_or(|share| share.includes(key::path_of(name)))
+        name.starts_with(&self.prefix)
+            && self.share.is_none_or(|share| share.includes(key::container_of(name), key::path_of(name)))
     }
 }
 

@@ -19,6 +19,7 @@ pub mod path;
 pub mod query;
 pub mod ranges;
 pub mod retained;
+mod share;
 pub mod snapshot;
 pub mod status;
 pub mod stencil;

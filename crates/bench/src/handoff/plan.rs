@@ -218,8 +218,8 @@ impl Sample {
         Share { number: reader, of: self.of, salt: self.salt }
     }
 
-    pub fn includes(&self, path: &[u8]) -> bool {
-        (0..self.readers).any(|reader| self.share(reader).includes(path))
+    pub fn includes(&self, container: &str, path: &[u8]) -> bool {
+        (0..self.readers).any(|reader| self.share(reader).includes(container, path))
     }
 
     pub fn percent(&self) -> f64 {

@@ -39,12 +39,13 @@ pub fn writes(run: &Run, writer: &Writer) -> Ledger {
 pub fn visibility(run: &Run, writers: &[Writer], sites: Vec<Vec<Sighting>>) {
     let index = |sightings: Vec<Sighting>| sightings.into_iter().map(|seen| (seen.id, seen)).collect();
     let sites: Vec<HashMap<WriteId, Sighting>> = sites.into_iter().map(index).collect();
+    let container = run.plan.container();
     let (sample, now, mut tally) = (run.plan.sample(), run.clock.now(), Tally::default());
     for writer in writers.iter().filter(|writer| writer.is_timed() && !sites.is_empty()) {
         let mut last_seen = None::<Duration>;
         for (id, acked) in (0..).map(|seq| writer.id(seq)).zip(&writer.acks) {
             let (path, acked) = (run.workload.path(run.workload.file(id)), Duration::from(*acked));
-            if !sample.includes(path.as_bytes()) {
+            if !sample.includes(&container, path.as_bytes()) {
                 continue;
             }
             for seen in sites.iter().filter_map(|site| site.get(&id)) {

@@ -65,7 +65,7 @@ pub struct Growth {
 /// Options for new sites and nodes.
 #[derive(Args)]
 pub struct Tuning {
-    /// Index shards at each new site [default: one for every six nodes, at least 2, and 3 for three nodes]
+    /// Index shards at each new site [default: a power of two near one for every six nodes, at least 2, and 3 for three nodes]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1024))]
     shards: Option<u16>,
     /// Copies that each new site keeps of other sites' data [default: 2]

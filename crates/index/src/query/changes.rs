@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use plait_model::Position;
 use plait_model::page::Page;
 use plait_model::query::{Event, Share};
+use plait_model::{Position, path};
 use rustc_hash::FxHashMap;
 
 use super::page::{Pager, item_bytes};
@@ -47,7 +47,7 @@ type Reports = FxHashMap<Box<[u8]>, Report>;
 /// A difference, and how it has been dealt out.
 struct Sifted {
     difference: Arc<Difference>,
-    divisions: FxHashMap<Division, Vec<(Option<u32>, usize)>>,
+    divisions: FxHashMap<Division, Vec<(u32, usize)>>,
 }
 
 /// The work that the watchers in one call share.
@@ -75,7 +75,7 @@ impl<'a> Watchers<'a> {
         };
         let sifted = self.sifted.entry(scope.unwrap_or_default()).or_insert_with_key(sift);
         let share = share.unwrap_or(Share { number: 0, of: 1, salt: 0 });
-        let is_shared = |name: &[u8]| share.includes(key::path_of(name));
+        let is_shared = |name: &[u8]| share.includes(key::container_of(name), key::path_of(name));
 
         let is_touched = |names: &Difference| names.rank(&own) < names.rank(&key::past(&own));
         if !pager.dir.is_root()
@@ -117,13 +117,14 @@ impl Sifted {
             self.divisions.clear();
         }
         let dealt = self.divisions.entry((stretch.clone(), share.salt, share.of)).or_insert_with(|| {
-            let deal = |at| (share.number_of(key::path_of(difference.name(at))), at);
+            let hash = |name| path::hash(key::container_of(name), key::path_of(name));
+            let deal = |at| (share.arc_of(hash(difference.name(at))), at);
             let mut dealt: Vec<_> = stretch.clone().map(deal).collect();
             dealt.sort_unstable();
             dealt
         });
-        let own = &dealt[dealt.partition_point(|&(number, _)| number < Some(share.number))..];
-        for &(_, at) in own.iter().take_while(|&&(number, _)| number == Some(share.number)) {
+        let own = &dealt[dealt.partition_point(|&(arc, _)| Some(arc) < share.arc())..];
+        for &(_, at) in own.iter().take_while(|&&(arc, _)| Some(arc) == share.arc()) {
             let name = difference.name(at);
             if !reports.contains_key(name) {
                 reports.insert(name.into(), report(before, name, now.version(name)?)?);

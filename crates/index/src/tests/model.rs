@@ -338,7 +338,7 @@ impl Check<'_> {
     fn changes(&self, dir: &str, share: Option<Share>, limit: u32) {
         let watched = |path: &&str| {
             (*path == dir || rig::path(path).below(&rig::path(dir)).is_some())
-                && share.is_none_or(|share| share.includes(path.as_bytes()))
+                && share.is_none_or(|share| share.includes(rig::CONTAINER, path.as_bytes()))
         };
         let state =
             |folded: &Folded| (folded.stat.clone(), folded.writes.keys().copied().collect::<Vec<_>>());

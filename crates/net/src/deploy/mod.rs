@@ -69,9 +69,10 @@ impl Settings {
     }
 }
 
-/// One shard to six nodes, and at least two. Three nodes get three, so that they share the work evenly.
+/// About one shard to six nodes, and at least two. It is a power of two, so that a watch of a share asks
+/// few of them. Three nodes get three, so that they share the work evenly.
 pub fn default_shards(nodes: usize) -> u16 {
-    if nodes == 3 { 3 } else { (nodes / 6).clamp(2, 1024) as u16 }
+    if nodes == 3 { 3 } else { 1 << (nodes / 4).clamp(2, 1024).ilog2() }
 }
 
 /// The file of the node called `name` in the deployment directory `dir`.

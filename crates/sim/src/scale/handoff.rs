@@ -12,7 +12,7 @@ use plait_model::{NodeId, SiteId};
 use plait_protocol::Now;
 
 use super::Plan;
-use crate::{Client, Sim, ms};
+use crate::{Client, Sim, ms, users};
 
 /// One write in so many goes to a folder that is watched, or falls in a share that is.
 const SAMPLE: u32 = 4;
@@ -110,7 +110,9 @@ impl Handoff {
                 let (now, record) = (this.sim.now(), &mut *this.record.borrow_mut());
                 let is_watched = match this.plan.watch {
                     Some(Watching::Folders) => folder < this.readers(),
-                    _ => (0..this.readers()).any(|reader| this.share(reader).includes(path.as_bytes())),
+                    _ => (0..this.readers()).any(|reader| {
+                        this.share(reader).includes(users::container().as_str(), path.as_bytes())
+                    }),
                 };
                 if is_watched && record.window.contains(&now) {
                     record.acknowledged.insert(path, (me.site, now));
