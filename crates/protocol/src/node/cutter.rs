@@ -425,10 +425,12 @@ impl Cutter {
     fn try_to_cut(&mut self, cx: &mut Context) {
         let round = self.round;
         let has_reported = |attendee: &Attendee| attendee.report.as_ref().is_some_and(|it| it.round == round);
-        let latest = self.began + cx.pace.round.min(ms(100));
-        if cx.now < latest
-            && self.roster.attendees.values().any(|attendee| attendee.prompt && !has_reported(attendee))
-        {
+        let prompt = self.roster.attendees.values().filter(|attendee| attendee.prompt);
+        let missing = prompt.clone().filter(|attendee| !has_reported(attendee)).count();
+        // At a large site some node is always late, and its lanes can go in the next round.
+        let patience = if missing <= prompt.count() / 8 { cx.pace.round / 4 } else { cx.pace.round };
+        let latest = self.began + patience.min(ms(100));
+        if missing > 0 && cx.now < latest {
             return cx.wake_at(latest);
         }
         let Some(quorum) = Quorum::of(cx, &self.roster, round) else { return };
