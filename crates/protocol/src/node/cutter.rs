@@ -23,7 +23,7 @@ use super::round::census;
 use super::round::checks::{self, Checks};
 use super::round::elsewhere::Heard;
 use super::round::flushes::Flushes;
-use super::round::gate::Gate;
+use super::round::gate::{Gate, Sets};
 use super::round::late::{self, Late};
 use super::round::quorum::{Quorum, Voters};
 use super::round::rationing;
@@ -472,8 +472,8 @@ impl Cutter {
 
     /// Takes every lane as far as it is sealed and indexed, and holds back what lacks a dependency.
     fn extend(&mut self, cx: &mut Context) {
-        let limits =
-            self.gate.limits(self.roster.reports().filter_map(|(_, report)| report.indexed.as_deref()));
+        let replicas = self.roster.reports().filter_map(|(node, it)| Some((node, it.indexed.as_deref()?)));
+        let limits = self.gate.limits(Sets::at(cx), replicas);
         let indexed = |lane| limits.of(lane).max(self.base.upto(lane));
         self.outlook = outlook::survey(cx, &self.roster, &self.sites, indexed);
         let mut by_lane = BTreeMap::<LaneId, &Offer>::new();

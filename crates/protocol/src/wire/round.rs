@@ -163,7 +163,7 @@ pub struct Report {
     /// So are its bar and its floor.
     pub pledged: Option<(Arc<Cut>, Arc<Cut>)>,
     pub offers: Vec<Offer>,
-    /// Where all of its ready replicas are beyond that cut; `None` if it has none.
+    /// Where all of its ready replicas are beyond that cut, in the lanes that it reports; `None` if it has none.
     pub indexed: Option<Vec<(LaneId, Offset)>>,
     /// How long entries wait at the slowest of those.
     pub index_wait: Option<Duration>,

@@ -13,6 +13,7 @@ use self::lag::Lag;
 use self::replica::{Parked, Replica};
 use super::context::Context;
 use super::io::{IndexJob, IndexOutcome, Output};
+use super::round::gate::Sets;
 use crate::early::EarlyCut;
 use crate::wire::peer::{CutRef, Feed, Message, RequestId, Scope, Unanswered};
 use crate::{Now, ms};
@@ -58,11 +59,13 @@ impl Shards {
         self.lags.iter().filter(|(_, lag)| lag.stuck).map(|(&shard, _)| shard).collect()
     }
 
-    /// Where all ready replicas are beyond the node's cut.
+    /// Where all ready replicas are beyond the node's cut, in the lanes that it reports.
     pub fn indexed(&mut self, cx: &Context) -> Option<Vec<(LaneId, Offset)>> {
         self.has_news = false;
         let mut ready = self.replicas().filter(|replica| replica.ready);
-        let mut least: Vec<_> = ready.next()?.applied.iter().map(|(&lane, &upto)| (lane, upto)).collect();
+        let (sets, applied) = (Sets::at(cx), ready.next()?.applied.iter());
+        let reported = applied.filter(|&(&lane, _)| sets.of_lane(lane) == sets.of_node(cx.me));
+        let mut least: Vec<_> = reported.map(|(&lane, &upto)| (lane, upto)).collect();
         for replica in ready {
             least.iter_mut().for_each(|(lane, upto)| *upto = replica.has(*lane).min(*upto));
         }
