@@ -4,6 +4,7 @@
 //! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `folders`, `voided`, `history`, `summaries`, `version`,
 //! `record`, and then `fold`, `key` and `table`. docs/index.md has the stored format.
 
+mod activity;
 mod content;
 mod error;
 mod fold;

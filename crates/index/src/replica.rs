@@ -4,12 +4,14 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
+use plait_model::activity::Notes;
 use plait_model::change::Verb;
 use plait_model::query::{Answer, Ask};
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
 use plait_model::{Cut, Kind, LaneId, Offset, Path, Position, Retained, View, entry, limits};
 
+use crate::activity::Activity;
 use crate::error::{Error, Result};
 use crate::folders::Folders;
 use crate::history::Reader;
@@ -41,6 +43,7 @@ pub struct Replica {
     pruned: Pruned,
     summaries: Summaries,
     recent: Recent,
+    activity: RwLock<Activity>,
     folders: Folders,
     tuning: Tuning,
 }
@@ -82,6 +85,7 @@ impl Replica {
         Replica {
             table,
             recent: Recent::new(&frontier, tuning.recent_bytes),
+            activity: RwLock::default(),
             frontier: RwLock::new(frontier),
             covered: RwLock::default(),
             applying: Mutex::default(),
@@ -136,9 +140,10 @@ impl Replica {
         let mut rows = Rows::with_capacity(about, entries.len() * 5 / 4);
         let mut touches = Touches::with_capacity(about, entries.len());
         let (mut keys, mut key) = (Vec::with_capacity(about), Vec::new());
-        let mut first_below = Vec::new();
+        let (mut first_below, mut notes) = (Vec::new(), None);
         for entry in entry::decode_all(entries) {
             let entry = entry?;
+            notes = Notes::decode(&entry, from);
             if entry.end <= from || !can_be_asked_for(entry.container, entry.path) {
                 continue;
             }
@@ -190,6 +195,7 @@ impl Replica {
             tracing::warn!(%error, "the status may miss some void writes");
         }
         self.recent.add(lane, &touches);
+        self.activity.write().add(lane, from..to, notes, self.tuning.notes);
         self.frontier.write().insert(lane, to);
         Ok(())
     }
@@ -210,7 +216,13 @@ impl Replica {
         lost: &[Lost],
         asks: &[Ask],
     ) -> Result<Vec<Answer>> {
-        let answers = query::answer(self.reader(view, lost), since, &self.recent, &self.folders, asks);
+        let answers = query::answer(
+            self.reader(view, lost),
+            since,
+            (&self.recent, &self.activity),
+            &self.folders,
+            asks,
+        );
         self.pruned.check_losses(lost)?;
         self.pruned.check(view, asks)?;
         since.map_or(Ok(()), |since| self.pruned.check_since(since, asks)).and(answers)
@@ -224,7 +236,7 @@ impl Replica {
         }
         let allowance = Cell::new(self.tuning.prompt_rows);
         let reader = Reader { allowance: Some(&allowance), ..self.reader(view, lost) };
-        let answers = query::answer(reader, None, &self.recent, &self.folders, asks);
+        let answers = query::answer(reader, None, (&self.recent, &self.activity), &self.folders, asks);
         self.pruned.check_losses(lost)?;
         self.pruned.check(view, asks).and(answers)
     }

@@ -35,6 +35,8 @@ pub struct Tuning {
     pub older_marks: usize,
     pub summary_bytes: usize,
     pub recent_bytes: usize,
+    /// Notes of where the writes below folders went.
+    pub notes: usize,
     /// Rows gathered in memory before they are written out.
     pub buffer_bytes: usize,
     /// The longest that anything applied waits for a checkpoint.
@@ -79,6 +81,7 @@ impl Default for Tuning {
             older_marks: 128,
             summary_bytes: 64 << 20,
             recent_bytes: 48 << 20,
+            notes: 128 << 10,
             buffer_bytes: 32 << 20,
             checkpoint_every: Duration::from_secs(10),
             file_bytes: 64 << 20,

@@ -1,6 +1,7 @@
 //! The words that every other crate speaks, and their stored forms. Nothing here does I/O.
 
 pub mod access;
+pub mod activity;
 pub mod batch;
 pub mod bounded;
 pub mod change;

@@ -7,13 +7,16 @@ mod page;
 
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use plait_model::access::Usage;
+use plait_model::activity::Folder;
 use plait_model::cut::keep_highest;
 use plait_model::query::{Answer, Ask, Detail, Found, Query};
 use plait_model::{Cut, Path, Position, View};
 
 use self::changes::Watchers;
 use self::page::Pager;
+use crate::activity::Activity;
 use crate::error::Result;
 use crate::folders::Folders;
 use crate::history::Reader;
@@ -25,7 +28,7 @@ use crate::{key, voided};
 pub fn answer(
     now: Reader,
     since: Option<&Cut>,
-    recent: &Recent,
+    (recent, activity): (&Recent, &RwLock<Activity>),
     folders: &Folders,
     asks: &[Ask],
 ) -> Result<Vec<Answer>> {
@@ -48,6 +51,15 @@ pub fn answer(
                 let pager = Pager::new(container, dir, after.as_ref(), *limit, &paging, &mut decided_by);
                 Found::Changes(watchers.changes(pager, *share)?.pack())
             }
+            Query::Activity { dir, among } => match (&since, now.sight.view) {
+                (Some(since), View { cut, ahead }) if ahead.is_empty() => {
+                    let folder = Folder::of(container, dir.as_bytes());
+                    let below = activity.read().between(&since.cut, cut, folder, *among);
+                    let own = now.version(&key::name(container, dir.as_bytes()))?;
+                    Found::Activity { below, itself: !own.positions.iter().all(|&it| since.contains(it)) }
+                }
+                _ => Found::Activity { below: *among, itself: true },
+            },
             Query::Usage { after } => {
                 let (root, mut unused) = (Path::default(), Vec::new());
                 let pager = Pager::new(container, &root, after.as_ref(), u32::MAX, &paging, &mut unused);

@@ -20,6 +20,7 @@ mod stalls;
 mod stranded;
 mod traps;
 mod wan;
+mod watching;
 mod wiped;
 
 use std::time::Duration;

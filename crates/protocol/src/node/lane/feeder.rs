@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use plait_model::activity::{FEW_SHARDS, Folder, Notes};
 use plait_model::batch::BatchIndex;
 use plait_model::entry::Entry;
 use plait_model::{LaneId, Offset, ShardId, codec, entry, path};
@@ -13,6 +14,13 @@ use crate::wire::peer::Feed;
 struct Unsent {
     from: Offset,
     entries: Vec<u8>,
+    notes: Notes,
+}
+
+impl Unsent {
+    fn new(from: Offset) -> Self {
+        Self { from, entries: Vec::new(), notes: Notes::default() }
+    }
 }
 
 pub struct Feeder {
@@ -58,14 +66,20 @@ impl Feeder {
                 cx.directory.shards().map(|shard| shard.of).chain([cx.site().shards]).collect();
             self.layouts.retain(|of, _| in_use.contains(of));
             for of in in_use {
-                let empty = |_| Unsent { from: self.upto, entries: Vec::new() };
+                let empty = |_| Unsent::new(self.upto);
                 self.layouts.entry(of).or_insert_with(|| (0..of).map(empty).collect());
             }
         }
         for entry in entries.filter(|entry| entry.end > from) {
             let hash = path::hash(entry.container, entry.path);
             for (&of, shards) in &mut self.layouts {
-                let entries = &mut shards[usize::from(ShardId::owning(hash, of).number)].entries;
+                let shard = ShardId::owning(hash, of);
+                if of > FEW_SHARDS {
+                    for folder in Folder::all_above(entry.container, entry.path) {
+                        shards[usize::from(folder.owner(of).number)].notes.add(folder, shard);
+                    }
+                }
+                let entries = &mut shards[usize::from(shard.number)].entries;
                 let before = entries.len();
                 codec::encode_into(&entry, entries);
                 self.bytes += entries.len() - before;
@@ -93,8 +107,10 @@ impl Feeder {
     pub fn take(&mut self, shard: ShardId, needed: Offset) -> Option<Feed> {
         let unsent = &mut self.layouts.get_mut(&shard.of)?[usize::from(shard.number)];
         (unsent.from < self.upto.min(needed)).then(|| {
-            let Unsent { from, entries } =
-                std::mem::replace(unsent, Unsent { from: self.upto, entries: Vec::new() });
+            let Unsent { from, mut entries, notes } = std::mem::replace(unsent, Unsent::new(self.upto));
+            if shard.of > FEW_SHARDS {
+                notes.encode_into(from, &mut entries);
+            }
             Feed { shard, lane: self.lane, range: from..self.upto, entries: entries.into() }
         })
     }

@@ -1,0 +1,95 @@
+//! Watches at a site with many shards, which ask few of them and still miss nothing.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use plait_client::Share;
+use plait_model::query::Query;
+use plait_protocol::wire::peer::Message;
+use plait_sim::node;
+
+use super::*;
+
+/// The watchers' node, the last, holds no replica, so all of its questions are messages.
+const MANY: Shape = Shape { shards: 8, ..Shape::of(17) };
+const WATCHER: NodeId = node(0, 16);
+
+/// Collects the shards that are asked for changes from now on.
+fn note_asked(sim: &Sim) -> Rc<RefCell<BTreeSet<u16>>> {
+    let asked = Rc::<RefCell<BTreeSet<_>>>::default();
+    let noted = asked.clone();
+    sim.world().lose(move |_, _, message| {
+        if let Message::Query { shard, asks, .. } = message
+            && asks.iter().any(|ask| matches!(ask.query, Query::Changes { .. }))
+        {
+            noted.borrow_mut().insert(shard.number);
+        }
+        false
+    });
+    asked
+}
+
+async fn fill(client: &Client, dir: &str) {
+    for file in 0..40 {
+        client.put(&format!("{dir}/{file}"), "data").await.unwrap();
+    }
+}
+
+#[test]
+fn a_watcher_of_a_folder_asks_only_the_shards_with_news_of_it() {
+    case(&[MANY], async |sim| {
+        let (writer, mut watcher) = (open(sim, node(0, 3)).await, open(sim, WATCHER).await.watch("d/quiet"));
+        fill(&writer, "before").await;
+        watcher.step(ms(500)).await.unwrap();
+        let asked = note_asked(sim);
+        fill(&writer, "d/busy").await;
+        assert_eq!((watcher.step(ms(500)).await.unwrap(), asked.borrow().len()), (0, 0));
+        for name in ["d/quiet/a/f", "d/quiet"] {
+            writer.put(name, "data").await.unwrap();
+            assert_eq!(watcher.step(SOON).await.unwrap(), 1);
+        }
+        assert!(asked.borrow().len() <= 3, "{asked:?}");
+    });
+}
+
+#[test]
+fn a_watcher_of_a_folder_misses_nothing_that_replicas_had_to_pull() {
+    case(&[MANY], async |sim| {
+        let (writer, reader) = (open(sim, node(0, 3)).await, open(sim, WATCHER).await);
+        let deep = "a/b/c/d/e/f/g/h/i/j";
+        let mut watchers = ["", "a", deep].map(|dir| reader.watch(dir));
+        for watcher in &mut watchers {
+            watcher.step(ms(100)).await.unwrap();
+        }
+        let mut sent = 0;
+        sim.world().lose(move |_, _, message| {
+            sent += u32::from(matches!(message, Message::Feed(_)));
+            matches!(message, Message::Feed(_)) && sent % 7 == 0
+        });
+        for file in 0..20 {
+            writer.put(&format!("{deep}/{file}"), "data").await.unwrap();
+            for watcher in &mut watchers {
+                assert_eq!(watcher.step(SOON).await.unwrap(), 1);
+            }
+        }
+    });
+}
+
+#[test]
+fn the_watchers_of_shares_ask_few_shards_each_and_see_every_path_once() {
+    case(&[MANY], async |sim| {
+        let (writer, reader) = (open(sim, node(0, 3)).await, open(sim, WATCHER).await);
+        let before = reader.session.view().await.unwrap();
+        fill(&writer, "d").await;
+        sim.sleep(ms(500)).await;
+        let (asked, mut seen) = (note_asked(sim), Vec::new());
+        for number in 0..10 {
+            let watch = reader.session.watch("d").unwrap().since(before.view().unwrap());
+            let mut watch = watch.share(Share { number, of: 10, salt: 3 });
+            seen.extend(watch.next_batch(Some(ms(100))).await.unwrap().into_iter().map(|event| event.path));
+            assert!(asked.take().len() <= 2);
+        }
+        assert_eq!((seen.len(), BTreeSet::from_iter(&seen).len()), (40, 40));
+    });
+}
