@@ -336,8 +336,8 @@ impl Cutter {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        while let Some((node, news)) = self.briefings.next(cx.now, |step| self.roster.news(step, None)) {
-            cx.send(node, Message::ToVoter(ToVoter::Directory { term: self.round.term, news }));
+        while let Some((nodes, news)) = self.briefings.next(cx.now, |step| self.roster.news(step, None)) {
+            briefings::send(cx, self.round.term, news, &nodes);
         }
         if matches!(self.phase, Phase::Polling) {
             self.try_to_cut(cx);

@@ -50,6 +50,8 @@ pub enum ToVoter {
     Directory {
         term: u64,
         news: News,
+        /// The nodes to pass it on to.
+        onward: Vec<NodeId>,
     },
 }
 

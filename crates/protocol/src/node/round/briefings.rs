@@ -1,7 +1,8 @@
 //! Paces the directory out of the cutter.
 //!
 //! It grows with every lane and range that a node holds. A new cutter that sent a large one to all nodes at
-//! once would fall silent meanwhile, and be replaced by another that did the same.
+//! once would fall silent meanwhile, and be replaced by another that did the same. So it sends heavy news to
+//! one node, with the names of the others that lack the same, and each passes it on to two.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,7 +10,9 @@ use std::time::Duration;
 use plait_model::NodeId;
 
 use crate::Now;
-use crate::wire::round::News;
+use crate::node::context::Context;
+use crate::wire::peer::Message;
+use crate::wire::round::{News, ToVoter};
 
 /// News of up to this many lanes and ranges goes anywhere at any time.
 const LIGHT: u32 = 4000;
@@ -39,11 +42,18 @@ pub struct Underway {
 impl Underway {
     /// `news`, or word that there is none yet.
     pub fn pass(&mut self, now: Now, news: News) -> News {
-        if now < self.until && burden(&news) > 0 {
-            return News { since: news.since, upto: news.since, listings: Vec::new() };
+        match self.admits(now, burden(&news)) {
+            true => news,
+            false => News { since: news.since, upto: news.since, listings: Vec::new() },
         }
-        self.until = now + ARRIVING * burden(&news);
-        news
+    }
+
+    fn admits(&mut self, now: Now, burden: u32) -> bool {
+        let admits = now >= self.until || burden == 0;
+        if admits {
+            self.until = now + ARRIVING * burden;
+        }
+        admits
     }
 }
 
@@ -63,16 +73,35 @@ impl Briefings {
         }
     }
 
-    /// The next answer that may go now. `since` gives the news after a step.
-    pub fn next(&mut self, now: Now, since: impl Fn(u64) -> News) -> Option<(NodeId, News)> {
-        while let Some((node, step)) = self.waiting.pop_front_if(|_| now >= self.busy_until) {
-            let news = self.underway.entry(node).or_default().pass(now, since(step));
-            if news.upto > news.since {
-                self.busy_until = now + SENDING * burden(&news);
-                return Some((node, news));
+    /// The next answer that may go now, and all that it is for. `since` gives the news after a step.
+    pub fn next(&mut self, now: Now, since: impl Fn(u64) -> News) -> Option<(Vec<NodeId>, News)> {
+        while let Some((first, step)) = self.waiting.pop_front_if(|_| now >= self.busy_until) {
+            let (news, mut nodes) = (since(step), vec![first]);
+            let burden = burden(&news);
+            if burden > 0 {
+                nodes.extend(self.waiting.iter().filter(|it| it.1 == step).map(|it| it.0));
+                self.waiting.retain(|it| it.1 != step);
+            }
+            nodes.retain(|&node| self.underway.entry(node).or_default().admits(now, burden));
+            if news.upto > news.since && !nodes.is_empty() {
+                self.busy_until = now + SENDING * burden;
+                return Some((nodes, news));
             }
         }
         None
+    }
+}
+
+/// Sends `news` to the first of `nodes`, for it to pass on to the others.
+pub fn send(cx: &mut Context, term: u64, news: News, nodes: &[NodeId]) {
+    if let [first, onward @ ..] = nodes {
+        cx.send(*first, Message::ToVoter(ToVoter::Directory { term, news, onward: onward.to_vec() }));
+    }
+}
+
+pub fn pass_on(cx: &mut Context, term: u64, news: &News, onward: &[NodeId]) {
+    for half in onward.chunks(onward.len().div_ceil(2).max(1)) {
+        send(cx, term, news.clone(), half);
     }
 }
 
@@ -96,13 +125,13 @@ mod tests {
         News { since, upto: 9, listings: vec![(node(0), Listing { card, ..Listing::default() })] }
     }
 
-    /// Who is answered in each of 100 ticks, while three nodes keep asking.
-    fn answered(ranges: u64) -> Vec<(u64, u16)> {
+    /// Who is answered in each of 100 ticks, while three nodes with these steps keep asking.
+    fn answered(ranges: u64, steps: [u64; 3]) -> Vec<(u64, Vec<u16>)> {
         let (mut briefings, mut answered) = (Briefings::default(), Vec::new());
         for tick in 0..100 {
-            (0..3).for_each(|number| briefings.ask(node(number), 0));
+            (0..3).for_each(|number| briefings.ask(node(number), steps[usize::from(number)]));
             while let Some((to, _)) = briefings.next(ms(20 * tick), |since| news(since, ranges)) {
-                answered.push((tick, to.number));
+                answered.push((tick, to.iter().map(|node| node.number).collect()));
             }
         }
         answered
@@ -110,13 +139,14 @@ mod tests {
 
     #[test]
     fn a_light_directory_goes_to_all_who_ask_at_once() {
-        assert_eq!(answered(100).len(), 300);
+        assert_eq!(answered(100, [0; 3]).len(), 300);
         assert_eq!(for_all(news(0, 100)).listings.len(), 1);
     }
 
     #[test]
     fn a_heavy_directory_goes_to_one_node_at_a_time_and_is_not_repeated_on_its_way() {
-        assert_eq!(answered(99_999), [(0, 0), (15, 1), (30, 2)]);
+        assert_eq!(answered(99_999, [0, 1, 2]), [(0, vec![0]), (15, vec![1]), (30, vec![2])]);
+        assert_eq!(answered(99_999, [0, 1, 0]), [(0, vec![0, 2]), (15, vec![1])]);
         let told = for_all(news(0, 99_999));
         assert_eq!((told.since, told.upto, told.listings.len()), (9, 9, 0));
     }
