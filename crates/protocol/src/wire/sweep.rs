@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use plait_model::disk::Lack;
 use plait_model::usage::{Listed, Region, Survey, Usage};
-use plait_model::{Cut, LaneId, Offset, ShardId};
+use plait_model::{LaneId, Offset, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// The same for every shard, and repeated until each has answered.
@@ -15,13 +15,10 @@ use serde::{Deserialize, Serialize};
 pub struct Question {
     /// Never used for another question, even after a restart.
     pub id: u64,
-    /// The term and the revisions that the answer may go by. The holder's own is the last.
+    /// The term and the revisions that the answer may go by. The holder's own is the last, and the replica must
+    /// have all of its horizon.
     pub term: u64,
     pub revisions: RangeInclusive<u64>,
-    /// The replica must have this much.
-    pub horizon: Arc<Cut>,
-    /// The holder knows what the records up to here name.
-    pub since: Arc<Cut>,
     pub lanes: BTreeSet<LaneId>,
     /// The regions whose blocks should be listed, and not only counted.
     pub listed: BTreeSet<Region>,
@@ -61,7 +58,7 @@ pub enum Sweep {
 pub enum Finding {
     /// The question waits for a pass over the replica.
     Pending,
-    /// The replica is behind the question's horizon, or has moved on from its revisions.
+    /// The replica is behind the holder's horizon, or has moved on from its revisions.
     Unable,
     /// Has every block of the question's lanes that a record of the shard names, unless that is dead.
     /// Unless `exact`, the pass went by an earlier revision, and some of them may be dead too.
@@ -73,7 +70,7 @@ impl Sweep {
     pub fn weight(&self) -> usize {
         let bytes = |usage: &Usage| 16 + usage.ranges.as_ref().map_or(0, Listed::bytes);
         match self {
-            Sweep::Ask(_, question) => 16 * (2 * question.horizon.entries() + question.lanes.len()),
+            Sweep::Ask(_, question) => 16 * (question.lanes.len() + question.listed.len()),
             Sweep::Answer { finding: Finding::Found { survey, .. }, .. } => survey.values().map(bytes).sum(),
             Sweep::Refill { batches, .. } => batches.iter().map(|(_, bytes)| bytes.len()).sum(),
             Sweep::Answer { .. } | Sweep::Seek { .. } => 0,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::usage::{Region, Survey, Usage};
-use plait_model::{Cut, NodeId, ShardId};
+use plait_model::{NodeId, ShardId};
 
 use super::{differ, interval};
 use crate::node::context::Context;
@@ -102,8 +102,14 @@ impl Surveyor {
         }
     }
 
+    /// One that has all of the holder's horizon, since those of a term only grow.
+    fn horizon_of(&self, question: &Question) -> Option<&Arc<Revision>> {
+        self.recalled.iter().find(|it| it.term == question.term && it.id >= *question.revisions.end())
+    }
+
     /// The latest that will do for `question`.
     fn basis_of(&self, question: &Question) -> Option<&Arc<Revision>> {
+        self.horizon_of(question)?;
         self.recalled.iter().rfind(|it| it.term == question.term && question.revisions.contains(&it.id))
     }
 
@@ -119,13 +125,14 @@ impl Surveyor {
 
     fn begin(&mut self, cx: &mut Context, basis: Arc<Revision>) {
         self.recalled.retain(|it| it.id >= basis.id);
-        let questions: Questions =
-            self.waiting.extract_if(.., |_, it| it.revisions.contains(&basis.id)).collect();
-        let mut horizon = Cut::clone(&basis.retained.horizon);
-        questions.values().for_each(|question| horizon.join(&question.horizon));
+        let latest = self.recalled.back().map_or(basis.id, |it| it.id);
+        let is_served = |it: &Question| it.revisions.contains(&basis.id) && *it.revisions.end() <= latest;
+        let questions: Questions = self.waiting.extract_if(.., |_, it| is_served(it)).collect();
+        let furthest = questions.values().filter_map(|it| self.horizon_of(it)).max_by_key(|it| it.id);
+        let horizon = furthest.unwrap_or(&basis).retained.horizon.clone();
         let (id, retained, topology) = (cx.next_id(), basis.retained.clone(), cx.topology.clone());
         let listed = questions.values().flat_map(|question| question.listed.iter().copied()).collect();
-        let job = IndexJob::Survey { id, retained, horizon: horizon.into(), topology, listed };
+        let job = IndexJob::Survey { id, retained, horizon, topology, listed };
         cx.outputs.push(Output::Index(self.shard, job));
         self.running = Some(Pass { id, began: cx.now, revision: basis.id, questions });
         self.last = Some(basis);
@@ -152,9 +159,8 @@ fn part_for(question: &Question, survey: &Survey) -> Survey {
     let of_lane = |&lane| survey.range(Region { lane, number: 0 }..=Region { lane, number: u64::MAX });
     let usage = |(&region, usage): (&Region, &Usage)| {
         let ranges = usage.ranges.as_ref().filter(|_| question.listed.contains(&region)).cloned();
-        let mut named_by = usage.named_by.clone();
-        named_by.retain(|&lane, end| *end > question.since.upto(lane));
-        (usage.bytes > 0).then_some((region, Usage { bytes: usage.bytes, ranges, named_by }))
+        (usage.bytes > 0)
+            .then(|| (region, Usage { bytes: usage.bytes, ranges, named_by: usage.named_by.clone() }))
     };
     question.lanes.iter().flat_map(of_lane).filter_map(usage).collect()
 }

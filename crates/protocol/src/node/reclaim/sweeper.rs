@@ -63,6 +63,8 @@ struct Reminders {
 struct Asking {
     question: Arc<Question>,
     revision: Arc<Revision>,
+    /// The holder knows what the records up to here name.
+    since: Arc<Cut>,
     /// The shards that have yet to answer, and whom to ask.
     awaited: BTreeMap<ShardId, (NodeId, Reminders)>,
     tallies: BTreeMap<Region, Tally>,
@@ -215,8 +217,6 @@ impl Sweeper {
             id: cx.next_id(),
             term: revision.term,
             revisions: earliest..=revision.id,
-            horizon: retained.horizon.clone(),
-            since: cx.disk.thinning.horizon.clone(),
             lanes: tallies.keys().map(|region| region.lane).collect(),
             listed: BTreeSet::from_iter(due),
             haste: match () {
@@ -225,7 +225,14 @@ impl Sweeper {
                 () => Haste::None,
             },
         });
-        Some(Asking { question, revision, awaited, tallies, exact: true })
+        Some(Asking {
+            question,
+            revision,
+            since: cx.disk.thinning.horizon.clone(),
+            awaited,
+            tallies,
+            exact: true,
+        })
     }
 
     pub fn answered(&mut self, cx: &mut Context, id: u64, shard: ShardId, finding: Finding) {
@@ -244,7 +251,7 @@ impl Sweeper {
         let is_thinned = |region: &Region| {
             cx.disk.thinning.is_thinned && region.range().start < self.floor.upto(region.lane)
         };
-        let is_further = !asking.question.since.reaches(&asking.question.horizon);
+        let is_further = !asking.since.reaches(&asking.revision.retained.horizon);
         let anew =
             asking.tallies.iter().filter(|(region, it)| it.is_named_anew && is_further && is_thinned(region));
         self.named_anew = anew.map(|(&region, _)| region).collect();
@@ -261,7 +268,7 @@ impl Sweeper {
             cx.is_caught_up() && cx.floor.pledge.retained.floor.covers(floor),
             "a node frees only below its floor"
         );
-        assert!(question.horizon.reaches(floor), "the shards have every record below the floor");
+        assert!(revision.retained.horizon.reaches(floor), "the shards have every record below the floor");
         if exact && permitted {
             self.freed_by = Some(revision.clone());
         }
@@ -371,7 +378,7 @@ impl Asking {
         for (region, usage) in survey {
             let Some(tally) = self.tallies.get_mut(&region) else { continue };
             tally.used += usage.bytes;
-            tally.is_named_anew |= !usage.named_by.is_empty();
+            tally.is_named_anew |= usage.named_by.iter().any(|(&lane, &end)| end > self.since.upto(lane));
             match (&mut tally.blocks, usage.ranges) {
                 (Some(blocks), Some(ranges)) => blocks.push(ranges),
                 (blocks, _) => *blocks = None,
