@@ -112,7 +112,7 @@ impl Context {
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         (self.topology_stamp, self.topology) = (stamp(&topology), topology.clone());
         self.adjust_pace();
-        self.directory.update(&topology, []);
+        self.directory.reconfigure(&topology);
         self.outputs.push(Output::Disk(Job::SaveTopology(topology.clone())));
         self.outputs.push(Output::Topology(topology));
         if self.topology.member(self.me).is_none() {

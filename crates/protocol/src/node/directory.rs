@@ -1,6 +1,6 @@
 //! Who is up and who holds what, at every site. It may be stale, so it only ever says whom to ask.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use plait_model::{LaneId, NodeId, Offset, Ranges, ShardId, SiteId, Topology};
 
@@ -27,28 +27,55 @@ impl Directory {
         Self { site, listings, contacts, holders, replicas, moved, pinned, revision: 1 }
     }
 
-    pub fn update(&mut self, topology: &Topology, listings: impl IntoIterator<Item = (NodeId, Listing)>) {
-        self.listings.extend(listings);
-        // Word of a new node may come before the topology that adds it, and is not sent again.
-        self.listings.retain(|&node, _| !topology.is_removed(node));
+    /// Goes by a new topology.
+    pub fn reconfigure(&mut self, topology: &Topology) {
         self.holders.clear();
-        self.replicas.clear();
-        self.moved.clear();
-        self.pinned.clear();
-        let members = self.listings.iter().filter(|(node, _)| topology.member(**node).is_some());
-        for (&node, Listing { card, presence, duties, pinned, .. }) in members {
-            card.holdings.keys().for_each(|&lane| self.holders.entry(lane).or_default().push(node));
-            if node.site == self.site {
-                pinned.iter().for_each(|&shard| self.pinned.entry(shard).or_default().push(node));
+        let listings = std::mem::take(&mut self.listings);
+        self.update(topology, listings);
+        self.review_site(topology);
+    }
+
+    /// Costs what has changed, since every node takes in every change.
+    pub fn update(&mut self, topology: &Topology, listings: impl IntoIterator<Item = (NodeId, Listing)>) {
+        let mut is_local = false;
+        // Word of a new node may come before the topology that adds it, and is not sent again.
+        for (node, listing) in listings.into_iter().filter(|&(node, _)| !topology.is_removed(node)) {
+            let card = listing.card.clone();
+            let old = self.listings.insert(node, listing);
+            for lane in old.iter().flat_map(|old| old.card.holdings.keys()) {
+                if let Entry::Occupied(mut holders) = self.holders.entry(*lane) {
+                    holders.get_mut().retain(|&holder| holder != node);
+                    if holders.get().is_empty() {
+                        holders.remove();
+                    }
+                }
             }
-            if node.site == self.site && *presence == Presence::Up {
+            for &lane in card.holdings.keys().filter(|_| topology.member(node).is_some()) {
+                let holders = self.holders.entry(lane).or_default();
+                holders.insert(holders.partition_point(|&holder| holder < node), node);
+            }
+            is_local |= node.site == self.site;
+        }
+        if is_local {
+            self.review_site(topology);
+        }
+        self.revision += 1;
+    }
+
+    fn review_site(&mut self, topology: &Topology) {
+        (self.replicas, self.moved, self.pinned) = Default::default();
+        for node in topology.site(self.site).into_iter().flat_map(|site| site.member_ids()) {
+            let Some(Listing { card, presence, duties, pinned, .. }) = self.listings.get(&node) else {
+                continue;
+            };
+            pinned.iter().for_each(|&shard| self.pinned.entry(shard).or_default().push(node));
+            if *presence == Presence::Up {
                 self.moved.extend(duties.iter().map(|&duty| (duty, node)));
                 card.replicas
                     .iter()
                     .for_each(|&(shard, ready)| self.replicas.entry(shard).or_default().push((node, ready)));
             }
         }
-        self.revision += 1;
     }
 
     pub fn set_contacts(&mut self, contacts: &BTreeMap<SiteId, Contact>) {
