@@ -21,7 +21,7 @@ reader at one view, and survives pruning, which only removes what a later such r
 write by path counts even when the file exists: it reads nothing, so its record cannot say. Writes through open files do not count.
 
 A child that is a directory only implicitly has no record. Its hint now carries the key of the write that gave it, and the first
-in the view counts. Its disappearance does not, nor does its return.
+in the view counts. A rename or a recursive delete leaves a record at its path. Its disappearance file by file does not count, nor does its return.
 
 Look-ups and listings leave the time out, since it takes all shards. A mount asks at `getattr`, and adds its own changes unasked.
 
@@ -37,4 +37,5 @@ One replica, a folder of a million files, on a shared machine, three runs each.
 The inserts differ by the machine's noise. They were made before the folder's time was first asked for.
 
 ## What it leaves
-A create that arrives late from another site, with a time below the folder's latest, does not move the mtime.
+A create that arrives late from another site, with a time below the folder's latest, does not move the mtime. A count in the low digits
+would not help `make`, which compares it with a target built meanwhile. That needs the time of arrival, which no record has.

@@ -21,10 +21,10 @@ record that a rename leaves behind, which hides only what that view had. A delet
 ## Absence
 zarr reads `FileNotFoundError` as a chunk of zeros, so a missing snapshot and a link that leaves the container have other
 types. A final `/` must be stripped for fsspec's own code, so a subclass of `str` remembers it. pyarrow passes paths through
-C++, where that is lost: `to_parquet("plait://c/file/")` writes `file`.
+C++, where that was lost, so the subclass puts the `/` back when it is encoded.
 
 `fsspec.get_mapper` builds fsspec's own mapping, whose `clear` swallows every error and whose `del` turns each into a
-`KeyError`. Only `fs.get_mapper` can return ours.
+`KeyError`. It asks no file system, so we give that class a `__new__` that returns ours for Plait.
 
 ## The differential test
 Its first 3,000 calls, made after the rewrite, found three faults that the hand-written cases had not: `rm(["f/", "f"])` took

@@ -19,7 +19,8 @@ The handling frame is at the head of the exception's traceback. In `with` and `f
 reaches `RERAISE`, and in `except` it does not. `dis` shows that; it runs only while an exception is being handled. The
 tests hold ten ways of opening to it, so a Python that compiles handlers differently fails them. They have run on 3.11;
 the test of the handler alone has also run on 3.12 and 3.13.
-`except: f.close(); raise` saves, because it cannot be told from a report that is followed by the same `raise`.
+An `except` that calls nothing but `close` before it raises has written nothing, and counts as `finally`. One that calls anything else
+first saves, because it cannot be told from a report that is followed by the same `raise`.
 `sys.exit(0)` and `GeneratorExit` would hide the loss, so they become errors.
 
 ## Finalisers

@@ -20,3 +20,14 @@ before it is sent, of which one asks whether the site gives views. A batch share
 that. `tests/test_links.py` compares the interfaces with a mount's kernel.
 
 **Left.** The look and the write are separate steps, so a concurrent writer can still leave a file under a directory's name.
+
+**Plain writes.** They read nothing, so a put made an empty directory vanish and an append replaced a link.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the file behind the directory, as for an implicit one | Two files at one path: a delete, a rename and a recursive listing would each need to say which. Not built. |
+| A new record for plain puts | Every look-up would read below the newest put. Not built. |
+| A new record for directories and links, which voids such writes | Chosen. Only a path with a hint is read below its newest put, and stored data means what it did. |
+
+The price is that the writer is not told, and that directories and links from 0.3.0 are still replaced. Pruning keeps the last delete
+under a put, since a directory may yet arrive below both.

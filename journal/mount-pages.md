@@ -15,8 +15,8 @@ page erased five bytes that another session had put in it. `pwritev2` with `RWF_
 | The same for all files that are open for reading, in one question | Chosen. It costs one round trip for each cut that brings news, and only while such files are open. |
 
 This is also what keeping pages for `read` would need. Dropping pages waits for the file's reads of pages, write-backs and
-truncations, so those answers never wait for it. A read of pages can therefore show something newer while another file's pages stay old
-until the next call. No notice sets a size, so the mount stores the file's last byte, which raises it. It first trusted the sizes
+truncations, so those answers never wait for it. A read of pages does wait for other files, but only for those with no read under way, so that no two
+wait for each other. Those files, and its own older pages, can stay old for a moment. No notice sets a size, so the mount stores the file's last byte, which raises it. It first trusted the sizes
 that its own writes and `stat`s had given the kernel; with six racing programs, `sendfile` then came up short 6 times in 5,700 calls of all
 kinds, and never once it went by the least size that the kernel can have.
 
@@ -28,19 +28,25 @@ The mount keeps the bytes that it gave the kernel for a file that is open for wr
 512 MiB it makes the kernel drop the file's pages; filling a mapping of 700 MiB took 8.9 s and 830 MiB in a debug build. Reading the
 originals again from a pinned view would need no memory, but after one write-back no view has them.
 
-Exact differences make up to 512 operations a page for small 64-bit integers. So a write-back with over 256 changes joins them
-across gaps under 64 bytes, where the site still has the original bytes. A write into such a gap that has not reached the site is
-lost to it. Closing that needs one operation with a mask. Seconds to fill a mapping, one run each at a load of 30:
+Exact differences make up to 512 operations a page for small 64-bit integers, and as many pieces, of which a rename may name a million.
 
-| Data | Whole pages (release build) | Differences (debug build) |
-| --- | --- | --- |
-| 64 MiB, random | 0.24 | 0.75 |
-| 64 MiB, counting integers | 0.38 | 0.71 |
-| 8 MiB, one byte in 512 | 0.04, and 0.02 to read | 0.16, and 0.33 to read |
+| Design for dense changes | Verdict |
+| --- | --- |
+| Join changes across gaps under 64 bytes, where the site still has the original bytes | Built first. It erases a write into a gap that has not reached the site, as when two sites fill alternate columns. |
+| An operation for each change, or one with a mask | Exact, but 64 MiB of integers become 16 million pieces. Not built. |
+| A mask, and the pieces that lay under the write | Chosen. Where the file still has those pieces, the write's own bytes are the same and stand for them. |
+
+So a file breaks up only where another writer came between, and the block under a patch is freed. Seconds in one run of a debug build on a shared
+machine, for 64 MiB of counting integers: 1.6 to fill (0.7 with joined gaps), 0.8 to add one to each, and 0.3 to read back after a rename.
 
 ## `RWF_APPEND`
 FUSE sends it as a plain write at the kernel's idea of the size. Taking every write at that offset for an append would misplace
 the bytes of programs that fill one file from several machines. The mount reads the caller's flags from `/proc/PID/syscall`
 instead. It does so for every write with an offset, since the kernel may drop a size that the mount has told it. A write of 4 KiB took
 60 µs (43 to 164) against 36 (21 to 93) with `O_APPEND`, which needs no such look: seven runs of a debug build at a load of 30.
-It cannot see `io_uring`, or a caller that it may not trace.
+Keeping the last caller's file open cut the look itself from 13 to 3 µs, timed once from Python.
+
+It cannot see `io_uring`, or a caller that it may not trace. The kernel adds only `O_SYNC` and `O_DSYNC` to a write's flags, so any design
+without the look must guess. A write at the kernel's size, into a file that has grown since, is an append for one program and the first
+rank's share of a file for another. Moving only past others' *appends* misplaces a deliberate overwrite, and still lets two such appenders
+erase each other. Neither was built.

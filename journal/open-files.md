@@ -36,10 +36,13 @@ way and has a lock looks the file up before each write, and goes on.
 ## Reclaiming
 Verdicts go from the newest record down, so they meet a write before the record that voids it. A void truncation that counted as
 covering older bytes would free live data. So a write through an open file covers only records that name the same beginning, which
-are void whenever it is. The data of a void write at an offset is found by a second look at the path. A void append's stays until
-the path is next put or deleted: to judge it, every append to a long log would have that log read again.
+are void whenever it is. The data of a void write at an offset is found by a second look at the path. The row that lists a void append
+prompts that look, so other appends need none.
+
+A truncation through an open file cannot free appends by path. A delete that is still on its way may sort between the file's beginning
+and those appends, and then the truncation is void and they are alive.
 
 ## Listing void writes
 The writer may be gone before its site hears, so the index finds them. Folding each path as records arrive would slow every put.
-A replica instead remembers the 32,768 to 65,536 paths last written through open files, and stores a row for each write that it
-sees voided. The list can miss a write whose path the replica has forgotten, as after a restart, before the other record arrives.
+A replica stores a row for each write that it sees voided. It first looked only at the paths that it remembered being written through
+open files, and missed writes after a restart. Each such path now sets one of 16 million bits, which is stored too, so a put costs one hash.

@@ -307,3 +307,11 @@ def test_a_directorys_mtime_is_kept_by_a_copy_and_then_follows_its_entries(clust
     assert mtimes() == {10**18}
     cluster.run("arden", "put", "-", f"{top}/new")
     assert mtimes() == {cluster.connect("arden", container).stat("d/new").mtime_ns}
+
+
+def test_a_download_does_not_take_a_directorys_name_for_a_files(arden, tmp_path):
+    arden.put("f", b"new")
+    (tmp_path / "f").write_bytes(b"old")
+    with pytest.raises(plait.LocalError):
+        arden.download("f", f"{tmp_path}/f/")
+    assert (tmp_path / "f").read_bytes() == b"old"

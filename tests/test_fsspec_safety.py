@@ -500,6 +500,19 @@ def test_the_token_and_the_flush_cover_other_writers(new_cluster):
     assert cluster.connect("brisk", "c", after=token).get("f") == b"1"
 
 
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_failed_write_through_a_local_cache_leaves_the_old_file(fs, name, mode):
+    url = f"simplecache::plait://{name}"
+    with pytest.raises(KeyError), fsspec.open(url, mode) as file:
+        write(file, "half")
+        raise KeyError
+    with fsspec.open(url) as file:
+        assert fs.cat(name) == file.read() == OLD
+    with fsspec.open(url, mode) as file:
+        write(file, "whole")
+    assert fs.cat(name) == b"whole"
+
+
 def test_a_mapper_from_a_url_hides_no_refusal(fs, container):
     fs.pipe(f"{container}/d/f", OLD)
     with pytest.raises(plait.InvalidError, match="whole container"):

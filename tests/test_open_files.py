@@ -359,3 +359,11 @@ def test_plain_writes_leave_a_directory_and_a_link_alone_and_are_listed(sites):
         assert not session.exists("empty")
         session.put_many({"empty": b"1", "full": b"2", "link": b"3"})
         assert session.get_many(["empty", "full", "link"]) == [b"1", b"2", b"3"]
+
+
+def test_an_implicit_directory_that_is_renamed_away_and_back_dates_its_parents(arden):
+    arden.put_many({"a/run/f": b"", "a/stays": b"", "b/stays": b""})
+    for source, target in ("a", "b"), ("b", "a"):
+        before = max(arden.stat(top).mtime_ns for top in "ab")
+        arden.rename(f"{source}/run", f"{target}/run")
+        assert min(arden.stat(top).mtime_ns for top in "ab") > before

@@ -47,3 +47,9 @@ def test_no_flush_succeeds_for_what_only_a_cut_off_site_has(new_cluster):
     assert b"flush failed" in cluster.run("arden", "flush", "--timeout", "2", "test", code=1).stderr
     cluster.dev("heal")
     reader.flush(PATIENCE)
+
+
+@pytest.mark.parametrize("command", ["token", "flush"])
+def test_the_commands_refuse_a_mistyped_container(cluster, container, command):
+    done = cluster.run("arden", command, container, code=1)
+    assert b"no write" in done.stderr and not done.stdout

@@ -24,7 +24,7 @@ def _only_closes(code: list[dis.Instruction]) -> bool:
 
 
 def _passes_on(frame: FrameType) -> bool:
-    """Whether a frame cleans up after an exception: in `with`, `finally`, or an `except` that closes and raises."""
+    """Whether a frame only cleans up: in `with`, `finally`, or an `except` that closes and raises."""
     if not frame.f_code.co_exceptiontable:
         return True  # It stands in for compiled code.
     code = list(dis.get_instructions(frame.f_code))

@@ -1,6 +1,6 @@
 //! Renames and copies: they read a view, then write records that name the same stored bytes.
 
-use plait_model::change::meta_bytes;
+use plait_model::change::{Moved, meta_bytes};
 use plait_model::query::{Detail, File, Stat};
 use plait_model::{Change, OrderKey, Path, limits};
 use plait_protocol::Error;
@@ -91,6 +91,7 @@ async fn plan(
     {
         return Err(Error::IsDirectory(to.clone()));
     }
+    let moves_implicit = top.is_none() && !keep_source;
     match top {
         Some(file) => {
             each(&file.stat);
@@ -109,6 +110,12 @@ async fn plan(
         each(&file.stat);
         plan.add(file, target, keep_source)?;
         child = children.next_file().await?;
+    }
+    if moves_implicit {
+        // These take nothing, and date the two parents.
+        for end in [from].into_iter().chain(target.is_none().then_some(to)) {
+            plan.push(end.clone(), Change::MovedAway(Moved::default()))?;
+        }
     }
     plan.keep_dir_times(view).await
 }
@@ -178,7 +185,6 @@ impl Session {
 #[cfg(test)]
 mod tests {
     use plait_model::Attrs;
-    use plait_model::change::Moved;
 
     use super::*;
 

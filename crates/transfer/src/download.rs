@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path as LocalPath;
 use std::sync::Arc;
 
@@ -15,6 +16,9 @@ use crate::{Error, Progress, Result, close};
 /// Copies `top`, as `view` shows it, to the local path `to`. Nothing outside `to` is written, whatever
 /// links the container or the destination holds.
 pub async fn download(view: &Reader, top: Stat, to: &LocalPath, progress: &Progress) -> Result<()> {
+    if !top.is_dir() && to.as_os_str().as_bytes().ends_with(b"/") {
+        return Err(Error::at(to)(std::io::Error::other("a file cannot take the name of a directory")));
+    }
     // The caller's own choice of a link, a pipe or a device is written through, as `cp` does.
     let existing = tokio::fs::metadata(to).await.ok();
     if top.kind == Kind::File && existing.as_ref().is_some_and(|existing| !existing.is_file()) {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use plait_client::Session;
 use plait_model::Container;
 use plait_net::config::ClientConfig;
 
@@ -39,9 +40,20 @@ impl Command {
         match self {
             Self::Flush { token, .. } => {
                 session.flush_site(target.timeout).await?;
+                check_written(&session, &target.container).await?;
                 if token { show::line(session.token().await?) } else { Ok(()) }
             }
-            Self::Token(_) => show::line(session.site_token(target.timeout).await?),
+            Self::Token(_) => {
+                let token = session.site_token(target.timeout).await?;
+                check_written(&session, &target.container).await?;
+                show::line(token)
+            }
         }
     }
+}
+
+/// A mistyped name must not pass for saved work. The session has seen all that the site has acknowledged.
+async fn check_written(session: &Session, container: &Container) -> Result<()> {
+    ensure!(session.was_written().await?, "this site has seen no write to the container {container}");
+    Ok(())
 }
