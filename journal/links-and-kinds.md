@@ -30,4 +30,5 @@ that. `tests/test_links.py` compares the interfaces with a mount's kernel.
 | A new record for directories and links, which voids such writes | Chosen. Only a path with a hint is read below its newest put, and stored data means what it did. |
 
 The price is that the writer is not told, and that directories and links from 0.3.0 are still replaced. Pruning keeps the last delete
-under a put, since a directory may yet arrive below both.
+under a put, since a directory may yet arrive below both. A rename's put was at first void at a concurrent directory too, which lost
+the file from both paths; it now uses the new record.

@@ -6,9 +6,7 @@ use std::ops::Range;
 use plait_model::change::meta_bytes;
 use plait_model::query::{Lineage, Stat};
 use plait_model::stencil::Stencil;
-use plait_model::{
-    Attrs, Block, Change, Kind, Meta, Moved, OrderKey, Path, Piece, Ranges, SessionId, Time, limits,
-};
+use plait_model::{Block, Change, Kind, Meta, Moved, OrderKey, Path, Piece, Ranges, SessionId, Time, limits};
 
 /// Metadata that a file can gather through attribute changes. Keys that would pass it are not set.
 const META_BYTES: usize = 16 * limits::META;
@@ -49,7 +47,7 @@ pub fn resets(change: &Change) -> bool {
 
 /// Whether it resets a path even where a directory stands.
 pub fn always_resets(change: &Change) -> bool {
-    matches!(change, Change::Delete | Change::PutSpecial { attrs: Attrs { kind: Kind::Directory, .. }, .. })
+    matches!(change, Change::Delete | Change::PutSpecial { .. })
 }
 
 /// All of a path's state that decides where an operation's bytes go.
@@ -58,7 +56,7 @@ pub struct Shape {
     size: u64,
     /// False for a missing file and for the other kinds.
     regular: bool,
-    /// The kind, if a [`Change::PutSpecial`] made the file.
+    /// The kind, if a [`Change::PutSpecial`] made anything but a regular file.
     special: Option<Kind>,
     /// The operation that began the file, if there is one.
     born: Option<OrderKey>,
@@ -127,7 +125,7 @@ impl Shape {
         };
         let rewritten = if matches!(change, Change::Rewrite) { Some(key) } else { rewritten };
         let special = if let Change::PutSpecial { attrs, .. } = change { Some(attrs.kind) } else { None };
-        *self = Shape { size: edit.size, regular, special, born, rewritten };
+        *self = Shape { size: edit.size, regular, special: special.filter(|_| !regular), born, rewritten };
         Some(edit)
     }
 }

@@ -90,7 +90,7 @@ impl Descent {
             _ if fold::resets(change) => self.is_replaced = true,
             _ => {}
         }
-        let begins = matches!(change, Change::Put { attrs, .. } if attrs.kind == Kind::File);
+        let begins = change.attrs().is_some_and(|attrs| attrs.kind == Kind::File);
         self.last =
             Some(Last { key: *key, applies, decides, born: record.to_file.or(begins.then_some(*key)) });
         applies
@@ -245,8 +245,8 @@ impl<'a> Judge<'a> {
         let from = |start: Offset| start.saturating_add(bytes.start)..start.saturating_add(bytes.end);
         let in_file = match change {
             // What would overwrite it is void.
-            Change::PutSpecial { .. } => return true,
-            Change::Put { .. } => from(0),
+            Change::PutSpecial { attrs, .. } if attrs.kind != Kind::File => return true,
+            Change::Put { .. } | Change::PutSpecial { .. } => from(0),
             Change::WriteAt { offset, .. } => from(*offset),
             // A record that arrives late can move an append anywhere.
             _ => 0..u64::MAX,

@@ -36,7 +36,8 @@ pub struct End {
 
 enum Ending {
     Replaced,
-    Deleted,
+    /// By a delete, or by a file that no directory withstands.
+    Cleared,
     Special(Kind),
     Rewritten,
     Moved(Mask),
@@ -46,7 +47,7 @@ impl End {
     fn of(key: OrderKey, position: Position, value: &[u8]) -> Option<Self> {
         let how = match record::verb(value)? {
             Verb::Put => Ending::Replaced,
-            Verb::Delete => Ending::Deleted,
+            Verb::Delete | Verb::PutSpecial(Kind::File) => Ending::Cleared,
             Verb::PutSpecial(kind) => Ending::Special(kind),
             Verb::Rewrite => Ending::Rewritten,
             Verb::MovedAway => {
@@ -63,7 +64,7 @@ impl End {
     pub fn voids(&self, born: OrderKey, has_offset: bool, write: OrderKey) -> bool {
         let is_between = born < self.key && self.key < write;
         match &self.how {
-            Ending::Replaced | Ending::Deleted | Ending::Special(_) => is_between,
+            Ending::Replaced | Ending::Cleared | Ending::Special(_) => is_between,
             Ending::Rewritten => is_between && has_offset,
             Ending::Moved(mask) => mask.hides(born) && !mask.hides(write),
         }
@@ -88,8 +89,8 @@ impl Cause {
         match verb {
             Verb::ToFile { .. } => Some(Self::Gone),
             Verb::Append | Verb::WriteAt | Verb::Truncate | Verb::Rewrite => Some(Self::Special),
-            Verb::Delete | Verb::SetAttrs | Verb::MovedAway | Verb::PutSpecial(Kind::Directory) => None,
-            Verb::Put | Verb::PutSpecial(_) => Some(Self::Directory),
+            Verb::Delete | Verb::SetAttrs | Verb::MovedAway | Verb::PutSpecial(_) => None,
+            Verb::Put => Some(Self::Directory),
         }
     }
 
@@ -103,7 +104,7 @@ impl Cause {
                 Ending::Special(kind) if kind == Kind::Directory || !is_put => {
                     return !ends.iter().any(|other| takes(other, end.key));
                 }
-                Ending::Deleted => break,
+                Ending::Cleared | Ending::Special(_) => break,
                 Ending::Replaced => is_put = true,
                 _ => {}
             }
@@ -143,7 +144,7 @@ pub struct Voids {
 fn mark_of(verb: Verb) -> Option<Mark> {
     match verb {
         Verb::ToFile { .. } => Some(Mark::WrittenWhileOpen),
-        Verb::PutSpecial(_) => Some(Mark::Special),
+        Verb::PutSpecial(kind) if kind != Kind::File => Some(Mark::Special),
         _ => None,
     }
 }
@@ -212,8 +213,11 @@ impl Voids {
                 key::push_record(&mut row, key, position);
                 Cause::of(verb).inspect(|&cause| rows.push(&row, &[&[record::NO_CHANGE, cause as u8], name]));
             };
-            let is_end = matches!(verb, Verb::Put | Verb::Delete | Verb::MovedAway | Verb::Rewrite);
-            if (is_end && (was_open || was_special)) || matches!(verb, Verb::PutSpecial(_)) {
+            let is_end = matches!(
+                verb,
+                Verb::Put | Verb::PutSpecial(_) | Verb::Delete | Verb::MovedAway | Verb::Rewrite
+            );
+            if (is_end && (was_open || was_special)) || matches!(mark_of(verb), Some(Mark::Special)) {
                 self.end(table, name, (key, position), &mut note)?;
             }
             let low = match verb {

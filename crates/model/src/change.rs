@@ -142,8 +142,8 @@ pub enum Change {
     /// Empties the file for a writer who starts it over, and who then gives this key as `born`. Writers who
     /// opened it earlier can still append, but their changes at an offset are void.
     Rewrite,
-    /// A put of anything but a regular file. Writes of bytes at its path are void, and at a directory's so are
-    /// puts of other kinds. Versions before 0.4.0 wrote a [`Change::Put`], which any write replaces.
+    /// A put of anything but a regular file, or by a rename or a copy. It is never void. Where it makes no regular
+    /// file, writes of bytes by path are void, and at a directory so is a [`Change::Put`], which older versions wrote for all.
     PutSpecial {
         attrs: Attrs,
         pieces: Vec<Piece>,

@@ -60,7 +60,11 @@ impl World {
             1..=3 => {
                 let kind = *[Kind::File, Kind::File, Kind::Directory, Kind::Symlink].choose(rng).unwrap();
                 let attrs = Attrs { kind, mode, mtime, meta: [(name, "put".into())].into() };
-                if rng.random_bool(0.7) { Change::put(attrs, pieces) } else { Change::Put { attrs, pieces } }
+                if rng.random_bool(if kind == Kind::File { 0.3 } else { 0.7 }) {
+                    Change::PutSpecial { attrs, pieces }
+                } else {
+                    Change::Put { attrs, pieces }
+                }
             }
             4 => Change::WriteAt { offset: rng.random_range(0..40), pieces },
             5 if rng.random_bool(0.4) => Change::Rewrite,

@@ -145,6 +145,9 @@ fn a_directory_outlasts_writes_at_its_path_until_it_is_removed() {
     for removal in [Change::Delete, moved] {
         assert_always(&[&records[..], &[(key(2, 0), removal)]].concat(), Some(&[12]), 0);
     }
+    // A rename has taken the file from its old path, so it must arrive.
+    let renamed = Change::PutSpecial { attrs: Attrs::default(), pieces: vec![data(13, 4)] };
+    assert_always(&[records[0].clone(), (key(2, 1), renamed), records[2].clone()], Some(&[13, 11]), 0);
     // As 0.3.0 stored it.
     records[0].1 =
         Change::Put { attrs: Attrs { kind: Kind::Directory, ..Attrs::default() }, pieces: Vec::new() };

@@ -45,10 +45,9 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         }
         special = match (special, &change) {
             (_, Change::SetAttrs { .. } | Change::MovedAway(_)) => special,
-            (_, Change::PutSpecial { attrs, .. }) if attrs.kind == Kind::Directory => Some(attrs.kind),
+            (_, Change::PutSpecial { attrs, .. }) => Some(attrs.kind).filter(|&kind| kind != Kind::File),
             (_, Change::Delete) => None,
             (Some(Kind::Directory), _) => continue,
-            (_, Change::PutSpecial { attrs, .. }) => Some(attrs.kind),
             (None, _) | (_, Change::Put { .. }) => None,
             _ => continue,
         };
