@@ -102,6 +102,8 @@ impl Actor {
         let (mut done, mut all_acked) = (Vec::new(), true);
         for (seq, sent) in flight.writes {
             let result = match sent {
+                // Each would wait out a time-out of its own, and keep the process from ending.
+                Ok(Some(_)) if !all_acked && self.process.is_stopping() => Err(Error::Timeout(String::new())),
                 Ok(Some(pending)) => self.call("write", pending).await?,
                 other => other.map(drop),
             };

@@ -46,6 +46,8 @@ pub fn check_failures(history: &History, report: &mut Report) {
 fn may_expire(history: &History, failure: &Failure) -> bool {
     let (session, window) = (&history.sessions[&failure.writer], history.window.unwrap_or(LEAST_WINDOW));
     match (failure.call.as_str(), failure.cut) {
+        // Other sites freed space without a site whose disks were old, and so without its leases.
+        _ if history.has_lapsed(&session.place, failure.at..failure.at) => true,
         // The recorder knows which snapshots nobody deletes.
         ("read_snapshot", _) => true,
         // Nothing leases a cut's string. One that no session of this machine took has no known age.

@@ -195,3 +195,11 @@ fn a_cause_vanishes_though_nobody_declared_it_lost() {
         s.read(b, vec![value(Y, y)]);
     });
 }
+
+#[test]
+fn a_view_expires_early_at_a_site_that_was_not_restored() {
+    catches(Rule::Errors, |s, [a, ..], bad| {
+        restore(s, &["brisk"], 0, 0);
+        fail(s, if bad { a } else { s.open("brisk") }, "watch", "Expired");
+    });
+}
