@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::ready;
+use plait_client::Error;
 use plait_model::access::{Policy, SessionKey};
 use plait_model::status::Status;
 use plait_model::topology::{Lost, MemberState, Site};
@@ -54,8 +55,14 @@ impl Sim {
         self.world().configure(topology.clone());
         let sites = self.world().sites();
         for site in sites {
-            let install =
-                async || self.open(self.any_node_of(site)).await?.session.reconfigure(topology.clone()).await;
+            let install = async || {
+                let nodes = self.world().nodes_of(site);
+                // Nodes that are down start with it.
+                if nodes.iter().any(|&node| self.world().is_running(node)) {
+                    self.open(self.pick(&nodes)).await?.session.reconfigure(topology.clone()).await?;
+                }
+                Ok::<_, Error>(())
+            };
             self.insist("a change of topology", async || install().await.map_err(|error| error.to_string()))
                 .await;
         }

@@ -52,7 +52,7 @@ async fn change_cluster(stage: &Stage, node: NodeId) {
         4 | 5 if sites.len() > 1 && sites.len() == sites_ever => lose_site(stage, node.site).await,
         _ => {
             count("index resharded");
-            sim.reshard(node.site, sim.random(1..=4)).await;
+            sim.reshard(node.site, sim.pick(&[1, 2, 3, 4, 8])).await;
         }
     }
 }

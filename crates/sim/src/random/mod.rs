@@ -39,7 +39,12 @@ fn shapes(seed: u64, emphasis: Emphasis) -> Vec<Shape> {
         Shape {
             nodes,
             nodes_per_machine: if nodes > 2 && rng.random_ratio(1, 5) { 2 } else { 1 },
-            shards: rng.random_range(1..=3),
+            // Watches take another path from five on.
+            shards: if large || rng.random_ratio(1, 6) {
+                rng.random_range(5..=8)
+            } else {
+                rng.random_range(1..=3)
+            },
             cap_mbit: if seed.is_multiple_of(3) && !emphasis.large_renames { 8 } else { 0 },
             remote_copies: if rng.random_ratio(1, 4) { 1 } else { 2 },
             retention: ms([200, 200, 200, 500, 1500][seed as usize % 5]),
