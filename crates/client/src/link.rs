@@ -1,4 +1,4 @@
-//! Carries a session over TLS to a node of its site, and to another when that one fails.
+//! Carries a session to a node of its site, and to another when that one fails.
 
 use std::collections::VecDeque;
 use std::io;
@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_net::config::ClientConfig;
-use plait_net::frame;
-use plait_net::tls::{self, Dialer, Stream};
+use plait_net::frame::{Reader, Writer};
+use plait_net::tls::{self, Dialer, Duplex};
 use plait_protocol::session::TICK;
 use plait_protocol::{Error, wire};
 use rand::seq::SliceRandom;
@@ -61,12 +61,12 @@ impl Link {
             let began = Instant::now();
             let dial = async {
                 match timeout(LONGEST_DIAL, self.dialer.look_up(&address)).await? {
-                    Ok(()) => timeout(dial_limit, self.dialer.to_site(&address, &self.site)).await,
+                    Ok(()) => timeout(dial_limit, self.dial(&address)).await,
                     Err(error) => Ok(Err(error)),
                 }
             };
             let result = match self.ticking(dial).await {
-                Ok(Ok(stream)) => self.converse(stream).await,
+                Ok(Ok((input, output))) => self.converse(input, output).await,
                 Ok(Err(error)) => Err(error),
                 Err(elapsed) => {
                     dial_limit = LONGEST_DIAL.min(dial_limit * 2);
@@ -95,6 +95,24 @@ impl Link {
         }
     }
 
+    /// Connects, and moves to a Unix socket if the node is on this machine. An empty message asks for one, and
+    /// another says that it is there.
+    async fn dial(&self, address: &str) -> io::Result<(Reader<Duplex>, Writer<Duplex>)> {
+        let stream = Duplex::from(self.dialer.to_site(address, &self.site).await?);
+        let (mut input, mut output) = (Reader::new(stream.clone()), Writer::new(stream.clone()));
+        output.push(&wire::VERSION)?;
+        if let Some(meeting) = stream.meeting() {
+            output.push(&())?;
+            output.flush().await?;
+            if input.skip_empty().await?
+                && let Ok(met) = meeting.attend().await
+            {
+                stream.move_to(met);
+            }
+        }
+        Ok((input, output))
+    }
+
     /// Awaits `future` while callers' deadlines keep running.
     async fn ticking<T>(&self, future: impl Future<Output = T>) -> T {
         tokio::pin!(future);
@@ -107,11 +125,8 @@ impl Link {
     }
 
     /// Runs one connection. `Ok` when the session is done with it.
-    async fn converse(&mut self, stream: Stream) -> io::Result<()> {
+    async fn converse(&mut self, mut input: Reader<Duplex>, mut output: Writer<Duplex>) -> io::Result<()> {
         let port = self.port.clone();
-        let (input, output) = tokio::io::split(stream);
-        let (mut input, mut output) = (frame::Reader::new(input), frame::Writer::new(output));
-        output.push(&wire::VERSION)?;
         port.take_signals();
         port.connected();
         // Both halves run in this task, and each time it wakes the sending half looks for requests.

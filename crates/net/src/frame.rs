@@ -54,13 +54,28 @@ impl<R: AsyncRead + Unpin> Reader<R> {
             if let Some(message) = self.buffered()? {
                 return Ok(Some(message));
             }
-            match poll_fn(|cx| self.poll_fill(cx)).await {
-                Ok(1..) => {}
-                // TLS reports a close without its farewell this way. Lengths already reveal truncation.
-                Err(error) if error.kind() != ErrorKind::UnexpectedEof => return Err(error),
-                _ if self.unread().is_empty() => return Ok(None),
-                _ => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the stream ended in a message")),
+            if !self.fill().await? {
+                return Ok(None);
             }
+        }
+    }
+
+    /// Waits for the next message to begin, and passes over it if it is empty. Says whether it was.
+    pub async fn skip_empty(&mut self) -> io::Result<bool> {
+        while self.announced().is_none() && self.fill().await? {}
+        let is_empty = self.announced() == Some(0);
+        self.start += if is_empty { HEADER } else { 0 };
+        Ok(is_empty)
+    }
+
+    /// Reads more, and says whether the stream goes on.
+    async fn fill(&mut self) -> io::Result<bool> {
+        match poll_fn(|cx| self.poll_fill(cx)).await {
+            Ok(1..) => Ok(true),
+            // TLS reports a close without its farewell this way. Lengths already reveal truncation.
+            Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
+            _ if self.unread().is_empty() => Ok(false),
+            _ => Err(io::Error::new(ErrorKind::UnexpectedEof, "the stream ended in a message")),
         }
     }
 
@@ -112,7 +127,8 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         } else if full && (held == self.buffer.capacity() || self.buffer.capacity() < BULK) {
             // A length is only a claim, so the buffer at most doubles on the strength of it.
             let missing = self.announced().map_or(0, |length| (HEADER + length).saturating_sub(held));
-            self.buffer.reserve_exact(missing.min(held).max(BULK));
+            let step = if missing < IDLE { BULK.min(3 * self.buffer.capacity()) } else { BULK };
+            self.buffer.reserve_exact(missing.min(held).max(step));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use plait_net::frame::{Reader, Writer};
-use plait_net::tls::{DEAD, Stream};
+use plait_net::tls::{DEAD, Duplex, Meeting, Stream};
 use plait_protocol::Error;
 use plait_protocol::node::{ConnId, Input, Taken};
 use plait_protocol::wire::client::{Reply, Request};
@@ -14,6 +14,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::time::{sleep, timeout};
 
 use crate::crowd::Place;
+use crate::descriptors::Descriptors;
 use crate::metrics::{COUNTERS, Meter};
 use crate::naps::Caller;
 use crate::shared::Shared;
@@ -35,12 +36,17 @@ pub async fn serve(
     stream: Stream,
     (replier, mut replies): (UnboundedSender<Reply>, UnboundedReceiver<Reply>),
     mut seat: Option<Seat>,
+    descriptors: &Descriptors,
 ) -> io::Result<()> {
     let mut meter = Meter::new(stream.credential().terms.expires);
-    let (input, output) = tokio::io::split(stream);
-    let (mut input, mut output) = (Reader::wary(input), Writer::new(output));
+    let stream = Duplex::from(stream);
+    let (mut input, mut output) = (Reader::wary(stream.clone()), Writer::new(stream.clone()));
     if let Err(reason) = version::read(&mut input, &[plait_protocol::wire::VERSION]).await? {
         return dismiss(input, output, Error::Invalid(reason)).await;
+    }
+    if input.skip_empty().await? {
+        let _turn = descriptors.for_handshake().await;
+        offer_local(&stream, &mut input, &mut output).await?;
     }
     let (mut inputs, mut paused, mut waits, mut container) = (Vec::new(), false, 0, None);
     let (mut place, mut calls) = (Place::default(), 0u64);
@@ -112,6 +118,24 @@ pub async fn serve(
             }
         }
     }
+}
+
+/// Moves to a Unix socket, unless the client does not find it and carries on where it is.
+async fn offer_local(
+    stream: &Duplex,
+    input: &mut Reader<Duplex>,
+    output: &mut Writer<Duplex>,
+) -> io::Result<()> {
+    let hosting = stream.meeting().map(Meeting::host);
+    output.push(&())?;
+    output.flush().await?;
+    let Some(hosting) = hosting else { return Ok(()) };
+    tokio::select! {
+        biased;
+        met = timeout(LINGER, hosting) => met.into_iter().flatten().for_each(|met| stream.move_to(met)),
+        stays = input.skip_empty() => drop(stays?),
+    }
+    Ok(())
 }
 
 /// Tells the client why it is being cut off. Closing with unread input would reset the connection, and could

@@ -70,7 +70,8 @@ async fn greet(
         return metrics::serve(&shared, &own, stream, peer).await;
     }
     let serving = |seat| {
-        noting_failure(from, serve(shared.clone(), stream, peer.clone(), from, seat)).map(|()| drop(place))
+        noting_failure(from, serve(shared.clone(), stream, peer.clone(), from, seat, descriptors))
+            .map(|()| drop(place))
     };
     shared.threads.spawn_for(&peer, serving);
     Ok(())
@@ -97,6 +98,7 @@ async fn serve(
     peer: Peer,
     from: SocketAddr,
     seat: Option<Seat>,
+    descriptors: Descriptors,
 ) -> io::Result<()> {
     match peer {
         Peer::Node(node) => serve_node(&shared, node, stream).await,
@@ -105,7 +107,7 @@ async fn serve(
             let (replier, replies) = mpsc::unbounded_channel();
             let conn =
                 shared.connect(Principal { name: principal, admin, credential, address }, replier.clone());
-            let result = clients::serve(&shared, conn, stream, (replier, replies), seat).await;
+            let result = clients::serve(&shared, conn, stream, (replier, replies), seat, &descriptors).await;
             shared.disconnect(conn);
             result
         }

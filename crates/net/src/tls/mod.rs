@@ -4,10 +4,13 @@
 //! clocks may be wrong.
 
 mod authority;
+mod duplex;
 mod identity;
+mod local;
 mod peer;
 mod socket;
 mod trust;
+mod watch;
 
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -26,12 +29,15 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 pub(crate) use authority::Authority;
+pub use duplex::Duplex;
 pub use identity::Identity;
+pub use local::{Meeting, Met};
 pub use peer::Peer;
 pub(crate) use peer::{parse_node, site_name};
 pub use socket::DEAD;
 use socket::Socket;
 use trust::{Remote, Trust};
+pub use watch::Reading;
 
 use crate::names::Names;
 

@@ -1,17 +1,20 @@
-//! The TCP connection under TLS.
+//! The socket under a connection: TCP, or a Unix socket within one machine.
 
 use std::ffi::c_int;
 use std::io::{self, IoSlice};
-use std::os::fd::{AsFd, AsRawFd};
-use std::pin::{Pin, pin};
+use std::net::{Shutdown, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::pin::Pin;
 use std::sync::Once;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
-use tokio::runtime::{self, Handle};
+use socket2::TcpKeepalive;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpStream, UnixStream};
+use tokio::time::{Sleep, sleep};
+
+use super::watch::{Reading, Watched};
 
 /// A connection whose other end stays silent, or reads nothing, for this long is closed.
 pub const DEAD: Duration = Duration::from_secs(20);
@@ -22,53 +25,73 @@ const LONGEST_RETRANSMISSION_MS: c_int = 2000;
 const TCP_RTO_MAX_MS: c_int = 44;
 const FIRST_WINDOW: c_int = 8 << 20;
 const CLIENT_READ: usize = 32 << 10;
+/// The kernel lowers this to `net.core.wmem_max`.
+const LOCAL_BUFFER: usize = 1 << 20;
 
 /// Reads ahead, because rustls asks for only 4 KiB at a time. The buffer exists only while it holds
 /// bytes, so an idle connection costs nothing.
 #[derive(Debug)]
 pub(super) struct Socket {
-    tcp: TcpStream,
-    /// The one that watches it.
-    runtime: runtime::Id,
-    /// Between two nodes.
-    is_link: bool,
+    watched: Watched,
+    kind: Kind,
     read_size: usize,
     ahead: Vec<u8>,
     taken: usize,
 }
 
+#[derive(Debug)]
+enum Kind {
+    Client,
+    /// Between two nodes.
+    Link,
+    /// With the time left for the other end to read on, while it does not. TCP keeps that itself.
+    Local(Option<Pin<Box<Sleep>>>),
+}
+
+fn advise(socket: &socket2::Socket, level: c_int, option: c_int, value: c_int) {
+    let len = size_of::<c_int>() as _;
+    // SAFETY: the socket is open, and the call only reads the one integer.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, (&raw const value).cast(), len) };
+}
+
 impl Socket {
     pub fn new(tcp: TcpStream) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
-        let options = SockRef::from(&tcp);
-        options.set_tcp_keepalive(&TcpKeepalive::new().with_time(DEAD / 2).with_interval(PROBE))?;
-        options.set_tcp_user_timeout(Some(DEAD))?;
-        Ok(Self {
-            tcp,
-            runtime: Handle::current().id(),
-            is_link: false,
-            read_size: CLIENT_READ,
-            ahead: Vec::new(),
-            taken: 0,
-        })
+        let socket = socket2::Socket::from(tcp.into_std()?);
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(DEAD / 2).with_interval(PROBE))?;
+        socket.set_tcp_user_timeout(Some(DEAD))?;
+        Ok(Self::of(socket, Kind::Client))
     }
 
-    /// The connection, watched by the caller's runtime: the one before would have to wake this one.
-    fn here(&mut self) -> Pin<&mut TcpStream> {
-        let runtime = Handle::current().id();
-        if self.runtime != runtime
-            && let Ok(tcp) =
-                self.tcp.as_fd().try_clone_to_owned().and_then(|fd| TcpStream::from_std(fd.into()))
-        {
-            (self.tcp, self.runtime) = (tcp, runtime);
-        }
-        Pin::new(&mut self.tcp)
+    pub fn local(unix: UnixStream) -> io::Result<Self> {
+        let socket = socket2::Socket::from(unix.into_std()?);
+        socket.set_send_buffer_size(LOCAL_BUFFER)?;
+        Ok(Self::of(socket, Kind::Local(None)))
+    }
+
+    fn of(socket: socket2::Socket, kind: Kind) -> Self {
+        let watched = Watched::new(socket, matches!(kind, Kind::Local(_)));
+        Self { watched, kind, read_size: CLIENT_READ, ahead: Vec::new(), taken: 0 }
+    }
+
+    /// This end's address and the other's, if it is TCP.
+    pub fn ends(&self) -> Option<[SocketAddr; 2]> {
+        let socket = &self.watched.socket;
+        let [own, other] = [socket.local_addr(), socket.peer_addr()].map(|end| {
+            let end = end.ok()?.as_socket()?;
+            Some(SocketAddr::new(end.ip().to_canonical(), end.port()))
+        });
+        Some([own?, other?])
+    }
+
+    pub fn set_reading(&mut self, reading: Reading) {
+        self.watched.reading = reading;
     }
 
     /// BBR keeps a long, lossy path full. Inside a site its pacing would only delay bursts.
     pub fn choose_congestion_control(&self, cross_site: bool) {
         static WARNING: Once = Once::new();
-        let chosen = SockRef::from(&self.tcp).set_tcp_congestion(if cross_site { b"bbr" } else { b"cubic" });
+        let chosen = self.watched.socket.set_tcp_congestion(if cross_site { b"bbr" } else { b"cubic" });
         if let Err(error) = chosen
             && cross_site
         {
@@ -84,20 +107,15 @@ impl Socket {
 
     /// Prepares for bulk traffic.
     pub fn link_nodes(&mut self, read_size: usize) {
-        (self.is_link, self.read_size) = (true, read_size);
-        self.advise(libc::IPPROTO_TCP, TCP_RTO_MAX_MS, LONGEST_RETRANSMISSION_MS);
+        (self.kind, self.read_size) = (Kind::Link, read_size);
+        let socket = &self.watched.socket;
+        advise(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, LONGEST_RETRANSMISSION_MS);
         // BBR takes a small first window for the path's capacity, and needs seconds to recover. Raising
         // the low-water mark grows the buffer and, unlike SO_RCVBUF, leaves it free to grow further.
-        self.advise(libc::SOL_SOCKET, libc::SO_RCVLOWAT, FIRST_WINDOW);
-        self.advise(libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1);
+        advise(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, FIRST_WINDOW);
+        advise(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1);
         // On a slow link, megabytes queued in the kernel would hold up every urgent message.
-        let _ = SockRef::from(&self.tcp).set_tcp_notsent_lowat(2 * read_size as u32);
-    }
-
-    fn advise(&self, level: c_int, option: c_int, value: c_int) {
-        let len = size_of::<c_int>() as _;
-        // SAFETY: the socket is open, and the call only reads the one integer.
-        unsafe { libc::setsockopt(self.tcp.as_raw_fd(), level, option, (&raw const value).cast(), len) };
+        let _ = socket.set_tcp_notsent_lowat(2 * read_size as u32);
     }
 }
 
@@ -105,15 +123,15 @@ impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         if this.ahead.is_empty() {
-            ready!(this.here().poll_read_ready(cx))?;
-            if this.is_link {
-                // A link has no replies to carry its acknowledgements, so Linux would send one for each
-                // message. It forgets this advice whenever one falls due.
-                this.advise(libc::IPPROTO_TCP, libc::TCP_QUICKACK, 0);
-            }
-            let mut ahead = Vec::with_capacity(this.read_size);
-            ready!(pin!(this.tcp.read_buf(&mut ahead)).poll(cx))?;
-            this.ahead = ahead;
+            let is_link = matches!(this.kind, Kind::Link);
+            // A link has no replies to carry its acknowledgements, so Linux would send one for each
+            // message. It forgets this advice whenever one falls due.
+            let prepare = |socket: &socket2::Socket| {
+                if is_link {
+                    advise(socket, libc::IPPROTO_TCP, libc::TCP_QUICKACK, 0);
+                }
+            };
+            this.ahead = ready!(this.watched.poll_receive(cx, this.read_size, prepare))?;
         }
         let end = this.ahead.len().min(this.taken + out.remaining());
         out.put_slice(&this.ahead[this.taken..end]);
@@ -126,8 +144,8 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.here().poll_write(cx, bytes)
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -135,7 +153,15 @@ impl AsyncWrite for Socket {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.here().poll_write_vectored(cx, slices)
+        let sent = self.watched.poll_send(cx, slices);
+        if let Kind::Local(patience) = &mut self.kind {
+            if sent.is_pending() {
+                ready!(patience.get_or_insert_with(|| Box::pin(sleep(DEAD))).as_mut().poll(cx));
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            }
+            *patience = None;
+        }
+        sent
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -146,7 +172,7 @@ impl AsyncWrite for Socket {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_shutdown(cx)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(self.watched.socket.shutdown(Shutdown::Write))
     }
 }
