@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::crowd::Place;
 use crate::descriptors::Descriptors;
+use crate::gathering::Source;
 use crate::metrics::{COUNTERS, Meter};
 use crate::naps::Caller;
 use crate::shared::Shared;
@@ -51,6 +52,7 @@ pub async fn serve(
     let (mut inputs, mut paused, mut waits, mut container) = (Vec::new(), false, 0, None);
     let (mut place, mut calls) = (Place::default(), 0u64);
     let (naps, mut caller) = (&shared.threads.naps, Caller::default());
+    let mut source = Source::new(&shared.gathering, stream);
     loop {
         tokio::select! {
             biased;
@@ -58,6 +60,7 @@ pub async fn serve(
                 place.wait_turn().await;
                 let mut next = Some(reply);
                 while let Some(reply) = next {
+                    source.reply(&reply);
                     match reply {
                         Reply::Rejected(error) => return dismiss(input, output, error).await,
                         reply => push(&mut output, &mut meter, reply)?,
@@ -79,9 +82,12 @@ pub async fn serve(
                     request => request?,
                 };
                 let Some(first) = first else { return Ok(()) };
-                caller.asked(naps, Instant::now());
+                let now = Instant::now();
+                caller.asked(naps, now);
                 if matches!(first, Request::Write(_)) {
-                    naps.note_write(Instant::now());
+                    if !source.is_gathered() && shared.gathering.gap().is_some() {
+                        naps.note_write(now);
+                    }
                     calls = 0;
                 } else if matches!(first, Request::Call { .. }) {
                     shared.threads.vigil.note_read();
@@ -92,6 +98,7 @@ pub async fn serve(
                 for count in 1.. {
                     let Some(request) = next else { break };
                     meter.request(&request);
+                    source.request(now, &request);
                     let may_cut = output.has_room() && matches!(request, Request::Call { .. });
                     match container.as_ref().filter(|_| may_cut).and_then(|it| Some((it, shared.at_hand()?))) {
                         Some((container, local)) => match local.shortcut().take(&local, conn, container, request) {
@@ -103,12 +110,14 @@ pub async fn serve(
                     next = if count < BURST { input.buffered()? } else { None };
                 }
                 (paused, waits) = (!inputs.is_empty() && shared.handle_from(conn, inputs.drain(..)), 0);
+                source.review(now, shared.threads.is_on_main());
                 container = container.or_else(|| shared.container(conn));
                 if output.pending() > 0 {
                     output.flush().await?;
                     caller.answered(Instant::now());
                 }
             }
+            () = source.look(), if !paused => source.review(Instant::now(), shared.threads.is_on_main()),
             () = async { sleep(PAUSE).await }, if paused => {
                 (paused, waits) = (shared.handle_from(conn, []), waits + 1);
                 // A client that heard nothing for this long has left, and its farewell is behind unread requests.

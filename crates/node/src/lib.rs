@@ -6,6 +6,7 @@ mod cpu;
 mod crowd;
 mod descriptors;
 mod gateway;
+mod gathering;
 mod inbound;
 mod keys;
 mod metrics;
@@ -20,6 +21,7 @@ mod sides;
 mod spares;
 mod systemd;
 mod threads;
+mod timer;
 mod version;
 mod vigil;
 
@@ -90,7 +92,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     tracing::info!(node, address = %config.bind, version, "serving");
     tokio::spawn(inbound::accept(shared.clone(), listener, config.identity.clone(), descriptors));
     tokio::spawn(outreach::keep_spares_open(shared.clone()));
-    tokio::spawn(shared.clone().keep_time());
+    tokio::spawn(timer::keep_time(shared.clone()));
     tokio::spawn(cpu::meter(shared.clone(), cores()));
     tokio::spawn(systemd::report(shared.clone()));
     let result = tokio::select! {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use plait_model::Container;
 use plait_model::disk::Job;
@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 
 use crate::audit::AuditLog;
+use crate::gathering::Gathering;
 use crate::outbound::Peers;
 use crate::replicas::{Lookup, Replicas, Submitted};
 use crate::router::Router;
@@ -29,7 +30,7 @@ struct Core {
     replicas: Replicas,
     clients: FxHashMap<ConnId, mpsc::UnboundedSender<Reply>>,
     last_conn: ConnId,
-    /// When the timer task is going to advance the node.
+    /// When the timer task knows the node to be due.
     alarm: Now,
     stopped: bool,
 }
@@ -40,6 +41,13 @@ enum Errand {
     Lookup(Lookup),
     /// The end of a call, whose order does not matter. Waking its connection may take a system call.
     Reply(mpsc::UnboundedSender<Reply>, Reply),
+}
+
+/// What the timer task goes by, until it next advances the node.
+pub struct Outlook {
+    pub alarm: Now,
+    pub hurried_until: Now,
+    pub batch_gap: Duration,
 }
 
 pub struct Shared {
@@ -53,9 +61,10 @@ pub struct Shared {
     pub threads: Threads,
     /// Runs the index look-ups that are not quick.
     lookups: Handle,
-    epoch: Instant,
+    pub gathering: Gathering,
+    pub epoch: Instant,
     /// The node is due earlier than the timer task thinks.
-    due: Notify,
+    pub due: Notify,
     halt: mpsc::UnboundedSender<String>,
 }
 
@@ -97,6 +106,7 @@ impl Shared {
                 shortcuts: Shortcuts::default(),
                 threads,
                 lookups,
+                gathering: Gathering::default(),
                 epoch,
                 due,
                 halt,
@@ -150,35 +160,13 @@ impl Shared {
         });
     }
 
-    /// Advances the node whenever it is due. Being a task of its own, it runs after the connections that
-    /// are ready, so that one batch serves them all.
-    pub async fn keep_time(self: Arc<Self>) {
-        let sleep = tokio::time::sleep(Now::ZERO);
-        tokio::pin!(sleep);
-        loop {
-            let (alarm, hurried_until) = self.step(|core, clocks| {
-                core.node.advance(clocks);
-                core.alarm = core.node.wake_at();
-                (core.alarm, core.node.hurried_until())
-            });
-            let deadline = (self.epoch + alarm).into();
-            if sleep.deadline() != deadline {
-                sleep.as_mut().reset(deadline);
-            }
-            // A runtime with a task that yields polls its sockets without sleeping.
-            let stay_awake = async {
-                while self.threads.has_spare() && self.epoch.elapsed() < hurried_until {
-                    tokio::task::yield_now().await;
-                }
-                std::future::pending().await
-            };
-            tokio::select! {
-                biased;
-                () = self.due.notified() => {}
-                () = &mut sleep => {}
-                () = stay_awake => {}
-            }
-        }
+    pub fn advance(self: &Arc<Self>) -> Outlook {
+        self.step(|Core { node, alarm, .. }, clocks| {
+            node.advance(clocks);
+            *alarm = node.wake_at();
+            let batch_gap = node.batch_gap();
+            Outlook { alarm: *alarm, hurried_until: node.hurried_until(), batch_gap }
+        })
     }
 
     /// Sends nothing more, and lets the replicas write a last checkpoint.
@@ -222,13 +210,15 @@ impl Shared {
     fn locked<T>(self: &Arc<Self>, act: impl FnOnce(&mut Core, Clocks) -> T) -> (T, Vec<Errand>) {
         let mut guard = self.core();
         let core = &mut *guard;
-        let (result, mut errands) = (act(core, clocks(self.epoch)), Vec::new());
+        let began = clocks(self.epoch);
+        let (result, mut errands) = (act(core, began), Vec::new());
         while let done = self.route(core, &mut errands)
             && !done.is_empty()
         {
             done.into_iter().for_each(|input| core.node.handle(clocks(self.epoch), input));
         }
-        let early = core.node.wake_at() < core.alarm;
+        // The timer task may sleep past its alarm, until it next gathers writes.
+        let early = core.node.wake_at() < core.alarm.max(began.now);
         core.alarm = core.alarm.min(core.node.wake_at());
         drop(guard);
         if early {

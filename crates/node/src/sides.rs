@@ -7,7 +7,6 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use plait_model::NodeId;
@@ -24,6 +23,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use crate::gateway;
 use crate::naps::Caller;
 use crate::shared::Shared;
+use crate::threads::let_others_run;
 
 /// A link opens when a thread could have used it this often in a [`PERIOD`], and closes at a quarter of that.
 /// So a thread has few, however large the site.
@@ -149,19 +149,6 @@ async fn carry(
             }
         }
     }
-}
-
-/// Goes behind the tasks that are ready, which may have favours too. Tokio's own yield would also poll the sockets.
-async fn let_others_run() {
-    let mut has_waited = false;
-    std::future::poll_fn(|cx| {
-        if std::mem::replace(&mut has_waited, true) {
-            return Poll::Ready(());
-        }
-        cx.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await
 }
 
 fn resume(shared: &Arc<Shared>, Waiting { read, replier }: Waiting, help: Help) {

@@ -175,6 +175,10 @@ impl Threads {
         !self.runtimes.spare.is_empty()
     }
 
+    pub fn is_on_main(&self) -> bool {
+        Handle::current().id() == self.runtimes.main.id()
+    }
+
     /// Starts a task that moves between threads with the load.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.spawn_as(Kind::Other, task);
@@ -206,6 +210,19 @@ impl Threads {
             }
         }
     }
+}
+
+/// Goes behind the tasks that are ready. Tokio's own yield would also poll the sockets.
+pub async fn let_others_run() {
+    let mut has_waited = false;
+    poll_fn(|cx| {
+        if std::mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
 }
 
 #[cfg(test)]

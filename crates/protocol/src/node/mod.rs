@@ -4,6 +4,7 @@
 //! [`Node::wake_at`], and carries out its [`Output`]s.
 
 mod access;
+mod beat;
 mod caller;
 mod context;
 mod cuts;
@@ -41,6 +42,7 @@ use std::time::Duration;
 use plait_model::{Container, Cut, Retained};
 
 use self::access::Guard;
+pub use self::beat::next_batch;
 use self::context::Context;
 use self::cutter::Cutter;
 use self::election::Election;
@@ -117,6 +119,11 @@ impl Node {
     /// Until then an input is so likely that an owner with a core to spare should poll for it.
     pub fn hurried_until(&self) -> Now {
         if self.cx.cpu.machine.is_some_and(|busy| busy > 0.5) { Now::ZERO } else { self.cx.hurry.until() }
+    }
+
+    /// A write that comes before [`next_batch`] is acknowledged no sooner, unless its writer waits for each.
+    pub fn batch_gap(&self) -> Duration {
+        self.cx.pace.batch
     }
 
     pub fn outputs(&mut self) -> impl Iterator<Item = Output> {
