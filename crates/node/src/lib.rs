@@ -8,6 +8,7 @@ mod descriptors;
 mod gateway;
 mod gathering;
 mod inbound;
+mod inline;
 mod keys;
 mod metrics;
 mod naps;
@@ -68,7 +69,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     let report = move |outcome| {
         metrics::COUNTERS.count_disk(&outcome);
         if let Some(node) = &*node {
-            node.handle([Input::Disk(outcome)]);
+            inline::run_woken(|| node.handle([Input::Disk(outcome)]));
         }
     };
     let (store, disk) = Store::open(&config.data, config.id, options, report)?;
@@ -92,7 +93,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     tracing::info!(node, address = %config.bind, version, "serving");
     tokio::spawn(inbound::accept(shared.clone(), listener, config.identity.clone(), descriptors));
     tokio::spawn(outreach::keep_spares_open(shared.clone()));
-    tokio::spawn(timer::keep_time(shared.clone()));
+    inline::spawn(&tokio::runtime::Handle::current(), timer::keep_time(shared.clone()));
     tokio::spawn(cpu::meter(shared.clone(), cores()));
     tokio::spawn(systemd::report(shared.clone()));
     let result = tokio::select! {
