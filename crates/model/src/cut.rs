@@ -46,6 +46,10 @@ impl LaneCut {
 
     fn combine(&mut self, other: &LaneCut, pick: impl Fn(Offset, Offset) -> Offset) {
         let upto = pick(self.upto, other.upto);
+        if self.held.is_empty() && other.held.is_empty() {
+            self.upto = upto;
+            return;
+        }
         let held = (self.held.keys().chain(other.held.keys()))
             .map(|&log| (log, pick(self.reach(log), other.reach(log))))
             .filter(|&(_, reach)| reach < upto)
@@ -111,16 +115,22 @@ impl Cut {
     }
 
     pub fn join(&mut self, other: &Cut) {
-        let change = other.change_from(self);
-        for (&lane, theirs) in &change.lanes {
-            self.lanes.entry(lane).or_default().join(theirs);
-        }
-        for (&term, &round) in &change.terms {
+        self.join_lanes(other);
+        let terms: Vec<_> = other.terms.differing(&self.terms).map(|(&term, &round)| (term, round)).collect();
+        for (term, round) in terms {
             let ours = self.terms.entry(term).or_default();
             *ours = round.max(*ours);
         }
         self.time = self.time.max(other.time);
         self.retired = self.retired.max(other.retired);
+    }
+
+    fn join_lanes(&mut self, other: &Cut) {
+        let change: Vec<_> =
+            other.lanes.differing(&self.lanes).map(|(&lane, it)| (lane, it.clone())).collect();
+        for (lane, theirs) in change {
+            self.lanes.entry(lane).or_default().join(&theirs);
+        }
     }
 
     /// Keeps only the records that `other` has too.
@@ -176,7 +186,7 @@ impl Elsewhere {
     pub fn note(&mut self, site: SiteId, published: &Cut) {
         let known = self.0.entry(site).or_default();
         if !known.covers(published) {
-            Arc::make_mut(known).join(&Cut { lanes: published.lanes.clone(), ..Cut::default() });
+            Arc::make_mut(known).join_lanes(published);
         }
     }
 

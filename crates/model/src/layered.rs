@@ -111,12 +111,22 @@ impl<K: Ord + Copy, V: Clone + PartialEq> Layered<K, V> {
     /// Its entries that `other` lacks or has with another value, in no order.
     pub fn differing<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (&'a K, &'a V)> {
         let shares = self.shares_base_with(other);
-        let all = (!shares).then(|| self.iter()).into_iter().flatten();
+        let walks =
+            !shares && self.top.len() + self.base().len() >= (other.top.len() + other.base().len()) / 8;
+        // Walking both side by side is quicker than looking each key up, unless the other is much larger.
+        let mut theirs = other.iter().peekable();
+        let all = (!shares).then(|| self.iter()).into_iter().flatten().filter(move |&(key, value)| {
+            if !walks {
+                return other.get(key) != Some(value);
+            }
+            while theirs.next_if(|&(other, _)| other < key).is_some() {}
+            theirs.peek() != Some(&(key, value))
+        });
         let changed = shares.then(|| {
             let theirs = other.top.keys().chain(&other.hidden).filter(|key| !self.top.contains_key(key));
             self.top.iter().chain(theirs.filter_map(|key| Some((key, self.get(key)?))))
         });
-        all.chain(changed.into_iter().flatten()).filter(|&(key, value)| other.get(key) != Some(value))
+        all.chain(changed.into_iter().flatten().filter(|&(key, value)| other.get(key) != Some(value)))
     }
 
     pub fn patch_from(&self, old: &Self) -> Patch<K, V> {
