@@ -17,6 +17,7 @@
 
 mod admin;
 mod append;
+mod checksums;
 mod direct;
 mod early;
 mod entry_times;
@@ -37,6 +38,7 @@ mod write;
 
 pub use append::Appender;
 pub use bytes::Bytes;
+pub use checksums::Checksums;
 pub use direct::Direct;
 pub use locks::Claim;
 pub use place::Purpose;

@@ -195,7 +195,7 @@ impl Connection {
         let (session, view, progress) = (self.0.get(py)?, view.inner(py)?, Progress::default());
         block(py, async {
             let (top, to) = (view.find(src, Last::Keep).await?, Path::file(dst).map_err(Error::from)?);
-            plait_transfer::copy_between(view, top, session, &to, &progress).await
+            plait_transfer::copy_between(view, top, session, &to, Default::default(), &progress).await
         })
     }
 
@@ -247,7 +247,7 @@ impl Connection {
             if path.ends_with(b"/") && !local.is_dir() {
                 session.place(path, Purpose::File).await?;
             }
-            plait_transfer::upload(session, &local, &Path::dir(path).map_err(Error::from)?, &progress).await
+            plait_transfer::upload(session, &local, &Path::dir(path).map_err(Error::from)?, Default::default(), &progress).await
         })?;
         Ok(progress.warning())
     }

@@ -13,12 +13,13 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
-use plait_client::{Kind, Stat};
+use plait_client::{Checksums, Kind, Stat};
 use rustix::fs::{AtFlags, CWD, Mode, Timespec, Timestamps, UTIME_OMIT};
 use tempfile::{Builder, TempPath};
 
+use crate::compare::local_checksums;
 use crate::sink::Partial;
-use crate::{Error, Progress, Result, metadata, partials};
+use crate::{Compare, Error, Progress, Result, metadata, partials};
 
 /// The copy of one file looks at only so many of its neighbours, since a script may make a million.
 const NEIGHBOURS: usize = 4096;
@@ -70,6 +71,18 @@ impl Destination {
         if stat.is_dir() && stat.last.is_some() {
             self.directories().unfinished.insert(self.locate(stat), stat.clone());
         }
+    }
+
+    /// If a file with this size and these attributes is there already: how many bytes to compare, and their checksums.
+    pub fn alike(&self, stat: &Stat, compare: Compare) -> Option<(u64, Checksums)> {
+        let (path, span) = (self.locate(stat), compare.span(stat, &stat.attrs(), stat.size)?);
+        let old = fs::symlink_metadata(&path).ok().filter(|old| old.is_file() && stat.kind == Kind::File)?;
+        let is_alike = old.len() == stat.size
+            && metadata::mtime(&old) == stat.mtime
+            && plait_model::mode::narrow(stat.mode & 0o777, mode_of(&old)) == mode_of(&old)
+            && self.make_parent(&path).is_ok()
+            && metadata::read(&path).is_ok_and(|meta| meta == stat.meta);
+        is_alike.then(|| Some((span, local_checksums(&path, span)?)))?
     }
 
     pub fn store(&self, stat: &Stat, data: &[u8]) -> Result<()> {

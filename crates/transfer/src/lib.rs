@@ -5,9 +5,11 @@
 //! never takes a file's place nor the reverse. Each file appears whole or not at all, and none is ever held whole in memory.
 
 mod batch;
+mod compare;
 mod destination;
 mod download;
 mod error;
+mod extras;
 mod merge;
 mod metadata;
 mod partials;
@@ -16,9 +18,18 @@ mod remote;
 mod sink;
 mod upload;
 
+pub use compare::Compare;
 pub use download::download;
 pub use error::{Error, Result};
 pub use progress::Progress;
 pub use remote::{copy_between, remove_tree};
 pub use sink::close;
 pub use upload::{stage, upload};
+
+/// What a copy of a directory does with the files that its destination has already.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    pub compare: Compare,
+    /// Those that the source lacks are deleted first.
+    pub delete: bool,
+}

@@ -4,21 +4,30 @@
 
 use std::sync::Mutex;
 
-use plait_client::{Attrs, Error, Kind, Last, Path, Place, Purpose, Session};
+use plait_client::{Attrs, Checksums, Error, Kind, Last, Path, Place, Purpose, Session, Stat};
 use plait_model::{Change, limits};
 
-use crate::Result;
+use crate::extras::{self, Source};
+use crate::{Compare, Options, Result};
+
+/// A file that may have its path.
+pub struct Admitted {
+    pub attrs: Attrs,
+    /// What it would replace below the top.
+    old: Option<Stat>,
+}
 
 pub struct Merge<'a> {
     pub session: &'a Session,
     top: Place,
+    compare: Compare,
     /// The mtime of each directory, which filling it moves.
     dir_times: Mutex<Vec<(Path, Option<i64>)>>,
 }
 
 impl<'a> Merge<'a> {
     /// For a copy of something of this `kind` to the name `to`.
-    pub async fn new(session: &'a Session, to: &Path, kind: Kind) -> Result<Self> {
+    pub async fn new(session: &'a Session, to: &Path, kind: Kind, source: Source<'_>, options: Options) -> Result<Self> {
         let purpose = match kind {
             Kind::File => Purpose::File,
             Kind::Directory => Purpose::Directory,
@@ -28,7 +37,10 @@ impl<'a> Merge<'a> {
             Error::Exists(path) => Error::NotDirectory(path),
             error => error,
         })?;
-        Ok(Self { session, top, dir_times: Mutex::default() })
+        if options.delete && top.is_dir() && kind == Kind::Directory {
+            extras::delete_remote(session, &top.path, &source).await?;
+        }
+        Ok(Self { session, top, compare: options.compare, dir_times: Mutex::default() })
     }
 
     /// Where the copy's top goes.
@@ -37,7 +49,7 @@ impl<'a> Merge<'a> {
     }
 
     /// The attributes that each file gets, or why it cannot have its path.
-    pub async fn admit(&self, files: Vec<(Path, Attrs)>) -> Result<Vec<Result<Attrs>>> {
+    pub async fn admit(&self, files: Vec<(Path, Attrs)>) -> Result<Vec<Result<Admitted>>> {
         let admitted = self.judge(files.clone()).await?;
         let dirs = files
             .into_iter()
@@ -48,6 +60,19 @@ impl<'a> Merge<'a> {
             .expect("no holder panics")
             .extend(dirs.map(|((path, attrs), _)| (path, attrs.mtime)));
         Ok(admitted)
+    }
+
+    /// Whether the file is there already. `checksums` gives those of so many of its bytes.
+    pub async fn has<F: Future<Output = Result<Option<Checksums>>>>(
+        &self,
+        Admitted { attrs, old }: &Admitted,
+        size: u64,
+        checksums: impl FnOnce(u64) -> F,
+    ) -> Result<bool> {
+        let alike = old.as_ref().and_then(|old| Some((&old.path, self.compare.span(old, attrs, size)?)));
+        let Some((path, span)) = alike else { return Ok(false) };
+        let stored = self.session.latest().checksums(path, span).await?;
+        Ok(stored.is_some() && stored == checksums(span).await?)
     }
 
     /// Gives the directories their mtimes again.
@@ -65,9 +90,9 @@ impl<'a> Merge<'a> {
     }
 
     /// A new place takes no look-up.
-    async fn judge(&self, files: Vec<(Path, Attrs)>) -> Result<Vec<Result<Attrs>>> {
+    async fn judge(&self, files: Vec<(Path, Attrs)>) -> Result<Vec<Result<Admitted>>> {
         if !self.top.is_dir() {
-            return Ok(files.into_iter().map(|(_, attrs)| Ok(self.top.narrow(attrs))).collect());
+            return Ok(files.into_iter().map(|(_, attrs)| Ok(Admitted { attrs: self.top.narrow(attrs), old: None })).collect());
         }
         let paths: Vec<_> = files.iter().map(|(path, _)| path.clone()).collect();
         let places = self.session.look_up(paths, Last::Keep).await?;
@@ -75,7 +100,7 @@ impl<'a> Merge<'a> {
             Ok(place) if place.path == path => match (attrs.kind == Kind::Directory, place.is_dir()) {
                 (false, true) => Err(Error::IsDirectory(path)),
                 (true, false) if place.stat.is_some() => Err(Error::NotDirectory(path)),
-                _ => Ok(place.narrow(attrs)),
+                _ => Ok(Admitted { attrs: place.narrow(attrs), old: place.stat }),
             },
             _ => Err(Error::Invalid(format!(
                 "{path:?} lies below a file or a link, where the copy needs a directory"
@@ -84,7 +109,7 @@ impl<'a> Merge<'a> {
         Ok(files.into_iter().zip(places).map(|pair| Ok(admit(pair)?)).collect())
     }
 
-    pub async fn admit_one(&self, path: &Path, attrs: Attrs) -> Result<Attrs> {
+    pub async fn admit_one(&self, path: &Path, attrs: Attrs) -> Result<Admitted> {
         self.admit(vec![(path.clone(), attrs)]).await?.remove(0)
     }
 }

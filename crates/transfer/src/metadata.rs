@@ -2,12 +2,18 @@
 
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use plait_client::Meta;
 use plait_model::change::meta_bytes;
 use plait_model::limits;
 use plait_model::xattr::{NAMESPACE, decode, encode, key_of};
+
+/// In nanoseconds since the Unix epoch.
+pub fn mtime(status: &std::fs::Metadata) -> i64 {
+    status.mtime().saturating_mul(1_000_000_000).saturating_add(status.mtime_nsec())
+}
 
 /// Follows a link, since links have none of their own.
 pub fn read(path: &Path) -> io::Result<Meta> {

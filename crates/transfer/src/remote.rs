@@ -1,12 +1,13 @@
 //! Work on trees that touches no local file.
 
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt, future};
 use plait_client::{Attrs, Bytes, Path, Prepared, Reader, Session, Stat, Write};
 use plait_model::Change;
 
 use crate::batch::{self, AT_ONCE, Work, blocking};
-use crate::merge::Merge;
-use crate::{Error, Progress, Result};
+use crate::extras::Source;
+use crate::merge::{Admitted, Merge};
+use crate::{Error, Options, Progress, Result};
 
 /// Copies `top`, as `view` shows it, to `to` in the session's container.
 pub async fn copy_between(
@@ -14,9 +15,11 @@ pub async fn copy_between(
     top: Stat,
     session: &Session,
     to: &Path,
+    options: Options,
     progress: &Progress,
 ) -> Result<()> {
-    let (from, merge) = (&top.path.clone(), &Merge::new(session, to, top.kind).await?);
+    let from = &top.path.clone();
+    let merge = &Merge::new(session, to, top.kind, Source::Remote(view, from), options).await?;
     let to = merge.top();
     let target = |stat: &Stat| {
         let path = stat.path.below(from).map_or(Ok(to.clone()), |rest| to.join(rest));
@@ -24,13 +27,16 @@ pub async fn copy_between(
     };
     let copy_stream = async |stat: Stat| {
         let path = target(&stat)?;
-        let attrs = merge.admit_one(&path, stat.attrs()).await?;
+        let file = merge.admit_one(&path, stat.attrs()).await?;
+        if merge.has(&file, stat.size, |span| view.checksums(&stat.path, span).err_into()).await? {
+            return Ok(());
+        }
         let (mut chunks, mut upload) = (view.download(&stat.path, 0, None).await?.chunks, session.upload());
         while let Some(chunk) = chunks.try_next().await? {
             progress.add_bytes(chunk.len());
             upload.write(chunk).await?;
         }
-        Ok(upload.commit(path, Write::Put(attrs)).await?.await?)
+        Ok(upload.commit(path, Write::Put(file.attrs)).await?.await?)
     };
     let copy = |work: Work<Stat>| async {
         match work {
@@ -69,13 +75,19 @@ pub(crate) async fn put_batch(
             Err(error) => progress.settle(Err(error))?,
         }
     }
+    let admitted = merge.admit(wanted).await?;
+    let comparisons = files.iter().zip(&admitted).map(|((_, len, data), file)| async move {
+        let Ok(file) = file else { return Ok(false) };
+        merge.has(file, *len as u64, |_| future::ok(Some(data.checksums()))).await
+    });
+    let are_there = future::try_join_all(comparisons.collect::<Vec<_>>()).await?;
     let mut queued = Vec::with_capacity(files.len());
-    for ((path, len, data), attrs) in files.into_iter().zip(merge.admit(wanted).await?) {
-        match attrs {
-            Ok(attrs) => {
+    for (((path, len, data), file), is_there) in files.into_iter().zip(admitted).zip(are_there) {
+        match file {
+            Ok(Admitted { attrs, .. }) if !is_there => {
                 queued.push((len, merge.session.start_prepared(path, Write::Put(attrs), data).await?))
             }
-            Err(error) => progress.settle(Err(error))?,
+            outcome => progress.settle(outcome.map(drop))?,
         }
     }
     for (len, pending) in queued {
@@ -95,7 +107,7 @@ pub async fn remove_tree(session: &Session, top: &Path, progress: &Progress) -> 
             for stat in &page {
                 queued.push(session.start_change(&stat.path, Change::Delete).await?);
             }
-            futures::future::try_join_all(queued).await
+            future::try_join_all(queued).await
         };
         let (deleted, next) = futures::try_join!(delete, listing.next_page())?;
         deleted.into_iter().try_for_each(|()| progress.settle(Ok(())))?;

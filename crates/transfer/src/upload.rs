@@ -12,9 +12,11 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use walkdir::WalkDir;
 
 use crate::batch::{self, AT_ONCE, Work, blocking};
+use crate::compare::local_checksums;
+use crate::extras::Source;
 use crate::merge::Merge;
 use crate::remote::put_batch;
-use crate::{Error, Progress, Result, metadata};
+use crate::{Error, Options, Progress, Result, metadata};
 
 /// How many entries the walk finds at a time.
 const STRIDE: usize = 1024;
@@ -28,9 +30,10 @@ struct Entry {
 }
 
 /// Copies the local file or directory `from` to `to`. Of all symbolic links, only `from` is followed.
-pub async fn upload(session: &Session, from: &LocalPath, to: &Path, progress: &Progress) -> Result<()> {
+pub async fn upload(session: &Session, from: &LocalPath, to: &Path, options: Options, progress: &Progress) -> Result<()> {
     let status = tokio::fs::metadata(from).await.map_err(Error::at(from))?;
-    let merge = &Merge::new(session, to, if status.is_dir() { Kind::Directory } else { Kind::File }).await?;
+    let kind = if status.is_dir() { Kind::Directory } else { Kind::File };
+    let merge = &Merge::new(session, to, kind, Source::Local(from), options).await?;
     let (root, top, notes) = (from.to_owned(), merge.top().clone(), progress.clone());
     if !status.is_dir() {
         // A pipe or a device that is named outright is read to its end.
@@ -86,7 +89,7 @@ fn describe(local: PathBuf, root: &LocalPath, top: &Path, progress: &Progress) -
 }
 
 fn attrs(kind: Kind, local: &LocalPath, status: &Metadata, progress: &Progress) -> Attrs {
-    let mtime = status.mtime().saturating_mul(1_000_000_000).saturating_add(status.mtime_nsec());
+    let mtime = metadata::mtime(status);
     let meta = if kind == Kind::Symlink { Ok(Meta::new()) } else { metadata::read(local) };
     let meta = meta.map_err(|cause| progress.note_stripped(Error::at(local)(cause))).unwrap_or_default();
     Attrs { kind, mode: Some((status.mode() & 0o7777) as u16), mtime: Some(mtime), meta }
@@ -102,10 +105,14 @@ fn read(Entry { local, path, attrs, .. }: Entry) -> Result<(Path, Attrs, Bytes)>
 }
 
 async fn put_stream(merge: &Merge<'_>, entry: Entry, progress: &Progress) -> Result<()> {
-    let attrs = merge.admit_one(&entry.path, entry.attrs).await?;
+    let admitted = merge.admit_one(&entry.path, entry.attrs).await?;
+    let local = entry.local.clone();
+    if merge.has(&admitted, entry.size, |span| blocking(move || Ok(local_checksums(&local, span)))).await? {
+        return Ok(());
+    }
     let file = tokio::fs::File::open(&entry.local).await.map_err(Error::at(&entry.local))?;
     let staged = stage(merge.session, file, &entry.local, progress).await?;
-    Ok(staged.commit(entry.path, Write::Put(attrs)).await?.await?)
+    Ok(staged.commit(entry.path, Write::Put(admitted.attrs)).await?.await?)
 }
 
 /// Reads `source` to its end into one write, which the caller commits. Errors call the source `name`.

@@ -8,6 +8,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use plait_client::{Error, Last, Path, Purpose, Reader, Session, Stat, View};
 use plait_net::config::ClientConfig;
+use plait_transfer::{Compare, Options};
 use plait_transfer::Progress;
 
 use super::read::find;
@@ -23,6 +24,15 @@ pub struct Command {
     /// Succeed even if metadata cannot be copied, as to a file system without extended attributes
     #[arg(long)]
     lose_metadata: bool,
+    /// First delete from DST whatever SRC lacks
+    #[arg(long, requires = "recursive")]
+    delete: bool,
+    /// Compare all checksums of a file that DST seems to have already, and not only the first
+    #[arg(long, requires = "recursive")]
+    checksum: bool,
+    /// Also copy the files that DST has already
+    #[arg(long, requires = "recursive", conflicts_with = "checksum")]
+    all: bool,
     /// A local path or plait://CONTAINER/PATH
     #[arg(value_parser = place())]
     src: Place,
@@ -62,6 +72,15 @@ impl Command {
         }
     }
 
+    fn options(&self) -> Options {
+        let compare = match (self.all, self.checksum) {
+            (true, _) => Compare::Never,
+            (_, true) => Compare::Whole,
+            _ => Compare::Start,
+        };
+        Options { compare, delete: self.delete }
+    }
+
     async fn upload(&self, config: &ClientConfig, from: &std::path::Path, to: &Remote) -> Result<()> {
         ensure!(self.cut.is_none(), "--cut applies to a remote source");
         let is_dir = from.metadata().with_context(|| format!("cannot read {from:?}"))?.is_dir();
@@ -69,7 +88,7 @@ impl Command {
         let name = from.file_name().filter(|_| !is_dir).map(OsStr::as_bytes);
         let upload = async |session: &Session| {
             let to = target(session, to, name).await?;
-            self.transfer(async |progress| plait_transfer::upload(session, from, &to, progress).await).await
+            self.transfer(async |progress| plait_transfer::upload(session, from, &to, self.options(), progress).await).await
         };
         self.writing.run(config, &to.container, upload).await
     }
@@ -88,7 +107,7 @@ impl Command {
             std::fs::remove_file(&to).with_context(|| format!("cannot replace {to:?}"))?;
         }
         let download =
-            self.transfer(async |progress| plait_transfer::download(&view, top, &to, progress).await);
+            self.transfer(async |progress| plait_transfer::download(&view, top, &to, self.options(), progress).await);
         interrupt::unless_interrupted(download).await?
     }
 
@@ -100,15 +119,18 @@ impl Command {
         };
         let (view, top) = self.source(&source, from).await?;
         let to = target(session, to, (!top.is_dir()).then(|| remote::file_name(&from.path))).await?;
+        let is_live = within && self.cut.is_none();
+        let overlaps = top.path.below(&to).is_some() || to.below(&top.path).is_some();
+        ensure!(!(self.delete && is_live && overlaps), "with --delete, neither of SRC and DST may hold the other");
         // Within a container a copy shares the stored bytes, unless it merges or reads an old cut.
-        if within && self.cut.is_none() && !top.path.is_root() && !to.is_root() {
+        if is_live && !top.path.is_root() && !to.is_root() {
             match session.cp(&top.path, &to).await {
                 Err(Error::NotEmpty(_)) => {}
                 outcome => return Ok(outcome?),
             }
         }
         Ok(with_progress(async |progress| {
-            plait_transfer::copy_between(&view, top, session, &to, progress).await
+            plait_transfer::copy_between(&view, top, session, &to, self.options(), progress).await
         })
         .await?)
     }

@@ -1,0 +1,94 @@
+//! Deletes from a copy's destination what its source lacks, or has as another kind.
+
+use std::ffi::OsStr;
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path as LocalPath, PathBuf};
+
+use plait_client::{Path, Reader, Session};
+use plait_model::Change;
+use walkdir::WalkDir;
+
+use crate::batch::blocking;
+use crate::{Error, Result};
+
+/// How many local entries are judged at a time.
+const STRIDE: usize = 1024;
+
+/// The directory that is copied.
+pub enum Source<'a> {
+    Local(&'a LocalPath),
+    Remote(&'a Reader, &'a Path),
+}
+
+impl Source<'_> {
+    /// For each of these paths below it: whether that is a directory, if it exists.
+    async fn has_dirs(&self, names: Vec<PathBuf>) -> Result<Vec<Option<bool>>> {
+        match *self {
+            Source::Local(root) => {
+                let root = root.to_owned();
+                blocking(move || names.iter().map(|name| has_dir(&root, name)).collect()).await
+            }
+            Source::Remote(view, top) => {
+                let paths: Vec<_> = names.iter().map(|name| top.join(name.as_os_str().as_bytes()).ok()).collect();
+                let valid: Vec<_> = paths.iter().flatten().cloned().collect();
+                let mut stats = view.stat_many(valid).await?.into_iter();
+                Ok(paths.into_iter().map(|path| Some(path.and_then(|_| stats.next()?)?.is_dir())).collect())
+            }
+        }
+    }
+}
+
+/// Follows no link, as an upload does not. Only a name that is known to be missing counts as that.
+fn has_dir(root: &LocalPath, name: &LocalPath) -> Result<Option<bool>> {
+    let (mut path, mut is_dir) = (root.to_owned(), true);
+    for part in name {
+        path.push(part);
+        match is_dir.then(|| path.symlink_metadata()) {
+            Some(Ok(status)) => is_dir = status.is_dir(),
+            Some(Err(error)) if error.kind() != ErrorKind::NotFound => return Err(Error::at(&path)(error)),
+            _ => return Ok(None),
+        }
+    }
+    Ok(Some(is_dir))
+}
+
+/// Goes by one view, so a file that is created meanwhile stays.
+pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -> Result<()> {
+    let mut listing = session.latest().list(top, true)?;
+    loop {
+        let page = listing.next_page().await?;
+        if page.is_empty() {
+            return Ok(());
+        }
+        let names = page.iter().map(|stat| OsStr::from_bytes(stat.path.below(top).unwrap_or_default()).into());
+        let has_dirs = source.has_dirs(names.collect()).await?;
+        let mut queued = Vec::new();
+        for (stat, has_dir) in page.into_iter().zip(has_dirs) {
+            if has_dir != Some(stat.is_dir()) {
+                queued.push(session.start_change(stat.path, Change::Delete).await?);
+            }
+        }
+        futures::future::try_join_all(queued).await?;
+    }
+}
+
+pub async fn delete_local(root: &LocalPath, source: &Source<'_>) -> Result<()> {
+    let mut walk = WalkDir::new(root.join("")).min_depth(1).contents_first(true).into_iter();
+    loop {
+        let entries: walkdir::Result<Vec<_>>;
+        (entries, walk) = blocking(move || (walk.by_ref().take(STRIDE).collect(), walk)).await;
+        let entries = entries.map_err(|error| Error::at(root)(io::Error::from(error)))?;
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let names = entries.iter().map(|it| it.path().strip_prefix(root).expect("it is below its root").into());
+        let has_dirs = source.has_dirs(names.collect()).await?;
+        let delete = |(entry, has_dir): (walkdir::DirEntry, _)| match entry.file_type().is_dir() {
+            is_dir if has_dir == Some(is_dir) => Ok(()),
+            true => std::fs::remove_dir(entry.path()).map_err(Error::at(entry.path())),
+            false => std::fs::remove_file(entry.path()).map_err(Error::at(entry.path())),
+        };
+        blocking(move || entries.into_iter().zip(has_dirs).try_for_each(delete)).await?;
+    }
+}
