@@ -76,6 +76,20 @@ def replace(path):
     path.with_name("new").rename(path)
 
 
+@pytest.mark.parametrize("end", [replace, os.unlink])
+def test_a_file_that_was_renamed_into_place_closes_well_whoever_ends_it_then(sites, end):
+    here, there = sites.mount("arden"), sites.mount("brisk")
+    with open(here / "draft", "wb", 0) as file:
+        os.fsync(file.fileno())
+        file.write(b"first")
+        (here / "draft").rename(here / "out")
+        sites.meet(here, there)
+        assert (there / "out").read_bytes() == b"first"
+        end(there / "out")
+        sites.meet(here, there)
+    assert not sites.voided("arden")
+
+
 ENDINGS = {
     "replaced": (replace, {"d/out": b"finished"}),
     "rewritten": (lambda path: path.write_bytes(b"finished"), {"d/out": b"finished"}),

@@ -54,7 +54,7 @@ pub struct Inode {
     pub refused: Option<Errno>,
     /// The operation by which this mount began it, if it did.
     pub begun: u64,
-    /// Since it was opened for writing, it has had a write that is void if someone else has ended it.
+    /// Since it was opened for writing or renamed, it has had a write that is void if someone else has ended it.
     pub is_amended: bool,
     /// When a write may next ask the site whether someone has. `None` while one does.
     pub check_at: Option<Instant>,
@@ -326,9 +326,10 @@ impl Inodes {
             nearby.filter_map(|(path, &ino)| Some((ino, path.clone(), target(path)?))).collect();
         for (ino, old, path) in moves {
             self.detach(&path, |_| Link::Stale);
-            let Some(name) = self.by_number.get_mut(&ino).and_then(|inode| inode.name_mut(&old)) else {
-                continue;
-            };
+            let Some(inode) = self.by_number.get_mut(&ino) else { continue };
+            // The rename's own record has all that was written.
+            inode.is_amended &= !inode.twins.is_empty();
+            let Some(name) = inode.name_mut(&old) else { continue };
             self.by_path.remove(&old);
             self.by_path.insert(path.clone(), ino);
             (name.path, name.lineage.born, name.lineage.rewritten) = (path, Some(key), None);

@@ -288,9 +288,12 @@ impl OpenFile {
     /// Also gives the lineage and size of the file that the bytes are from, unless they are this mount's alone.
     pub(super) async fn fetch(&self, range: Range<u64>) -> Result<(Vec<Bytes>, Option<(Lineage, u64)>)> {
         let volume = &self.volume;
-        let is_emptied = matches!(&volume.state.lock().inodes.get(self.ino)?.link, Link::Unlinked(scratch) if scratch.kept == 0);
+        let kept = match &volume.state.lock().inodes.get(self.ino)?.link {
+            Link::Unlinked(scratch) => Some(scratch.kept),
+            _ => None,
+        };
         let (mut parts, mut from) = (Vec::new(), None);
-        if !is_emptied {
+        if kept != Some(0) {
             let version = volume.version_now(self.ino).await?;
             from = Some((version.stat.lineage, version.stat.size));
             let reading = self.ahead.lock().read(&volume.streams, version, range.clone());
@@ -299,6 +302,8 @@ impl OpenFile {
         let mut state = volume.state.lock();
         let inode = state.inodes.get(self.ino)?;
         match &inode.link {
+            // It lost its name during the read, and its scratch may lie over a later version.
+            Link::Unlinked(_) if kept.is_none() => Ok((parts, None)),
             Link::Unlinked(scratch) => Ok((
                 vec![scratch.over_base(&parts.concat(), range.start..range.end.min(inode.stat.size))?],
                 None,
