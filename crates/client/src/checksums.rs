@@ -1,7 +1,8 @@
 //! Tells whether bytes are already stored, from the checksums in the index and without moving them.
 
 use bytes::Bytes;
-use plait_model::{Path, Payload, Piece, limits};
+use plait_model::change::Payload;
+use plait_model::{Path, Piece, limits};
 use plait_protocol::wire::client::Read;
 
 use crate::{Reader, Result};
@@ -37,11 +38,15 @@ impl Reader {
         let (mut parts, mut offset) = (Vec::new(), 0);
         while offset < len {
             let file = reader.file(Read::Pieces { path: path.clone(), offset, len: len - offset }).await?;
-            let Some(pieces) = file.map(|file| file.pieces).filter(|it| !it.is_empty()) else { return Ok(None) };
+            let Some(pieces) = file.map(|file| file.pieces).filter(|it| !it.is_empty()) else {
+                return Ok(None);
+            };
             offset += Piece::total_size(&pieces);
             parts.extend(pieces.iter().map(|piece| match *piece {
                 Piece::Zeros(len) => Part { stored: None, len },
-                Piece::Data { block, skip, len } => Part { stored: Some((block.checksum, skip)), len: len.into() },
+                Piece::Data { block, skip, len } => {
+                    Part { stored: Some((block.checksum, skip)), len: len.into() }
+                }
             }));
         }
         Ok(Some(Checksums(parts)))

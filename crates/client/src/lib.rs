@@ -22,6 +22,7 @@ mod direct;
 mod early;
 mod entry_times;
 mod find;
+mod gate;
 mod link;
 mod locks;
 mod patch;

@@ -11,6 +11,7 @@ use plait_model::{Kind, Path};
 use plait_protocol::Error;
 
 use crate::port::unexpected;
+use crate::rename::Kinds;
 use crate::walk::{Last, Name, Place};
 use crate::{Result, Session};
 
@@ -140,7 +141,8 @@ impl Session {
     /// else replaces one.
     pub async fn mv(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
         let (from, to) = self.ends(from.as_ref(), to.as_ref(), Last::Keep).await?;
-        self.rename(from.path, to.path).await
+        let kinds = if from.is_dir() { Kinds::Unknown } else { Kinds::NoDirectory };
+        self.relocate(from.path.as_bytes(), to.path.as_bytes(), false, kinds, |_| {}).await.map(drop)
     }
 
     /// [`Self::copy`] by the rules of [`Self::mv`], except that a link at `to` stands for its target unless

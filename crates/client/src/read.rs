@@ -268,7 +268,12 @@ impl Reader {
     }
 
     pub(crate) async fn file(&self, read: Read) -> Result<Option<File>> {
-        match self.clone().request(read).await? {
+        self.clone().request_file(read).await
+    }
+
+    /// A [`Read::Layout`] fixes the view, which keeps the bytes that it names.
+    pub(crate) async fn request_file(&mut self, read: Read) -> Result<Option<File>> {
+        match self.request(read).await? {
             Value::Layout(file) => Ok(file.map(|file| *file)),
             _ => Err(unexpected()),
         }

@@ -7,10 +7,16 @@ use plait_protocol::Error;
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::{Edit, Read};
 
-use crate::{Reader, Result, Session};
+use crate::{Reader, Result, Session, gate};
 
 /// A long change goes out in operations of about this size.
 const DRAFT_BYTES: usize = 256 << 10;
+
+/// What the caller has just found at a rename's two paths.
+pub(crate) enum Kinds {
+    Unknown,
+    NoDirectory,
+}
 
 /// The edits of one atomic change.
 #[derive(Default)]
@@ -38,7 +44,7 @@ impl Plan {
 
     fn add(&mut self, file: File, to: Path, keep_source: bool) -> Result<()> {
         let File { stat, pieces, moved, vouchers } = file;
-        self.push(to, Change::put(stat.attrs(), pieces))?;
+        self.push(to, Change::PutSpecial { attrs: stat.attrs(), pieces })?;
         let number = self.drafts.len() - 1;
         self.drafts[number].vouchers.extend(vouchers);
         self.dirs.extend(stat.is_dir().then(|| (stat.clone(), number, self.drafts[number].edits.len() - 1)));
@@ -60,6 +66,7 @@ impl Plan {
 
 async fn plan(
     view: &Reader,
+    top: Option<File>,
     from: &Path,
     to: &Path,
     keep_source: bool,
@@ -67,8 +74,7 @@ async fn plan(
 ) -> Result<Plan> {
     let mut children = view.listing(from.clone(), true, Detail::Layout);
     let mut occupants = view.listing(to.clone(), true, Detail::Stat);
-    let (top, target, mut child, occupant) = futures::try_join!(
-        view.layout(from.clone()),
+    let (target, mut child, occupant) = futures::try_join!(
         view.file(Read::Pieces { path: to.clone(), offset: 0, len: 0 }),
         children.next_file(),
         occupants.next()
@@ -135,12 +141,12 @@ impl Session {
         to: impl AsRef<[u8]>,
         each: impl FnMut(&Stat),
     ) -> Result<Option<OrderKey>> {
-        self.relocate(from.as_ref(), to.as_ref(), false, each).await
+        self.relocate(from.as_ref(), to.as_ref(), false, Kinds::Unknown, each).await
     }
 
     /// Like [`Self::rename`], but keeps the source. No data is copied.
     pub async fn copy(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
-        self.relocate(from.as_ref(), to.as_ref(), true, |_| {}).await.map(drop)
+        self.relocate(from.as_ref(), to.as_ref(), true, Kinds::Unknown, |_| {}).await.map(drop)
     }
 
     /// Ends a move to another container: removes a file or a tree as the fixed `view` shows it, file by file.
@@ -155,28 +161,48 @@ impl Session {
         futures::future::try_join_all(queued).await.map(drop)
     }
 
-    async fn relocate(
+    pub(crate) async fn relocate(
         &self,
         from: &[u8],
         to: &[u8],
         keep_source: bool,
-        each: impl FnMut(&Stat),
+        mut kinds: Kinds,
+        mut each: impl FnMut(&Stat),
     ) -> Result<Option<OrderKey>> {
         self.check_writable()?;
         let (from, to) = (Path::file(Path::dir(from)?)?, Path::file(Path::dir(to)?)?);
-        // The view must have all of the session's writes, or a pipelined one would stay behind.
-        let gate = self.0.gate.write().await;
-        self.port().drain(self.0.timeout).await?;
-        self.learn_time().await?;
-        let view = self.view().await?;
-        let Plan { mut drafts, .. } = plan(&view, &from, &to, keep_source, each).await?;
+        let ends = [from.clone(), to.clone()];
+        let hold = self.0.gate.hold(ends.clone()).await;
+        // The view must have the session's writes there, or a pipelined one would stay behind.
+        if self.port().inspect(|machine| machine.paths_under_way().any(|path| gate::touches(&ends, path))) {
+            self.port().drain(self.0.timeout).await?;
+            kinds = Kinds::Unknown;
+        }
+        let (mut view, latest) = (self.latest(), self.latest());
+        let kinds = async {
+            match kinds {
+                Kinds::NoDirectory => Ok(true),
+                Kinds::Unknown => Ok(!latest.stat_many(ends).await?.iter().flatten().any(Stat::is_dir)),
+            }
+        };
+        let (top, is_plain, ()) =
+            futures::try_join!(view.request_file(Read::Layout(from.clone())), kinds, self.learn_time())?;
+        let Plan { mut drafts, .. } = match top {
+            // Only the shards that own the two paths have been asked.
+            Some(file) if is_plain && !file.stat.is_dir() && from != to => {
+                let mut plan = Plan::default();
+                each(&file.stat);
+                plan.add(file, to, keep_source).map(|()| plan)?
+            }
+            top => plan(&view, top, &from, &to, keep_source, each).await?,
+        };
         drafts.iter_mut().for_each(|draft| draft.lease.clone_from(&view.lease));
         if drafts.is_empty() {
             return Ok(None);
         }
         let timeout = self.0.timeout.saturating_mul(1 + drafts.len() as u32 / 256);
         let pending = self.queue_now(drafts, timeout);
-        drop(gate);
+        drop(hold);
         let key = pending.key();
         pending.await.map(|()| Some(key))
     }

@@ -11,7 +11,7 @@ use plait_net::config::ClientConfig;
 use plait_protocol::session::{Draft, Horizon, Lease, Past};
 use plait_protocol::wire::client::{At, Call, Read};
 use plait_protocol::{Error, Now};
-use tokio::sync::{RwLock, oneshot};
+use tokio::sync::oneshot;
 
 use crate::port::{self, Calling, Machine, Port};
 use crate::{Result, link};
@@ -42,8 +42,7 @@ pub struct Session(pub(crate) Arc<Inner>);
 pub(crate) struct Inner {
     pub port: Arc<Port>,
     pub timeout: Duration,
-    /// A rename holds this against new writes, from before it reads until it is queued.
-    pub gate: RwLock<()>,
+    pub gate: crate::gate::Gate,
     pub container: Container,
     /// The name and the view of the snapshot that it was opened on.
     pub snapshot: OnceLock<(String, View)>,
@@ -116,7 +115,7 @@ impl Session {
         let session = Self(Arc::new(Inner {
             port: port.clone(),
             timeout: options.timeout,
-            gate: RwLock::new(()),
+            gate: Default::default(),
             container,
             snapshot: OnceLock::new(),
         }));

@@ -230,12 +230,11 @@ fn draft(path: impl AsRef<[u8]>, change: Change, payload: Option<Payload>) -> Re
 }
 
 impl Session {
-    /// Queues an operation once no rename holds the gate and the window has room.
+    /// Queues an operation once the window has room and no rename holds its path.
     pub(crate) async fn queue(&self, draft: Draft) -> Result<Pending> {
         if !draft.edits.is_empty() || draft.payload.is_some() {
             self.check_writable()?;
         }
-        let _gate = self.0.gate.read().await;
         if !draft.edits.is_empty() {
             self.learn_time().await?;
         }
@@ -245,7 +244,7 @@ impl Session {
                 room.await;
             }
         }
-        Ok(self.queue_now([draft], self.0.timeout))
+        Ok(self.0.gate.pass(draft, |draft| self.queue_now([draft], self.0.timeout)).await)
     }
 
     /// Makes a write that starts now sort after all that was published a second ago.

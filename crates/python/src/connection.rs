@@ -247,7 +247,14 @@ impl Connection {
             if path.ends_with(b"/") && !local.is_dir() {
                 session.place(path, Purpose::File).await?;
             }
-            plait_transfer::upload(session, &local, &Path::dir(path).map_err(Error::from)?, Default::default(), &progress).await
+            plait_transfer::upload(
+                session,
+                &local,
+                &Path::dir(path).map_err(Error::from)?,
+                Default::default(),
+                &progress,
+            )
+            .await
         })?;
         Ok(progress.warning())
     }

@@ -148,7 +148,14 @@ impl Reader {
         let (reader, progress) = (self.0.get(py)?, Progress::default());
         block(py, async {
             let view = reader.fixed().await?;
-            plait_transfer::download(&view, view.find(path, Last::Keep).await?, &local, Default::default(), &progress).await
+            plait_transfer::download(
+                &view,
+                view.find(path, Last::Keep).await?,
+                &local,
+                Default::default(),
+                &progress,
+            )
+            .await
         })?;
         Ok(progress.warning())
     }

@@ -11,11 +11,18 @@ use plait_client::{Kind, Reader, Stat};
 
 use crate::batch::{self, AT_ONCE, Work, blocking};
 use crate::destination::Destination;
-use crate::{Error, Progress, Result, close};
+use crate::extras::{self, Source};
+use crate::{Compare, Error, Options, Progress, Result, close};
 
 /// Copies `top`, as `view` shows it, to the local path `to`. Nothing outside `to` is written, whatever
 /// links the container or the destination holds.
-pub async fn download(view: &Reader, top: Stat, to: &LocalPath, progress: &Progress) -> Result<()> {
+pub async fn download(
+    view: &Reader,
+    top: Stat,
+    to: &LocalPath,
+    options: Options,
+    progress: &Progress,
+) -> Result<()> {
     if !top.is_dir() && to.as_os_str().as_bytes().ends_with(b"/") {
         return Err(Error::at(to)(std::io::Error::other("a file cannot take the name of a directory")));
     }
@@ -28,11 +35,17 @@ pub async fn download(view: &Reader, top: Stat, to: &LocalPath, progress: &Progr
     }
     let follow = existing.is_some() && matches!(top.kind, Kind::File | Kind::Directory);
     let root = if follow { fs::canonicalize(to) } else { std::path::absolute(to) }.map_err(Error::at(to))?;
+    let is_merging = top.is_dir() && existing.is_some_and(|existing| existing.is_dir());
+    if options.delete && is_merging {
+        extras::delete_local(&root, &Source::Remote(view, &top.path)).await?;
+    }
+    let compare = if is_merging { options.compare } else { Compare::Never };
     let destination = &Arc::new(Destination::new(root, &top, progress)?);
     let store = |work: Work<Stat>| async {
         let destination = destination.clone();
         match work {
             Work::Batch(batch) => {
+                let batch = changed(view, batch, &destination, compare, progress).await?;
                 let (files, progress) = (batch::fetch(view, batch).await?, progress.clone());
                 blocking(move || {
                     files.iter().try_for_each(|(stat, data)| {
@@ -42,7 +55,12 @@ pub async fn download(view: &Reader, top: Stat, to: &LocalPath, progress: &Progr
                 })
                 .await
             }
-            Work::Stream(stat) => progress.settle(store_stream(view, stat, destination, progress).await),
+            Work::Stream(stat) => {
+                match changed(view, vec![stat], &destination, compare, progress).await?.pop() {
+                    Some(stat) => progress.settle(store_stream(view, stat, destination, progress).await),
+                    None => Ok(()),
+                }
+            }
         }
     };
     let pages = batch::list_tree(view, top, progress)?;
@@ -51,6 +69,30 @@ pub async fn download(view: &Reader, top: Stat, to: &LocalPath, progress: &Progr
     let destination = destination.clone();
     blocking(move || destination.finish()).await?;
     progress.finish()
+}
+
+/// Those of `files` that the destination does not have already.
+async fn changed(
+    view: &Reader,
+    files: Vec<Stat>,
+    destination: &Arc<Destination>,
+    compare: Compare,
+    progress: &Progress,
+) -> Result<Vec<Stat>> {
+    if compare == Compare::Never {
+        return Ok(files);
+    }
+    let destination = destination.clone();
+    let pair = move |stat| (destination.alike(&stat, compare), stat);
+    let files: Vec<_> = blocking(move || files.into_iter().map(pair).collect()).await;
+    let comparisons = files.into_iter().map(|(alike, stat)| async move {
+        let Some((span, local)) = alike else { return Ok(Some(stat)) };
+        match view.checksums(&stat.path, span).await? == Some(local) {
+            true => progress.settle(Ok(())).map(|()| None),
+            false => Ok(Some(stat)),
+        }
+    });
+    Ok(futures::future::try_join_all(comparisons.collect::<Vec<_>>()).await?.into_iter().flatten().collect())
 }
 
 async fn store_stream(

@@ -30,7 +30,8 @@ impl Source<'_> {
                 blocking(move || names.iter().map(|name| has_dir(&root, name)).collect()).await
             }
             Source::Remote(view, top) => {
-                let paths: Vec<_> = names.iter().map(|name| top.join(name.as_os_str().as_bytes()).ok()).collect();
+                let paths: Vec<_> =
+                    names.iter().map(|name| top.join(name.as_os_str().as_bytes()).ok()).collect();
                 let valid: Vec<_> = paths.iter().flatten().cloned().collect();
                 let mut stats = view.stat_many(valid).await?.into_iter();
                 Ok(paths.into_iter().map(|path| Some(path.and_then(|_| stats.next()?)?.is_dir())).collect())
@@ -61,7 +62,8 @@ pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -
         if page.is_empty() {
             return Ok(());
         }
-        let names = page.iter().map(|stat| OsStr::from_bytes(stat.path.below(top).unwrap_or_default()).into());
+        let names =
+            page.iter().map(|stat| OsStr::from_bytes(stat.path.below(top).unwrap_or_default()).into());
         let has_dirs = source.has_dirs(names.collect()).await?;
         let mut queued = Vec::new();
         for (stat, has_dir) in page.into_iter().zip(has_dirs) {
@@ -76,13 +78,14 @@ pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -
 pub async fn delete_local(root: &LocalPath, source: &Source<'_>) -> Result<()> {
     let mut walk = WalkDir::new(root.join("")).min_depth(1).contents_first(true).into_iter();
     loop {
-        let entries: walkdir::Result<Vec<_>>;
+        let entries: Result<Vec<_>, walkdir::Error>;
         (entries, walk) = blocking(move || (walk.by_ref().take(STRIDE).collect(), walk)).await;
         let entries = entries.map_err(|error| Error::at(root)(io::Error::from(error)))?;
         if entries.is_empty() {
             return Ok(());
         }
-        let names = entries.iter().map(|it| it.path().strip_prefix(root).expect("it is below its root").into());
+        let names =
+            entries.iter().map(|it| it.path().strip_prefix(root).expect("it is below its root").into());
         let has_dirs = source.has_dirs(names.collect()).await?;
         let delete = |(entry, has_dir): (walkdir::DirEntry, _)| match entry.file_type().is_dir() {
             is_dir if has_dir == Some(is_dir) => Ok(()),

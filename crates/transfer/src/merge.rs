@@ -27,7 +27,13 @@ pub struct Merge<'a> {
 
 impl<'a> Merge<'a> {
     /// For a copy of something of this `kind` to the name `to`.
-    pub async fn new(session: &'a Session, to: &Path, kind: Kind, source: Source<'_>, options: Options) -> Result<Self> {
+    pub async fn new(
+        session: &'a Session,
+        to: &Path,
+        kind: Kind,
+        source: Source<'_>,
+        options: Options,
+    ) -> Result<Self> {
         let purpose = match kind {
             Kind::File => Purpose::File,
             Kind::Directory => Purpose::Directory,
@@ -92,7 +98,10 @@ impl<'a> Merge<'a> {
     /// A new place takes no look-up.
     async fn judge(&self, files: Vec<(Path, Attrs)>) -> Result<Vec<Result<Admitted>>> {
         if !self.top.is_dir() {
-            return Ok(files.into_iter().map(|(_, attrs)| Ok(Admitted { attrs: self.top.narrow(attrs), old: None })).collect());
+            return Ok(files
+                .into_iter()
+                .map(|(_, attrs)| Ok(Admitted { attrs: self.top.narrow(attrs), old: None }))
+                .collect());
         }
         let paths: Vec<_> = files.iter().map(|(path, _)| path.clone()).collect();
         let places = self.session.look_up(paths, Last::Keep).await?;

@@ -30,7 +30,13 @@ struct Entry {
 }
 
 /// Copies the local file or directory `from` to `to`. Of all symbolic links, only `from` is followed.
-pub async fn upload(session: &Session, from: &LocalPath, to: &Path, options: Options, progress: &Progress) -> Result<()> {
+pub async fn upload(
+    session: &Session,
+    from: &LocalPath,
+    to: &Path,
+    options: Options,
+    progress: &Progress,
+) -> Result<()> {
     let status = tokio::fs::metadata(from).await.map_err(Error::at(from))?;
     let kind = if status.is_dir() { Kind::Directory } else { Kind::File };
     let merge = &Merge::new(session, to, kind, Source::Local(from), options).await?;

@@ -8,8 +8,8 @@ use anyhow::{Context as _, Result, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use plait_client::{Error, Last, Path, Purpose, Reader, Session, Stat, View};
 use plait_net::config::ClientConfig;
-use plait_transfer::{Compare, Options};
 use plait_transfer::Progress;
+use plait_transfer::{Compare, Options};
 
 use super::read::find;
 use crate::interrupt;
@@ -88,7 +88,10 @@ impl Command {
         let name = from.file_name().filter(|_| !is_dir).map(OsStr::as_bytes);
         let upload = async |session: &Session| {
             let to = target(session, to, name).await?;
-            self.transfer(async |progress| plait_transfer::upload(session, from, &to, self.options(), progress).await).await
+            self.transfer(async |progress| {
+                plait_transfer::upload(session, from, &to, self.options(), progress).await
+            })
+            .await
         };
         self.writing.run(config, &to.container, upload).await
     }
@@ -106,8 +109,9 @@ impl Command {
         if into && to.is_symlink() {
             std::fs::remove_file(&to).with_context(|| format!("cannot replace {to:?}"))?;
         }
-        let download =
-            self.transfer(async |progress| plait_transfer::download(&view, top, &to, self.options(), progress).await);
+        let download = self.transfer(async |progress| {
+            plait_transfer::download(&view, top, &to, self.options(), progress).await
+        });
         interrupt::unless_interrupted(download).await?
     }
 
@@ -121,7 +125,10 @@ impl Command {
         let to = target(session, to, (!top.is_dir()).then(|| remote::file_name(&from.path))).await?;
         let is_live = within && self.cut.is_none();
         let overlaps = top.path.below(&to).is_some() || to.below(&top.path).is_some();
-        ensure!(!(self.delete && is_live && overlaps), "with --delete, neither of SRC and DST may hold the other");
+        ensure!(
+            !(self.delete && is_live && overlaps),
+            "with --delete, neither of SRC and DST may hold the other"
+        );
         // Within a container a copy shares the stored bytes, unless it merges or reads an old cut.
         if is_live && !top.path.is_root() && !to.is_root() {
             match session.cp(&top.path, &to).await {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use plait_model::Deps;
+use plait_model::{Deps, Path};
 
 use super::Past;
 use crate::Now;
@@ -57,6 +57,10 @@ impl Outbox {
 
     pub fn last(&self) -> Option<Seq> {
         self.queue.back().map(|queued| queued.op.seq)
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.queue.iter().flat_map(|queued| &queued.op.edits).map(|edit| &edit.path)
     }
 
     pub fn push(&mut self, now: Now, op: Op) {

@@ -86,6 +86,11 @@ impl<W> Session<W> {
         self.waiting.push_back(Waiting { seq: self.next_id, own: true, deadline, waiter });
     }
 
+    /// The paths that its unacknowledged operations change.
+    pub fn paths_under_way(&self) -> impl Iterator<Item = &plait_model::Path> {
+        self.outbox.paths()
+    }
+
     /// Wakes `waiter` when all operations so far are acknowledged.
     pub fn drain(&mut self, deadline: Now, waiter: W) {
         match (&self.ended, self.outbox.last()) {
