@@ -180,6 +180,8 @@ pub struct Report {
     pub busy: Option<u8>,
     /// How long it has lately had to wait for its disk or its processor.
     pub delay: Duration,
+    /// It has been waiting for most of the last second.
+    pub is_swamped: bool,
     pub clock: Time,
     pub topology: TopologyStamp,
 }

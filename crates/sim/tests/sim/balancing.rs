@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use plait_model::{NodeId, SiteId};
 use plait_protocol::wire::peer::Message;
 use plait_sim::{Client, Conditions, Crash, Shape, Sim, ms, node, noise};
 
-use super::{case, open, read};
+use super::{THREE, case, open, read};
 
 /// Its first four nodes start with a replica each.
 const SIX: Shape = Shape::of(6);
@@ -119,5 +119,74 @@ fn writers_stay_when_the_whole_site_is_slow() {
         let nodes = sim.world().nodes_of(SiteId(0));
         nodes.into_iter().for_each(|node| sim.world().change(node, |it| it.sync = ms(80)));
         assert_eq!(journeys(sim).await, [[node(0, 4)]; 4]);
+    });
+}
+
+/// Writes at all nodes of the first site. Returns when the last write began that took `slow` or more, counted from
+/// the start, and the nodes that lost a writer.
+async fn last_slow_write(
+    sim: &Sim,
+    fault: impl Future,
+    slow: Duration,
+    time: Duration,
+) -> (Duration, Vec<u16>) {
+    let numbers = [0, 1, 2, 3, 4, 4, 4, 4, 4, 4, 5, 6, 7];
+    let clients = join_all(numbers.map(|number| open(sim, node(0, number)))).await;
+    join_all(clients.iter().map(|client| write_for(sim, client, ms(1000)))).await;
+    let start = sim.now();
+    let write = async |client: &Client| {
+        let mut last = start;
+        while sim.now() < start + time {
+            let (key, began) = (sim.random(0..1 << 60), sim.now());
+            client.put(&format!("{key}"), noise(key, 2000)).await.unwrap();
+            last = if sim.now() >= began + slow { began } else { last };
+            sim.sleep(ms(sim.random(50..150))).await;
+        }
+        last - start
+    };
+    let (lasts, _) = join(join_all(clients.iter().map(write)), fault).await;
+    let moved = clients.iter().filter(|it| it.home() != Some(it.beside)).map(|it| it.beside.number);
+    (lasts.into_iter().max().unwrap(), moved.collect())
+}
+
+/// Stops node 4 for `time` in each `period`.
+async fn throttle(sim: &Sim, time: Duration, period: Duration, times: u32) {
+    for _ in 0..times {
+        sim.world().set_paused(node(0, 4), true);
+        sim.sleep(time).await;
+        sim.world().set_paused(node(0, 4), false);
+        sim.sleep(period - time).await;
+    }
+}
+
+#[test]
+fn a_slow_disk_holds_up_writers_only_briefly() {
+    case(&[Shape::of(8), THREE], async |sim| {
+        let fault = async { sim.world().change(node(0, 4), |it| it.sync = ms(80)) };
+        let (last, moved) = last_slow_write(sim, fault, ms(60), ms(4000)).await;
+        assert!(last < ms(2000), "{last:?}");
+        assert_eq!(moved, [4; 6]);
+    });
+}
+
+#[test]
+fn a_throttled_machine_holds_up_writers_only_briefly() {
+    case(&[Shape::of(8), THREE], async |sim| {
+        let (last, moved) = last_slow_write(sim, throttle(sim, ms(70), ms(100), 40), ms(45), ms(4000)).await;
+        assert!(last < ms(2000), "{last:?}");
+        assert_eq!(moved, [4; 6]);
+    });
+}
+
+#[test]
+fn writers_stay_through_short_stalls() {
+    case(&[Shape::of(8), THREE], async |sim| {
+        let faults = async {
+            throttle(sim, ms(120), ms(400), 2).await;
+            sim.world().change(node(0, 4), |it| it.sync = ms(80));
+            sim.sleep(ms(600)).await;
+            sim.world().change(node(0, 4), |it| *it = Conditions::default());
+        };
+        assert_eq!(last_slow_write(sim, faults, ms(60), ms(3500)).await.1, [0; 0]);
     });
 }

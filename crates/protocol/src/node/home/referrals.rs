@@ -1,6 +1,7 @@
 //! Sends writers to other nodes while the cutter finds this one much slower than the rest of its site.
 //!
 //! They go a few at a time, since the node may recover as they do, and they are not called back.
+//! From a node that is swamped they all go together.
 
 use std::time::Duration;
 
@@ -30,7 +31,8 @@ impl Referrals {
         }
         let others = cx.ring(0).map(|(node, _)| node).filter(|&node| cx.directory.welcomes_writers(node));
         let others: Vec<_> = others.collect();
-        writers.step_by(ONE_IN).filter_map(|conn| refer(cx, conn, &others)).collect()
+        let one_in = if cx.disk.delays.is_swamped() { 1 } else { ONE_IN };
+        writers.step_by(one_in).filter_map(|conn| refer(cx, conn, &others)).collect()
     }
 }
 

@@ -314,6 +314,7 @@ impl Voter {
             demands: cx.wan.demands(cx.now),
             busy: cx.cpu.machine.map(|share| (100.0 * share) as u8),
             delay: cx.disk.delays.typical(),
+            is_swamped: cx.disk.delays.is_swamped(),
             clock: cx.wall,
             topology: cx.topology_stamp,
         };

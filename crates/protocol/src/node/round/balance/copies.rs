@@ -31,8 +31,8 @@ fn duties(cx: &Context) -> BTreeMap<NodeId, Vec<(Duty, Option<NodeId>)>> {
     duties
 }
 
-/// Moves one duty from each strained node, or only from those in trouble. Returns how many it moved.
-pub fn step(cx: &Context, roster: &mut Roster, nodes: &[Strain], sparingly: bool) -> usize {
+/// Moves as many duties from each strained node as it `sheds`, each to another taker. Returns how many it moved.
+pub fn step(cx: &Context, roster: &mut Roster, nodes: &[Strain], sheds: impl Fn(&Strain) -> usize) -> usize {
     if nodes.first().zip(nodes.last()).is_none_or(|(from, to)| !from.is_well_above(to)) {
         return 0;
     }
@@ -43,15 +43,19 @@ pub fn step(cx: &Context, roster: &mut Roster, nodes: &[Strain], sparingly: bool
     let mut takers: Vec<_> = nodes.iter().filter(|it| of(it.node).len() < most).collect();
     // Only one copy of a lane moves at a time, or both might land on one machine.
     let mut moving = Vec::new();
-    for from in nodes.iter().filter(|from| !sparingly || from.is_in_trouble()) {
-        let Some(to) = takers.last().filter(|to| from.is_well_above(to)).map(|to| to.node) else { break };
-        let fits = |(duty, other): &&(Duty, Option<NodeId>)| {
-            !moving.contains(&duty.author) && other.is_none_or(|other| cx.machine(other) != cx.machine(to))
-        };
-        if let Some(&(duty, _)) = of(from.node).iter().find(fits) {
-            roster.assign(cx, duty, to);
-            moving.push(duty.author);
-            takers.pop();
+    for from in nodes {
+        let enough = moving.len().saturating_add(sheds(from));
+        for &(duty, other) in of(from.node) {
+            let fits = |to: &&Strain| {
+                from.is_well_above(to) && other.is_none_or(|other| cx.machine(other) != cx.machine(to.node))
+            };
+            if moving.len() < enough
+                && !moving.contains(&duty.author)
+                && let Some(taker) = takers.iter().rposition(fits)
+            {
+                roster.assign(cx, duty, takers.remove(taker).node);
+                moving.push(duty.author);
+            }
         }
     }
     moving.len()

@@ -28,6 +28,8 @@ pub struct Strain {
     /// One and a half times the percentage by which its free space falls short of the usual. So an idle
     /// machine that has taken much work sheds it to busy ones before its disk is full.
     shortage: u8,
+    /// It is slow, and not just now and then.
+    pub is_swamped: bool,
 }
 
 impl Strain {
@@ -68,7 +70,8 @@ pub fn ranking(cx: &Context, roster: &Roster) -> Vec<Strain> {
         let slowness = shortfall((usual_delay + NEGLIGIBLE).as_nanos(), report.delay.as_nanos());
         let short = shortfall(report.space.free.into(), usual_free.into());
         let shortage = short + short / 2;
-        Strain { node, percent: report.busy.unwrap_or(0).max(shortage) + slowness, slowness, shortage }
+        let percent = report.busy.unwrap_or(0).max(shortage) + slowness;
+        Strain { node, percent, slowness, shortage, is_swamped: report.is_swamped && slowness >= STRAINED }
     });
     let mut strains: Vec<_> = strains.collect();
     strains.sort_by_key(|strain| Reverse(strain.percent));
