@@ -109,6 +109,25 @@ A lock's holder reads the last holder's name from a ledger and writes its own. A
 lock, so those holds have a true order even when a mount was stopped between a grant and its record. The contenders have mounts
 of their own, since a lost lock fails all of its mount's writes.
 
+## Runs with those rules
+
+Release builds, on a machine at a load of 80 to 140. Eight more short runs with `--restore` lost nothing that they owed.
+
+| Options | Nodes at | Writes | Violations |
+| --- | --- | ---: | --- |
+| `--seed 101 --seconds 240 --mounts --destroy` | `273c50c` | 110,582 | none |
+| `--seed 102 --seconds 240 --gateways --destroy` | `273c50c` | 67,064 | two early expiries |
+| `--seed 103 --seconds 120 --mounts --restore` | `273c50c` | 73,126 | none |
+| `--seed 104 --seconds 400 --mounts --gateways --restore` | `273c50c` | 165,358 | an early expiry |
+| `--seed 105 --seconds 400 --mounts --destroy`, with faults of nodes | `273c50c` | 161,306 | a read that ended in zeros; a mount that failed though all was saved |
+| `--seed 201 --seconds 420 --mounts --destroy` | `1bf44a0` | 146,962 | a read that ended in zeros |
+| `--seed 202 --seconds 420 --gateways --restore` | `1bf44a0` | 120,586 | an early expiry |
+| `--seed 203 --seconds 360 --mounts --gateways --restore --destroy` | `1bf44a0` | 141,236 | an open file with its successor's metadata |
+
+The others are faults of the mount, but the expiries were the rule's. Each came at a site that gave views from old disks, on a wrong
+`vouch`. The other sites had freed space without its leases, and an explicit error is all that can be promised there. Before
+these, at `00d0f4c`, the two sites left after a destruction confirmed no flush in two runs of two.
+
 ## Cost
 
 On a shared 32-core machine with the data in memory, `--seconds 150 --rate 2000 --sessions 24` gave 851,000 events in 22 MiB,
