@@ -8,7 +8,6 @@ mod descriptors;
 mod gateway;
 mod gathering;
 mod inbound;
-mod inline;
 mod keys;
 mod metrics;
 mod naps;
@@ -69,7 +68,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     let report = move |outcome| {
         metrics::COUNTERS.count_disk(&outcome);
         if let Some(node) = &*node {
-            inline::run_woken(|| node.handle([Input::Disk(outcome)]));
+            node.handle([Input::Disk(outcome)]);
         }
     };
     let (store, disk) = Store::open(&config.data, config.id, options, report)?;
@@ -93,7 +92,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     tracing::info!(node, address = %config.bind, version, "serving");
     tokio::spawn(inbound::accept(shared.clone(), listener, config.identity.clone(), descriptors));
     tokio::spawn(outreach::keep_spares_open(shared.clone()));
-    inline::spawn(&tokio::runtime::Handle::current(), timer::keep_time(shared.clone()));
+    tokio::spawn(timer::keep_time(shared.clone()));
     tokio::spawn(cpu::meter(shared.clone(), cores()));
     tokio::spawn(systemd::report(shared.clone()));
     let result = tokio::select! {

@@ -20,7 +20,6 @@ use plait_protocol::wire::peer::Channel;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::inline;
 use crate::naps::Naps;
 use crate::vigil::Vigil;
 
@@ -191,7 +190,7 @@ impl Threads {
 
     pub fn spawn_link(&self, to: NodeId, channel: Channel, task: impl Future<Output = ()> + Send + 'static) {
         match to.site == self.site && channel != Channel::Bulk {
-            true => inline::spawn(&self.runtimes.main, task),
+            true => drop(self.runtimes.main.spawn(task)),
             false => self.spawn(task),
         }
     }
