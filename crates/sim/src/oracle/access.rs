@@ -92,7 +92,11 @@ impl Oracle {
     }
 
     pub(super) fn check_nothing_revoked_shows(&self, cut: &Cut) {
-        let shown = self.credentials.unshown.iter().find(|(at, _)| cut.contains(*at));
+        let shown = self
+            .credentials
+            .unshown
+            .iter()
+            .find(|(at, _)| cut.contains(*at) && !self.is_declared(at.lane, at.end - 1));
         assert_eq!(shown, None, "access: a cut shows what was written after the revocation");
     }
 

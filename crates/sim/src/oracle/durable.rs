@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::batch::Batch;
@@ -156,15 +157,22 @@ impl Oracle {
         }
         let (is_safe, is_flushed) = (self.safe_ones(), self.flushed_ones());
         let (shown, snapshots) = (self.reached(|site| site == node.site), self.snapshots_in(cut));
+        let (own, mut is_undone) = (Arc::new(cut.cloned().unwrap_or_default()), false);
+        let on_disk = [self.passed(&own), self.within(&own.clone().into())];
         for (op, record) in hit {
             let needs = |shown: &OpSet| self.live_blocks(op, record, shown).iter().any(is_hit);
             let what = format_args!("{node} has freed {dropped:?} of {lane}, of {:?}", record.path);
             let key = self.history.ops[op].key;
-            let is_shown =
-                !record.lost && cut.is_some_and(|cut| cut.contains(record.at) && needs(&self.passed(cut)));
-            assert!(!is_shown || !needs(&shown), "freed: {what}, which its cut shows from {key:?}");
+            // All that a site has ever shown is no view once disks have gone back or ranges are declared lost.
+            let is_live = needs(&shown) && on_disk.iter().all(needs);
+            let is_shown = !record.lost && cut.is_some_and(|cut| cut.contains(record.at));
+            assert!(!is_shown || !is_live, "freed: {what}, which its cut shows from {key:?}");
             for (name, cut) in snapshots.iter().filter(|(_, cut)| !record.lost && cut.contains(record.at)) {
                 assert!(!needs(&self.passed(cut)), "freed: {what}, which the snapshot {name:?} shows");
+            }
+            if !is_live {
+                is_undone |= needs(&shown);
+                continue;
             }
             let was_safe = self.confirmed.acknowledged.has(op);
             assert!(!was_safe || is_safe(op), "kept: {what}, the last copy for the acknowledged {key:?}");
@@ -173,6 +181,9 @@ impl Oracle {
             }
         }
         drop((is_safe, is_flushed));
+        if is_undone {
+            self.review_confirmed();
+        }
         self.checks.count("a site's last copies freed");
     }
 
@@ -181,7 +192,10 @@ impl Oracle {
         let since = self.now.saturating_sub(LATELY);
         let is_freed = |block: &Block| {
             let was_at = |&site: &SiteId| self.disks.seemed_to_have(site, block.lane, &block.range(), since);
-            !self.is_declared(block.lane, block.offset) && !self.members.keys().any(was_at)
+            let end = self.copies.ends_before(block.lane, block.offset).last().unwrap_or(1);
+            self.exists(block.lane, &(end - 1..end))
+                && !self.is_declared(block.lane, block.offset)
+                && !self.members.keys().any(was_at)
         };
         let is_new = |record: &Record| {
             cut.contains(record.at) && !record.lost && !self.newest.values().any(|it| it.contains(record.at))

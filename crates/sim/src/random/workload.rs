@@ -86,7 +86,9 @@ impl Actor {
                 Err(error) if error.is_ended() => break,
                 Err(Error::Denied(_)) if stage.is_revoked(&client.principal) => break,
                 // The oracle has checked that the node lacks the secret behind its vouchers.
-                Err(Error::Denied(why)) if why.contains("names bytes") => break,
+                Err(Error::Denied(why)) if why.contains("names bytes") || why.contains("lost the secret") => {
+                    break;
+                }
                 Err(Error::OverQuota(_)) if stage.guarded => {}
                 Err(error @ Error::NoSpace(_)) => {
                     let is_full = may_fail

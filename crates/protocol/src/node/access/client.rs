@@ -36,13 +36,25 @@ pub struct Client {
     pub writes: u64,
     /// The time of the latest allowance that it has shown or been given.
     pub allowed: Time,
+    /// The same of one that it has shown, and whose secret this node lacks.
+    pub unproven: Time,
     denials: u32,
 }
 
 impl Client {
     pub fn new(who: Principal) -> Self {
         let (session, held, discarding, spender, writes, denials) = Default::default();
-        Self { who: Arc::new(who), session, held, discarding, spender, writes, allowed: 0, denials }
+        Self {
+            who: Arc::new(who),
+            session,
+            held,
+            discarding,
+            spender,
+            writes,
+            allowed: 0,
+            unproven: 0,
+            denials,
+        }
     }
 
     /// Whether its credentials are for some containers only.

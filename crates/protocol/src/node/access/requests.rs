@@ -91,6 +91,10 @@ impl Guard {
                 if let Err(reason) = client.check_op(policy, &op) {
                     return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason)));
                 } else if client.is_limited() && op.time > self.ceiling.height(cx).max(client.allowed) {
+                    if op.time <= client.unproven {
+                        let reason = "the site has lost the secret that vouched for the operation's time; open a new session";
+                        return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason.into())));
+                    }
                     let error = Error::Invalid("the operation's time is ahead of the site's".into());
                     return Verdict::Refuse(op, Refusal::here(error));
                 }
@@ -137,6 +141,8 @@ impl Guard {
             Request::Allowance(allowance) => {
                 if policy.secrets.iter().any(|secret| secret.allow(allowance.until) == allowance) {
                     client.allowed = client.allowed.max(allowance.until);
+                } else {
+                    client.unproven = allowance.until;
                 }
                 Verdict::Handled
             }
