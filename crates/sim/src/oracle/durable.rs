@@ -138,6 +138,10 @@ impl Oracle {
     pub fn kept(&mut self, node: NodeId, batch: &Batch, cut: Option<&Cut>) {
         let lane = batch.header.lane;
         self.copies.synced(node, lane, batch.header.start..batch.header.end());
+        // A removed node can run on for a while.
+        if !self.sites.contains(&node.site) || !self.members[&node.site].contains(&node) {
+            return;
+        }
         let dropped = self.disks.present.entry(node).or_default().keep(batch);
         if !dropped.is_empty() {
             self.check_freeing(node, lane, &dropped, cut);
