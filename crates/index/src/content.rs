@@ -8,7 +8,7 @@ use plait_model::query::{Detail, File};
 use plait_model::{Moved, OrderKey, Piece, Position, Ranges};
 
 use crate::error::Result;
-use crate::fold::{Inode, State, Window};
+use crate::fold::{Edit, Inode, State, Window};
 use crate::history::Reader;
 use crate::key;
 use crate::record::{Record, Records};
@@ -92,28 +92,48 @@ impl Reader<'_> {
         let mut pieces = Vec::new();
         while !range.is_empty() && pieces.len() < most {
             let mut window = Window::new(range.clone(), most);
-            self.replay(name, version, Wanted::Bytes(range.clone()), |record, edit, wanted| {
-                let Some(edit) = edit else { return Ok(ControlFlow::Continue(())) };
-                window.erase(edit.erased);
-                let (written, base) = (window.clip(&edit.written), edit.written.start);
-                let patched = record.stencil.as_ref().map(|it| window.patched(written.clone(), base, it));
-                let parts = patched.iter().flat_map(Ranges::iter).chain(patched.is_none().then_some(written));
-                for part in parts {
-                    let written = window.clip(&part);
-                    if written.is_empty() {
-                        break;
-                    }
-                    window.erase(written.clone());
-                    let within = written.start - base..written.end - base;
-                    record.pieces(self.table, name, within, |at, piece| window.fill(base + at, piece))?;
-                    *wanted = Wanted::Bytes(window.range.clone());
-                }
-                Ok(ControlFlow::Continue(()))
-            })?;
+            if version.overwrites > self.tuning.segment_records {
+                window = self.scattered(name, version, range.clone(), most)?;
+            } else {
+                self.fill(name, version, &mut window, |from, wanted| version.wanted(from, wanted).next())?;
+            }
             range.start = window.finish(&mut pieces);
         }
         pieces.truncate(most);
         Ok(pieces)
+    }
+
+    /// Lays the segments that `next` picks over the window, and then the version's tail.
+    pub fn fill(
+        &self,
+        name: &[u8],
+        version: &Version,
+        window: &mut Window,
+        next: impl Fn(usize, &Wanted) -> Option<usize>,
+    ) -> Result<()> {
+        self.replay_some(name, version, Wanted::Bytes(window.range.clone()), next, |record, edit, wanted| {
+            if let Some(edit) = edit {
+                self.lay(name, record, edit, window)?;
+                *wanted = Wanted::Bytes(window.range.clone());
+            }
+            Ok(ControlFlow::Continue(()))
+        })
+    }
+
+    pub fn lay(&self, name: &[u8], record: &Record, edit: Edit, window: &mut Window) -> Result<()> {
+        window.erase(edit.erased);
+        let (written, base) = (window.clip(&edit.written), edit.written.start);
+        let patched = record.stencil.as_ref().map(|it| window.patched(written.clone(), base, it));
+        for part in patched.iter().flat_map(Ranges::iter).chain(patched.is_none().then_some(written)) {
+            let written = window.clip(&part);
+            if written.is_empty() {
+                break;
+            }
+            window.erase(written.clone());
+            let within = written.start - base..written.end - base;
+            record.pieces(self.table, name, within, |at, piece| window.fill(base + at, piece))?;
+        }
+        Ok(())
     }
 
     /// What earlier renames took needs no mention: they are never masked, and they are among the

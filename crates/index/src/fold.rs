@@ -272,6 +272,23 @@ impl Window {
         Self { range, most, pieces: BTreeMap::new() }
     }
 
+    pub fn len(&self) -> usize {
+        self.pieces.len()
+    }
+
+    /// A copy of as much of `range` as this window and `most` pieces hold. It must start in the window.
+    pub fn part(&self, range: Range<u64>, most: usize) -> Self {
+        let mut part = Self::new(self.clip(&range), most);
+        let first = self.pieces.range(..=range.start).next_back().map_or(range.start, |(&at, _)| at);
+        for (&at, piece) in self.pieces.range(first..part.range.end) {
+            let Range { start, end } = part.clip(&(at..at + piece.size()));
+            if start < end && !part.fill(start, piece.slice(start - at, end - start)) {
+                break;
+            }
+        }
+        part
+    }
+
     pub fn clip(&self, range: &Range<u64>) -> Range<u64> {
         range.start.max(self.range.start)..range.end.min(self.range.end)
     }
@@ -337,15 +354,26 @@ impl Window {
         at + piece.size() < self.range.end
     }
 
-    /// Adds the pieces of the whole range to `out`, and returns where they end.
+    /// Adds the pieces of the whole range to `out`, and returns where they end. It joins those that continue each
+    /// other, so the result does not depend on where windows end.
     pub fn finish(self, out: &mut Vec<Piece>) -> u64 {
+        let mut push = |piece: Piece| match (out.last_mut(), piece) {
+            (_, Piece::Zeros(0)) => {}
+            (Some(Piece::Zeros(len)), Piece::Zeros(more)) => *len += more,
+            (Some(Piece::Data { block, skip, len }), Piece::Data { block: same, skip: next, len: more })
+                if *block == same && *skip + *len == next =>
+            {
+                *len += more
+            }
+            _ => out.push(piece),
+        };
         let mut end = self.range.start;
         for (at, piece) in self.pieces {
-            out.extend((at > end).then(|| Piece::Zeros(at - end)));
-            out.push(piece);
+            push(Piece::Zeros(at - end));
+            push(piece);
             end = at + piece.size();
         }
-        out.extend((self.range.end > end).then(|| Piece::Zeros(self.range.end - end)));
+        push(Piece::Zeros(self.range.end - end));
         self.range.end
     }
 }

@@ -1,10 +1,11 @@
 //! Finds a path's version at a view: down its records to the last one that matters, then up again.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::{Mutex, MutexGuard};
 use plait_model::{Change, OrderKey, Position, Ranges, View};
 
 use crate::error::{Error, Result};
@@ -15,7 +16,10 @@ use crate::record::{Record, Records, Sight};
 use crate::summaries::{HotPath, Summaries, Summary, Unfolded};
 use crate::table::{Cursor, Table};
 use crate::tuning::Tuning;
-use crate::version::{Version, Wanted};
+use crate::version::{Segment, Version, Wanted};
+
+/// Long enough for another reader to use a summary, and not for it to fold a history.
+const BRIEFLY: Duration = Duration::from_micros(100);
 
 /// A replica as one view sees it.
 #[derive(Clone, Copy)]
@@ -94,11 +98,19 @@ impl Descent {
 }
 
 impl Reader<'_> {
-    fn spend(&self, rows: usize) -> Result<()> {
+    pub fn spend(&self, rows: usize) -> Result<()> {
         if let Some(allowance) = self.allowance {
             allowance.set(allowance.get().checked_sub(rows).ok_or(Error::Slow)?);
         }
         Ok(())
+    }
+
+    /// Takes a lock that others may hold through long reads.
+    pub fn lock<'m, T>(&self, mutex: &'m Mutex<T>) -> Result<MutexGuard<'m, T>> {
+        match self.allowance {
+            Some(_) => mutex.try_lock_for(BRIEFLY).ok_or(Error::Slow),
+            None => Ok(mutex.lock()),
+        }
     }
 
     pub fn version(&self, name: &[u8]) -> Result<Arc<Version>> {
@@ -133,10 +145,7 @@ impl Reader<'_> {
 
     /// `highest` is the key of the path's first row, if the caller has seen it.
     fn hot_version(&self, name: &[u8], hot: &HotPath, highest: Option<OrderKey>) -> Result<Arc<Version>> {
-        let mut ladder = match self.allowance {
-            Some(_) => hot.lock_promptly(self.sight.lost).ok_or(Error::Slow)?,
-            None => hot.lock(self.sight.lost),
-        };
+        let mut ladder = hot.bring_up_to_date(self.lock(&hot.ladder)?, self.sight.lost);
         let summary = ladder.best(&[self.sight.view]);
         if let Some(summary) = summary.filter(|summary| highest.is_some_and(|key| key <= summary.top)) {
             return Ok(summary.version.clone());
@@ -220,13 +229,32 @@ impl Reader<'_> {
         Ok(found)
     }
 
+    /// A segment's records, oldest first.
+    pub fn records_of(&self, name: &[u8], version: &Version, segment: &Segment) -> Result<Vec<Record>> {
+        let mut records = self.stretch(name, &segment.keys, &version.mask)?;
+        records.reverse();
+        Ok(records)
+    }
+
     /// Gives `visit` the wanted records of a version again, oldest first and perhaps with some others.
     /// `visit` may narrow what is wanted.
     pub fn replay(
         &self,
         name: &[u8],
         version: &Version,
+        wanted: Wanted,
+        visit: impl FnMut(&Record, Option<Edit>, &mut Wanted) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        self.replay_some(name, version, wanted, |from, wanted| version.wanted(from, wanted).next(), visit)
+    }
+
+    /// Like [`Reader::replay`]. `next` picks the first segment to read from a number on.
+    pub fn replay_some(
+        &self,
+        name: &[u8],
+        version: &Version,
         mut wanted: Wanted,
+        next: impl Fn(usize, &Wanted) -> Option<usize>,
         mut visit: impl FnMut(&Record, Option<Edit>, &mut Wanted) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
         let mut visit_all = |records: &[Record], mut shape: Shape, wanted: &mut Wanted| -> Result<bool> {
@@ -239,20 +267,11 @@ impl Reader<'_> {
             }
             Ok(true)
         };
-        let surviving = match &wanted {
-            Wanted::Bytes(range) if version.overwrites > self.tuning.segment_records => {
-                Some(self.surviving(name, version, range.clone())?)
-            }
-            _ => None,
-        };
-        let skip_to =
-            |from| surviving.as_ref().map_or(Some(from), |numbers| numbers.range(from..).next().copied());
         let mut from = 0;
-        while let Some((number, segment)) = skip_to(from).and_then(|from| version.next_segment(from, &wanted))
+        while let Some(number) = next(from, &wanted)
+            && let Some(segment) = version.segment(number)
         {
-            let mut records = self.stretch(name, &segment.keys, &version.mask)?;
-            records.reverse();
-            if !visit_all(&records, segment.shape, &mut wanted)? {
+            if !visit_all(&self.records_of(name, version, segment)?, segment.shape, &mut wanted)? {
                 return Ok(());
             }
             from = number + 1;
@@ -261,8 +280,14 @@ impl Reader<'_> {
     }
 
     /// The numbers of the segments whose work in `range` has not been wholly overwritten. A file that
-    /// is rewritten in place has few, however long its history.
-    fn surviving(&self, name: &[u8], version: &Version, range: Range<u64>) -> Result<BTreeSet<usize>> {
+    /// is rewritten in place has few, however long its history. `None` if there are more than `most`.
+    pub fn surviving(
+        &self,
+        name: &[u8],
+        version: &Version,
+        range: Range<u64>,
+        most: usize,
+    ) -> Result<Option<Vec<usize>>> {
         let mut undecided = Ranges::default();
         undecided.insert(range);
         let decide =
@@ -279,19 +304,23 @@ impl Reader<'_> {
                 }
             };
         decide(&mut undecided, &mut version.tail.iter(), version.tail_shape);
-        let (mut numbers, mut before) = (BTreeSet::new(), usize::MAX);
+        let (mut numbers, mut before) = (Vec::new(), usize::MAX);
         while let Some((number, segment)) = version.previous_segment(before, &undecided) {
-            let records = self.stretch(name, &segment.keys, &version.mask)?;
-            decide(&mut undecided, &mut records.iter().rev(), segment.shape);
-            numbers.insert(number);
+            if numbers.len() == most {
+                return Ok(None);
+            }
+            decide(&mut undecided, &mut self.records_of(name, version, segment)?.iter(), segment.shape);
+            numbers.push(number);
             before = number;
         }
-        Ok(numbers)
+        numbers.reverse();
+        Ok(Some(numbers))
     }
 
     /// A key up to which this view and `other` are known to agree on the path's records.
     pub fn agrees_through(&self, name: &[u8], other: &View) -> Option<OrderKey> {
         let hot = self.summaries.get(name)?;
-        hot.lock(self.sight.lost).best(&[self.sight.view, other]).map(|summary| summary.top)
+        let mut ladder = hot.bring_up_to_date(hot.ladder.lock(), self.sight.lost);
+        ladder.best(&[self.sight.view, other]).map(|summary| summary.top)
     }
 }

@@ -12,6 +12,7 @@ mod folders;
 mod history;
 mod key;
 mod marks;
+mod piece_map;
 mod priority;
 mod query;
 mod recent;

@@ -95,6 +95,13 @@ impl Record {
         std::iter::once(self.position).chain(self.resent.iter().copied())
     }
 
+    /// Adds the operation to a digest. Its copies may name different blocks, so the one that was read counts.
+    pub fn digest(&self, before: u64) -> u64 {
+        let Position { lane, log, end } = self.position;
+        let words = [self.key.time, self.key.session, lane.0, log, end].map(u64::to_le_bytes);
+        xxhash_rust::xxh3::xxh3_64_with_seed(words.as_flattened(), before)
+    }
+
     /// Whether the operation is in `cut`, by any of its copies.
     pub fn is_in(&self, cut: &Cut) -> bool {
         self.positions().any(|position| cut.contains(position))

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use plait_model::change::Verb;
@@ -14,6 +13,7 @@ use plait_model::topology::Lost;
 use plait_model::{Kind, LaneCut, LaneId, LogId, Offset, OrderKey, Position, View};
 use rustc_hash::FxHashMap;
 
+use crate::piece_map::PieceMap;
 use crate::record::Arrival;
 use crate::version::Version;
 
@@ -23,8 +23,6 @@ const RECENTLY_USED: usize = 8;
 const WAITING: usize = 64;
 /// A summary is dropped when more logs than this have late records below it.
 const LATE_LOGS: usize = 16 << 10;
-/// Long enough for another reader to use a summary, and not for it to fold a history.
-const BRIEFLY: Duration = Duration::from_micros(100);
 
 /// For each log, the lowest position among some records.
 #[derive(Clone, Default)]
@@ -127,12 +125,14 @@ impl Ladder {
 #[derive(Default)]
 pub struct HotPath {
     /// Held while a history is folded, so that readers of one path share the work.
-    ladder: Mutex<Ladder>,
+    pub ladder: Mutex<Ladder>,
+    pub map: Mutex<PieceMap>,
     /// Records stored since the ladder last heard. None of them is in the view of a reader that holds
     /// the ladder, because they are listed here before the frontier passes them.
     arrivals: Mutex<Vec<Stored>>,
     used: AtomicU64,
     weight: AtomicUsize,
+    map_weight: AtomicUsize,
     /// The records that would have to be folded again if it were dropped.
     records: AtomicUsize,
 }
@@ -144,15 +144,8 @@ impl HotPath {
         self.used.load(Relaxed) + self.records.load(Relaxed) as u64
     }
 
-    pub fn lock(&self, lost: &[Lost]) -> MutexGuard<'_, Ladder> {
-        self.bring_up_to_date(self.ladder.lock(), lost)
-    }
-
-    pub fn lock_promptly(&self, lost: &[Lost]) -> Option<MutexGuard<'_, Ladder>> {
-        Some(self.bring_up_to_date(self.ladder.try_lock_for(BRIEFLY)?, lost))
-    }
-
-    fn bring_up_to_date<'a>(
+    /// Must follow each locking of the ladder by a reader.
+    pub fn bring_up_to_date<'a>(
         &self,
         mut ladder: MutexGuard<'a, Ladder>,
         lost: &[Lost],
@@ -226,7 +219,15 @@ impl Summaries {
         path.records.store(ladder.rungs.last().map_or(0, |rung| rung.version.records), Relaxed);
         drop(ladder);
         weight += name.len() + size_of::<HotPath>() + WAITING * size_of::<(OrderKey, Position)>();
-        let added = weight.saturating_sub(path.weight.swap(weight, Relaxed));
+        self.reweigh(&path.weight, weight);
+    }
+
+    pub fn weigh_map(&self, path: &HotPath, weight: usize) {
+        self.reweigh(&path.map_weight, weight + size_of::<HotPath>());
+    }
+
+    fn reweigh(&self, noted: &AtomicUsize, weight: usize) {
+        let added = weight.saturating_sub(noted.swap(weight, Relaxed));
         if self.added.fetch_add(added, Relaxed) + added > self.budget / 8 {
             self.added.store(0, Relaxed);
             self.evict();
@@ -235,8 +236,10 @@ impl Summaries {
 
     fn evict(&self) {
         let mut paths = self.paths.write();
-        let mut by_worth: Vec<_> =
-            paths.values().map(|path| (path.worth(), path.weight.load(Relaxed))).collect();
+        let mut by_worth: Vec<_> = paths
+            .values()
+            .map(|path| (path.worth(), path.weight.load(Relaxed) + path.map_weight.load(Relaxed)))
+            .collect();
         by_worth.sort_unstable();
         let mut total = 0;
         let left_out = by_worth.iter().rev().find(|(_, weight)| {

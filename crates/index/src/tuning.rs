@@ -20,6 +20,8 @@ pub struct Tuning {
     pub inline_bytes: usize,
     /// Pieces in each of those rows.
     pub part_pieces: usize,
+    /// Pieces in the map of a file with scattered writes.
+    pub map_pieces: usize,
     /// Pieces in one answer, a layout aside.
     pub answer_pieces: usize,
     /// File bytes in one answer about growth.
@@ -72,6 +74,7 @@ impl Default for Tuning {
             prompt_rows: 512,
             inline_bytes: 2048,
             part_pieces: 64,
+            map_pieces: 512 << 10,
             answer_pieces: limits::PAGE,
             growth_bytes: limits::REPLY as u64,
             page_paths: 8 * limits::PAGE,

@@ -40,7 +40,19 @@ pub struct Segment {
     pub keys: RangeInclusive<OrderKey>,
     /// The shape before its first record.
     pub shape: Shape,
+    /// Of the records that apply up to its end, and of which copy each is.
+    pub digest: u64,
     touched: Hull,
+}
+
+impl Segment {
+    pub fn is(&self, wanted: &Wanted) -> bool {
+        wanted.includes(&self.touched, Some(self))
+    }
+
+    pub fn touches(&self, range: &Range<u64>) -> bool {
+        self.touched.meets(range)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -129,7 +141,9 @@ impl Version {
     fn close_segment(&mut self) {
         let (Some(first), Some(last)) = (self.tail.first(), self.tail.last()) else { return };
         let touched = std::mem::take(&mut self.tail_touched);
-        let segment = Segment { keys: first.key..=last.key, shape: self.tail_shape, touched };
+        let before = self.groups.last().and_then(|group| group.segments.last()).map_or(0, |it| it.digest);
+        let digest = self.tail.iter().fold(before, |digest, record| record.digest(digest));
+        let segment = Segment { keys: first.key..=last.key, shape: self.tail_shape, digest, touched };
         let mut group = self.groups.pop_if(|group| group.segments.len() < GROUP).unwrap_or_default();
         let open = Arc::make_mut(&mut group);
         open.touched.add(&segment.touched.0);
@@ -145,17 +159,32 @@ impl Version {
         self.positions.dedup_by(|lower, highest| lower.same_log(highest));
     }
 
-    /// The first wanted segment whose number is `from` or more, and its number.
-    pub fn next_segment(&self, from: usize, wanted: &Wanted) -> Option<(usize, &Segment)> {
+    pub fn segments(&self) -> usize {
+        self.groups.last().map_or(0, |last| (self.groups.len() - 1) * GROUP + last.segments.len())
+    }
+
+    /// About how many records a segment has.
+    pub fn segment_records(&self) -> usize {
+        (self.records / self.segments().max(1)).max(1)
+    }
+
+    pub fn segment(&self, number: usize) -> Option<&Segment> {
+        self.groups.get(number / GROUP)?.segments.get(number % GROUP)
+    }
+
+    /// The numbers of the wanted segments, starting at `from`.
+    pub fn wanted(&self, from: usize, wanted: &Wanted) -> impl Iterator<Item = usize> {
         (self.groups.iter().enumerate().skip(from / GROUP))
             .filter(|(_, group)| wanted.includes(&group.touched, group.segments.last()))
-            .flat_map(|(at, group)| (at * GROUP..).zip(&group.segments).skip(from.saturating_sub(at * GROUP)))
-            .find(|(_, segment)| wanted.includes(&segment.touched, Some(segment)))
+            .flat_map(move |(at, group)| {
+                (at * GROUP..).zip(&group.segments).skip(from.saturating_sub(at * GROUP))
+            })
+            .filter_map(|(number, segment)| segment.is(wanted).then_some(number))
     }
 
     /// The last segment before number `before` that may touch `bytes`, and its number.
     pub fn previous_segment(&self, before: usize, bytes: &Ranges) -> Option<(usize, &Segment)> {
-        let meets = |touched: &Hull| bytes.iter().any(|range| touched.meets(&range));
+        let meets = |touched: &Hull| bytes.within(touched.0.clone()).next().is_some();
         (self.groups.iter().enumerate().take(before.div_ceil(GROUP)).rev())
             .filter(|(_, group)| meets(&group.touched))
             .flat_map(|(at, group)| (at * GROUP..before.min((at + 1) * GROUP)).zip(&group.segments).rev())

@@ -66,7 +66,10 @@ impl Ranges {
         let sides = |range: Range<Offset>| {
             [range.start..range.end.min(gone.start), range.start.max(gone.end)..range.end]
         };
-        self.0 = self.iter().flat_map(sides).filter(|range| !range.is_empty()).collect();
+        let first = self.0.partition_point(|range| range.end <= gone.start);
+        let last = self.0.partition_point(|range| range.start < gone.end);
+        let left = self.0[first..last].iter().cloned().flat_map(sides).filter(|range| !range.is_empty());
+        self.0.splice(first..last, left.collect::<Vec<_>>());
     }
 
     pub fn without(&self, removed: &Ranges) -> Ranges {

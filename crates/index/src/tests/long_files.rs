@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use plait_model::query::{Ask, Detail, Query, Share};
-use plait_model::{Change, Cut, LaneId, Offset};
+use plait_model::{Change, Cut, LaneId, Offset, OrderKey};
 
 use super::rig::{self, Asker, Script, append, blocks, bytes, data};
 use crate::Replica;
@@ -175,4 +175,59 @@ fn a_file_that_is_rewritten_in_place_is_read_without_its_dead_writes() {
     rows();
     assert_eq!(read(&s.now(), 0, 11), [0].into_iter().chain(19_990..20_000).collect::<Vec<_>>());
     assert!(rows() < 300);
+}
+
+fn write_block(id: u64, block: u64) -> Change {
+    Change::WriteAt { offset: 4 * block, pieces: vec![data(id, 4)] }
+}
+
+#[test]
+fn a_file_that_many_writers_fill_is_read_in_one_pass() {
+    // With the smaller map, it takes a pass for each half.
+    for (map_pieces, passes) in [(100_000, 1), (16_000, 2)] {
+        let (mut s, rows) = counted(Tuning { map_pieces, ..Tuning::default() });
+        for id in 0..32_000 {
+            let block = id % 64 * 500 + id / 64;
+            s.write(id % 64, id, "f", write_block(block, block));
+        }
+        s.now().file("f", Detail::Stat);
+        rows();
+        for first in (0..32_000).step_by(100) {
+            assert_eq!(read(&s.now(), first, 100), Vec::from_iter(first..first + 100));
+        }
+        assert!(rows() < passes * 36_000);
+    }
+}
+
+#[test]
+fn a_file_is_read_without_its_history_while_patches_come_late() {
+    let (mut s, rows) = counted(Tuning::default());
+    let (mut times, mut shown) = (vec![0; 5000], vec![0; 5000]);
+    s.write(0, 0, "f", rig::put(vec![data(0, 4); 5000]));
+    for id in 1..30_000 {
+        let (block, late) = (id * 7919 % 5000, if id > 20_000 && id % 10 == 0 { 1005 } else { 0 });
+        let time = 10 * id - late;
+        s.write(id % 7, time, "f", write_block(id, block));
+        if time > times[block as usize] {
+            (times[block as usize], shown[block as usize]) = (time, id);
+        }
+        if id > 20_000 && id % 20 == 0 {
+            let first = id % 4990;
+            assert_eq!(read(&s.now(), first, 10), shown[first as usize..][..10]);
+        }
+    }
+    // Each of the 500 reads would take 20,000 rows.
+    assert!(rows() < 1_000_000);
+}
+
+#[test]
+fn a_map_of_pieces_gives_no_block_of_a_copy_that_the_view_lacks() {
+    let (mut s, _) = counted(Tuning::default());
+    let key = OrderKey { time: 0, session: 9 };
+    let first = s.try_write(3, key, "f", &write_block(1, 500)).unwrap();
+    s.try_write(1, key, "f", &write_block(2, 500)).unwrap();
+    (1..1000).for_each(|id| _ = s.write(2, id, "f", write_block(9, id % 2 * 1000)));
+    assert_eq!(read(&s.now(), 500, 1), [1]);
+    s.cut.lanes.entry(first.lane).or_default().held.insert(first.log, 0);
+    assert_eq!(read(&s.now(), 500, 1), [2]);
 }

@@ -32,13 +32,16 @@ pub struct World {
     lost: Vec<Lost>,
     /// Of the operations, the share that go to one file and the share that are appends.
     bias: f64,
+    /// Whether those are writes at an offset instead.
+    scatters: bool,
 }
 
 impl World {
     pub fn new(seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let bias = *[0.0, 0.6, 0.9, 0.99].choose(&mut rng).unwrap();
-        Self { rng, written: vec![], ends: [0; _], cuts: vec![], lost: vec![], bias }
+        let scatters = rng.random_bool(0.4);
+        Self { scatters, rng, written: vec![], ends: [0; _], cuts: vec![], lost: vec![], bias }
     }
 
     fn pieces(&mut self) -> Vec<Piece> {
@@ -55,7 +58,7 @@ impl World {
         let rng = &mut self.rng;
         let (mode, mtime) = (rng.random_bool(0.3).then_some(0o600), rng.random_bool(0.3).then_some(-5));
         let name = format!("k{}", rng.random_range(0..2));
-        match if rng.random_bool(self.bias) { 0 } else { rng.random_range(0..10) } {
+        match if rng.random_bool(self.bias) { 4 * u8::from(self.scatters) } else { rng.random_range(0..10) } {
             0 => Change::Append { pieces },
             1..=3 => {
                 let kind = *[Kind::File, Kind::File, Kind::Directory, Kind::Symlink].choose(rng).unwrap();
@@ -414,7 +417,7 @@ fn run(seed: u64, mut replica: Replica, restart: impl Fn(Replica) -> Replica) {
 }
 
 fn tunings() -> impl Strategy<Value = Tuning> {
-    let roomy = Tuning { recent_bytes: 1 << 20, hot_rows: 4, ..rig::tiny() };
+    let roomy = Tuning { recent_bytes: 1 << 20, hot_rows: 4, map_pieces: 100, ..rig::tiny() };
     prop_oneof![Just(rig::tiny()), Just(roomy), Just(Tuning::default())]
 }
 

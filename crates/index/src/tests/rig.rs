@@ -21,6 +21,7 @@ pub fn tiny() -> Tuning {
         fold_records: 8,
         inline_bytes: 0,
         part_pieces: 2,
+        map_pieces: 6,
         answer_pieces: 3,
         growth_bytes: 7,
         page_paths: 3,
