@@ -45,6 +45,8 @@ struct Descent {
 struct Last {
     key: OrderKey,
     applies: bool,
+    /// It lies below a put. It may say what stands at the path, but no bytes of a file that it made can show.
+    is_replaced: bool,
     /// The bytes of the file that it decides.
     decides: Range<u64>,
     /// Where its file began, if it says so.
@@ -70,7 +72,7 @@ impl Descent {
         let applies = Some(*key) > self.base
             && (is_rename || !self.mask.hides(*key))
             && (concerns_directory || !self.is_replaced);
-        let mut decides = 0..0;
+        let (mut decides, is_replaced) = (0..0, self.is_replaced);
         match change {
             _ if !applies => {}
             Change::MovedAway(moved) => {
@@ -91,8 +93,13 @@ impl Descent {
             _ => {}
         }
         let begins = change.attrs().is_some_and(|attrs| attrs.kind == Kind::File);
-        self.last =
-            Some(Last { key: *key, applies, decides, born: record.to_file.or(begins.then_some(*key)) });
+        self.last = Some(Last {
+            key: *key,
+            applies,
+            is_replaced,
+            decides,
+            born: record.to_file.or(begins.then_some(*key)),
+        });
         applies
     }
 
@@ -113,7 +120,8 @@ impl Descent {
                 .flatten()
                 .any(|decided| decided.covers(bytes)),
         };
-        self.decided.covers(bytes) || self.last.as_ref().and_then(|last| last.born).is_some_and(covers_in)
+        self.decided.covers(bytes)
+            || self.last.as_ref().is_some_and(|last| last.is_replaced || last.born.is_some_and(covers_in))
     }
 }
 
@@ -197,6 +205,7 @@ impl<'a> Judge<'a> {
     fn consult_snapshots(&mut self, name: &[u8], record: &Record, position: Position) {
         let is_shown = self.is_open
             || (self.applying.0
+                && self.at_floor.last.as_ref().is_none_or(|last| !last.is_replaced)
                 && self.at_floor.decided.is_empty()
                 && self.at_floor.decided_in.is_empty()
                 && self.at_floor.patched.is_empty());
