@@ -179,7 +179,7 @@ impl Reader<'_> {
         let version = Arc::new(self.ascend(name, descent, |version, key, left| {
             // A summary below a rename would carry the rename's mask without its key.
             if left.is_power_of_two() && left >= self.tuning.hot_rows && Some(key) > last_rename {
-                version.settle();
+                version.settle(&self.sight.view.cut, self.tuning);
                 summarize(Arc::new(version.clone()), key);
             }
         })?);
@@ -207,7 +207,7 @@ impl Reader<'_> {
                 left = left.saturating_sub(1);
                 applied(&mut version, key, left);
             }
-            version.settle();
+            version.settle(&self.sight.view.cut, self.tuning);
             let Some(keys) = let_go.pop() else { return Ok(version) };
             held = self.stretch(name, &keys, &version.mask)?;
         }

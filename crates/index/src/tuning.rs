@@ -14,6 +14,8 @@ pub struct Tuning {
     pub segment_records: usize,
     /// Records held at once while a long history is folded.
     pub fold_records: usize,
+    /// Logs that an answer about one path names one by one. A session depends on a whole cut beyond as many.
+    pub named_logs: usize,
     /// Rows of long histories that one prompt call may read.
     pub prompt_rows: usize,
     /// An encoded change that is longer keeps its pieces in rows of their own.
@@ -71,6 +73,7 @@ impl Default for Tuning {
             hot_rows: 24,
             segment_records: 32,
             fold_records: 8192,
+            named_logs: 1024,
             prompt_rows: 512,
             inline_bytes: 2048,
             part_pieces: 64,

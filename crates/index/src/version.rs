@@ -4,7 +4,8 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use plait_model::change::meta_bytes;
-use plait_model::{Change, Moved, OrderKey, Position, Ranges};
+use plait_model::cut::condense;
+use plait_model::{Change, Cut, Moved, OrderKey, Position, Ranges};
 
 use crate::fold::{self, Mask, Shape, State};
 use crate::record::Record;
@@ -85,7 +86,7 @@ pub struct Version {
     pub mask: Mask,
     /// What a rename must take besides the records that apply, so that no void one comes to life.
     pub void: Moved,
-    /// The records that decided it. After [`Version::settle`], in order and the highest of each log.
+    /// The records that decided it. After [`Version::settle`], in order, the highest of each log, and condensed.
     pub positions: Vec<Position>,
     /// How many records were applied.
     pub records: usize,
@@ -153,10 +154,11 @@ impl Version {
         self.tail_shape = self.state.shape;
     }
 
-    pub fn settle(&mut self) {
+    pub fn settle(&mut self, cut: &Cut, tuning: &Tuning) {
         // A stable sort takes linear time over the part that is in order already.
         self.positions.sort_by_key(|position| (position.lane, position.log, !position.end));
         self.positions.dedup_by(|lower, highest| lower.same_log(highest));
+        condense(&mut self.positions, cut, tuning.named_logs);
     }
 
     pub fn segments(&self) -> usize {

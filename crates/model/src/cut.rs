@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::layered::Layered;
 use crate::{LaneId, LogId, Offset, Position, SiteId, Time};
 
+/// As the log of a position that decided an answer: all logs of its lane. No dependency names it.
+pub const EVERY_LOG: LogId = LogId::MAX;
+
 /// How far a cut takes the logs of one lane: to `upto`, but for those held back at a lower offset.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneCut {
@@ -24,7 +27,7 @@ impl LaneCut {
     }
 
     pub fn reach(&self, log: LogId) -> Offset {
-        self.held.get(&log).copied().unwrap_or(self.upto)
+        if log == EVERY_LOG { self.lowest() } else { self.held.get(&log).copied().unwrap_or(self.upto) }
     }
 
     /// The offset below which the cut has every log.
@@ -243,6 +246,20 @@ impl Deps {
 pub fn keep_highest(positions: &mut Vec<Position>) {
     positions.sort_unstable_by_key(|position| (position.lane, position.log, !position.end));
     positions.dedup_by(|later, first| later.same_log(first));
+}
+
+/// Lets one position of [`EVERY_LOG`] stand for those of a lane that lie where `cut` has every log, if more than
+/// `most` logs are named, or a sixteenth of that once it has been done. `positions` must be in order.
+pub fn condense(positions: &mut Vec<Position>, cut: &Cut, most: usize) {
+    let named = positions.iter().filter(|position| position.log != EVERY_LOG).count();
+    if named <= if named < positions.len() { most / 16 } else { most } {
+        return;
+    }
+    for of_lane in positions.chunk_by_mut(|a, b| a.lane == b.lane) {
+        let lowest = cut.reach(of_lane[0].lane, EVERY_LOG);
+        of_lane.iter_mut().filter(|position| position.end <= lowest).for_each(|it| it.log = EVERY_LOG);
+    }
+    keep_highest(positions);
 }
 
 /// What a read sees: a cut, and the reader's own logs that are ahead of it.

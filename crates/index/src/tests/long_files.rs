@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use plait_model::query::{Ask, Detail, Query, Share};
-use plait_model::{Change, Cut, LaneId, Offset, OrderKey};
+use plait_model::{Change, Cut, LaneId, Offset, OrderKey, Position};
 
 use super::rig::{self, Asker, Script, append, blocks, bytes, data};
 use crate::Replica;
@@ -230,4 +230,22 @@ fn a_map_of_pieces_gives_no_block_of_a_copy_that_the_view_lacks() {
     assert_eq!(read(&s.now(), 500, 1), [1]);
     s.cut.lanes.entry(first.lane).or_default().held.insert(first.log, 0);
     assert_eq!(read(&s.now(), 500, 1), [2]);
+}
+
+#[test]
+fn a_log_of_many_sessions_is_decided_by_few_positions() {
+    let (mut s, rows) = counted(Tuning::default());
+    let mut written = Vec::from_iter((0..20_000).map(|id| s.write(id, id, "f", append(id, 4))));
+    for id in 20_000..20_200 {
+        let (file, decided_by) = s.now().file("f", Detail::Stat);
+        assert_eq!(file.unwrap().stat.size, 4 * id);
+        assert!(decided_by.len() < 70 && (rows() < 10 || id == 20_000));
+        let names = |at: &Position, by: &Position| {
+            by == at || (by.lane, by.log) == (at.lane, plait_model::cut::EVERY_LOG) && at.end <= by.end
+        };
+        assert!(written.iter().rev().take(500).all(|at| decided_by.iter().any(|by| names(at, by))));
+        written.push(s.write(id, id, "f", append(id, 4)));
+    }
+    s.cut.lanes.entry(written[7].lane).or_default().held.insert(7, 0);
+    assert_eq!(read(&s.now(), 6, 2), [6, 8]);
 }

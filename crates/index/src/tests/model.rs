@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use plait_model::change::Amendment;
+use plait_model::cut::EVERY_LOG;
 use plait_model::query::{Detail, Event, Share, Stat};
 use plait_model::stencil::Stencil;
 use plait_model::topology::Lost;
@@ -249,7 +250,10 @@ impl Check<'_> {
     /// The path as a reader finds it that has only what `decided_by` names, and the records that
     /// `others` picks.
     fn refold(&self, path: &str, decided_by: &[Position], others: impl Fn(&Written) -> bool) -> Folded {
-        let named = View { cut: Arc::default(), ahead: decided_by.to_vec() };
+        let lanes = decided_by.iter().filter(|it| it.log == EVERY_LOG);
+        let mut cut = Cut::default();
+        lanes.for_each(|it| cut.lanes.entry(it.lane).or_default().join(&LaneCut::at(it.end)));
+        let named = View { cut: cut.into(), ahead: decided_by.to_vec() };
         let visible = self.world.visible(&self.asker.view);
         reference::fold(visible.filter(|record| named.contains(record.position) || others(record)), path)
     }
@@ -272,7 +276,8 @@ impl Check<'_> {
         assert_eq!(file.as_ref().map(|file| &file.stat), expected.stat.as_ref());
         self.assert_decided(path, &decided_by);
         let visible = || self.world.visible(&self.asker.view).filter(|record| record.path == path);
-        assert!(decided_by.iter().all(|at| visible().any(|record| record.position == *at)));
+        let is = |at: Position, named| named == at || named == Position { log: EVERY_LOG, ..at };
+        assert!(decided_by.iter().all(|&named| visible().any(|record| is(record.position, named))));
         let Some(file) = file else { return };
         assert_eq!(bytes(&file.pieces), expected.bytes);
 
@@ -418,7 +423,12 @@ fn run(seed: u64, mut replica: Replica, restart: impl Fn(Replica) -> Replica) {
 
 fn tunings() -> impl Strategy<Value = Tuning> {
     let roomy = Tuning { recent_bytes: 1 << 20, hot_rows: 4, map_pieces: 100, ..rig::tiny() };
-    prop_oneof![Just(rig::tiny()), Just(roomy), Just(Tuning::default())]
+    prop_oneof![
+        Just(rig::tiny()),
+        Just(roomy),
+        Just(Tuning { named_logs: 2, ..roomy }),
+        Just(Tuning::default())
+    ]
 }
 
 proptest! {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use plait_model::cut::keep_highest;
-use plait_model::{Cut, Deps, LaneId, LogId, Offset, Position, Time};
+use plait_model::cut::{EVERY_LOG, keep_highest};
+use plait_model::{Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time};
 use rustc_hash::FxHashMap;
 
 use crate::early::EarlyCut;
@@ -121,12 +121,26 @@ impl Past {
             own.retain(|own| !basis.own.contains(own) || response.ahead.contains(own));
             self.has_unchecked &= !own.is_empty();
         }
+        self.see_lanes(&response.decided_by);
         response.decided_by.iter().for_each(|&position| self.see(position));
     }
 
     /// The session may have been shown anything that its present cut has.
     pub(super) fn expect_news(&mut self) {
         self.horizon.news = self.horizon.views;
+    }
+
+    /// Takes in the positions that stand for every log of a lane. Only a cut can name that.
+    fn see_lanes(&mut self, positions: &[Position]) {
+        let is_new = |it: &&Position| {
+            it.log == EVERY_LOG && !self.floor.as_ref().is_some_and(|floor| floor.contains(**it))
+        };
+        let mut new = positions.iter().filter(is_new).peekable();
+        if new.peek().is_some() {
+            let mut cut = self.floor.as_deref().cloned().unwrap_or_default();
+            new.for_each(|it| cut.lanes.entry(it.lane).or_default().join(&LaneCut::at(it.end)));
+            self.collapse(cut.into());
+        }
     }
 
     fn see(&mut self, position: Position) {
@@ -142,7 +156,7 @@ impl Past {
         }
     }
 
-    /// Depends on `cut`, one that the session has read at, in place of the positions in it.
+    /// Depends on `cut`, all of which the session has had in view, in place of the positions in it.
     pub(super) fn collapse(&mut self, cut: Arc<Cut>) {
         // Nothing in the cut will count as seen for the first time.
         self.horizon.news = self.horizon.views;
@@ -185,5 +199,27 @@ impl Past {
         unacknowledged.positions.extend(self.last);
         past.restore(unacknowledged);
         past
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::client::Value;
+
+    #[test]
+    fn a_position_of_every_log_is_named_once_and_as_a_cut() {
+        let at = |lane, log, end| Position { lane: LaneId(lane), log, end };
+        let mut past = Past::default();
+        let mut read = |decided_by| {
+            past.read(&Basis::default(), &Response { decided_by, ..Value::Nothing.into() });
+            past.take_deps()
+        };
+        let deps = read(vec![at(1, 5, 90), at(1, EVERY_LOG, 70)]);
+        assert_eq!(deps.positions, [at(1, 5, 90)]);
+        assert_eq!(deps.whole.unwrap().lanes, [(LaneId(1), LaneCut::at(70))].into());
+        assert!(read(vec![at(2, EVERY_LOG, 30)]).whole.unwrap().contains(at(2, 8, 30)));
+        assert!(read(vec![at(1, 6, 60), at(1, EVERY_LOG, 70), at(2, EVERY_LOG, 20)]).is_empty());
+        assert!(read(vec![at(1, EVERY_LOG, 71)]).whole.unwrap().contains(at(1, 8, 71)));
     }
 }
