@@ -16,6 +16,7 @@ use crate::record::{Record, Records, Sight};
 use crate::summaries::{HotPath, Summaries, Summary, Unfolded};
 use crate::table::{Cursor, Table};
 use crate::tuning::Tuning;
+use crate::vacancies::Vacancies;
 use crate::version::{Segment, Version, Wanted};
 
 /// Long enough for another reader to use a summary, and not for it to fold a history.
@@ -26,6 +27,7 @@ const BRIEFLY: Duration = Duration::from_micros(100);
 pub struct Reader<'a> {
     pub table: &'a dyn Table,
     pub summaries: &'a Summaries,
+    pub vacancies: &'a Vacancies,
     pub tuning: &'a Tuning,
     pub pruned: &'a Pruned,
     pub sight: Sight<'a>,

@@ -24,6 +24,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod tuning;
+mod vacancies;
 mod verdict;
 mod version;
 mod voided;

@@ -21,6 +21,7 @@ use crate::record::{self, Arrival, Sight};
 use crate::summaries::Summaries;
 use crate::table::{DiskTable, Frontier, MemoryTable, Rows, Table};
 use crate::tuning::Tuning;
+use crate::vacancies::Vacancies;
 use crate::voided::Voids;
 use crate::{key, priority, query};
 
@@ -42,6 +43,7 @@ pub struct Replica {
     dir: Option<PathBuf>,
     pruned: Pruned,
     summaries: Summaries,
+    vacancies: Vacancies,
     recent: Recent,
     activity: RwLock<Activity>,
     folders: Folders,
@@ -91,6 +93,7 @@ impl Replica {
             applying: Mutex::default(),
             census: Mutex::default(),
             dir: None,
+            vacancies: Vacancies::default(),
             folders: Folders::default(),
             pruned: Pruned::default(),
             summaries: Summaries::new(tuning.summary_bytes),
@@ -184,6 +187,7 @@ impl Replica {
             touches.iter().zip(&keys).map(arrival)
         };
         self.summaries.arrived(records());
+        self.vacancies.arrived(records());
         let first_below =
             first_below.iter().map(|&(ref name, key, position)| Arrival { name, key, position, verb: None });
         self.folders.arrived(records(), first_below, self.tuning.folder_marks);
@@ -274,6 +278,7 @@ impl Replica {
         Reader {
             table,
             summaries: &self.summaries,
+            vacancies: &self.vacancies,
             tuning: &self.tuning,
             pruned: &self.pruned,
             sight,

@@ -34,7 +34,11 @@ impl Unfolded {
         *lowest = position.end.min(*lowest);
     }
 
-    fn any_in(&self, view: &View) -> bool {
+    pub fn logs(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn any_in(&self, view: &View) -> bool {
         self.0.iter().any(|(&(lane, log), &end)| view.contains(Position { lane, log, end }))
     }
 }

@@ -37,6 +37,9 @@ pub struct Tuning {
     pub folder_marks: usize,
     /// And how many each keeps from before the last reader's view.
     pub older_marks: usize,
+    /// The fewest and the most names in a vacancy.
+    pub vacant_names: (usize, usize),
+    pub vacancy_bytes: usize,
     pub summary_bytes: usize,
     pub recent_bytes: usize,
     /// Notes of where the writes below folders went.
@@ -85,6 +88,8 @@ impl Default for Tuning {
             folder_rows: 256,
             folder_marks: 256 << 10,
             older_marks: 128,
+            vacant_names: (128, 16 << 10),
+            vacancy_bytes: 16 << 20,
             summary_bytes: 64 << 20,
             recent_bytes: 48 << 20,
             notes: 128 << 10,

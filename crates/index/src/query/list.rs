@@ -15,15 +15,25 @@ use crate::error::Result;
 use crate::history::Reader;
 use crate::key;
 use crate::table::Cursor;
+use crate::vacancies::Crossing;
 
 pub fn recursive(reader: Reader, pager: Pager<File>, detail: Detail) -> Result<Page<File>> {
-    pager.walk(reader.table, |pager, name, cursor| add_stored(reader, pager, name, cursor, detail))
+    let mut crossing = crossing(reader, &pager);
+    let page = pager.walk(reader.table, |pager, name, cursor| {
+        add_stored(reader, pager, name, cursor, &mut crossing, detail)
+    })?;
+    crossing.interrupt().map(|()| page)
+}
+
+fn crossing<'a>(reader: Reader<'a>, pager: &Pager<File>) -> Crossing<'a> {
+    Crossing::new(reader, key::below(pager.container, pager.dir.as_bytes()), pager.keys().0)
 }
 
 pub fn flat(reader: Reader, mut pager: Pager<File>, detail: Detail) -> Result<Page<File>> {
     let children_at = key::below(pager.container, pager.dir.as_bytes()).len();
     let (from, to) = pager.keys();
     let mut cursor = Cursor::range(reader.table, &from, to)?;
+    let crossing = &mut crossing(reader, &pager);
     let (mut name, mut highest) = (Vec::new(), Vec::new());
     // The directories whose place in the page is settled.
     let mut settled = BTreeSet::new();
@@ -33,7 +43,9 @@ pub fn flat(reader: Reader, mut pager: Pager<File>, detail: Detail) -> Result<Pa
             name = [&prefix[..prefix.len() - 1], &[0]].concat();
             let is_wanted = pager.is_above_after(key::path_of(&name));
             if is_wanted && settled.insert(name.clone()) {
-                add_implicit(reader, &mut pager, &name, &prefix, &mut cursor)?;
+                add_implicit(reader, &mut pager, &name, &prefix, &mut cursor, crossing)?;
+            } else {
+                crossing.interrupt()?;
             }
             cursor.skip_prefix(&prefix)?;
             if !is_wanted {
@@ -41,7 +53,7 @@ pub fn flat(reader: Reader, mut pager: Pager<File>, detail: Detail) -> Result<Pa
             }
         } else {
             let listed = pager.items.len();
-            add_stored(reader, &mut pager, &name, &mut cursor, detail)?;
+            add_stored(reader, &mut pager, &name, &mut cursor, crossing, detail)?;
             if pager.items.get(listed).is_some_and(|file| file.stat.is_dir()) {
                 settled.insert(name.clone());
             }
@@ -52,6 +64,7 @@ pub fn flat(reader: Reader, mut pager: Pager<File>, detail: Detail) -> Result<Pa
         }
     }
 
+    crossing.interrupt()?;
     let more = cursor.row().is_some();
     if more {
         for end in (children_at + 1..highest.len()).filter(|&end| highest[end] < b'/') {
@@ -59,7 +72,8 @@ pub fn flat(reader: Reader, mut pager: Pager<File>, detail: Detail) -> Result<Pa
             if pager.is_above_after(key::path_of(&name)) && settled.insert(name.clone()) {
                 let prefix = [&highest[..end], b"/"].concat();
                 let mut cursor = Cursor::range(reader.table, &prefix, key::past(&prefix))?;
-                add_implicit(reader, &mut pager, &name, &prefix, &mut cursor)?;
+                add_implicit(reader, &mut pager, &name, &prefix, &mut cursor, crossing)?;
+                crossing.interrupt()?;
             }
         }
     }
@@ -79,14 +93,19 @@ fn add_stored(
     pager: &mut Pager<File>,
     name: &[u8],
     cursor: &mut Cursor,
+    crossing: &mut Crossing,
     detail: Detail,
 ) -> Result<()> {
+    let before = pager.decided_by.len();
     let file = reader.file(name, cursor, detail, pager.decided_by)?;
     pager.looked(&[]);
-    if let Some(file) = file {
-        add(pager, file);
-    }
-    Ok(())
+    let Some(file) = file else {
+        cursor.skip_prefix(name)?;
+        let positions = pager.decided_by[before..].to_vec();
+        return crossing.pass(name, &positions, cursor, pager.decided_by);
+    };
+    add(pager, file);
+    crossing.interrupt()
 }
 
 /// Adds the directory `name` if something exists below it. `cursor` is at the
@@ -97,6 +116,7 @@ fn add_implicit(
     name: &[u8],
     prefix: &[u8],
     cursor: &mut Cursor,
+    crossing: &mut Crossing,
 ) -> Result<()> {
     let mut hidden_by: Vec<Position> = Vec::new();
     let mut child = Vec::new();
@@ -106,7 +126,7 @@ fn add_implicit(
             pager.looked(&version.positions);
             let stat = Stat::implicit_dir(key::checked_path(name)?);
             add(pager, File { stat, pieces: Vec::new(), moved: Moved::default(), vouchers: Vec::new() });
-            return Ok(());
+            return crossing.interrupt();
         }
         pager.looked(&[]);
         if hidden_by.len() == hidden_by.capacity() {
@@ -115,6 +135,7 @@ fn add_implicit(
         }
         hidden_by.extend(&version.positions);
         cursor.skip_prefix(&child)?;
+        crossing.pass(&child, &version.positions, cursor, &mut hidden_by)?;
     }
     pager.looked(&hidden_by);
     Ok(())

@@ -167,7 +167,12 @@ impl<'a> Cursor<'a> {
             }
             self.advance()?;
         }
-        self.scan = self.table.scan(key::past(prefix).as_slice().min(&self.to), &self.to, None)?;
+        self.seek(&key::past(prefix))
+    }
+
+    /// Moves to the first row at or above `key`.
+    pub fn seek(&mut self, key: &[u8]) -> Result<()> {
+        self.scan = self.table.scan(key.min(&self.to), &self.to, None)?;
         Ok(())
     }
 }

@@ -249,3 +249,32 @@ fn a_log_of_many_sessions_is_decided_by_few_positions() {
     s.cut.lanes.entry(written[7].lane).or_default().held.insert(7, 0);
     assert_eq!(read(&s.now(), 6, 2), [6, 8]);
 }
+
+#[test]
+fn listings_pass_deleted_names_once() {
+    let (mut s, rows) = counted(Tuning::default());
+    let name = |id: u64| format!("scratch/{}/{id}", id % 4);
+    (0..40_000).for_each(|id| _ = s.write(id % 3, id, &name(id), append(id, 4)));
+    s.write(0, 0, "tools/a", append(0, 4));
+    let full = s.cut.clone();
+    (0..40_000).for_each(|id| _ = s.write(3 + id % 3, 50_000 + id, &name(id), Change::Delete));
+    let listed = |asker: Asker, dir, recursive| {
+        let (files, decided_by) = asker.list(dir, recursive, 100);
+        assert!(dir != "scratch" || !files.is_empty() || decided_by.len() >= 3);
+        Vec::from_iter(files.into_iter().map(|file| file.stat.path))
+    };
+    for round in 0..3 {
+        assert_eq!(listed(s.now(), "", false), [rig::path("tools")]);
+        assert_eq!(listed(s.now(), "", true), [rig::path("tools/a")]);
+        assert_eq!(listed(s.now(), "scratch", false), []);
+        assert_eq!(listed(s.now(), "scratch", true), []);
+        assert_eq!(listed(s.now(), "scratch/2", false), []);
+        assert!(rows() < 1000 || round < 2);
+    }
+    let old = Asker { view: Arc::new(full).into(), ..s.now() };
+    assert_eq!(listed(old, "", false), ["scratch", "tools"].map(rig::path));
+    let before = s.now().view;
+    s.write(0, 99_000, "scratch/1/2x", append(1, 4));
+    assert_eq!(listed(Asker { view: before, ..s.now() }, "scratch", true), []);
+    assert_eq!(listed(s.now(), "scratch", true), [rig::path("scratch/1/2x")]);
+}

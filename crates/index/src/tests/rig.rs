@@ -29,6 +29,7 @@ pub fn tiny() -> Tuning {
         folder_rows: 3,
         folder_marks: 12,
         older_marks: 2,
+        vacant_names: (1, 3),
         summary_bytes: 64 << 10,
         recent_bytes: 1500,
         buffer_bytes: 6000,
