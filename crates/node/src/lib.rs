@@ -45,6 +45,10 @@ const REPAIR_AFTER: Duration = Duration::from_secs(30);
 
 /// Runs a node until it is told to stop or can no longer serve.
 pub fn run(config: NodeConfig) -> anyhow::Result<()> {
+    // A virtual machine can take 10 ms or more to provide a huge page, and acknowledgements would wait for that.
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!(%error, "cannot turn off huge pages, so acknowledgements may stall while memory grows");
+    }
     let cores = cores();
     let (threads, main, spare) =
         Threads::start(config.id.site, config.threads.unwrap_or((cores / 6).clamp(1, 8)))?;
