@@ -149,6 +149,13 @@ impl Files {
         self.0.entry(path).or_default().insert(key, (op, Entry::Effect(effect, attrs)));
     }
 
+    /// The operations at, below and above a path.
+    pub fn ops_near(&self, path: &Path) -> impl Iterator<Item = OpId> {
+        let near =
+            self.0.iter().filter(move |(it, _)| *it == path || it.below(path).or(path.below(it)).is_some());
+        near.flat_map(|(_, entries)| entries.values().map(|&(op, _)| op))
+    }
+
     /// Adds a relocation of what `view` shows.
     pub fn relocate(&mut self, relocation: &Relocation, view: &OpSet, key: OrderKey, op: OpId) {
         let Relocation { from, to, keeps_source } = relocation;

@@ -174,11 +174,14 @@ impl Oracle {
         } else {
             let (relocation, view) = session.planned.take().expect("a rename reads a view first");
             borrowed = Some(blocks_of(op).collect());
-            let is_left = |(id, op): (OpId, &Op)| op.session == number && !view.has(id) && !op.is_dropped();
-            assert!(
-                !self.history.ops.iter().enumerate().any(is_left),
-                "own writes: the rename {key:?} read too early"
-            );
+            let is_left = |id: OpId| {
+                let op = &self.history.ops[id];
+                op.session == number && !view.has(id) && !op.is_dropped()
+            };
+            let mut near =
+                [&relocation.from, &relocation.to].into_iter().flat_map(|end| self.files.ops_near(end));
+            assert!(!near.any(is_left), "own writes: the rename {key:?} read too early");
+            drop(near);
             self.files.relocate(&relocation, &view, key, id);
         }
         let session = &mut self.sessions[number];
