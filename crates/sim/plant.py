@@ -2,7 +2,7 @@
 """Plants each bug of planted.toml in a scratch copy of the repository, and shows what catches it.
 
 Random seeds get the first try, and the scripted cases what they miss. It fails if a bug goes unnoticed or no
-longer applies. The code must pass those seeds and cases with no bug planted.
+longer applies. What fails with no bug planted catches nothing.
 """
 
 import argparse
@@ -50,20 +50,29 @@ class Scratch:
         release = ["--release"] if self.profile == "release" else []
         return self.run("cargo", verb, "--offline", "--workspace", *release, *args)
 
-    def failing_seed(self, seeds: int, threads: int) -> tuple[str, str] | None:
+    def failing_seeds(self, seeds: int, threads: int, most: int) -> dict[str, str]:
         if (build := self.cargo("build", "--bin", "plait-sim")).returncode:
             sys.exit(build.stderr)
         binary = self.path / "target" / self.profile / "plait-sim"
-        run = self.run(binary, "seeds", str(seeds), "--threads", str(threads), "--most-failures", "1")
-        found = re.search(r"^(seed \d+) panicked at \S+ (.*)", run.stdout, re.MULTILINE)
-        return (found[1], found[2]) if found else None
+        run = self.run(binary, "seeds", str(seeds), "--threads", str(threads), "--most-failures", str(most))
+        return dict(re.findall(r"^(seed \d+) panicked at \S+ (.*)", run.stdout, re.MULTILINE))
 
-    def failing_script(self, threads: int) -> tuple[str, str] | None:
+    def failing_scripts(self, threads: int) -> dict[str, str]:
         run = self.cargo("test", "--test", "sim", "--", "--skip", "seeds::", f"--test-threads={threads}")
         if "test result:" not in run.stdout:
             sys.exit(run.stderr)
-        found = re.search(r"---- (\S+) stdout ----\n.*?panicked at [^\n]*\n([^\n]*)", run.stdout, re.DOTALL)
-        return (found[1], found[2]) if found else None
+        return dict(
+            re.findall(r"---- (\S+) stdout ----\n.*?panicked at [^\n]*\n([^\n]*)", run.stdout, re.DOTALL)
+        )
+
+    def catch(self, seeds: int, threads: int, known: dict[str, str]) -> str | None:
+        """The first failure that is not `known`."""
+
+        def first_new(failures: dict[str, str]) -> str | None:
+            return next((f"{test}: {why[:90]}" for test, why in failures.items() if test not in known), None)
+
+        by_seed = first_new(self.failing_seeds(seeds, threads, len(known) + 1))
+        return by_seed or first_new(self.failing_scripts(threads))
 
 
 def main() -> int:
@@ -85,13 +94,21 @@ def main() -> int:
     missed = 0
     with tempfile.TemporaryDirectory() as path:
         scratch = Scratch(Path(path), args.release)
+        known: dict[str, str] = {}
+        # test.sh has just run them all.
+        if not args.sample:
+            known = scratch.failing_seeds(args.seeds, args.threads, args.seeds) | scratch.failing_scripts(
+                args.threads
+            )
+            for test in known:
+                print(f"{test} fails with no bug planted", flush=True)
         for name in names:
             file = scratch.path / "crates" / bugs[name]["file"]
             original = file.read_text()
             file.write_text(sources[name])
-            caught = scratch.failing_seed(args.seeds, args.threads) or scratch.failing_script(args.threads)
+            caught = scratch.catch(args.seeds, args.threads, known)
             file.write_text(original)
-            print(f"{name}: {f'caught by {caught[0]}: {caught[1][:90]}' if caught else 'MISSED'}", flush=True)
+            print(f"{name}: {f'caught by {caught}' if caught else 'MISSED'}", flush=True)
             missed += not caught
     print(f"{len(names) - missed} of {len(names)} caught")
     return 1 if missed else 0
