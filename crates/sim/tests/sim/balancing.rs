@@ -10,7 +10,7 @@ use plait_model::{NodeId, SiteId};
 use plait_protocol::wire::peer::Message;
 use plait_sim::{Client, Conditions, Crash, Shape, Sim, ms, node, noise};
 
-use super::{THREE, case, open, read};
+use super::{SOON, THREE, case, open, read};
 
 /// Its first four nodes start with a replica each.
 const SIX: Shape = Shape::of(6);
@@ -188,5 +188,21 @@ fn writers_stay_through_short_stalls() {
             sim.world().change(node(0, 4), |it| *it = Conditions::default());
         };
         assert_eq!(last_slow_write(sim, faults, ms(60), ms(3500)).await.1, [0; 0]);
+    });
+}
+
+#[test]
+fn second_copies_of_other_sites_data_can_be_put_off() {
+    let lean = Shape { remote_copies: 1, ..THREE };
+    case(&[THREE, lean], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        write_for(sim, &client, ms(1000)).await;
+        client.flush(SOON).await.unwrap();
+        let stored = || (0..3).map(|number| sim.world().stored_bytes(node(1, number))).sum::<u64>();
+        let once = stored();
+        assert_eq!(once, sim.world().stored_bytes(node(0, 0)));
+        sim.reconfigure(|topology| topology.sites[1].remote_copies = 2).await;
+        sim.sleep(SOON).await;
+        assert_eq!(stored(), 2 * once);
     });
 }
