@@ -288,7 +288,31 @@ fn a_site_fetches_back_what_a_restored_one_has_renamed_before_it_confirms_the_fl
 }
 
 #[test]
-fn and_what_it_has_kept_in_a_snapshot() {
+fn a_write_that_depends_on_a_rename_whose_bytes_went_with_its_site_shows_all_the_same() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let apart = restore_two_sites(sim, "bytes".into()).await;
+        let (renamer, reader) = (open(sim, node(1, 0)).await, open(sim, node(1, 1)).await);
+        renamer.rename("f", "g").await.unwrap();
+        sees(sim, &reader, "g", "bytes").await;
+        reader.put("h", "written after reading it").await.unwrap();
+        sim.world()
+            .lose(|from, to, it| from.site != to.site && matches!(it, Message::Sweep(Sweep::Refill { .. })));
+        swap_the_third_for_the_first(sim, apart);
+        sim.sleep(SOON).await;
+        assert_eq!(read(sim, HOME, "h").await, None);
+        sim.world().destroy_site(SiteId(1));
+        for site in [SiteId(1), SiteId(2)] {
+            sim.retire(site).await;
+        }
+        sim.sleep(AGES * 2).await;
+        assert_eq!(read(sim, HOME, "h").await.unwrap(), "written after reading it");
+        let status = sim.status_of(SiteId(0)).await.unwrap();
+        assert!(status.caught_up && status.gone_bytes > 0, "{status:?}");
+    });
+}
+
+#[test]
+fn a_site_fetches_back_what_a_restored_one_has_kept_in_a_snapshot() {
     unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
         let apart = restore_two_sites(sim, "bytes".into()).await;
         let client = open(sim, node(1, 0)).await;

@@ -45,8 +45,8 @@ pub struct CatchUp {
     asking: Every,
     /// Since when the only site has had too few nodes that have caught up.
     short_since: Option<Now>,
-    /// How many bytes an empty site lacks, and since when.
-    filling: Option<(u64, Now)>,
+    /// How many bytes an empty site lacks and how far it is filled, and since when.
+    filling: Option<((u64, u64), Now)>,
     /// Why the last round could not publish.
     pub waiting: Option<Waiting>,
 }
@@ -106,8 +106,8 @@ impl CatchUp {
         } else if quorum.with_data == 0 {
             // The goal would do, but a new or wiped site is of little use before it has what the others show.
             let bytes = question.answers.values().map(|theirs| lead(theirs, cut)).max().unwrap_or(0);
-            self.filling.take_if(|&mut (before, _)| bytes != before);
-            let (_, since) = *self.filling.get_or_insert((bytes, cx.now));
+            self.filling.take_if(|&mut (before, _)| (bytes, quorum.filled) != before);
+            let (_, since) = *self.filling.get_or_insert(((bytes, quorum.filled), cx.now));
             let is_full = question.answers.values().all(|theirs| has_reached(cx, cut, theirs));
             (!is_full && cx.now < since + STALLED_AFTER).then_some(Waiting::ForData { bytes })
         } else {

@@ -3,8 +3,8 @@
 //! Such a record is *late*: its claim does not allow the floor. It comes from a site that was restored and forgot
 //! its promise, or was never acknowledged and comes from an old disk. Its batch is stored and indexed like any
 //! other, so the next sweeps keep its bytes, or fetch them from wherever they are. If they are nowhere, its log stays
-//! held back and the files that it would have replaced stay as they are. Only if another site has published
-//! it already, and lacks the bytes too, is it taken: the sites would otherwise differ, and hold the floor, for good.
+//! held back and the files that it would have replaced stay as they are. It is taken without them only if another site has
+//! published it, or another log depends on it: the sites would otherwise differ, or that log wait, for good.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,14 +61,16 @@ impl Late {
                 continue;
             }
             let is_hopeless = is_covered(false);
-            let mut published = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
+            let is_published = || {
+                let mut cuts = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
+                cuts.any(|cut| cut.contains(position))
+            };
             if is_hopeless
-                && published.any(|cut| cut.contains(position))
+                && (is_published() || is_awaited(offers, position))
                 && is_gone_elsewhere(cx, &borrowed.ranges)
             {
                 continue;
             }
-            drop(published);
             self.waiting.insert(position);
             if is_hopeless {
                 self.hopeless.insert((lane, *log));
@@ -84,6 +86,15 @@ impl Late {
             checks.doubt(since.unwrap_or_else(|| cx.next_id()));
         }
     }
+}
+
+/// Whether another log depends on this chunk, which must then have been acknowledged.
+fn is_awaited(offers: &[(&Offer, Offset)], chunk: Position) -> bool {
+    let mut deps = offers.iter().flat_map(|(offer, _)| &offer.needs).map(|(_, need)| &need.deps);
+    deps.any(|deps| {
+        deps.positions.iter().any(|it| it.same_log(&chunk) && it.end >= chunk.end)
+            || deps.whole.as_ref().is_some_and(|cut| cut.contains(chunk))
+    })
 }
 
 /// Whether every other site has sought some of these bytes in vain.

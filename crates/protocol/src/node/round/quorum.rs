@@ -18,6 +18,8 @@ pub struct Quorum {
     pub is_current: bool,
     /// How many have ever stored a cut.
     pub with_data: usize,
+    /// While none has: a sum of how far the lanes are sealed and indexed, which moves as long as data comes.
+    pub filled: u64,
 }
 
 /// Whether any majority of the site has one of so many nodes.
@@ -37,10 +39,15 @@ impl Quorum {
             return None;
         }
         let voting = reports.clone().filter(|(_, it)| it.counts || current < cx.majority());
+        let with_data = reports.clone().filter(|(_, it)| it.has_data).count();
+        let ends = reports.filter(|_| with_data == 0).flat_map(|(_, it)| {
+            it.offers.iter().map(|offer| offer.upto).chain(it.indexed.iter().flatten().map(|&(_, end)| end))
+        });
         Some(Self {
             voters: voting.map(|(node, it)| (node, it.witness)).collect(),
             is_current,
-            with_data: reports.filter(|(_, it)| it.has_data).count(),
+            with_data,
+            filled: ends.sum(),
         })
     }
 }
