@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use plait_model::query::Share;
-use plait_model::{Cut, LaneCut, LaneId, LogId, Offset, Position, View};
+use plait_model::{Cut, LaneCut, LaneId, LogId, Offset, Position, Time, View};
 
 use crate::key;
 use crate::table::Frontier;
@@ -14,6 +14,9 @@ use crate::table::Frontier;
 /// So many differences are kept for their next pages and for other nodes' watchers, if they have so many names.
 const DIFFERENCES: usize = 32;
 const WORTH_KEEPING: usize = 64;
+/// What it costs to find a run, and to sort a name, where looking at a name costs one.
+const FINDING: usize = 16;
+const SORTING: usize = 32;
 /// A lane's names are gathered into runs, so that a watcher reads them from few places in memory. A run
 /// ends at this size, or once all lanes have added this part of the budget, since it is forgotten whole.
 const RUN: (usize, usize) = (16 << 10, 16);
@@ -217,10 +220,19 @@ impl Difference {
 
 type Question = (Scope, Cut, View);
 
+/// What the watchers of folders have spent between two cuts, which it knows only by their times.
+struct Spent {
+    times: (Time, Time),
+    so_far: usize,
+    /// What sorting all names would cost.
+    whole: usize,
+}
+
 pub struct Recent {
     log: Mutex<Log>,
     /// The latest first.
     differences: Mutex<VecDeque<(Question, Arc<Difference>)>>,
+    spent: Mutex<VecDeque<Spent>>,
     budget: usize,
 }
 
@@ -228,7 +240,12 @@ impl Recent {
     /// Knows nothing up to `frontier`.
     pub fn new(frontier: &Frontier, budget: usize) -> Self {
         let lanes = frontier.iter().map(|(&id, &from)| (id, Lane { from, ..Lane::default() })).collect();
-        Self { log: Mutex::new(Log { lanes, ..Log::default() }), differences: Mutex::default(), budget }
+        Self {
+            log: Mutex::new(Log { lanes, ..Log::default() }),
+            differences: Mutex::default(),
+            spent: Mutex::default(),
+            budget,
+        }
     }
 
     pub fn add(&self, lane: LaneId, touches: &Touches) {
@@ -254,8 +271,13 @@ impl Recent {
         }
     }
 
-    /// `None` if the log does not reach back to `since`.
+    /// `None` if the log does not reach back to `since`. It may have names outside the scope: once many folders'
+    /// watchers have asked about two cuts, the rest share one difference of all names.
     pub fn difference(&self, scope: &Scope, since: &Cut, view: &View) -> Option<Arc<Difference>> {
+        let (times, everything) = ((since.time, view.cut.time), Scope::default());
+        let is_due = |spent: &Spent| spent.times == times && spent.so_far >= spent.whole;
+        let is_shared = scope.share.is_none() && self.spent.lock().iter().any(is_due);
+        let scope = if is_shared { &everything } else { scope };
         let is_same = |asked: &Question| (&asked.0, &asked.1, &asked.2) == (scope, since, view);
         if let Some((_, kept)) = self.differences.lock().iter().find(|(asked, _)| is_same(asked)) {
             return Some(kept.clone());
@@ -265,11 +287,11 @@ impl Recent {
             log.park(&view.cut);
             log.between(since, view)?
         };
-        let mut names = Vec::new();
+        let (mut names, mut looked_at) = (Vec::new(), 0);
         for (lane, touches, offsets) in &runs {
             let is_new = |position| view.contains(position) && !since.contains(position);
             let between = touches.above(offsets.start).take_while(|&(.., end)| end <= offsets.end);
-            let wanted = between.filter(|(name, ..)| scope.includes(name));
+            let wanted = between.inspect(|_| looked_at += 1).filter(|(name, ..)| scope.includes(name));
             let new = wanted.filter(|&(_, log, end)| is_new(Position { lane: *lane, log, end }));
             names.extend(new.map(|(name, ..)| name));
         }
@@ -281,10 +303,23 @@ impl Recent {
             Some(*end)
         }));
         let made = Arc::new(Difference { bytes: names.concat(), starts });
-        if names.len() >= WORTH_KEEPING {
+        if scope.share.is_none() {
+            self.note_spent(times, runs.len(), looked_at);
+        }
+        if is_shared || names.len() >= WORTH_KEEPING {
             self.keep((scope.clone(), since.clone(), view.clone()), made.clone());
         }
         Some(made)
+    }
+
+    fn note_spent(&self, times: (Time, Time), runs: usize, names: usize) {
+        let (mut all, cost) = (self.spent.lock(), FINDING * runs + names);
+        if let Some(spent) = all.iter_mut().find(|spent| spent.times == times) {
+            spent.so_far += cost;
+        } else if names > 0 {
+            all.truncate(DIFFERENCES - 1);
+            all.push_front(Spent { times, so_far: cost, whole: cost + SORTING * names });
+        }
     }
 
     fn keep(&self, question: Question, made: Arc<Difference>) {
@@ -296,5 +331,28 @@ impl Recent {
             bytes <= self.budget
         });
         kept.push_front((question, made));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_watchers_of_folders_come_to_share_one_difference() {
+        let (recent, mut touches) = (Recent::new(&Frontier::new(), 1 << 20), Touches::default());
+        let name = |folder: u32| key::name("c", format!("{folder:03}/f").as_bytes());
+        (0..100).for_each(|folder| touches.push(&name(folder), 0, 10));
+        recent.add(LaneId(1), &touches);
+        let view = Arc::new(Cut { lanes: [(LaneId(1), LaneCut::at(10))].into(), ..Cut::default() }).into();
+        let ask = |folder: u32| {
+            let scope = Scope { prefix: key::below("c", format!("{folder:03}").as_bytes()), share: None };
+            let found = recent.difference(&scope, &Cut::default(), &view).unwrap();
+            assert_eq!(found.name(found.rank(&scope.prefix)), name(folder));
+            found
+        };
+        let all: Vec<_> = (0..100).map(ask).collect();
+        assert_eq!(all[0].starts.len(), 2);
+        assert!(all[50..].iter().all(|found| Arc::ptr_eq(found, &all[50])));
     }
 }
