@@ -14,7 +14,7 @@ use crate::version::{Version, Wanted};
 
 /// A read may go through so many segments without counting towards a map.
 const FREE_SEGMENTS: usize = 4;
-/// A map is made once reads have wasted this fraction of the work of making it.
+/// A map that cannot hold the whole file is made once reads have wasted this fraction of the work of making it.
 const WASTED_SHARE: usize = 16;
 
 #[derive(Default)]
@@ -96,7 +96,9 @@ impl PieceMap {
             self.advance(reader, name, version)?;
         }
         if !self.starts(version) || !self.has(range.start) {
-            let making = version.segments().min(reader.tuning.map_pieces / version.segment_records());
+            let most_pieces = reader.tuning.map_pieces;
+            let making =
+                if version.records <= most_pieces { 0 } else { most_pieces / version.segment_records() };
             let patience = FREE_SEGMENTS + (making / WASTED_SHARE).saturating_sub(self.wasted);
             if let Some(numbers) = reader.surviving(name, version, range.clone(), patience)? {
                 self.wasted += numbers.len().saturating_sub(FREE_SEGMENTS);
