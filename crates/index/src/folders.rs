@@ -3,6 +3,7 @@
 //!
 //! A small directory is read for it. A large one is read once, and its latest changes are then kept in memory.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::sync::Arc;
 
@@ -25,7 +26,7 @@ const FOLDERS: usize = 4096;
 struct Mark {
     time: Time,
     position: Position,
-    /// For a lane's first write below a child, that child's name.
+    /// For a lane's first write below a child, the end of that child's name, after the directory's part.
     below: Option<Arc<[u8]>>,
 }
 
@@ -68,7 +69,7 @@ struct Folder {
 
 #[derive(Default)]
 struct Known {
-    /// By what the names of their children start with.
+    /// By what the names of their children start with, or stands for that.
     folders: FxHashMap<Box<[u8]>, Folder>,
     /// The marks that have arrived since all folders were last cut short.
     added: usize,
@@ -77,10 +78,9 @@ struct Known {
 #[derive(Default)]
 pub struct Folders(Mutex<Known>);
 
-/// What the names in the same directory as this one start with.
-fn siblings(name: &[u8]) -> &[u8] {
-    let before = name[..name.len() - 1].iter().rposition(|&byte| byte == b'/' || byte == 0);
-    &name[..before.map_or(0, |at| at + 1)]
+/// What a directory is known by: deep hints come without the names that would lead to it.
+fn known_by(prefix: &[u8]) -> Cow<'_, [u8]> {
+    key::short_prefix(prefix).map_or(prefix.into(), Cow::Owned)
 }
 
 impl Folders {
@@ -97,8 +97,9 @@ impl Folders {
         }
         let records = records.filter(|record| record.verb.is_some_and(Verb::may_change_names));
         for Arrival { name, key, position, verb } in records.chain(below) {
-            if let Some(folder) = folders.get_mut(siblings(name)) {
-                let below = verb.is_none().then(|| name.into());
+            let prefix = key::siblings(name);
+            if let Some(folder) = folders.get_mut(&*known_by(prefix)) {
+                let below = verb.is_none().then(|| name[prefix.len()..].into());
                 folder.latest.marks.push(Mark { time: key.time, position, below });
                 *added += 1;
             }
@@ -131,7 +132,7 @@ impl Folders {
         let Some(read) = Reading::of(reader, prefix, usize::MAX)? else { unreachable!("it has no limit") };
         let folders = &mut self.0.lock().folders;
         let is_unread = |it: &&mut Folder| it.rows.is_none() && Arc::ptr_eq(&it.reading, &reading);
-        if let Some(folder) = folders.get_mut(prefix).filter(is_unread) {
+        if let Some(folder) = folders.get_mut(&*known_by(prefix)).filter(is_unread) {
             folder.latest.marks.extend(read.latest.marks);
             (folder.latest.from, folder.rows) = (folder.latest.from.max(read.latest.from), Some(read.rows));
         }
@@ -146,19 +147,20 @@ impl Folders {
             let median = *sizes.select_nth_unstable(FOLDERS / 2).1;
             folders.retain(|_, folder| folder.rows > median);
         }
-        folders.entry(prefix.into()).or_default().reading.clone()
+        folders.entry(known_by(prefix).into()).or_default().reading.clone()
     }
 
     /// The outer `None` if memory does not tell.
     fn recall(&self, reader: Reader, prefix: &[u8]) -> Result<Option<Option<Mark>>> {
-        let (marks, is_whole) = match self.0.lock().folders.get(prefix).filter(|it| it.rows.is_some()) {
-            Some(folder) => (folder.latest.in_view(reader), folder.latest.from == 0),
-            None => return Ok(None),
-        };
+        let (marks, is_whole) =
+            match self.0.lock().folders.get(&*known_by(prefix)).filter(|it| it.rows.is_some()) {
+                Some(folder) => (folder.latest.in_view(reader), folder.latest.from == 0),
+                None => return Ok(None),
+            };
         for mark in marks {
-            if counts(reader, &mark)? {
+            if counts(reader, prefix, &mark)? {
                 // Other readers may be at slightly older cuts.
-                if let Some(Folder { latest, .. }) = self.0.lock().folders.get_mut(prefix) {
+                if let Some(Folder { latest, .. }) = self.0.lock().folders.get_mut(&*known_by(prefix)) {
                     let later = latest.marks.iter().filter(|other| other.time > mark.time).count();
                     latest.keep_latest(later + reader.tuning.older_marks);
                 }
@@ -173,18 +175,21 @@ impl Folders {
 const FEW: usize = 4;
 
 /// A write below a child counts if it is the first in the view, and the child was not made explicitly.
-fn counts(reader: Reader, mark: &Mark) -> Result<bool> {
-    let Some(name) = &mark.below else { return Ok(true) };
-    if reader.version(name)?.state.inode.as_ref().is_some_and(|inode| inode.kind == Kind::Directory) {
+fn counts(reader: Reader, prefix: &[u8], mark: &Mark) -> Result<bool> {
+    let Some(child) = &mark.below else { return Ok(true) };
+    let name = [prefix, child].concat();
+    if reader.version(&name)?.state.inode.as_ref().is_some_and(|inode| inode.kind == Kind::Directory) {
         return Ok(false);
     }
-    let mut cursor = Cursor::name(reader.table, &key::first_below(name))?;
-    while let Some((row, _)) = cursor.row() {
-        let (key, position) = key::parse_record(row)?;
-        if key.time < mark.time && reader.sight.has(position) {
-            return Ok(false);
+    for name in key::short_name(&name).iter().chain([&name]) {
+        let mut cursor = Cursor::name(reader.table, &key::first_below(name))?;
+        while let Some((row, _)) = cursor.row() {
+            let (key, position) = key::parse_record(row)?;
+            if key.time < mark.time && reader.sight.has(position) {
+                return Ok(false);
+            }
+            cursor.advance()?;
         }
-        cursor.advance()?;
     }
     Ok(true)
 }
@@ -202,7 +207,10 @@ impl Reading {
     /// `None` rather than read more than `most_rows`.
     fn of(reader: Reader, prefix: &[u8], most_rows: usize) -> Result<Option<Self>> {
         let (mut reading, kept) = (Self::default(), reader.tuning.older_marks);
-        for (start, is_below) in [(prefix.to_vec(), false), (key::first_below(prefix), true)] {
+        let deep = key::short_prefix(prefix).map(|short| (key::first_below(&short), true));
+        for (start, is_below) in
+            [(prefix.to_vec(), false), (key::first_below(prefix), true)].into_iter().chain(deep)
+        {
             let mut cursor = Cursor::range(reader.table, &start, key::past(&start))?;
             while let Some((row, value)) = cursor.row() {
                 reading.rows += 1;
@@ -219,8 +227,8 @@ impl Reading {
                     && (is_below || record::verb(value).is_some_and(Verb::may_change_names))
                 {
                     let (key, position) = key::parse_record(row)?;
-                    let below = is_below.then(|| [prefix, &name[start.len()..]].concat().into());
-                    reading.take(reader, Mark { time: key.time, position, below }, kept)?;
+                    let below = is_below.then(|| name[start.len()..].into());
+                    reading.take(reader, prefix, Mark { time: key.time, position, below }, kept)?;
                 }
                 cursor.advance()?;
             }
@@ -229,9 +237,9 @@ impl Reading {
         Ok(Some(reading))
     }
 
-    fn take(&mut self, reader: Reader, mark: Mark, kept: usize) -> Result<()> {
+    fn take(&mut self, reader: Reader, prefix: &[u8], mark: Mark, kept: usize) -> Result<()> {
         let is_later = self.last.as_ref().is_none_or(|last| mark.time > last.time);
-        if is_later && reader.sight.has(mark.position) && counts(reader, &mark)? {
+        if is_later && reader.sight.has(mark.position) && counts(reader, prefix, &mark)? {
             self.last = Some(mark.clone());
         }
         if mark.time >= self.latest.from {

@@ -6,11 +6,12 @@
 //! part     0 | the record's key | offset at which the part ends | 0
 //! void     1 0 0 | as in the void record's key
 //! below    2 | a directory's name | as in the key of a lane's first record below it
+//! deep     a hint or below row, with 4 | container | 0 | the short form of its path | 0 for a name
 //! mark     3 0 | its number | 0
 //! ```
 
 use plait_model::codec::Damaged;
-use plait_model::{LaneId, LogId, Offset, OrderKey, Path, Position};
+use plait_model::{LaneId, LogId, Offset, OrderKey, Path, Position, deep};
 
 /// Stands for a name in the rows that list void writes.
 pub const VOIDED: &[u8] = &[1, 0, 0];
@@ -30,6 +31,33 @@ pub fn parse_mark(key: &[u8]) -> Result<u32, Damaged> {
 /// Stands for a directory's name, or the start of it, in the rows of the first writes below it.
 pub fn first_below(name: &[u8]) -> Vec<u8> {
     [&[2], name].concat()
+}
+
+/// Stands for the name of a deep directory in its hint and first writes. Rows of 0.3.0 have the name itself.
+pub fn push_short_name(key: &mut Vec<u8>, container: &[u8], short: &[u8]) {
+    key.extend([&[4], container, &[0], short, &[0]].into_iter().flatten());
+}
+
+/// What stands for the start of the names in a directory, if they are deep.
+pub fn short_prefix(prefix: &[u8]) -> Option<Vec<u8>> {
+    let container = container_of(prefix);
+    let path = prefix.get(container.len() + 1..).filter(|path| deep::is_deep(path))?;
+    let mut short = Vec::new();
+    push_short_name(&mut short, container, &deep::shorten(path));
+    short.pop();
+    Some(short)
+}
+
+/// What stands for a name, if it is deep.
+pub fn short_name(name: &[u8]) -> Option<Vec<u8>> {
+    let prefix = siblings(name);
+    short_prefix(prefix).map(|short| [&short, &name[prefix.len()..]].concat())
+}
+
+/// What the names in the same directory as this one start with.
+pub fn siblings(name: &[u8]) -> &[u8] {
+    let before = name[..name.len() - 1].iter().rposition(|&byte| byte == b'/' || byte == 0);
+    &name[..before.map_or(0, |at| at + 1)]
 }
 
 pub fn push_name(key: &mut Vec<u8>, container: &str, path: &[u8]) {

@@ -8,6 +8,7 @@ pub mod change;
 pub mod codec;
 pub mod compression;
 pub mod cut;
+pub mod deep;
 pub mod disk;
 pub mod entry;
 pub mod ids;

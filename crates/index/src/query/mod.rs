@@ -100,8 +100,12 @@ fn file(
 ) -> Result<Found> {
     let name = key::name(container, path.as_bytes());
     let mut cursor = Cursor::name(reader.table, &name)?;
-    let Some(hinted) = cursor.row().map(|(key, _)| key::is_hint(key)) else {
-        return Ok(Found::File { file: None, hinted: false });
-    };
+    let mut hinted = cursor.row().is_some_and(|(key, _)| key::is_hint(key));
+    if let Some(short) = key::short_name(&name) {
+        hinted |= Cursor::name(reader.table, &short)?.row().is_some();
+    }
+    if cursor.row().is_none() {
+        return Ok(Found::File { file: None, hinted });
+    }
     Ok(Found::File { file: reader.file(&name, &mut cursor, detail, decided_by)?, hinted })
 }
