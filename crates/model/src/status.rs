@@ -45,7 +45,7 @@ pub struct Status {
 #[serde(rename_all = "snake_case")]
 pub enum Waiting {
     ForAnotherSite,
-    /// Only in a cluster of one site.
+    /// No other site can speak for its past.
     ForNodes,
     ForTopology {
         version: u64,

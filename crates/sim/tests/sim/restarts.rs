@@ -321,3 +321,21 @@ fn a_node_that_is_split_from_its_site_sends_new_sessions_on() {
         });
     }
 }
+
+#[test]
+fn a_site_that_is_added_does_not_end_the_wait_for_the_one_disk_that_knows() {
+    case(&[THREE], async |sim| {
+        let older = sim.world().back_up(node(0, 0));
+        publish(sim, node(0, 0), "f", "published").await;
+        sim.world().set_paused(node(0, 2), true);
+        restart_with(sim, node(0, 0), Some(older));
+        restart_with(sim, node(0, 1), None);
+        sim.add_site(THREE).await;
+        assert_eq!(waits(sim, node(0, 0)).await, Waiting::ForNodes);
+        sim.world().set_paused(node(0, 2), false);
+        sim.sleep(SOON).await;
+        let status = sim.status_of(HERE).await.unwrap();
+        assert!(!status.missing.is_empty() || read(sim, node(0, 0), "f").await.is_some(), "{status:?}");
+        sim.declare_lost(&status).await;
+    });
+}

@@ -40,6 +40,8 @@ pub struct CatchUp {
     question: Option<Question>,
     /// What the site is known to have published or flushed. It need not be closed.
     pub goal: Cut,
+    /// An answering site knew of something that this one has published.
+    is_known: bool,
     /// The newest that an answering site had.
     topology_version: u64,
     asking: Every,
@@ -78,14 +80,18 @@ impl CatchUp {
         self.waiting.is_none()
     }
 
+    /// With nobody to ask, the best that it can do is to give its other nodes a moment.
+    fn holdup_alone(&mut self, cx: &Context, quorum: &Quorum) -> Option<Waiting> {
+        let waited = cx.now - *self.short_since.get_or_insert(cx.now);
+        let is_enough = quorum.voters.len() == cx.members().count()
+            || (meet_every_majority(cx, quorum.with_data) && waited > ALONE_WAITS)
+            || (quorum.with_data == 0 && waited > ALONE_AND_EMPTY_WAITS);
+        (!is_enough).then_some(Waiting::ForNodes)
+    }
+
     fn holdup(&mut self, cx: &mut Context, quorum: &Quorum, cut: &Cut) -> Option<Waiting> {
         if cx.other_sites().next().is_none() {
-            // There is nobody to ask, so the best that it can do is to give its other nodes a moment.
-            let waited = cx.now - *self.short_since.get_or_insert(cx.now);
-            let is_enough = quorum.voters.len() == cx.members().count()
-                || (meet_every_majority(cx, quorum.with_data) && waited > ALONE_WAITS)
-                || (quorum.with_data == 0 && waited > ALONE_AND_EMPTY_WAITS);
-            return (!is_enough).then_some(Waiting::ForNodes);
+            return self.holdup_alone(cx, quorum);
         }
         let incarnations = || quorum.voters.iter().map(|(&node, witness)| (node, witness.incarnation));
         self.question.take_if(|question| {
@@ -99,6 +105,14 @@ impl CatchUp {
         if question.answers.is_empty() {
             return Some(Waiting::ForAnotherSite);
         }
+        // A site that has been added since cannot speak for this one's past.
+        if !self.is_known
+            && cx.topology.version > 1
+            && let Some(waiting) = self.holdup_alone(cx, quorum)
+        {
+            return Some(waiting);
+        }
+        let question = self.question.as_ref()?;
         if cx.topology.version < self.topology_version {
             Some(Waiting::ForTopology { version: self.topology_version })
         } else if !has_reached(cx, cut, &self.goal) {
@@ -144,6 +158,7 @@ impl CatchUp {
         let own = cut.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me.site);
         self.goal.join(&Cut { lanes: own.map(|(&lane, it)| (lane, it.clone())).collect(), ..Cut::default() });
         self.goal.join(&published);
+        self.is_known |= !published.lanes.is_empty();
         self.topology_version = self.topology_version.max(topology_version);
         question.answers.insert(from, cut);
     }
