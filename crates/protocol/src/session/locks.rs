@@ -5,8 +5,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use plait_model::ids::later;
 use plait_model::{Path, Time, path};
+use plait_model::{Position, ids::later};
 
 use super::{Draft, Event, Outcome, Session};
 use crate::wire::client::{Call, CallId, Response, Seq, Value};
@@ -26,6 +26,8 @@ struct Holding {
     /// Whether the call with the present version asks for more.
     wants: bool,
     is_lost: bool,
+    /// Where its writes ended at its last release. A renewal may be the first that a voter hears of that.
+    wrote: Option<Position>,
     due: Now,
     unasked_until: Time,
 }
@@ -90,13 +92,13 @@ impl<W> Locks<W> {
     }
 
     fn telling(&self, key: LockKey) -> Telling {
-        let Holding { version, granted, held, .. } = &self.holdings[&key];
+        let Holding { wrote, version, granted, held, .. } = &self.holdings[&key];
         let pending =
             self.releases.iter().filter(|release| release.key == key).flat_map(|release| &release.was);
         let mut held: Vec<_> = held.iter().chain(pending).copied().collect();
         held.sort_unstable();
         held.dedup();
-        Telling { version: *version, granted: *granted, held, want: None, wrote: None, unasked_until: 0 }
+        Telling { version: *version, granted: *granted, held, want: None, wrote: *wrote, unasked_until: 0 }
     }
 
     /// Moves on to a state that overrides all earlier ones, and any want among them.
@@ -193,12 +195,8 @@ impl<W> Session<W> {
         while let Some(Release { key, deadline, waiter, .. }) =
             self.locks.releases.pop_front_if(|it| it.after < first_open)
         {
-            self.locks.revise(key);
-            let telling = Telling {
-                wrote: self.past.last().filter(|_| self.outbox.has_edited),
-                ..self.locks.telling(key)
-            };
-            self.tell(now, key, telling, deadline, Some(waiter));
+            self.locks.revise(key).wrote = self.past.last().filter(|_| self.outbox.has_edited);
+            self.tell(now, key, self.locks.telling(key), deadline, Some(waiter));
         }
     }
 

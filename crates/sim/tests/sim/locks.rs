@@ -225,6 +225,28 @@ fn each_name_has_one_creator_at_a_site_and_asks_only_its_panel() {
 }
 
 #[test]
+fn a_release_that_voters_hear_of_from_a_renewal_hands_over_the_writes_too() {
+    case(&[THREE], async |sim| {
+        let (holder, rival) = (open(sim, node(0, 0)).await, open(sim, node(0, 2)).await);
+        lock(&holder, "lock").await;
+        let unpublished = keep_unpublished(sim, node(0, 0));
+        holder.put("f", "written").await.unwrap();
+        let lost = sim.world().lose(|from, to, it| {
+            from != to && matches!(it, Message::Locks(_)) && format!("{it:?}").contains("wrote: Some")
+        });
+        let heal = async {
+            sim.sleep(ms(5000)).await;
+            sim.world().heal([unpublished, lost]);
+        };
+        let take_over = async {
+            lock(&rival, "lock").await;
+            text(&rival, "f").await
+        };
+        assert_eq!(futures::join!(unlock(&holder, "lock"), heal, take_over).2.as_deref(), Some("written"));
+    });
+}
+
+#[test]
 fn a_site_token_has_the_unpublished_write_of_a_dead_node_and_fails_without_two() {
     case(&[Shape::of(5), THREE], async |sim| {
         let (writer, driver) = (open(sim, node(0, 0)).await, open(sim, node(0, 4)).await);
