@@ -21,14 +21,16 @@ that. `tests/test_links.py` compares the interfaces with a mount's kernel.
 
 **Left.** The look and the write are separate steps, so a concurrent writer can still leave a file under a directory's name.
 
-**Plain writes.** They read nothing, so a put made an empty directory vanish and an append replaced a link.
+**Plain writes.** They read nothing, so a put makes an empty directory vanish and an append replaces a link.
 
 | Option | Verdict |
 | --- | --- |
 | Keep the file behind the directory, as for an implicit one | Two files at one path: a delete, a rename and a recursive listing would each need to say which. Not built. |
 | A new record for plain puts | Every look-up would read below the newest put. Not built. |
-| A new record for directories and links, which voids such writes | Chosen. Only a path with a hint is read below its newest put, and stored data means what it did. |
+| A new record for directories and links, which voids such writes | Built, and taken out before a release. |
+| The last writer wins, and a directory with entries shows in front of the file | Chosen. |
 
-The price is that the writer is not told, and that directories and links from 0.3.0 are still replaced. Pruning keeps the last delete
-under a put, since a directory may yet arrive below both. A rename's put was at first void at a concurrent directory too, which lost
-the file from both paths; it now uses the new record.
+Voiding was a mistake. A plain writer cannot be told, so its write was confirmed as saved and its bytes were gone, in programs that
+had worked with 0.3.0. We had counted a line in `plait status` as telling it. The rule also spread: look-ups, summaries and pruning
+had to read below the newest put, a rename onto a concurrent directory lost its file from both paths, and the mend for that kept
+a replaced file's blocks. Only a write through an open file may be void, because `fsync` and `close` can fail.

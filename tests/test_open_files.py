@@ -355,24 +355,17 @@ def test_a_put_does_not_hide_a_directory_and_is_not_lost(mount, arden):
     assert (top / "run").read_bytes() == b"x"
 
 
-def test_plain_writes_leave_a_directory_and_a_link_alone_and_are_listed(sites):
+def test_plain_writes_at_a_directory_or_a_link_are_kept(sites):
     with sites.cluster.connect("arden", sites.container) as session:
-        session.mkdir("empty"), session.mkdir("full", 0o700), session.symlink("full/f", "link")
-        session.put_many({"full/f": b"kept", "empty": b"x", "full": b"x"})
-        session.append("link", b"x"), session.write_at("link", 0, b"x")
+        session.mkdir("empty"), session.mkdir("full"), session.put("full/f", b"kept")
+        session.symlink("full/f", "appended"), session.symlink("full/f", "written")
+        session.put_many({"empty": b"1", "full": b"2"})
+        session.append("appended", b"3"), session.write_at("written", 1, b"4")
         session.publish()
-        assert [(stat.path, stat.kind) for stat in session.list()] == [
-            ("empty", "directory"),
-            ("full", "directory"),
-            ("link", "symlink"),
-        ]
-        assert (session.stat("full").mode, session.get("link")) == (0o700, b"kept")
-        eventually(lambda: sites.voided("arden") == {"empty": 1, "full": 1, "link": 2})
-
-        session.rename("empty", "moved"), session.delete("full", recursive=True)
-        assert not session.exists("empty")
-        session.put_many({"empty": b"1", "full": b"2", "link": b"3"})
-        assert session.get_many(["empty", "full", "link"]) == [b"1", b"2", b"3"]
+        kinds = {"empty": "file", "full": "directory", "appended": "file", "written": "file", "full/f": "file"}
+        assert {path: session.stat(path).kind for path in kinds} == kinds
+        assert [session.get(path) for path in kinds] == [b"1", b"2", b"3", b"\x004", b"kept"]
+        assert not sites.voided("arden")
 
 
 def test_an_implicit_directory_that_is_renamed_away_and_back_dates_its_parents(arden):

@@ -30,7 +30,7 @@ struct Plan {
 impl Plan {
     fn push(&mut self, path: Path, change: Change) -> Result<()> {
         change.check().map_err(Error::Invalid)?;
-        let meta = change.attrs().map_or(0, |attrs| meta_bytes(&attrs.meta));
+        let meta = if let Change::Put { attrs, .. } = &change { meta_bytes(&attrs.meta) } else { 0 };
         let size = path.as_bytes().len() + meta + 32 * (1 + change.pieces().len());
         // It stays with the put before it, so that no loss of a batch takes a file from both of its paths.
         if size > self.room && !matches!(change, Change::MovedAway(_)) {
@@ -44,7 +44,7 @@ impl Plan {
 
     fn add(&mut self, file: File, to: Path, keep_source: bool) -> Result<()> {
         let File { stat, pieces, moved, vouchers } = file;
-        self.push(to, Change::PutSpecial { attrs: stat.attrs(), pieces })?;
+        self.push(to, Change::Put { attrs: stat.attrs(), pieces })?;
         let number = self.drafts.len() - 1;
         self.drafts[number].vouchers.extend(vouchers);
         self.dirs.extend(stat.is_dir().then(|| (stat.clone(), number, self.drafts[number].edits.len() - 1)));
@@ -56,7 +56,7 @@ impl Plan {
         let mut dirs: Vec<_> = self.dirs.iter().map(|(dir, ..)| dir.clone()).collect();
         view.add_entry_times(&mut dirs).await?;
         for (dir, &(_, draft, edit)) in dirs.iter().zip(&self.dirs) {
-            if let Change::PutSpecial { attrs, .. } = &mut self.drafts[draft].edits[edit].change {
+            if let Change::Put { attrs, .. } = &mut self.drafts[draft].edits[edit].change {
                 attrs.mtime = Some(dir.mtime);
             }
         }

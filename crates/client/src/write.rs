@@ -49,7 +49,7 @@ impl Write {
 
     fn change(self, pieces: Vec<Piece>) -> Change {
         match self {
-            Write::Put(attrs) => Change::put(attrs, pieces),
+            Write::Put(attrs) => Change::Put { attrs, pieces },
             Write::Append => Change::Append { pieces },
             Write::At(offset) => Change::WriteAt { offset, pieces },
             Write::ToFile { born, offset } => {

@@ -29,14 +29,11 @@ impl Reader<'_> {
         detail: Detail,
         decided_by: &mut Vec<Position>,
     ) -> Result<Option<File>> {
-        let records = Records::new(cursor, name, self.sight)?;
-        if let Some(put) = records.peek_put()? {
+        if let Some(put) = Records::new(cursor, name, self.sight)?.peek_put()? {
             decided_by.extend(put.positions());
             return self.file_of_put(name, put, detail);
         }
-        // The cursor has passed the hint.
-        let starts_over = records.is_hinted && records.peek()?.is_some();
-        let version = if starts_over { self.version(name)? } else { self.version_at(name, cursor)? };
+        let version = self.version_at(name, cursor)?;
         decided_by.extend(&version.positions);
         let Some(size) = version.state.inode.as_ref().map(|inode| inode.size) else { return Ok(None) };
         let (range, most) = self.wanted(detail, size);
@@ -139,15 +136,13 @@ impl Reader<'_> {
     /// What earlier renames took needs no mention: they are never masked, and they are among the
     /// positions that the new one depends on.
     fn moved(&self, name: &[u8], version: &Version) -> Result<Moved> {
-        let through = version.floor.max(version.void.through);
-        let mut seen: BTreeMap<_, _> = version.void.seen.iter().map(|&key| (key.session, key)).collect();
+        let mut seen = BTreeMap::new();
         self.replay(name, version, Wanted::KeysFrom(OrderKey::default()), |record, _, _| {
-            if Some(record.key) > through {
-                let highest = seen.entry(record.key.session).or_insert(record.key);
-                *highest = record.key.max(*highest);
+            if Some(record.key) > version.floor {
+                seen.insert(record.key.session, record.key);
             }
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok(Moved { through, seen: seen.into_values().collect() })
+        Ok(Moved { through: version.floor, seen: seen.into_values().collect() })
     }
 }

@@ -40,24 +40,17 @@ impl Mask {
     }
 }
 
-/// Whether nothing older than this change matters, unless it is void.
+/// Whether nothing older than this change matters.
 pub fn resets(change: &Change) -> bool {
-    matches!(change, Change::Put { .. } | Change::PutSpecial { .. } | Change::Delete)
-}
-
-/// Whether it resets a path even where a directory stands.
-pub fn always_resets(change: &Change) -> bool {
-    matches!(change, Change::Delete | Change::PutSpecial { .. })
+    matches!(change, Change::Put { .. } | Change::Delete)
 }
 
 /// All of a path's state that decides where an operation's bytes go.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Shape {
     size: u64,
-    /// False for a missing file and for the other kinds.
+    /// False for a missing file and for the other kinds, where a write starts afresh.
     regular: bool,
-    /// The kind, if a [`Change::PutSpecial`] made anything but a regular file.
-    special: Option<Kind>,
     /// The operation that began the file, if there is one.
     born: Option<OrderKey>,
     rewritten: Option<OrderKey>,
@@ -83,29 +76,17 @@ impl Shape {
     /// Whether a change for the file that began at `born` applies here, or is void. Writers who start a file
     /// side by side each take their own first write for its beginning, so an earlier one is the same file.
     pub fn admits(&self, born: OrderKey, change: &Change, mask: &Mask) -> bool {
-        self.born.is_some_and(|began| if self.special.is_some() { began == born } else { began <= born })
+        self.born.is_some_and(|began| began <= born)
             && !mask.hides(born)
             && (self.rewritten <= Some(born) || !change.has_offset())
             && (self.regular || matches!(change, Change::SetAttrs { .. }))
-    }
-
-    /// Whether a change by path is void here. Its writer read nothing, and may not undo a link or a directory.
-    pub fn withstands(&self, change: &Change) -> bool {
-        let spares = |kind| match change {
-            Change::SetAttrs { .. } => true,
-            _ if kind == Kind::Directory => always_resets(change),
-            _ => resets(change),
-        };
-        self.special.is_some_and(|kind| !spares(kind))
     }
 
     /// `None` for a change that has nothing to do with the bytes.
     pub fn apply(&mut self, key: OrderKey, change: &Change) -> Option<Edit> {
         let end = if self.regular { self.size } else { 0 };
         let (kept, at, len, regular) = match change {
-            Change::Put { attrs, pieces } | Change::PutSpecial { attrs, pieces } => {
-                (0, 0, Piece::total_size(pieces), attrs.kind == Kind::File)
-            }
+            Change::Put { attrs, pieces } => (0, 0, Piece::total_size(pieces), attrs.kind == Kind::File),
             Change::Delete => (0, 0, 0, false),
             Change::Append { pieces } => (end, end, Piece::total_size(pieces), true),
             Change::WriteAt { offset, pieces } => match Piece::total_size(pieces) {
@@ -124,8 +105,7 @@ impl Shape {
             _ => (Some(key), None),
         };
         let rewritten = if matches!(change, Change::Rewrite) { Some(key) } else { rewritten };
-        let special = if let Change::PutSpecial { attrs, .. } = change { Some(attrs.kind) } else { None };
-        *self = Shape { size: edit.size, regular, special: special.filter(|_| !regular), born, rewritten };
+        *self = Shape { size: edit.size, regular, born, rewritten };
         Some(edit)
     }
 }
@@ -211,7 +191,7 @@ impl State {
         let edit = self.shape.apply(key, change);
         let mut mtime = i64::try_from(key.time).unwrap_or(i64::MAX);
         match change {
-            Change::Put { attrs, .. } | Change::PutSpecial { attrs, .. } => {
+            Change::Put { attrs, .. } => {
                 let inode = self.inode.insert(Inode::new(attrs.kind, key));
                 inode.put = Some(key);
                 inode.date(key);

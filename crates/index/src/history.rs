@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use plait_model::{Change, OrderKey, Position, Ranges, View};
 
 use crate::error::{Error, Result};
-use crate::fold::{Edit, Mask, Shape};
+use crate::fold::{self, Edit, Mask, Shape};
 use crate::key;
 use crate::reclaim::Pruned;
 use crate::record::{Record, Records, Sight};
@@ -78,7 +78,7 @@ impl Descent {
                 found.start.positions.extend(record.positions());
                 found.last_rename.get_or_insert(key);
             } else if !found.start.mask.hides(key) {
-                if records.end_at(&record.change) {
+                if fold::resets(&record.change) {
                     found.start.floor = Some(key);
                 }
                 found.hold(record, tuning);

@@ -1,5 +1,5 @@
-//! Which paths may have a record that can be void, or that makes others so. A write to any other needs no look at
-//! its path. Each mark is a bit that many paths share, and a row that brings it back after a restart.
+//! Which paths may have been written through an open file. A write to any other needs no look at its path.
+//! Each mark is a bit that many paths share, and a row that brings it back after a restart.
 
 use crate::error::Result;
 use crate::key;
@@ -7,18 +7,12 @@ use crate::table::{Cursor, Rows, Table};
 
 const BITS: u32 = 1 << 24;
 
-#[derive(Clone, Copy)]
-pub enum Mark {
-    WrittenWhileOpen,
-    Special,
-}
-
 /// Takes no memory until it has a mark.
 #[derive(Default)]
 pub struct Marks(Vec<u8>);
 
-fn bit(name: &[u8], mark: Mark) -> u32 {
-    (xxhash_rust::xxh3::xxh3_64(name) as u32 % BITS) & !1 | mark as u32
+fn bit(name: &[u8]) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(name) as u32 % BITS
 }
 
 impl Marks {
@@ -32,20 +26,20 @@ impl Marks {
         Ok(marks)
     }
 
-    pub fn has(&self, name: &[u8], mark: Mark) -> bool {
+    pub fn has(&self, name: &[u8]) -> bool {
         let is_set = |bit: u32| self.0[bit as usize / 8] & (1 << (bit % 8)) != 0;
-        !self.0.is_empty() && is_set(bit(name, mark))
+        !self.0.is_empty() && is_set(bit(name))
     }
 
     /// Adds the row for a mark that is new. It is [`Self::add`]ed once that is stored.
-    pub fn store(&self, rows: &mut Rows, name: &[u8], mark: Mark) {
-        if !self.has(name, mark) {
-            rows.push(&key::mark(bit(name, mark)), &[]);
+    pub fn store(&self, rows: &mut Rows, name: &[u8]) {
+        if !self.has(name) {
+            rows.push(&key::mark(bit(name)), &[]);
         }
     }
 
-    pub fn add(&mut self, name: &[u8], mark: Mark) {
-        self.set(bit(name, mark));
+    pub fn add(&mut self, name: &[u8]) {
+        self.set(bit(name));
     }
 
     fn set(&mut self, bit: u32) {

@@ -12,9 +12,9 @@ use plait_model::topology::Lost;
 use plait_model::{Block, Change, Cut, OrderKey, Piece, Position, View};
 
 use crate::error::Result;
+use crate::key;
 use crate::table::{Cursor, Rows, Table};
 use crate::tuning::Tuning;
-use crate::{fold, key};
 
 const INLINE: u8 = 0;
 const IN_PARTS: u8 = 1;
@@ -190,8 +190,6 @@ pub struct Records<'a, 'b> {
     cursor: &'a mut Cursor<'b>,
     name: &'a [u8],
     sight: Sight<'a>,
-    /// Whether the path has a hint, as one does that has ever been a directory.
-    pub is_hinted: bool,
     /// Rows read so far.
     pub rows: usize,
     /// The rows passed over because the view lacks them.
@@ -201,11 +199,10 @@ pub struct Records<'a, 'b> {
 impl<'a, 'b> Records<'a, 'b> {
     /// `cursor` is at or past the first row of `name`.
     pub fn new(cursor: &'a mut Cursor<'b>, name: &'a [u8], sight: Sight<'a>) -> Result<Self> {
-        let is_hinted = cursor.row().is_some_and(|(key, _)| key::is_hint(key) && key::name_of(key) == name);
-        if is_hinted {
+        if cursor.row().is_some_and(|(key, _)| key::is_hint(key) && key::name_of(key) == name) {
             cursor.advance()?;
         }
-        Ok(Self { cursor, name, sight, is_hinted, rows: 0, unseen: Vec::new() })
+        Ok(Self { cursor, name, sight, rows: 0, unseen: Vec::new() })
     }
 
     /// The key and position of the next row, whether or not it counts.
@@ -236,16 +233,11 @@ impl<'a, 'b> Records<'a, 'b> {
         }
     }
 
-    /// Whether no record below this change can matter.
-    pub fn end_at(&self, change: &Change) -> bool {
-        if self.is_hinted { fold::always_resets(change) } else { fold::resets(change) }
-    }
-
-    /// The next row, if it counts and is a put that surely applies. It stays the next row.
+    /// The next row, if it counts and is a put. It stays the next row.
     pub fn peek_put(&self) -> Result<Option<Record>> {
         let row = self.peek()?.filter(|&(_, position)| self.sight.has(position)).zip(self.cursor.row());
         let record = row.and_then(|((key, position), (_, value))| Record::decode(key, position, value));
-        Ok(record.filter(|record| record.change.attrs().is_some() && self.end_at(&record.change)))
+        Ok(record.filter(|record| matches!(record.change, Change::Put { .. })))
     }
 
     /// The next operation that counts.

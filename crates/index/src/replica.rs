@@ -9,7 +9,7 @@ use plait_model::change::Verb;
 use plait_model::query::{Answer, Ask};
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
-use plait_model::{Cut, Kind, LaneId, Offset, Path, Position, Retained, View, entry, limits};
+use plait_model::{Cut, LaneId, Offset, Path, Position, Retained, View, entry, limits};
 
 use crate::activity::Activity;
 use crate::error::{Error, Result};
@@ -157,11 +157,6 @@ impl Replica {
                 let verb = Verb::of(stamped.change);
                 keys.push((stamped.key, verb));
                 voids.mark(&mut rows, &key, verb);
-                if verb == Some(Verb::PutSpecial(Kind::Directory)) {
-                    let mut hint = key.clone();
-                    key::push_hint(&mut hint);
-                    rows.push(&hint, &[]);
-                }
                 key::push_record(&mut key, stamped.key, Position { lane, log: stamped.log, end: entry.end });
                 record::store(&mut rows, &key, stamped.change, &self.tuning);
             } else {
@@ -186,7 +181,7 @@ impl Replica {
             };
             touches.iter().zip(&keys).map(arrival)
         };
-        self.summaries.arrived(records());
+        self.summaries.arrived(records().map(|record| (record.name, record.key, record.position)));
         self.vacancies.arrived(records());
         let first_below =
             first_below.iter().map(|&(ref name, key, position)| Arrival { name, key, position, verb: None });

@@ -8,13 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use plait_model::change::Verb;
 use plait_model::topology::Lost;
-use plait_model::{Kind, LaneCut, LaneId, LogId, Offset, OrderKey, Position, View};
+use plait_model::{LaneCut, LaneId, LogId, Offset, OrderKey, Position, View};
 use rustc_hash::FxHashMap;
 
 use crate::piece_map::PieceMap;
-use crate::record::Arrival;
 use crate::version::Version;
 
 /// A path keeps this many of the summaries that were used last, for readers at slightly older cuts.
@@ -61,13 +59,6 @@ impl Summary {
     }
 }
 
-/// A record that has arrived.
-struct Stored {
-    key: OrderKey,
-    position: Position,
-    is_directory: bool,
-}
-
 /// One path's summaries, the one used last at the end.
 #[derive(Default)]
 pub struct Ladder {
@@ -105,11 +96,10 @@ impl Ladder {
         self.rungs.retain(|_| at.next().is_some_and(keep));
     }
 
-    fn note(&mut self, arrivals: Vec<Stored>) {
+    fn note(&mut self, arrivals: Vec<(OrderKey, Position)>) {
         for rung in &mut self.rungs {
-            for &Stored { key, position, is_directory } in &arrivals {
-                // A directory can void the put that is the floor.
-                if key <= rung.top && (Some(key) >= rung.version.floor || is_directory) {
+            for &(key, position) in &arrivals {
+                if key <= rung.top && Some(key) >= rung.version.floor {
                     rung.unfolded.add(position);
                 }
             }
@@ -133,7 +123,7 @@ pub struct HotPath {
     pub map: Mutex<PieceMap>,
     /// Records stored since the ladder last heard. None of them is in the view of a reader that holds
     /// the ladder, because they are listed here before the frontier passes them.
-    arrivals: Mutex<Vec<Stored>>,
+    arrivals: Mutex<Vec<(OrderKey, Position)>>,
     used: AtomicU64,
     weight: AtomicUsize,
     map_weight: AtomicUsize,
@@ -191,19 +181,15 @@ impl Summaries {
     }
 
     /// Reports records that are in the table now, and in no view yet.
-    pub fn arrived<'a>(&self, records: impl Iterator<Item = Arrival<'a>>) {
+    pub fn arrived<'a>(&self, records: impl Iterator<Item = (&'a [u8], OrderKey, Position)>) {
         let paths = self.paths.read();
         if paths.is_empty() {
             return;
         }
-        for Arrival { name, key, position, verb } in records {
+        for (name, key, position) in records {
             if let Some(path) = paths.get(name) {
                 let mut arrivals = path.arrivals.lock();
-                arrivals.push(Stored {
-                    key,
-                    position,
-                    is_directory: verb == Some(Verb::PutSpecial(Kind::Directory)),
-                });
+                arrivals.push((key, position));
                 if arrivals.len() >= WAITING
                     && let Some(mut ladder) = path.ladder.try_lock()
                 {

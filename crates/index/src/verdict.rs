@@ -26,8 +26,6 @@ const MOST_PUT_OFF: usize = 16;
 struct Descent {
     /// Nothing at or below this key applies, apart from copies of the `last` record.
     base: Option<OrderKey>,
-    /// A put has been passed. Below it only those records apply that a directory, which would void it, rests on.
-    is_replaced: bool,
     mask: Mask,
     last: Option<Last>,
     /// The bytes of the file that the records before that one decide.
@@ -45,8 +43,6 @@ struct Descent {
 struct Last {
     key: OrderKey,
     applies: bool,
-    /// It lies below a put. It may say what stands at the path, but no bytes of a file that it made can show.
-    is_replaced: bool,
     /// The bytes of the file that it decides.
     decides: Range<u64>,
     /// Where its file began, if it says so.
@@ -67,12 +63,8 @@ impl Descent {
             _ => {}
         }
         let is_rename = matches!(change, Change::MovedAway(_));
-        let concerns_directory =
-            is_rename || fold::always_resets(change) || matches!(change, Change::SetAttrs { .. });
-        let applies = Some(*key) > self.base
-            && (is_rename || !self.mask.hides(*key))
-            && (concerns_directory || !self.is_replaced);
-        let (mut decides, is_replaced) = (0..0, self.is_replaced);
+        let applies = Some(*key) > self.base && (is_rename || !self.mask.hides(*key));
+        let mut decides = 0..0;
         match change {
             _ if !applies => {}
             Change::MovedAway(moved) => {
@@ -88,18 +80,12 @@ impl Descent {
             }
             Change::Truncate { size } => decides = *size..u64::MAX,
             Change::Rewrite => decides = 0..u64::MAX,
-            _ if fold::always_resets(change) => self.base = Some(*key),
-            _ if fold::resets(change) => self.is_replaced = true,
+            _ if fold::resets(change) => self.base = Some(*key),
             _ => {}
         }
-        let begins = change.attrs().is_some_and(|attrs| attrs.kind == Kind::File);
-        self.last = Some(Last {
-            key: *key,
-            applies,
-            is_replaced,
-            decides,
-            born: record.to_file.or(begins.then_some(*key)),
-        });
+        let begins = matches!(change, Change::Put { attrs, .. } if attrs.kind == Kind::File);
+        self.last =
+            Some(Last { key: *key, applies, decides, born: record.to_file.or(begins.then_some(*key)) });
         applies
     }
 
@@ -120,8 +106,7 @@ impl Descent {
                 .flatten()
                 .any(|decided| decided.covers(bytes)),
         };
-        self.decided.covers(bytes)
-            || self.last.as_ref().is_some_and(|last| last.is_replaced || last.born.is_some_and(covers_in))
+        self.decided.covers(bytes) || self.last.as_ref().and_then(|last| last.born).is_some_and(covers_in)
     }
 }
 
@@ -205,7 +190,6 @@ impl<'a> Judge<'a> {
     fn consult_snapshots(&mut self, name: &[u8], record: &Record, position: Position) {
         let is_shown = self.is_open
             || (self.applying.0
-                && self.at_floor.last.as_ref().is_none_or(|last| !last.is_replaced)
                 && self.at_floor.decided.is_empty()
                 && self.at_floor.decided_in.is_empty()
                 && self.at_floor.patched.is_empty());
@@ -253,9 +237,7 @@ impl<'a> Judge<'a> {
     pub fn shows(&self, change: &Change, bytes: Range<u64>, block: Block) -> bool {
         let from = |start: Offset| start.saturating_add(bytes.start)..start.saturating_add(bytes.end);
         let in_file = match change {
-            // What would overwrite it is void.
-            Change::PutSpecial { attrs, .. } if attrs.kind != Kind::File => return true,
-            Change::Put { .. } | Change::PutSpecial { .. } => from(0),
+            Change::Put { .. } => from(0),
             Change::WriteAt { offset, .. } => from(*offset),
             // A record that arrives late can move an append anywhere.
             _ => 0..u64::MAX,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use plait_model::change::meta_bytes;
 use plait_model::cut::condense;
-use plait_model::{Change, Cut, Moved, OrderKey, Position, Ranges};
+use plait_model::{Change, Cut, OrderKey, Position, Ranges};
 
-use crate::fold::{self, Mask, Shape, State};
+use crate::fold::{Mask, Shape, State};
 use crate::record::Record;
 use crate::tuning::Tuning;
 
@@ -84,8 +84,6 @@ pub struct Version {
     /// No record below this key matters: it is a put or a delete, or a rename took everything up to it.
     pub floor: Option<OrderKey>,
     pub mask: Mask,
-    /// What a rename must take besides the records that apply, so that no void one comes to life.
-    pub void: Moved,
     /// The records that decided it. After [`Version::settle`], in order, the highest of each log, and condensed.
     pub positions: Vec<Position>,
     /// How many records were applied.
@@ -104,19 +102,8 @@ impl Version {
     /// Applies a record that is above all applied so far and is neither masked nor a rename.
     pub fn push(&mut self, mut record: Record, tuning: &Tuning) {
         debug_assert!(!matches!(record.change, Change::MovedAway(_)));
-        let resets = fold::resets(&record.change);
-        if resets {
-            self.void = Moved { through: Some(record.key), seen: Vec::new() };
-        }
         if self.is_void(&record, &self.state.shape) {
-            if record.to_file.is_none() {
-                self.void.seen.retain(|key| key.session != record.key.session);
-                self.void.seen.extend((!resets).then_some(record.key));
-                self.positions.extend(record.positions());
-            }
             return;
-        } else if resets && self.records > 0 {
-            (self.state, self.groups, self.tail, self.tail_shape, self.tail_touched) = Default::default();
         }
         if self.tail.len() >= tuning.segment_records.max(self.records / SEGMENT_SHARE) {
             self.close_segment();
@@ -131,12 +118,9 @@ impl Version {
         self.tail.push(record);
     }
 
-    /// Whether the record is not for the file in `shape`. It then counts for nothing.
+    /// Whether the record came through an open file that is not the one in `shape`. It then counts for nothing.
     pub fn is_void(&self, record: &Record, shape: &Shape) -> bool {
-        match record.to_file {
-            Some(born) => !shape.admits(born, &record.change, &self.mask),
-            None => shape.withstands(&record.change),
-        }
+        record.to_file.is_some_and(|born| !shape.admits(born, &record.change, &self.mask))
     }
 
     fn close_segment(&mut self) {

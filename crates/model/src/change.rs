@@ -142,12 +142,6 @@ pub enum Change {
     /// Empties the file for a writer who starts it over, and who then gives this key as `born`. Writers who
     /// opened it earlier can still append, but their changes at an offset are void.
     Rewrite,
-    /// A put of anything but a regular file, or by a rename or a copy. It is never void. Where it makes no regular
-    /// file, writes of bytes by path are void, and at a directory so is a [`Change::Put`], which older versions wrote for all.
-    PutSpecial {
-        attrs: Attrs,
-        pieces: Vec<Piece>,
-    },
 }
 
 /// The changes that an open file can take.
@@ -174,22 +168,6 @@ impl From<Amendment> for Change {
 }
 
 impl Change {
-    pub fn put(attrs: Attrs, pieces: Vec<Piece>) -> Self {
-        match attrs.kind {
-            Kind::File => Change::Put { attrs, pieces },
-            _ => Change::PutSpecial { attrs, pieces },
-        }
-    }
-
-    /// Those that a put gives its file.
-    pub fn attrs(&self) -> Option<&Attrs> {
-        if let Change::Put { attrs, .. } | Change::PutSpecial { attrs, .. } = self {
-            Some(attrs)
-        } else {
-            None
-        }
-    }
-
     pub fn stencil(&self) -> Option<&Stencil> {
         if let Change::ToFile { amendment: Amendment::Patch { stencil, .. }, .. } = self {
             Some(stencil)
@@ -206,11 +184,7 @@ impl Change {
             Change::Truncate { size } => Amendment::Truncate { size },
             Change::SetAttrs { mode, mtime, meta } => Amendment::SetAttrs { mode, mtime, meta },
             Change::ToFile { amendment, .. } => amendment,
-            Change::Put { .. }
-            | Change::PutSpecial { .. }
-            | Change::Delete
-            | Change::MovedAway(_)
-            | Change::Rewrite => return self,
+            Change::Put { .. } | Change::Delete | Change::MovedAway(_) | Change::Rewrite => return self,
         };
         Change::ToFile { born, amendment }
     }
@@ -230,10 +204,7 @@ impl Change {
 
     pub fn pieces(&self) -> &[Piece] {
         match self {
-            Change::Put { pieces, .. }
-            | Change::PutSpecial { pieces, .. }
-            | Change::Append { pieces }
-            | Change::WriteAt { pieces, .. } => pieces,
+            Change::Put { pieces, .. } | Change::Append { pieces } | Change::WriteAt { pieces, .. } => pieces,
             Change::ToFile {
                 amendment:
                     Amendment::Append { pieces }
@@ -247,10 +218,9 @@ impl Change {
 
     pub fn pieces_mut(&mut self) -> Option<&mut Vec<Piece>> {
         match self {
-            Change::Put { pieces, .. }
-            | Change::PutSpecial { pieces, .. }
-            | Change::Append { pieces }
-            | Change::WriteAt { pieces, .. } => Some(pieces),
+            Change::Put { pieces, .. } | Change::Append { pieces } | Change::WriteAt { pieces, .. } => {
+                Some(pieces)
+            }
             Change::ToFile {
                 amendment:
                     Amendment::Append { pieces }
@@ -265,9 +235,7 @@ impl Change {
     /// Holds the change to the stated limits. Sessions check it before they send, and nodes again.
     pub fn check(&self) -> Result<(), String> {
         let (offset, pieces, meta): (u64, &[Piece], usize) = match self {
-            Change::Put { attrs, pieces } | Change::PutSpecial { attrs, pieces } => {
-                (0, pieces, meta_bytes(&attrs.meta))
-            }
+            Change::Put { attrs, pieces } => (0, pieces, meta_bytes(&attrs.meta)),
             Change::Append { pieces } => (0, pieces, 0),
             Change::WriteAt { offset, pieces } => (*offset, pieces, 0),
             Change::Truncate { size } => (*size, &[], 0),

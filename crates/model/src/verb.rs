@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 
-use crate::{Kind, OrderKey};
+use crate::OrderKey;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub enum Verb {
@@ -15,7 +15,6 @@ pub enum Verb {
     MovedAway,
     ToFile { born: OrderKey, how: Amends },
     Rewrite,
-    PutSpecial(Kind),
 }
 
 /// The start of an [`Amendment`](crate::change::Amendment).

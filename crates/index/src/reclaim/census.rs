@@ -159,7 +159,7 @@ impl Census {
                     trail.pass_over();
                     // Nothing else makes a suspect of an append that came after the end of its file.
                     if trail.name == key::VOIDED && !(judge.is_some() && floor.contains(position)) {
-                        self.suspects.add(voided::parse(value)?.1, position, floor);
+                        self.suspects.add(voided::name(value)?, position, floor);
                     }
                 }
             }

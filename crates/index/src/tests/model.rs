@@ -64,11 +64,7 @@ impl World {
             1..=3 => {
                 let kind = *[Kind::File, Kind::File, Kind::Directory, Kind::Symlink].choose(rng).unwrap();
                 let attrs = Attrs { kind, mode, mtime, meta: [(name, "put".into())].into() };
-                if rng.random_bool(if kind == Kind::File { 0.3 } else { 0.7 }) {
-                    Change::PutSpecial { attrs, pieces }
-                } else {
-                    Change::Put { attrs, pieces }
-                }
+                Change::Put { attrs, pieces }
             }
             4 => Change::WriteAt { offset: rng.random_range(0..40), pieces },
             5 if rng.random_bool(0.4) => Change::Rewrite,
@@ -98,10 +94,8 @@ impl World {
     /// For half of the writes, where a file began that the log's writer has open. It may be long gone.
     fn opened(&mut self, path: &str, key: OrderKey, position: Position) -> Option<OrderKey> {
         let may_begin = |record: &&Written| {
-            matches!(
-                record.change,
-                Change::Put { .. } | Change::PutSpecial { .. } | Change::Append { .. } | Change::Rewrite
-            ) && (record.path, record.key < key) == (path, true)
+            matches!(record.change, Change::Put { .. } | Change::Append { .. } | Change::Rewrite)
+                && (record.path, record.key < key) == (path, true)
                 && record.position.same_log(&position)
         };
         let back = *[0, 0, 0, 1, 3].choose(&mut self.rng).unwrap();

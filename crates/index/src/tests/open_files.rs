@@ -2,7 +2,7 @@
 
 use plait_model::change::{Amends, Verb};
 use plait_model::query::{Detail, Found, Query};
-use plait_model::{Attrs, Change, Kind, Moved, OrderKey, Piece, codec};
+use plait_model::{Attrs, Change, Kind, Moved, OrderKey, codec};
 
 use super::rig::{self, Script, append, data, put};
 use crate::Replica;
@@ -128,42 +128,15 @@ fn appenders_that_each_create_the_file_are_all_kept() {
     assert_always(&records, Some(&[10, 20, 11, 21]), 0);
 }
 
-fn special(kind: Kind, pieces: Vec<Piece>) -> Change {
-    Change::put(Attrs { kind, ..Attrs::default() }, pieces)
-}
-
 #[test]
-fn a_directory_outlasts_writes_at_its_path_until_it_is_removed() {
-    let mut records = vec![
-        (key(1, 0), special(Kind::Directory, Vec::new())),
-        (key(3, 1), put(vec![data(10, 4)])),
-        (key(4, 2), append(11, 4)),
-        (key(5, 1), put(vec![data(12, 4)])),
-    ];
-    assert_always(&records, Some(&[]), 3);
-    let moved = Change::MovedAway(Moved { through: Some(key(1, 0)), seen: Vec::new() });
-    for removal in [Change::Delete, moved] {
-        assert_always(&[&records[..], &[(key(2, 0), removal)]].concat(), Some(&[12]), 0);
+fn writes_by_path_replace_a_directory_or_a_link() {
+    for (kind, pieces) in [(Kind::Directory, Vec::new()), (Kind::Symlink, vec![data(10, 4)])] {
+        let first = (key(1, 0), Change::Put { attrs: Attrs { kind, ..Attrs::default() }, pieces });
+        for write in [put(vec![data(11, 4)]), append(11, 4), write_at(0, 11)] {
+            let records = [first.clone(), (key(2, 1), write), (key(3, 2), append(12, 4))];
+            assert_always(&records, Some(&[11, 12]), 0);
+        }
     }
-    // A rename has taken the file from its old path, so it must arrive.
-    let renamed = Change::PutSpecial { attrs: Attrs::default(), pieces: vec![data(13, 4)] };
-    assert_always(&[records[0].clone(), (key(2, 1), renamed), records[2].clone()], Some(&[13, 11]), 0);
-    // As 0.3.0 stored it.
-    records[0].1 =
-        Change::Put { attrs: Attrs { kind: Kind::Directory, ..Attrs::default() }, pieces: Vec::new() };
-    assert_always(&records, Some(&[12]), 0);
-}
-
-#[test]
-fn only_a_put_replaces_a_link() {
-    let mut records = vec![
-        (key(1, 0), special(Kind::Symlink, vec![data(10, 4)])),
-        (key(2, 1), append(11, 4)),
-        (key(4, 2), write_at(4, 12)),
-    ];
-    assert_always(&records, Some(&[10]), 2);
-    records.push((key(3, 0), put(vec![data(13, 4)])));
-    assert_always(&records, Some(&[13, 12]), 1);
 }
 
 #[test]
@@ -179,7 +152,6 @@ fn the_start_of_an_encoded_change_says_what_it_does() {
         (set.clone(), Verb::SetAttrs),
         (Change::MovedAway(Moved::default()), Verb::MovedAway),
         (Change::Rewrite, Verb::Rewrite),
-        (special(Kind::Symlink, Vec::new()), Verb::PutSpecial(Kind::Symlink)),
         (append(1, 1).to_file(born), Verb::ToFile { born, how: Amends::Append }),
         (write_at(0, 1).to_file(born), Verb::ToFile { born, how: Amends::WriteAt }),
         (

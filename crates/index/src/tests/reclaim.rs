@@ -159,16 +159,6 @@ fn a_replica_that_is_behind_or_pruned_further_gives_no_survey() {
 }
 
 #[test]
-fn a_put_frees_the_file_that_a_rename_had_made() {
-    let mut script = Script::new(Replica::in_memory_tuned(rig::tiny()));
-    script.write(0, 1, "f", Change::PutSpecial { attrs: Default::default(), pieces: vec![data(10, 4)] });
-    let renamed = script.cut.clone();
-    script.write(1, 2, "f", put(vec![data(20, 4)]));
-    assert_eq!(ids(&script, &retained(&script.cut, &[&renamed])), [10, 20]);
-    assert_eq!(ids(&script, &retained(&script.cut, &[])), [20]);
-}
-
-#[test]
 fn a_list_that_does_not_fit_is_left_out_whole() {
     let mut script = Script::new(Replica::in_memory_tuned(Tuning { listed_blocks: 2, ..rig::tiny() }));
     script.write(0, 1, "f", put(vec![data(10, 4), data(20, 4), data(30, 4), data(Region::BYTES, 4)]));

@@ -27,14 +27,13 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         records.filter(|record| record.path == path).map(|record| (record.key, &record.change)).collect();
     let is_moved =
         |key| changes.values().any(|change| matches!(change, Change::MovedAway(m) if hides(m, key)));
-    let (mut file, mut special) = (Folded::default(), None);
+    let mut file = Folded::default();
     for (&key, change) in changes.iter().filter(|(key, _)| !is_moved(**key)) {
         let stencil = change.stencil();
         let (change, to_file) = Change::clone(change).split_file();
         if let Some(born) = to_file {
             let is_it = |stat: &Stat| {
                 file.writes.keys().next() <= Some(&born)
-                    && (special.is_none() || stat.lineage.born == Some(born))
                     && !(stat.lineage.rewritten > Some(born)
                         && matches!(change, Change::WriteAt { .. } | Change::Truncate { size: 1.. }))
                     && (stat.kind == Kind::File || matches!(change, Change::SetAttrs { .. }))
@@ -43,14 +42,6 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                 continue;
             }
         }
-        special = match (special, &change) {
-            (_, Change::SetAttrs { .. } | Change::MovedAway(_)) => special,
-            (_, Change::PutSpecial { attrs, .. }) => Some(attrs.kind).filter(|&kind| kind != Kind::File),
-            (_, Change::Delete) => None,
-            (Some(Kind::Directory), _) => continue,
-            (None, _) | (_, Change::Put { .. }) => None,
-            _ => continue,
-        };
         let fresh =
             |kind: Kind| Stat { kind, mode: kind.default_mode(), ..Stat::implicit_dir(rig::path(path)) };
         let mut mtime = key.time as i64;
@@ -78,7 +69,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                 }
                 continue;
             }
-            Change::Put { attrs, pieces } | Change::PutSpecial { attrs, pieces } => {
+            Change::Put { attrs, pieces } => {
                 let mode = attrs.mode.unwrap_or(attrs.kind.default_mode());
                 mtime = attrs.mtime.unwrap_or(mtime);
                 let (size, meta, last) = (bytes(pieces).len() as u64, attrs.meta.clone(), Some(key));

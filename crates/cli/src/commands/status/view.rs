@@ -40,7 +40,7 @@ pub fn describe(status: &Status, all: bool) -> String {
         parts.push(table(["MISSING FROM LANE", "START", "END"], rows) + &rest(status.missing.len(), most));
     }
     if let Some(files) = status.voided.as_ref().filter(|files| !files.is_empty()) {
-        let heading = ["NOT WRITTEN TO", "VOID WRITES", "LAST"];
+        let heading = ["GONE WHILE OPEN", "VOID WRITES", "LAST"];
         parts.push(table(heading, files.iter().take(most).map(voided)) + &rest(files.len(), most));
     }
     let mut nodes: Vec<_> = status.nodes.iter().collect();

@@ -42,11 +42,10 @@ fn charge_of(op: &Op) -> Charge {
     }
     for change in op.edits.iter().map(|edit| &edit.change) {
         let bytes = Piece::total_size(change.pieces());
-        charge.usage = charge.usage + Usage { bytes, files: change.attrs().is_some().into() };
+        charge.usage = charge.usage + Usage { bytes, files: matches!(change, Change::Put { .. }).into() };
         charge.may_create |= matches!(
             change,
             Change::Put { .. }
-                | Change::PutSpecial { .. }
                 | Change::Append { .. }
                 | Change::WriteAt { .. }
                 | Change::Truncate { size: 1.. }
