@@ -39,7 +39,9 @@ def test_a_repeated_copy_writes_only_what_has_changed(cluster, container, tree, 
             cluster.run("arden", "cp", "-r", *options, *ends)
             events = cluster.connect("arden", container).watch("b", 1, since=before.cut)
             names = {event.path.removeprefix("b/") for event in events}
-        names |= {str(it.relative_to(local)) for it in local.rglob("*") if inodes.get(it) != it.lstat().st_ino}
+        names |= {
+            str(it.relative_to(local)) for it in local.rglob("*") if inodes.get(it) != it.lstat().st_ino
+        }
         return {name for name in names if (tree / name).is_file() and not (tree / name).is_symlink()}
 
     assert len(written()) > 1500
@@ -75,7 +77,9 @@ def test_a_copy_that_deletes_is_exact(cluster, container, tree, tmp_path, direct
         other = tmp_path / "new"
     cluster.run("arden", "cp", "-r", "--delete", remote, other)
     assert below(other) == below(tree)
-    assert (outside / "kept").exists() and cluster.run("arden", "cat", f"{container}/ab/kept").stdout == b"other"
+    assert (outside / "kept").exists() and cluster.run(
+        "arden", "cat", f"{container}/ab/kept"
+    ).stdout == b"other"
 
 
 def test_nothing_is_deleted_for_a_source_that_is_missing_or_inside(cluster, container, arden, tmp_path):
