@@ -68,6 +68,20 @@ fn a_block_is_named_until_the_floor_and_every_snapshot_have_passed_it() {
 }
 
 #[test]
+fn a_snapshot_that_comes_after_its_records_were_pruned_asks_for_a_rebuild() {
+    let mut script = Script::new(Replica::in_memory());
+    script.write(0, 1, "f", put(vec![data(100, 4)]));
+    let snapshot = script.cut.clone();
+    script.write(0, 2, "f", Change::Delete);
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [0; 0]);
+    let late = retained(&script.cut, &[&snapshot]);
+    assert!(matches!(
+        script.replica.survey(&late, &late.horizon, &[], &BTreeSet::new()),
+        Err(Error::Revived)
+    ));
+}
+
+#[test]
 fn overwritten_bytes_go_unless_a_rename_in_flight_may_uncover_them() {
     let mut script = Script::new(Replica::in_memory());
     script.write(0, 1, "f", write_at(0, 100, 4));
