@@ -262,6 +262,8 @@ impl<W> Session<W> {
                 self.renew(now, key);
             }
             (Some(_), None, Ruling::Yes { .. }) => *ruling = Ruling::Again,
+            // Some voters have yet to hear what it wrote.
+            (None, Some(holding), Ruling::Again) if holding.wrote.is_some() => {}
             (None, Some(holding), _) if holding.granted.is_none() && !holding.wants && !is_releasing => {
                 self.locks.holdings.remove(&key);
             }

@@ -8,6 +8,8 @@ use crate::{Now, ms};
 const PING_AFTER: Duration = ms(60);
 const PING_AFTER_IDLE: Duration = ms(400);
 const PONG_WITHIN: Duration = ms(200);
+/// However slow its writes have been, a node that answers nothing for this long is probably gone.
+const LONGEST_SILENCE: Duration = ms(3200);
 /// A node that answers pings but cannot get writes onto two disks.
 const ACK_WITHIN: Duration = ms(1200);
 /// Each move doubles the limits, so that overload does not feed itself; this much calm undoes one.
@@ -60,7 +62,7 @@ impl Patience {
     pub fn judge(&mut self, now: Now, writing: bool, urgent: bool) -> Verdict {
         let limit = |base: Duration| base * (1 << self.doublings) + self.slowest * 4;
         let reason = match self.pinged {
-            Some(at) if now > at + limit(PONG_WITHIN) => "its node stopped answering",
+            Some(at) if now > at + limit(PONG_WITHIN).min(LONGEST_SILENCE) => "its node stopped answering",
             _ if writing && now > self.progress + limit(ACK_WITHIN) => {
                 "no node could store it on two machines"
             }

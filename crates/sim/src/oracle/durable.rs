@@ -168,7 +168,7 @@ impl Oracle {
             let what = format_args!("{node} has freed {dropped:?} of {lane}, of {:?}", record.path);
             let key = self.history.ops[op].key;
             // All that a site has ever shown is no view once disks have gone back or ranges are declared lost.
-            let is_live = needs(&shown) && on_disk.iter().all(needs);
+            let is_live = needs(&shown) && (self.disks.damaged.is_none() || on_disk.iter().all(needs));
             let is_shown = !record.lost && cut.is_some_and(|cut| cut.contains(record.at));
             assert!(!is_shown || !is_live, "freed: {what}, which its cut shows from {key:?}");
             for (name, cut) in snapshots.iter().filter(|(_, cut)| !record.lost && cut.contains(record.at)) {

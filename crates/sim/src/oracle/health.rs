@@ -131,8 +131,17 @@ impl Oracle {
                         || !self
                             .is_beyond(id, |node| !faults.ailing.contains(&node) && reach(id, &heard, node))
                 };
+                // It may have heard of a floor above data that is gone, and that it never had.
+                let lacks_the_past = || {
+                    !helps_itself && (site.was_added || self.disks.has_lost_one(id)) && self.has_lost_data()
+                };
+
+                let is_done = !site.started.is_empty()
+                    && (is_helped || helps_itself)
+                    && has_its_data()
+                    && !lacks_the_past();
                 site.ailing.clone_from(&site.active);
-                if !site.started.is_empty() && (is_helped || helps_itself) && has_its_data() {
+                if is_done {
                     site.started.clear();
                     site.has_ever_caught_up = true;
                     self.caught_up(id);
@@ -147,9 +156,7 @@ impl Oracle {
                     })
             };
             excuses.extend((!self.can_do_without(id, &site.ailing)).then_some(Excuse::Writes(id)));
-            // It may have heard of a floor above data that is gone, and that it never had.
-            let lacks_the_past = || (site.was_added || self.disks.has_lost_one(id)) && self.has_lost_data();
-            excuses.extend((is_in_doubt || lacks_bytes() || lacks_the_past()).then_some(Excuse::Reads(id)));
+            excuses.extend((is_in_doubt || lacks_bytes()).then_some(Excuse::Reads(id)));
             excuses.extend((!unsound.is_empty()).then_some(Excuse::Unsound(id)));
             is_quiet &= unsound.is_empty();
             if site.ailing.is_empty() {

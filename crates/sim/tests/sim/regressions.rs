@@ -163,6 +163,18 @@ fn a_lost_end_of_a_large_rename_releases_the_logs_that_wait_for_it() {
 }
 
 #[test]
+fn a_session_that_has_had_slow_writes_still_leaves_a_dead_node_in_time() {
+    case(&[THREE], async |sim| {
+        let (client, nodes) = (open(sim, node(0, 0)).await, sim.world().nodes());
+        client.put("f", "quick").await.unwrap();
+        client.stop_before_writing(ms(2500));
+        client.put("f", "slow").await.unwrap();
+        sim.world().end_process(nodes[0], plait_sim::Crash::PowerLoss);
+        client.put("f", "elsewhere").await.unwrap();
+    });
+}
+
+#[test]
 fn a_fork_inherits_what_a_session_had_seen_though_it_has_ended() {
     case(&[THREE, THREE], async |sim| {
         stop_pulling(sim, |lane| lane.author() == node(0, 0));
