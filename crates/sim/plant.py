@@ -100,6 +100,8 @@ def main() -> int:
             known = scratch.failing_seeds(args.seeds, args.threads, args.seeds) | scratch.failing_scripts(
                 args.threads
             )
+            if len(known) > 10:
+                sys.exit(f"{len(known)} seeds and scripts fail with no bug planted")
             for test in known:
                 print(f"{test} fails with no bug planted", flush=True)
         for name in names:
