@@ -30,5 +30,6 @@ mod version;
 mod voided;
 
 pub use error::Error;
+pub use priority::give_way;
 pub use replica::Replica;
 pub use table::Frontier;

@@ -53,8 +53,9 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
     let (threads, main, spare) =
         Threads::start(config.id.site, config.threads.unwrap_or((cores / 6).clamp(1, 8)))?;
     // Dials resolve names on the other runtimes' threads, and in a partition that can block them all.
+    let mut lookups = tokio::runtime::Builder::new_current_thread();
     let lookups =
-        tokio::runtime::Builder::new_current_thread().max_blocking_threads(cores.clamp(4, 16)).build()?;
+        lookups.max_blocking_threads(cores.clamp(4, 16)).on_thread_start(plait_index::give_way).build()?;
     let result = main.block_on(serve(config, threads, lookups.handle().clone()));
     spare.into_iter().chain([main, lookups]).for_each(tokio::runtime::Runtime::shutdown_background);
     result

@@ -59,7 +59,7 @@ pub struct Shared {
     identity: Identity,
     shortcuts: Shortcuts,
     pub threads: Threads,
-    /// Runs the index look-ups that are not quick.
+    /// Runs the index look-ups that are not quick. Its threads give way to all others, so they never take the lock.
     lookups: Handle,
     pub gathering: Gathering,
     pub epoch: Instant,
@@ -195,8 +195,8 @@ impl Shared {
         match errand {
             Errand::Read(job) => self.store.submit(job).map(Input::Disk),
             Errand::Lookup(lookup) => lookup.run_promptly().or_else(|| {
-                let shared = self.clone();
-                self.lookups.spawn_blocking(move || shared.handle([lookup.run()]));
+                let (shared, answer) = (self.clone(), self.lookups.spawn_blocking(|| lookup.run()));
+                self.threads.spawn(async move { shared.handle(answer.await) });
                 None
             }),
             Errand::Reply(replies, reply) => {
