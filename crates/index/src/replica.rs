@@ -9,7 +9,7 @@ use plait_model::change::Verb;
 use plait_model::query::{Answer, Ask};
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
-use plait_model::{Cut, LaneId, Offset, Path, Position, Retained, View, entry, limits};
+use plait_model::{Cut, LaneId, Offset, Path, Position, Retained, View, deep, entry, limits};
 
 use crate::activity::Activity;
 use crate::error::{Error, Result};
@@ -147,12 +147,18 @@ impl Replica {
         for entry in entry::decode_all(entries) {
             let entry = entry?;
             notes = Notes::decode(&entry, from);
-            if entry.end <= from || !can_be_asked_for(entry.container, entry.path) {
+            let written = entry.record.filter(|stamped| !stamped.change.is_empty());
+            key.clear();
+            if entry.end <= from || !is_container(entry.container) {
+                continue;
+            } else if Path::file(entry.path).is_ok() {
+                key::push_name(&mut key, entry.container, entry.path);
+            } else if let (Some((_, short)), None) = (deep::parse_stand_in(entry.path), written) {
+                key::push_short_name(&mut key, entry.container.as_bytes(), short);
+            } else {
                 continue;
             }
-            key.clear();
-            key::push_name(&mut key, entry.container, entry.path);
-            if let Some(stamped) = entry.record.filter(|stamped| !stamped.change.is_empty()) {
+            if let Some(stamped) = written {
                 touches.push(&key, stamped.log, entry.end);
                 let verb = Verb::of(stamped.change);
                 keys.push((stamped.key, verb));
@@ -283,8 +289,6 @@ impl Replica {
 }
 
 /// Nodes refuse other names before they store them. One that got in would upset the order of keys.
-fn can_be_asked_for(container: &str, path: &[u8]) -> bool {
-    (1..=limits::CONTAINER).contains(&container.len())
-        && !container.contains('\0')
-        && Path::file(path).is_ok()
+fn is_container(container: &str) -> bool {
+    (1..=limits::CONTAINER).contains(&container.len()) && !container.contains('\0')
 }

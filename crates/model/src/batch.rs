@@ -155,7 +155,8 @@ pub struct BatchIndex<'a> {
     /// At most one for each log.
     #[serde(borrow)]
     pub chunks: Vec<Chunk<'a>>,
-    /// Directories that the lane writes in, named no later than the first record below them.
+    /// Directories that the lane writes in, named no later than the first record below them. One that is
+    /// [deep](crate::deep) stands for the deep ones above it too.
     pub hints: Vec<Hint<'a>>,
     /// What the floor must allow, for each chunk that names data stored before it. This follows the rest, and
     /// batches from before 0.4.0 lack it.

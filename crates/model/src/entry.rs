@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::BatchIndex;
-use crate::codec::{Damaged, as_bytes};
-use crate::{LogId, Offset, OrderKey, path};
+use crate::codec::{self, Damaged, as_bytes};
+use crate::{LogId, Offset, OrderKey, deep, path};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Entry<'a> {
@@ -19,6 +19,24 @@ pub struct Entry<'a> {
     /// stands for the write below it that gave the hint.
     #[serde(borrow)]
     pub record: Option<Stamped<'a>>,
+}
+
+impl Entry<'_> {
+    /// Decides its shard.
+    pub fn hash(&self) -> u64 {
+        deep::parse_stand_in(self.path)
+            .map_or_else(|| path::hash(self.container, self.path), |(hash, _)| hash)
+    }
+
+    /// The hint of a deep directory gets a stand-in for its path.
+    pub fn encode_into(&self, entries: &mut Vec<u8>) {
+        let is_hint = self.record.is_none_or(|record| record.change.is_empty());
+        if is_hint && deep::is_deep(self.path) && deep::parse_stand_in(self.path).is_none() {
+            codec::encode_into(&Entry { path: &deep::stand_in(self.container, self.path), ..*self }, entries);
+        } else {
+            codec::encode_into(self, entries);
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -34,6 +52,13 @@ pub struct Stamped<'a> {
 pub fn of_batch<'a>(index: &'a BatchIndex<'a>, end: Offset) -> impl Iterator<Item = Entry<'a>> {
     let mut hints: BTreeMap<_, _> =
         index.hints.iter().map(|hint| ((hint.container, hint.dir), None)).collect();
+    for hint in index.hints.iter().filter(|hint| deep::is_deep(hint.dir)) {
+        for dir in path::ancestors(hint.dir).take_while(|dir| deep::is_deep(dir)) {
+            if hints.insert((hint.container, dir), None).is_some() {
+                break;
+            }
+        }
+    }
     let mut unstamped = hints.len();
     for entry in records(index, end) {
         if unstamped == 0 {

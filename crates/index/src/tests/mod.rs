@@ -1,5 +1,6 @@
 //! Tests through the replica's interface. They live in the crate so that they can shrink its limits.
 
+mod deep_paths;
 mod disk;
 mod long_files;
 mod model;

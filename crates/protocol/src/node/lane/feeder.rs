@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use plait_model::activity::{FEW_SHARDS, Folder, Notes};
 use plait_model::batch::BatchIndex;
 use plait_model::entry::Entry;
-use plait_model::{LaneId, Offset, ShardId, codec, entry, path};
+use plait_model::{LaneId, Offset, ShardId, entry};
 
 use super::courier::URGENT;
 use crate::node::context::Context;
@@ -71,7 +71,7 @@ impl Feeder {
             }
         }
         for entry in entries.filter(|entry| entry.end > from) {
-            let hash = path::hash(entry.container, entry.path);
+            let hash = entry.hash();
             for (&of, shards) in &mut self.layouts {
                 let shard = ShardId::owning(hash, of);
                 if of > FEW_SHARDS {
@@ -81,7 +81,7 @@ impl Feeder {
                 }
                 let entries = &mut shards[usize::from(shard.number)].entries;
                 let before = entries.len();
-                codec::encode_into(&entry, entries);
+                entry.encode_into(entries);
                 self.bytes += entries.len() - before;
             }
         }
