@@ -36,7 +36,8 @@ With [naps](wake-ups-and-the-disk.md#naps), at 20,000 writes a second for 10 s o
 | 8, 80, 60 | 5,303 | 16 | 266 |
 | 8, 120, 100 | 5,365 · 5,395 · 5,433 | 15-16 | 360 · 367 · 367 |
 
-Little is gained beyond the third row, so bytes alone take the gaps to 8, 76 and 48 ms. Fat link-time optimization gave
+Little is gained beyond the third row, so bytes alone take the gaps to 8, 76 and 48 ms, and
+[back down](cost-of-a-write.md#a-node-with-cores-to-spare) at higher loads. Fat link-time optimization gave
 4,753 · 4,879 · 4,792 in the first row's place, for a build of five minutes, and was left out.
 
 ## The first load after a start was seen 7 s late

@@ -1,0 +1,87 @@
+# Fewer events for each write, and why that did not halve its cost
+
+**The aim was half of 0.3.0's processor time, and it was missed.** On 30 two-core machines, node and writers together take
+367 µs for a write against 371 at 1,500 a second, and 473 against 483 at 1,000 (60 s runs, one each). Before these changes the
+development build was 5% above 0.3.0. What improved is the wait: acknowledgement p50 fell from 15.0 to 12.9 ms.
+
+## The roofline
+
+One node with six writer processes, at 1,500 writes a second and a batch every 8 ms:
+
+| Each second | Least | 0.3.0 | Now |
+| --- | --- | --- | --- |
+| writers' wake-ups: one for each write, and one for each batch | about 1,700 | 1,700 | 1,600 |
+| the node's reads of writers' sockets | 750 | 1,300 | at most 750 |
+| wake-ups of its main thread: the beat, the partner's copy, its own confirmation | 375 | 940, with naps | 700 |
+| syncs: its own lane, its partner's, other sites' lanes, cuts | 300 | 294 | about 320 |
+| bytes to disk, MB | 37 | 37 | 37 |
+
+The 0.3.0 column is counted on a busy machine, and the last is partly worked out from the beat. So 0.3.0 was already within
+a factor of two of the fewest events that this design allows. The bare program, with the same syncs and crossings and no
+writer processes, takes 26% of a core, or 173 µs a write. Half of 0.3.0 is 185.
+
+In percent of a core on those machines: disk threads 23 (nine tenths in the kernel), the main thread 26, the index 8, and
+writers and a reader 21. A sync is three requests to the device, with a wait for each. The rest is flat and runs on cold
+caches: none of Plait's own functions takes 0.5%. At 150 writes a second the node still takes 22%, and the bare program 8%.
+
+## Each change by itself
+
+On 30 two-core machines at 1,500 a second, one switch at a time, in two groups. The default was 268 + 129 and 259 + 120 µs for
+node and writers. Differences under 10 µs are noise, and the tails were too noisy to rank.
+
+| Change | µs for a write | Kept |
+| --- | --- | --- |
+| A Unix socket without TLS for a writer on its node's machine | writers 23 less, the node the same | yes |
+| Steady writers are read once for each batch, and cause no naps | node 10 less | yes |
+| Up to four batches unsealed, on a fixed beat | node 10 more; the mean wait in the home node 10.7 ms against 15.0, together with the row above | yes |
+| A disk's thread sends the confirmation itself, and wakes nobody | none | no |
+| A scheduler slice of 0.2 ms | none, and no shorter tail | no |
+| A batch every 11 ms | node 20 less; p50 1 to 2.5 ms more | no: the bare path's p99 is already 20 of the 25 ms |
+
+We expected 20 to 25% from the first two. Halving the node's reads and dropping its naps removed warm events, which are cheap.
+The first event of each beat pays for the cold caches, whatever follows it.
+
+**Naps** now serve only writers that are not steady, and only while batches are 4 ms or more apart. With reading on the beat
+turned off, on one quiet machine, they gave 335 · 336 · 348 µs against 340 · 379 · 355. Polling, side links and moving tasks
+do not start under this load, and were not timed again.
+
+**The Unix socket.** TLS over it would have kept the cipher's cost. A fixed name could be taken first by any local user, who
+could then relay the handshake and take over the plain stream. So the handshake stays on TCP, and the name and both proofs come
+from its keys. A Unix socket reports room each time the other end reads, so it is watched for room only while it is full.
+
+## Huge pages
+
+A batch was sealed in 44 ms at p99, though its own sync took 12. The main thread spent 3.4% of a core in page faults, and a
+trace showed 1.3 huge pages a second as the heap grew. On a virtual machine that returns free memory to its host, the first
+touch of one took 8 ms, and that of a small page under 1 ms. A node now turns them off.
+
+| At 1,000 a second on 30 machines | Acknowledgement p99, ms | Sealed p99, ms |
+| --- | --- | --- |
+| huge pages | 45.8 · 35.1 | 28 · 23 |
+| the same, and the allocator gives nothing back | 44.5 · 38.9 | 26 · 24 |
+| none | 35.3 · 32.4 | 23 · 22 |
+
+The hosts grew calmer during the series, so the gain is likely but not established. It is not the whole tail.
+
+## Look-ups give way
+
+Slow look-ups run at nice 5, and another thread hands their answers to the node. With one node held to one core, beside two
+recursive listings, acknowledgement p99 of nine nodes was 14.2 · 13.4 · 13.1 ms against 15.4 · 14.1 · 14.0.
+
+## A node with cores to spare
+
+At 60,000 writes a second on a RAM disk, 0.3.0 waited 8, 48 and 76 ms for batches, shipments and rounds, with two thirds of
+the machine idle. Above 50 MB a second the gaps now shrink again, to 2, 13 and 21 ms. Runs of 8 s, with a noisy host:
+
+| Gaps | Acknowledgement p50, ms | Visibility p50, ms | Writes per server CPU-second |
+| --- | --- | --- | --- |
+| as before | 9.0 · 11.1 · 8.6 | 198 · 215 · 214 | 5,600 · 5,200 · 6,800 |
+| shrinking (chosen) | 5.6 · 5.4 · 3.9 | 129 · 119 · 115 | 4,100 · 4,200 · 4,200 |
+
+Visibility p99 comes from the first seconds. A stream's window starts at 1 MiB, and a full one counted as a late link. So the
+bulk lanes were rationed to nothing, while most writers were moved into them. A window that is only opening no longer counts.
+In two quiet runs p99 went from 2,736 · 2,884 ms to 578 · 590, and from the third second on it was 140 to 170.
+
+**This is not solved.** Once one run is overdue, the link counts as thin for 10 s, and the lag can again last for seconds. That
+seems to be what happened with a first window of 3 MiB (3.9 · 3.3 s), and in a third run while the host held the machine back
+(6.7 s). Counting only a stream's own overdue bytes as late may end it, and needs the thin-link rows beside it.
