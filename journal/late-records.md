@@ -64,3 +64,8 @@ A new cutter cannot know what earlier ones let in, so its first flush over thinn
 with another's restart stops freeing, since rule 3 puts safety first. A late snapshot whose bytes are partly gone pins the rest.
 A crowded lane that is taken by adoption shows no needs, so its late records show unchecked, as at the site that published them; flushes
 still wait for the check.
+
+## Bytes that only a silent site may have
+Four of 110,000 seeds had flushes fail for good. A holder lacked named bytes and could not ask one site, so its copy stayed in doubt. In two,
+another holder had already asked everywhere, and its word is now taken. In the others a site was destroyed before anyone had. The
+flush must then fail until that site is retired, since it could be alive with the only copy.

@@ -469,6 +469,59 @@ fn a_published_rename_that_comes_back_without_its_bytes_is_reported_and_holds_no
     assert!(GONE.get() > 0, "every disk with the rename had its bytes too");
 }
 
+/// Runs `script` on three sites, after each disk in turn has brought such a rename back to the second. It says
+/// whether that disk left the rename without its bytes, which at least one must.
+fn after_a_rename_came_back(searches_end: bool, script: impl AsyncFn(&Sim) -> bool + Copy + 'static) {
+    thread_local!(static HOLLOW: Cell<u32> = const { Cell::new(0) });
+    HOLLOW.set(0);
+    for disk in 0..3 {
+        unsettled_case(&[BRIEF, Shape { remote_copies: 1, ..BRIEF }, BRIEF], async move |sim| {
+            let disks = disks_from_before_a_wipe(sim).await;
+            sim.world().lose(move |from, _, it| {
+                !searches_end && from.site.0 == 2 && matches!(it, Message::Sweep(Sweep::Refill { .. }))
+            });
+            restore(sim, disks.into_iter().skip(disk).take(1).collect());
+            sim.sleep(AGES).await;
+            sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
+            sim.sleep(SOON).await;
+            let is_hollow = script(sim).await;
+            HOLLOW.set(HOLLOW.get() + u32::from(is_hollow));
+        });
+    }
+    assert!(HOLLOW.get() > 0, "every disk with the rename had its bytes too");
+}
+
+async fn flush_a_write(sim: &Sim) -> plait_client::Result<()> {
+    let writer = open(sim, HOME).await;
+    writer.put("later", "data").await.unwrap();
+    writer.flush(AGES).await
+}
+
+#[test]
+fn a_holder_that_cannot_ask_every_site_takes_anothers_word_that_bytes_are_gone() {
+    after_a_rename_came_back(true, async |sim| {
+        let is_gone = sim.status_of(HOME.site).await.unwrap().gone_bytes > 0;
+        sim.world().destroy_site(SiteId(2));
+        wipe(sim, 1);
+        sim.sleep(AGES).await;
+        flush_a_write(sim).await.unwrap();
+        is_gone
+    });
+}
+
+#[test]
+fn bytes_that_only_a_silent_site_may_have_hold_up_flushes_until_it_is_retired() {
+    after_a_rename_came_back(false, async |sim| {
+        sim.world().destroy_site(SiteId(2));
+        sim.sleep(AGES).await;
+        let is_held_up = flush_a_write(sim).await.is_err();
+        sim.retire(SiteId(2)).await;
+        sim.sleep(AGES).await;
+        flush_a_write(sim).await.unwrap();
+        is_held_up
+    });
+}
+
 #[test]
 fn a_rename_that_a_wiped_site_gets_back_from_one_disk_shows_everywhere_with_the_bytes_from_that_disk() {
     case(&[BRIEF, BRIEF], async |sim| {

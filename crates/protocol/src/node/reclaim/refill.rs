@@ -23,8 +23,10 @@ struct Search {
     lack: Lack,
     /// The holders that have yet to be asked, the best last.
     holders: Vec<NodeId>,
-    /// Each holder so far has answered, and no other can be hidden.
+    /// Each holder so far has answered.
     is_thorough: bool,
+    /// No other can be hidden.
+    sees_all: bool,
     overdue: Now,
 }
 
@@ -52,9 +54,9 @@ impl Seeker {
                 holders.map(|(node, _)| node).partition(|&node| cx.directory.is_up(node));
             holders.sort_by_key(|&node| (node.site == cx.me.site, node.number ^ cx.me.number));
             let is_heard = |site| cx.directory.contacts().get(&site).is_some_and(|it| it.reachable);
-            let is_thorough = absent.iter().all(|&node| cx.directory.presence(node) == Presence::Gone)
+            let sees_all = absent.iter().all(|&node| cx.directory.presence(node) == Presence::Gone)
                 && cx.other_sites().all(|site| is_heard(site.id));
-            self.go_on(cx, Search { lack, holders, is_thorough, overdue: cx.now });
+            self.go_on(cx, Search { lack, holders, is_thorough: true, sees_all, overdue: cx.now });
         }
     }
 
@@ -65,7 +67,10 @@ impl Seeker {
             let id = cx.next_id();
             cx.send_on(holder, Channel::Bulk, Message::Sweep(Sweep::Seek { id, lack: search.lack.clone() }));
             self.searches.insert(id, Search { overdue: cx.now + ANSWER_WITHIN, ..search });
-        } else if search.is_thorough && !is_gone(cx, &search.lack) {
+        } else if search.is_thorough
+            && (search.sees_all || was_sought_in_vain(cx, &search.lack))
+            && !is_gone(cx, &search.lack)
+        {
             tracing::warn!(%lane, ?batches, bytes = bytes.bytes(), "a record names bytes that no holder has");
             cx.disk.thinning.gone.extend(bytes.iter().map(|range| (*lane, range)));
             if !self.found.contains_key(lane) {
@@ -94,6 +99,16 @@ impl Seeker {
         let overdue: Vec<_> = self.searches.extract_if(.., |_, search| search.overdue <= cx.now).collect();
         overdue.into_iter().for_each(|(_, search)| self.go_on(cx, Search { is_thorough: false, ..search }));
     }
+}
+
+/// Whether other holders have asked everywhere for these bytes. Their word stands for the sites that this node
+/// cannot ask, as its own would from before they fell silent.
+fn was_sought_in_vain(cx: &Context, lack: &Lack) -> bool {
+    let others =
+        cx.directory.holders(lack.lane).filter(|&(node, _)| node != cx.me && cx.directory.is_up(node));
+    let cards = others.filter_map(|(node, _)| Some(&cx.directory.listings().get(&node)?.card));
+    let gone: Ranges = cards.flat_map(|card| card.gone.of(lack.lane).iter()).collect();
+    lack.bytes.iter().all(|range| gone.covers(&range))
 }
 
 pub fn is_gone(cx: &Context, lack: &Lack) -> bool {
