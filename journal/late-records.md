@@ -67,5 +67,8 @@ still wait for the check.
 
 ## Bytes that only a silent site may have
 Four of 110,000 seeds had flushes fail for good. A holder lacked named bytes and could not ask one site, so its copy stayed in doubt. In two,
-another holder had already asked everywhere, and its word is now taken. In the others a site was destroyed before anyone had. The
-flush must then fail until that site is retired, since it could be alive with the only copy.
+another holder had already asked everywhere, and its word is now taken. In the others a site was destroyed before anyone had, and flushes
+fail until it is retired. That is right if the cut shows those bytes, since the site could be alive with the only copy.
+
+In those two seeds the oracle found no shown byte lost, so probably only a superseded record above the floor names them. The flush
+need not wait for those, but a sweep does not tell them from the rest. This is not fixed.
