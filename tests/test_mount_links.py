@@ -1,8 +1,10 @@
 """Hard links, which are one file in the mount that made them."""
 
+import contextlib
 import errno
 import os
 import subprocess
+import threading
 
 import pytest
 from harness import eventually
@@ -53,6 +55,27 @@ def test_an_open_file_lives_on_under_the_name_that_another_writer_leaves(mount, 
         eventually(lambda: os.fstat(file).st_nlink == 1)
         os.write(file, b" new")
     assert (os.listdir(top), (top / "b").read_text()) == (["b"], "old new")
+
+
+@pytest.mark.parametrize("raced", ["source", "target"])
+def test_an_open_file_stays_itself_when_a_name_is_replaced_during_a_link(mount, arden, raced):
+    top = mount()
+    for number in range(100):
+        source, target = top / f"source{number}", top / f"target{number}"
+        arden.put(source.name, b"old", meta={"which": "old"})
+        eventually(source.exists)
+        with opened(source, os.O_RDONLY) as file, opened(top, os.O_RDONLY) as folder:
+            other = threading.Timer(number / 5000, arden.put, [f"{raced}{number}", b"other"])
+            other.start()
+            with contextlib.suppress(FileNotFoundError, FileExistsError):
+                os.link(f"/proc/self/fd/{file}", target.name, dst_dir_fd=folder)
+            other.join()
+            arden.put(source.name, b"newest")
+            eventually(lambda source=source: source.read_bytes() == b"newest")
+            assert (os.pread(file, 9, 0), os.fstat(file).st_size) == (b"old", 3)
+            assert os.getxattr(file, "user.which") == b"old"
+        if raced == "source":
+            assert arden.get_many([target.name]) in ([None], [b"old"])
 
 
 def test_a_file_without_a_name_gets_no_new_one(mount):

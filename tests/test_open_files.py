@@ -362,7 +362,13 @@ def test_plain_writes_at_a_directory_or_a_link_are_kept(sites):
         session.put_many({"empty": b"1", "full": b"2"})
         session.append("appended", b"3"), session.write_at("written", 1, b"4")
         session.publish()
-        kinds = {"empty": "file", "full": "directory", "appended": "file", "written": "file", "full/f": "file"}
+        kinds = {
+            "empty": "file",
+            "full": "directory",
+            "appended": "file",
+            "written": "file",
+            "full/f": "file",
+        }
         assert {path: session.stat(path).kind for path in kinds} == kinds
         assert [session.get(path) for path in kinds] == [b"1", b"2", b"3", b"\x004", b"kept"]
         assert not sites.voided("arden")

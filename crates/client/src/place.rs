@@ -142,7 +142,7 @@ impl Session {
     pub async fn mv(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
         let (from, to) = self.ends(from.as_ref(), to.as_ref(), Last::Keep).await?;
         let kinds = if from.is_dir() { Kinds::Unknown } else { Kinds::NoDirectory };
-        self.relocate(from.path.as_bytes(), to.path.as_bytes(), false, kinds, |_| {}).await.map(drop)
+        self.relocate(from.path.as_bytes(), to.path.as_bytes(), false, kinds, |_| Ok(())).await.map(drop)
     }
 
     /// [`Self::copy`] by the rules of [`Self::mv`], except that a link at `to` stands for its target unless

@@ -70,7 +70,7 @@ async fn plan(
     from: &Path,
     to: &Path,
     keep_source: bool,
-    mut each: impl FnMut(&Stat),
+    mut each: impl FnMut(&Stat) -> Result<()>,
 ) -> Result<Plan> {
     let mut children = view.listing(from.clone(), true, Detail::Layout);
     let mut occupants = view.listing(to.clone(), true, Detail::Stat);
@@ -100,7 +100,7 @@ async fn plan(
     let moves_implicit = top.is_none() && !keep_source;
     match top {
         Some(file) => {
-            each(&file.stat);
+            each(&file.stat)?;
             plan.add(file, to.clone(), keep_source)?
         }
         None if target.is_some() => plan.push(to.clone(), Change::Delete)?,
@@ -113,7 +113,7 @@ async fn plan(
             return Err(Error::Invalid(format!("one rename or copy may take {} files", limits::RENAME)));
         }
         let target = to.join(file.stat.path.below(from).unwrap_or_default())?;
-        each(&file.stat);
+        each(&file.stat)?;
         plan.add(file, target, keep_source)?;
         child = children.next_file().await?;
     }
@@ -139,14 +139,29 @@ impl Session {
         &self,
         from: impl AsRef<[u8]>,
         to: impl AsRef<[u8]>,
-        each: impl FnMut(&Stat),
+        mut each: impl FnMut(&Stat),
     ) -> Result<Option<OrderKey>> {
+        let each = |stat: &Stat| {
+            each(stat);
+            Ok(())
+        };
         self.relocate(from.as_ref(), to.as_ref(), false, Kinds::Unknown, each).await
     }
 
     /// Like [`Self::rename`], but keeps the source. No data is copied.
     pub async fn copy(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
-        self.relocate(from.as_ref(), to.as_ref(), true, Kinds::Unknown, |_| {}).await.map(drop)
+        self.copy_checked(from, to, |_| Ok(())).await.map(drop)
+    }
+
+    /// Like [`Self::copy`], but writes nothing if `check` refuses one of the files that it is about to copy.
+    /// Gives the key as [`Self::rename_each`] does.
+    pub async fn copy_checked(
+        &self,
+        from: impl AsRef<[u8]>,
+        to: impl AsRef<[u8]>,
+        check: impl FnMut(&Stat) -> Result<()>,
+    ) -> Result<Option<OrderKey>> {
+        self.relocate(from.as_ref(), to.as_ref(), true, Kinds::Unknown, check).await
     }
 
     /// Ends a move to another container: removes a file or a tree as the fixed `view` shows it, file by file.
@@ -167,7 +182,7 @@ impl Session {
         to: &[u8],
         keep_source: bool,
         mut kinds: Kinds,
-        mut each: impl FnMut(&Stat),
+        mut each: impl FnMut(&Stat) -> Result<()>,
     ) -> Result<Option<OrderKey>> {
         self.check_writable()?;
         let (from, to) = (Path::file(Path::dir(from)?)?, Path::file(Path::dir(to)?)?);
@@ -191,7 +206,7 @@ impl Session {
             // Only the shards that own the two paths have been asked.
             Some(file) if is_plain && !file.stat.is_dir() && from != to => {
                 let mut plan = Plan::default();
-                each(&file.stat);
+                each(&file.stat)?;
                 plan.add(file, to, keep_source).map(|()| plan)?
             }
             top => plan(&view, top, &from, &to, keep_source, each).await?,

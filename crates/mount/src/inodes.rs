@@ -37,6 +37,10 @@ pub struct Inode {
     pub stat: Stat,
     /// Its other names, each as last seen.
     pub twins: Vec<Stat>,
+    /// It has had twins, so the kernel may have found it under another name than the one that is left.
+    was_linked: bool,
+    /// The name that a twin has stood in for, until the file changes. Its version may be of that name.
+    former: Option<Stat>,
     pub link: Link,
     /// The size that the kernel has.
     pub kernel_size: u64,
@@ -66,6 +70,8 @@ impl Inode {
             kernel_size: stat.size,
             stat,
             twins: Vec::new(),
+            was_linked: false,
+            former: None,
             link: Link::Named,
             lookups: 0,
             handles: 0,
@@ -149,7 +155,7 @@ impl Inode {
         Ok(())
     }
 
-    /// Whether it can stand for the file that is now at its path. An open file keeps its identity.
+    /// Whether it can stand for the file that is now at its path. An open or linked file keeps its identity.
     fn can_be(&self, now: &Stat, own: SessionId) -> bool {
         let (old, new) = (self.stat.lineage.opening(), now.lineage.born);
         let is_own = new.is_some_and(|born| born.session == own);
@@ -157,7 +163,8 @@ impl Inode {
             || is_same_file(old, now)
             || new == UNSTAMPED
             || (old == UNSTAMPED && is_own);
-        self.stat.kind == now.kind && (same || self.handles == 0 || now.kind != Kind::File)
+        self.stat.kind == now.kind
+            && (same || (!self.was_linked && (self.handles == 0 || now.kind != Kind::File)))
     }
 }
 
@@ -240,6 +247,7 @@ impl Inodes {
         if let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) {
             self.by_path.insert(copy.path.clone(), ino);
             inode.twins.push(copy);
+            inode.was_linked = true;
         }
     }
 
@@ -268,6 +276,7 @@ impl Inodes {
         let (is_linked, is_first) = (!inode.twins.is_empty(), inode.stat.path == *path);
         let is_being_written = inode.writers > 0;
         let Some(old) = inode.name_mut(path) else { return };
+        let is_changed = is_first && now != Some(old);
         match now {
             Some(now) if is_linked && is_untouched(old, now, self.own) => update(old, now, is_being_written),
             Some(now)
@@ -283,8 +292,9 @@ impl Inodes {
             }
             // It may come back, with programs still inside.
             None if inode.stat.is_dir() => {}
-            _ => self.detach(path, |_| Link::Stale),
+            _ => return self.detach(path, |_| Link::Stale),
         }
+        inode.former.take_if(|_| is_changed);
     }
 
     /// Gives the file that this mount has begun or rewritten at `path` the key of that operation.
@@ -303,8 +313,12 @@ impl Inodes {
         if inode.stat.path != *path {
             inode.twins.retain(|twin| twin.path != *path);
         } else if let Some(twin) = inode.twins.pop() {
-            inode.stat = twin;
+            inode.former.get_or_insert(std::mem::replace(&mut inode.stat, twin));
         } else {
+            let is_kept = |former: &Stat| inode.version.as_ref().is_some_and(|it| it.matches(former));
+            if let Some(former) = inode.former.take().filter(is_kept) {
+                inode.stat = former;
+            }
             inode.link = link(inode);
         }
     }
@@ -340,6 +354,25 @@ impl Inodes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_inode_that_was_found_under_one_name_is_not_what_another_has_put_under_its_other() {
+        let file = |name, time, session| {
+            let mut stat = Stat { kind: Kind::File, ..Stat::implicit_dir(Path::file(name).unwrap()) };
+            (stat.last, stat.lineage.born) =
+                (Some(OrderKey { time, session }), Some(OrderKey { time, session }));
+            stat
+        };
+        for names in [["a", "b"], ["b", "a"]] {
+            let mut inodes = Inodes::new(1);
+            let ino = inodes.remember(&file("a", 1, 1)).0;
+            inodes.add_twin(ino, file("b", 2, 1));
+            for found in names.map(|name| file(name, 3, 2)) {
+                inodes.observe(ino, &found.path, Some(&found));
+            }
+            assert!(!inodes.get(ino).unwrap().is_named());
+        }
+    }
 
     #[test]
     fn an_open_file_that_this_mount_renamed_is_not_one_that_another_has_put_there() {

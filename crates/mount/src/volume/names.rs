@@ -5,7 +5,8 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use fuser::{AccessFlags, Errno, RenameFlags};
-use plait_client::{Attrs, Kind, Path, Stat};
+use plait_client::{Attrs, Error, Kind, Path, Stat};
+use plait_model::OrderKey;
 
 use super::{NAME, Node, State, Volume};
 use crate::backlog::{Edit, Witness};
@@ -186,11 +187,35 @@ impl Volume {
         renaming.await.unwrap_or(Err(Errno::EIO))
     }
 
+    /// A name that the inode still has.
+    async fn name_of(&self, ino: u64) -> Result<Path> {
+        let node = self.node_or_last(ino).await?;
+        ensure(node.links > 0, Errno::ENOENT).map(|()| node.stat.path)
+    }
+
+    /// Copies the inode's own file, and never one that someone else has just put under its name.
+    async fn copy(&self, ino: u64, to: &Path) -> Result<Option<OrderKey>> {
+        loop {
+            let from = self.name_of(ino).await?;
+            let is_own = |source: &Stat| {
+                let state = &mut *self.state.lock();
+                if state.inodes.stat_at(&from) != Some(source) {
+                    state.cache.doubt(&from);
+                    state.inodes.observe(ino, &from, Some(source));
+                }
+                (state.inodes.at(&from) == Some(ino)).then_some(()).ok_or(Error::NotFound(from.clone()))
+            };
+            match self.session.copy_checked(&from, to, is_own).await {
+                Err(Error::NotFound(_)) => self.state.lock().cache.doubt(&from),
+                copied => return copied.map_err(errno),
+            }
+        }
+    }
+
     /// The new name shares the stored bytes.
     pub async fn link(self: Arc<Self>, ino: u64, parent: u64, name: &OsStr) -> Result<Node> {
         let alone = self.paths.clone().write_owned().await;
-        let from =
-            Some(self.node_or_last(ino).await?).filter(|node| node.links > 0).ok_or(Errno::ENOENT)?.stat.path;
+        let from = self.name_of(ino).await?;
         let to = self.vacancy(parent, name).await?;
         let claim = self.claim(&to).await?;
         ensure(!self.state.lock().closed, Errno::EIO)?;
@@ -204,12 +229,19 @@ impl Volume {
         // As for a rename, and no write may come before the inode has both names.
         let linking = tokio::spawn(async move {
             let _alone = alone;
-            let copied = self.session.copy(&from, &to).await.and(claim.release().await);
+            let copied = self.copy(ino, &to).await;
+            let released = claim.release().await.map_err(errno);
             self.state.lock().cache.doubt_name(&to);
-            copied.map_err(errno)?;
+            let key = copied?;
+            released?;
             let stat = self.stat(&to).await?.ok_or(Errno::ENOENT)?;
             let inodes = &mut self.state.lock().inodes;
-            inodes.add_twin(ino, stat.clone());
+            if stat.last == key {
+                inodes.add_twin(ino, stat.clone());
+            } else {
+                // Someone else has changed the new name already.
+                inodes.detach(&to, |_| Link::Stale);
+            }
             let (ino, inode) = inodes.remember(&stat);
             inode.kernel_size = stat.size;
             Ok(Node { ino, links: inode.links(), stat })
