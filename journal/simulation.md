@@ -109,8 +109,59 @@ With that many large renames a link of 8 Mbit/s does not drain within 20 s, so t
 | 35746, 56215 | A lasting fault struck between an emptied node's first stored cut and its publication. | The simulation waits for that too. |
 | 75425 | A restored site listed an unsealed rename of its backup as missing, as the limits say. | The simulated operator declares just such batches lost. |
 
-## Seeds that do not replay
+## Seeds that did not replay
 
-Seeds 5979 and 85357 failed on other machines and pass on the development one, and seeds 2982, 10119 and 15444 converge in
-other times there. Seeds 510 and 23579 agree. On the development machine nothing changed a result: the number of threads or cores,
-the seeds run before, a second build, or the C library's use of FMA and AVX. The next step is to compare the two traces of 10119.
+Some seeds gave another trace on other machines. The client put the host's name in its greeting, and the simulated link
+charged for its length. We had looked at cores, threads and the C library, and never at that. A session over a port now takes
+nothing from its machine, the link asserts it, and one clippy list bars clocks, randomness and the environment from `sim`,
+`protocol` and `model`. The order of hash tables still differs between processor families.
+
+## An oracle that asks the product nothing
+
+Release 0.3.0 passed 100,000 seeds and lost renames in three ways on real processes. Every fault had first asked the product's
+state whether it could be borne (`can_spare`, `on_trial`, `disowned`), so a product that dropped a copy was spared the test.
+The sections above on older disks and stated limits describe excuses that are now gone.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the guards, but look only at physical bytes | Still skips the faults that follow a wrong free, and never rolls back a disk with a last copy. |
+| A budget of faults that cannot lose data | Cannot say when repair has ended without asking the product. |
+| **No guards, and account for each loss** | Chosen. The oracle mirrors the disks. An injected fault releases the confirmations that it undoes, and a node's own write or free must undo none. |
+
+Failures of calls are judged the same way. The old rule excused any call that began within 5 s of any local fault. Now a fault
+of one machine excuses nothing, and others excuse only calls that fail within 5 s of their end. Faults are dense, so
+84% of calls would still be allowed to time out. Fewer faults in each run would make that rule bite more often.
+
+**Eras.** Independent short faults never lined up a restore, a partition, a floor that moves and a second restart. A fifth of
+the seeds now redraw the whole situation every few seconds. With the product of `1d05f57`, the simulation of `57965f7`, only
+those seeds, and the rules that 0.3.0 never claimed switched off, these gave up a batch of which a copy was left:
+
+| Loss | Seeds of the first 60,000 | For example |
+| --- | --- | --- |
+| An acknowledged rename, with no site lost, because of the roll | 11 | 3485, 4541, 16671 |
+| The same because of the bar | 8 | 2874, 33990 |
+| A flushed rename whose writer's site was destroyed, because of the roll | 11 | 5082, 6978, 40988 |
+| The same because of the bar | 0 | 73836, 82124, 86904 |
+
+The kinds were told apart by logging why `inquest.rs` disowned each batch. On main those numbers mean other runs.
+
+What it found in the new design:
+
+| Failure | Cause |
+| --- | --- |
+| A wrong stat after a loss was declared | A replica had pruned the records that the lost ones superseded. It is now rebuilt. |
+| A gap was never listed | A keeper's open range counted as a copy. |
+| A restored site waited for good | Its goal had a log that waited for the site to have caught up. |
+| Flushes stalled | Sweeps waited for one slow replica, or kept a busy region in doubt. |
+| A limited session could not write after a restart with an earlier clock | Nodes forgot their ceiling. Sessions now carry it, signed. Ending the session was rejected, since clocks must refuse no write. |
+| Writes under a quota failed at a waiting site | Each waited for a count that needs a view. |
+| A file was created exclusively twice | A renewal told voters of a release without the holder's writes. |
+| A write hung for 6 s at a dead node | One slow write had stretched the session's patience without limit. |
+| A site token never came | It waited for a batch that a full author could not seal. |
+
+Two limits stay, because nothing could do better. A write that is queued behind a rename that may have been stored waits with
+it. And a batch beyond a gap in its own site's lane looks the same whether or not it was acknowledged.
+
+For a while the check that renames copy nothing was switched off by mistake, to see past the old product's failures. Clippy
+found that. The runs in the docs had it on. And one seed that failed with no bug planted once "caught" every bug that the
+earlier seeds had missed, so `plant.py` now discounts such seeds.
