@@ -197,6 +197,7 @@ impl<'a> Forger<'a> {
         let time = self.near(EPOCH + self.sent)?;
         self.keys.push(OrderKey { time, session: 1 });
         Ok(Op {
+            follows_unchecked: self.pick(16)? == 15,
             vouchers: Vec::new(),
             seq: self.near(self.sent)?,
             time,
@@ -266,7 +267,10 @@ impl<'a> Forger<'a> {
             _ => {
                 let (granted, held) = (self.maybe(Self::number)?, self.few(Self::span)?);
                 let (want, wrote) = (self.maybe(Self::span)?, self.maybe(Self::position)?);
-                LockCall::Tell(key, Telling { version, granted, held, want, wrote, unasked_until: self.number()? })
+                LockCall::Tell(
+                    key,
+                    Telling { version, granted, held, want, wrote, unasked_until: self.number()? },
+                )
             }
         })
     }
