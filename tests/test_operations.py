@@ -6,6 +6,7 @@ import pathlib
 import pickle
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import plait
 import pytest
@@ -223,3 +224,20 @@ def test_follow_waits_for_the_file_and_starts_over(arden, brisk):
 
 def test_status_names_the_site(arden):
     assert [node["name"] for node in arden.status()["nodes"]] == ["arden-0", "arden-1", "arden-2"]
+
+
+def test_large_renames_go_on_beside_the_same_sessions_other_writes(arden):
+    names = [f"{number:0200}" for number in range(2000)]
+    arden.put_many((f"{folder}0/{name}", b"x") for folder in "ab" for name in names)
+
+    def rename(folder):
+        for turn in range(4):
+            arden.rename(f"{folder}{turn}", f"{folder}{turn + 1}")
+
+    with ThreadPoolExecutor() as pool:
+        renames = [pool.submit(rename, folder) for folder in "ab"]
+        while not all(it.done() for it in renames):
+            arden.put_many((f"other/{number}", b"x") for number in range(50))
+        [it.result() for it in renames]
+    for folder in "ab":
+        assert paths(arden.list(f"{folder}4")) == [f"{folder}4/{name}" for name in names]

@@ -8,12 +8,20 @@ use tokio::sync::Notify;
 
 #[derive(Default)]
 pub(crate) struct Gate {
-    /// The source and the target of each rename under way.
-    held: Mutex<Vec<[Path; 2]>>,
+    held: Mutex<Held>,
     released: Notify,
 }
 
-pub(crate) struct Hold<'a>(&'a Gate, [Path; 2]);
+#[derive(Default)]
+struct Held {
+    /// The source and the target of each rename under way.
+    renames: Vec<[Path; 2]>,
+    /// Nothing may be queued.
+    is_shut: bool,
+}
+
+/// Of a rename's paths, or else of the whole gate.
+pub(crate) struct Hold<'a>(&'a Gate, Option<[Path; 2]>);
 
 /// Whether a write to `path` can change what a rename between `ends` does.
 pub(crate) fn touches(ends: &[Path; 2], path: &Path) -> bool {
@@ -21,21 +29,21 @@ pub(crate) fn touches(ends: &[Path; 2], path: &Path) -> bool {
 }
 
 impl Gate {
-    fn held(&self) -> MutexGuard<'_, Vec<[Path; 2]>> {
+    fn held(&self) -> MutexGuard<'_, Held> {
         self.held.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Runs `act` on `subject` at a moment when no rename's ends are in its way.
+    /// Runs `act` on `subject` at a moment when the gate is open, and no rename's ends are in its way.
     async fn when_clear<S, T>(
         &self,
         subject: S,
         is_in_way: impl Fn(&S, &[Path; 2]) -> bool,
-        act: impl FnOnce(S, &mut Vec<[Path; 2]>) -> T,
+        act: impl FnOnce(S, &mut Held) -> T,
     ) -> T {
         loop {
             let released = {
                 let mut held = self.held();
-                if !held.iter().any(|ends| is_in_way(&subject, ends)) {
+                if !held.is_shut && !held.renames.iter().any(|ends| is_in_way(&subject, ends)) {
                     return act(subject, &mut held);
                 }
                 self.released.notified()
@@ -52,17 +60,29 @@ impl Gate {
 
     pub async fn hold(&self, ends: [Path; 2]) -> Hold<'_> {
         let is_in_way = |ends: &[Path; 2], other: &_| ends.iter().any(|end| touches(other, end));
-        let hold = |ends: [Path; 2], held: &mut Vec<_>| {
-            held.push(ends.clone());
-            Hold(self, ends)
+        let hold = |ends: [Path; 2], held: &mut Held| {
+            held.renames.push(ends.clone());
+            Hold(self, Some(ends))
         };
         self.when_clear(ends, is_in_way, hold).await
+    }
+
+    /// Lets nothing else be queued. It waits for no rename's paths, so one that holds some may call it.
+    pub async fn shut(&self) -> Hold<'_> {
+        let shut = |(), held: &mut Held| {
+            held.is_shut = true;
+            Hold(self, None)
+        };
+        self.when_clear((), |_, _| false, shut).await
     }
 }
 
 impl Drop for Hold<'_> {
     fn drop(&mut self) {
-        self.0.held().retain(|ends| *ends != self.1);
+        match &self.1 {
+            Some(own) => self.0.held().renames.retain(|ends| ends != own),
+            None => self.0.held().is_shut = false,
+        }
         self.0.released.notify_waiters();
     }
 }

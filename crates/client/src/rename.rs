@@ -216,8 +216,13 @@ impl Session {
             return Ok(None);
         }
         let timeout = self.0.timeout.saturating_mul(1 + drafts.len() as u32 / 256);
+        let shut = self.0.gate.shut().await;
+        // A change in several parts may follow nothing that is unacknowledged.
+        if drafts.len() > 1 {
+            self.port().drain(self.0.timeout).await?;
+        }
         let pending = self.queue_now(drafts, timeout);
-        drop(hold);
+        drop((hold, shut));
         let key = pending.key();
         pending.await.map(|()| Some(key))
     }
