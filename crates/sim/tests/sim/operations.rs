@@ -28,6 +28,30 @@ fn a_drained_node_holds_no_last_copy() {
 }
 
 #[test]
+fn a_drained_node_holds_no_last_copy_of_what_no_cut_has_taken() {
+    case(&[Shape::of(5)], async |sim| {
+        let client = open(sim, node(0, 3)).await;
+        let unindexed =
+            sim.world().lose(|_, _, it| matches!(it, Message::Feed(_) | Message::ScannedEntries(_)));
+        client.put("f", "data").await.unwrap();
+        let uncopied =
+            sim.world().lose(|_, _, it| matches!(it, Message::Copy { .. } | Message::Shipped { .. }));
+        sim.world().end_process(node(0, 3), Crash::PowerLoss);
+        sim.set_state(node(0, 3), MemberState::Removed).await;
+        let heal = async {
+            sim.sleep(SOON * 3).await;
+            sim.world().heal([unindexed, uncopied]);
+        };
+        let remove = async {
+            assert!(sim.drain(node(0, 4)).await);
+            sim.set_state(node(0, 4), MemberState::Removed).await;
+        };
+        futures::join!(heal, remove);
+        sees(sim, &open(sim, node(0, 0)).await, "f", "data").await;
+    });
+}
+
+#[test]
 fn copies_and_replicas_of_a_node_that_stays_down_are_replaced() {
     case(&[Shape::of(4)], async |sim| {
         publish(sim, node(0, 0), "f", "data").await;

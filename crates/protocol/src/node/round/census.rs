@@ -1,8 +1,9 @@
 //! Counts the copies of every range at the site, to order repairs and to answer flushes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use plait_model::ranges::LaneRanges;
 use plait_model::{Cut, LaneId, NodeId, Offset, Ranges};
 
 use super::roster::Roster;
@@ -60,20 +61,30 @@ impl Census {
         cut.lanes.iter().all(|(&lane, cut)| self.covers(cx, lane, &(0..cut.upto), losses))
     }
 
-    /// The parts of `cut` that have too few copies, the least copied first.
-    pub fn shortages<'a>(&self, cx: &'a Context, cut: &Cut) -> Vec<Shortage<'a>> {
+    /// What has too few copies, the least copied first: of `cut`, and of all that the draining nodes hold. Those may
+    /// have the last copy of acknowledged writes that no cut has taken yet.
+    pub fn shortages<'a>(&self, cx: &'a Context, roster: &Roster, cut: &Cut) -> Vec<Shortage<'a>> {
+        let is_leaving = |&node: &NodeId| !cx.is_active(node) && roster.presence(node) != Presence::Gone;
+        let mut leaving = LaneRanges::default();
+        for (lane, held) in
+            roster.attendees.keys().copied().filter(is_leaving).flat_map(|it| roster.holdings(it))
+        {
+            held.iter().for_each(|range| leaving.insert(lane, range));
+        }
+        let lanes: BTreeSet<_> =
+            cut.lanes.keys().copied().chain(leaving.iter().map(|(lane, _)| lane)).collect();
         let mut shortages = Vec::new();
-        for (&lane, cut) in &cut.lanes {
+        for lane in lanes {
+            let due: Ranges = leaving.of(lane).iter().chain(std::iter::once(0..cut.upto(lane))).collect();
             let copies = if lane.author().site == cx.me.site { 2 } else { cx.site().remote_copies.into() };
             let lost =
                 cx.topology.lost.iter().filter(|lost| lost.lane == lane).map(|lost| lost.range.clone());
             let ranges = self.holders(lane).iter().flat_map(|(_, ranges)| ranges.iter()).chain(lost);
             let mut edges: Vec<_> =
-                ranges.flat_map(|range| [range.start, range.end]).filter(|&edge| edge < cut.upto).collect();
-            edges.extend([0, cut.upto]);
+                ranges.chain(due.iter()).flat_map(|range| [range.start, range.end]).collect();
             edges.sort_unstable();
             edges.dedup();
-            for range in edges.windows(2).map(|pair| pair[0]..pair[1]) {
+            for range in edges.windows(2).map(|pair| pair[0]..pair[1]).filter(|range| due.covers(range)) {
                 let holders = self.holders(lane).iter().filter(|(_, ranges)| ranges.covers(&range));
                 let mut machines: Vec<_> = holders.filter_map(|&(node, _)| cx.machine(node)).collect();
                 machines.sort_unstable();
@@ -91,7 +102,8 @@ impl Census {
 /// Tells nodes to copy what the site is short of. Nodes that are only briefly down still count.
 pub fn order_repairs(cx: &mut Context, roster: &Roster, cut: &Cut, worst: Presence) {
     let mut orders = BTreeMap::<NodeId, Vec<_>>::new();
-    for Shortage { lane, range, machines } in Census::of_active(cx, roster, worst).shortages(cx, cut) {
+    for Shortage { lane, range, machines } in Census::of_active(cx, roster, worst).shortages(cx, roster, cut)
+    {
         let able = |node| {
             roster
                 .listing(node)

@@ -84,7 +84,7 @@ pub fn describe(
     // Two silent nodes of a site may have acknowledged writes that nobody else has seen.
     let heard =
         |site: &Site| site.members().filter(|&(node, _)| roster.presence(node) != Presence::Up).count() < 2;
-    let shortages = Census::of_active(cx, roster, Presence::Up).shortages(cx, cut);
+    let shortages = Census::of_active(cx, roster, Presence::Up).shortages(cx, roster, cut);
     let missing = missing(cx, roster, sites, (&written, &catch_up.goal), &held_back, &needs);
     Status {
         voided: None,
