@@ -35,3 +35,10 @@ the bytes of the busiest link on one machine gave 91% and 94%, so nothing was ch
 
 Six hogs could be made to cost less by sending every large write to the bulk lane. A light writer's one large file would then wait
 behind the hogs, with all that it wrote later, so that was not built.
+
+## Two seconds, every ten
+
+At 1,000 writes a second on each of 30 machines, the worst visibility was about 2.15 s in most runs. The guess was that a short
+stall makes a lane take a second, cold connection. Waiting until its queue had lasted 1.5 or 4.5 s left the worst at 2.4 and 2.1 s,
+so that was dropped. With the 4.5 s, and no rationing of bulk lanes when a shared one is late, p99 at 1,500 a second was 668 ms
+against 995 and 1,090. That is one run each, and a thin link needs the rationing, so nothing was changed.

@@ -40,3 +40,7 @@ not helped. Otherwise a heavy lane, passed from partner to partner, would empty 
 | stopped for 70 ms of every 100 | 12.3 · 12.0 · 12.4 | 1.7 · 1.7 · 1.7 |
 
 The simulation's patience is 2.5 s where a real cluster's is 10, so the first column is too kind.
+
+On 30 two-core machines at 1,500 writes a second, four pairs of runs gave an acknowledgement p99 of 125 · 142 · 98 · 69 ms without
+it and 102 · 96 · 84 · 57 with it. A share of a fifth instead of half gave 151 · 84 · 73 · 73. No machine stalled for seconds in
+the first two pairs, so the case that it is for has been timed only in the simulation.

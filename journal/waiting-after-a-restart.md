@@ -39,6 +39,11 @@ The first version released such logs only once the site had caught up. Random se
 0 bytes to go: what they had to catch up with held such a log. Now the other site's answer releases it, and so does having shown
 it before, even if its user has since been revoked.
 
+That was not enough. In 5 of 110,000 seeds a site showed such a log before the revocation came, and was then destroyed or went back.
+Its readers' writes waited for good. Now word that another site has published the log releases it, and so does a log of the same
+container that depends on it. Any dependency would be too much: clients state their own, so a writer of one container could let a
+revoked user's writes into another. A reader in another container still waits if the word was lost too.
+
 ## A session's time
 
 A session that only wrote never learned that cuts had run ahead of its site's clock.

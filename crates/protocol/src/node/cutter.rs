@@ -32,7 +32,7 @@ use super::round::sites::Sites;
 use super::round::status_calls::StatusCalls;
 use super::round::stragglers::Stragglers;
 use super::round::tickets::Tickets;
-use super::round::{closure, outlook, relay, status};
+use super::round::{closure, outlook, relay, status, unchecked};
 use crate::wire::access::Notice;
 use crate::wire::lasting::Lasting;
 use crate::wire::peer::{Errand, Message};
@@ -503,10 +503,11 @@ impl Cutter {
         if late::takes_unseen(&self.base, &base, &by_lane) {
             self.checks.doubt(cx.next_id());
         }
-        let is_barred = |position, need: &Need| {
-            let passes = |bearer| had_shown(position) || self.catch_up.lets_pass(cx, bearer);
-            self.late.waiting.contains(&position) || !need.unchecked.as_deref().is_none_or(passes)
-        };
+        let barred = unchecked::barred(&offers, |position, bearer| {
+            let is_shown_elsewhere = || cx.cuts.elsewhere.0.values().any(|cut| cut.contains(position));
+            self.catch_up.lets_pass(cx, bearer) || had_shown(position) || is_shown_elsewhere()
+        });
+        let is_barred = |position| self.late.waiting.contains(&position) || barred.contains(&position);
         let cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, is_barred);
         self.late.note_taken(cx, &mut self.checks, &cut);
         self.adoption.review(cx, &self.sites, &cut, ready);

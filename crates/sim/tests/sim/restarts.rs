@@ -265,6 +265,30 @@ fn a_log_that_carries_on_from_an_unshown_one_is_listed_with_it() {
 }
 
 #[test]
+fn what_was_read_before_its_writer_was_revoked_holds_back_no_reader() {
+    case(&[THREE, THREE], async |sim| {
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        let kim = sim.open_as(node(0, 0), users::limited("kim".into()), None, false).await.unwrap();
+        kim.put("f", "in time").await.unwrap();
+        // The other site can adopt no cut that has this.
+        open(sim, node(0, 2)).await.put("other", "data").await.unwrap();
+        let stuck = stop_shipping(sim, |lane| lane.author() == node(0, 2));
+        let backlog = stop_shipping(sim, |lane| lane.author().site == HERE);
+        sim.world().heal(apart);
+        let reader = open(sim, node(0, 1)).await;
+        sees(sim, &reader, "f", "in time").await;
+        reader.put("g", "derived").await.unwrap();
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        sim.world().heal([backlog]);
+        let there = open(sim, node(1, 1)).await;
+        sees(sim, &there, "g", "derived").await;
+        assert_eq!(text(&there, "f").await.unwrap(), "in time");
+        sim.world().heal([stuck]);
+    });
+}
+
+#[test]
 fn a_site_catches_up_with_what_it_had_shown_of_a_user_who_was_revoked_later() {
     case(&[THREE, THREE], async |sim| {
         let disks = back_up(sim, 0);

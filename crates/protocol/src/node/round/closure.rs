@@ -51,13 +51,13 @@ fn is_cut_short(
 
 /// Takes each offered lane up to its offset, then holds back logs until nothing lacks a dependency.
 /// `base` is closed and covers the cuts that the offers were made against. One offer for each lane.
-/// `is_barred` tells of a need, which ends at the position, whether it waits for something other than the cut.
+/// `is_barred` tells whether the need that ends at a position waits for something other than the cut.
 pub fn extend(
     base: &Cut,
     offers: &[(&Offer, Offset)],
     lost: &[Lost],
     bar: &Cut,
-    is_barred: impl Fn(Position, &Need) -> bool,
+    is_barred: impl Fn(Position) -> bool,
 ) -> Cut {
     let mut cut = base.clone();
     for &(offer, upto) in offers.iter().filter(|&&(_, upto)| upto > 0) {
@@ -69,7 +69,7 @@ pub fn extend(
     let needs =
         offers.iter().flat_map(|(offer, _)| offer.needs.iter().map(|(log, need)| (offer.lane, *log, need)));
     for (lane, log, need) in needs.clone().filter(|&(lane, log, need)| base.reach(lane, log) < need.end) {
-        if is_barred(Position { lane, log, end: need.end }, need) {
+        if is_barred(Position { lane, log, end: need.end }) {
             hold_back(&mut cut, base, (lane, log, need));
         }
     }

@@ -21,4 +21,5 @@ pub mod status;
 pub mod status_calls;
 pub mod stragglers;
 pub mod tickets;
+pub mod unchecked;
 pub mod voter;
