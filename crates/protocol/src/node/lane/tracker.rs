@@ -43,8 +43,13 @@ pub fn needs_of(
             Part::More => NeedKind::Unfinished,
             Part::Last => NeedKind::Finished,
         };
-        let is_snapshot = chunk.container == Container::snapshots().as_str();
-        let container = (!is_snapshot).then(|| codec::checksum(chunk.container.as_bytes()));
+        let container = if chunk.container == Container::snapshots().as_str() {
+            // A snapshot's record is in the folder that is named after its container.
+            chunk.records.first().and_then(|record| record.path.split(|&byte| byte == b'/').next())
+        } else {
+            Some(chunk.container.as_bytes())
+        };
+        let container = container.map(codec::checksum);
         let (from, end, deps) = (range.start, range.end, chunk.deps.clone());
         Some((chunk.log, Need { from, end, deps, kind, unchecked, borrowed, container }))
     })
