@@ -71,7 +71,8 @@ impl Oracle {
     /// Tells the operations of which the disks have a whole copy, between them. One that has never left its site
     /// needs all before it in its lane too: nothing tells it from a write that was cut short by a crash.
     pub(super) fn survivors(&self) -> impl Fn(OpId) -> bool {
-        let (shown, exists) = (self.reached(|_| true), |lane, range: &_| self.exists(lane, range));
+        // Bytes that later writes supersede count too: a record that comes without them may stay held back.
+        let (shown, exists) = (OpSet::default(), |lane, range: &_| self.exists(lane, range));
         let is_in_reach = move |lane: LaneId, range: &Range<Offset>| {
             let is_there = |end: Offset| exists(lane, &(end - 1..end)) || self.is_declared(lane, end - 1);
             self.disks.holders(lane, range).any(|node| node.site != lane.author().site)

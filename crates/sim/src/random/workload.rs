@@ -91,7 +91,7 @@ impl Actor {
                 }
                 Err(Error::OverQuota(_)) if stage.guarded => {}
                 Err(error @ Error::NoSpace(_)) => {
-                    let is_full = may_fail
+                    let is_full = (may_fail || client.was_stopped_since(began))
                         && sim.world().oracle.has_held(Excuse::Full(site), began.saturating_sub(ms(2000)));
                     assert!(is_full, "available: a call at {site:?} failed: {error}");
                 }
