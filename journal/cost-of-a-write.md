@@ -1,8 +1,8 @@
 # Fewer events for each write, and why that did not halve its cost
 
 **The aim was half of 0.3.0's processor time, and it was missed.** On 30 two-core machines, node and writers together take
-367 µs for a write against 371 at 1,500 a second, and 473 against 483 at 1,000 (60 s runs, one each). Before these changes the
-development build was 5% above 0.3.0. What improved is the wait: acknowledgement p50 fell from 15.0 to 12.9 ms.
+367 µs for a write against 371 at 1,500 a second, and 473 against 483 at 1,000 (60 s runs, one each). That build still
+had huge pages. Before these changes the development build was 5% above 0.3.0. What improved is the wait: acknowledgement p50 fell from 15.0 to 12.9 ms.
 
 ## The roofline
 
@@ -16,7 +16,7 @@ One node with six writer processes, at 1,500 writes a second and a batch every 8
 | syncs: its own lane, its partner's, other sites' lanes, cuts | 300 | 294 | about 320 |
 | bytes to disk, MB | 37 | 37 | 37 |
 
-The 0.3.0 column is counted on a busy machine, and the last is partly worked out from the beat. So 0.3.0 was already within
+Wake-ups and 0.3.0's calls are counted on a busy machine, and the rest is worked out from the beat. So 0.3.0 was already within
 a factor of two of the fewest events that this design allows. The bare program, with the same syncs and crossings and no
 writer processes, takes 26% of a core, or 173 µs a write. Half of 0.3.0 is 185.
 
@@ -48,6 +48,8 @@ do not start under this load, and were not timed again.
 **The Unix socket.** TLS over it would have kept the cipher's cost. A fixed name could be taken first by any local user, who
 could then relay the handshake and take over the plain stream. So the handshake stays on TCP, and the name and both proofs come
 from its keys. A Unix socket reports room each time the other end reads, so it is watched for room only while it is full.
+On one quiet machine, gets among 50,000 files rose from 290 · 259 · 276 thousand a second at 0.3.0 to 336 · 320 · 342. A lone
+writer's acknowledgement went from 1.9 · 2.0 · 2.0 times a bare sync to 2.1 · 2.3 · 2.3, and the cause was not looked for.
 
 ## Huge pages
 
@@ -82,6 +84,7 @@ Visibility p99 comes from the first seconds. A stream's window starts at 1 MiB, 
 bulk lanes were rationed to nothing, while most writers were moved into them. A window that is only opening no longer counts.
 In two quiet runs p99 went from 2,736 · 2,884 ms to 578 · 590, and from the third second on it was 140 to 170.
 
-**This is not solved.** Once one run is overdue, the link counts as thin for 10 s, and the lag can again last for seconds. That
+**This is not solved:** three [later runs](../docs/performance.md#on-a-ram-disk-at-60000-writes-a-second) gave 598 · 999 · 2,310 ms, where
+0.3.0 gave 655 · 692 · 602. Once one run is overdue, the link counts as thin for 10 s, and the lag can again last for seconds. That
 seems to be what happened with a first window of 3 MiB (3.9 · 3.3 s), and in a third run while the host held the machine back
 (6.7 s). Counting only a stream's own overdue bytes as late may end it, and needs the thin-link rows beside it.
