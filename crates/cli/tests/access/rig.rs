@@ -106,7 +106,7 @@ impl Wire {
     pub async fn reply(&mut self) -> Option<Reply> {
         loop {
             match tokio::time::timeout(PATIENCE, self.input.next()).await.expect("the node fell silent") {
-                Ok(Some(Reply::Busy | Reply::Joined(_))) => {}
+                Ok(Some(Reply::Busy | Reply::Joined(_) | Reply::Allowance(_))) => {}
                 reply => return reply.ok().flatten(),
             }
         }

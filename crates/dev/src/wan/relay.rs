@@ -65,24 +65,29 @@ pub struct Way {
     pub conditions: watch::Receiver<Conditions>,
     /// The nodes that may send this way. Those of a site can share a route.
     pub senders: Arc<[Daemon]>,
+    /// Their processes when the connection began.
+    pub began_with: Vec<Option<u32>>,
 }
 
 impl Way {
-    /// Waits out any partition.
+    /// Waits out any partition. It fails if that has outlasted a sender, whose bytes nobody would send again.
     async fn open(&mut self) -> io::Result<Conditions> {
-        self.conditions.wait_for(|now| !now.blocked).await.map(|now| *now).map_err(io::Error::other)
+        let was_blocked = self.conditions.borrow().blocked;
+        let conditions = *self.conditions.wait_for(|now| !now.blocked).await.map_err(io::Error::other)?;
+        if was_blocked && self.processes() != self.began_with {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        Ok(conditions)
     }
 
     fn processes(&self) -> Vec<Option<u32>> {
         self.senders.iter().map(|sender| sender.pid().ok()?).collect()
     }
 
-    /// Returns once a partition has lasted so long that both ends of a real connection would give up, or has
-    /// outlasted a sender, whose bytes nobody would then send again.
+    /// Returns once a partition has lasted so long that both ends of a real connection would give up.
     async fn dead(mut self) {
-        let processes = self.processes();
         while self.conditions.wait_for(|now| now.blocked).await.is_ok() {
-            if timeout(DEAD, self.open()).await.is_err() || self.processes() != processes {
+            if !matches!(timeout(DEAD, self.open()).await, Ok(Ok(_))) {
                 return;
             }
         }
@@ -91,6 +96,7 @@ impl Way {
 
 /// Carries `near` to `target`. A partition is silent: nothing passes, not even a close or a refusal.
 pub async fn relay(mut near: TcpStream, target: String, [mut out, mut back]: [Way; 2]) -> io::Result<()> {
+    (out.began_with, back.began_with) = (out.processes(), back.processes());
     let dead = [out.clone().dead(), back.clone().dead()].map(Box::pin);
     let carry = async {
         // TCP's own handshake takes a round trip.

@@ -71,6 +71,7 @@ impl Wan {
                         link: self.links.entry((ends[way].0.site, ends[way].1.site)).or_default().clone(),
                         conditions: conditions[way].subscribe(),
                         senders: senders[way].iter().map(daemon).collect(),
+                        began_with: Vec::new(),
                     });
                     tokio::spawn(carry(listen(address)?, member.address.clone(), ways));
                     place.insert(Route { from, to, conditions });
@@ -105,8 +106,12 @@ pub fn delay(address: SocketAddr, target: SocketAddr, round_trip: Duration) -> R
         watch::Sender::new(Conditions { delay: round_trip / 2, rate: None, shared: false, blocked: false });
     let listener = listen(address)?;
     tokio::spawn(async move {
-        let way =
-            || Way { link: Arc::default(), conditions: conditions.subscribe(), senders: Arc::default() };
+        let way = || Way {
+            link: Arc::default(),
+            conditions: conditions.subscribe(),
+            senders: Arc::default(),
+            began_with: Vec::new(),
+        };
         carry(listener, target.to_string(), [way(), way()]).await
     });
     Ok(())
