@@ -306,7 +306,7 @@ impl Inodes {
     }
 
     /// Takes a name from its inode, which becomes `link` if that was its last.
-    pub fn detach(&mut self, path: &Path, link: impl FnOnce(&Inode) -> Link) {
+    pub fn detach(&mut self, path: &Path, link: impl FnOnce(&mut Inode) -> Link) {
         let Some(inode) = self.by_path.remove(path).and_then(|ino| self.by_number.get_mut(&ino)) else {
             return;
         };
@@ -324,7 +324,11 @@ impl Inodes {
     }
 
     pub fn unlink(&mut self, path: &Path) {
-        self.detach(path, |inode| Link::Unlinked(Scratch::over(inode.stat.size)));
+        self.detach(path, |inode| {
+            // The bytes that it lacks can no longer be fetched, and must not read as zeros.
+            inode.version.take_if(|version| version.stat.size < inode.stat.size);
+            Link::Unlinked(Scratch::over(inode.stat.size))
+        });
     }
 
     /// `key` is the rename's, with which the files begin anew.

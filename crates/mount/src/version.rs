@@ -70,3 +70,23 @@ impl Version {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use plait_client::Kind;
+
+    use super::*;
+    use crate::inodes::Inodes;
+
+    #[test]
+    fn an_unlinked_file_is_not_read_from_a_version_that_lacks_its_end() {
+        for (size, is_readable) in [(3, true), (4, false)] {
+            let (mut inodes, path) = (Inodes::new(1), Path::file("f").unwrap());
+            let file = |size| Stat { kind: Kind::File, size, ..Stat::implicit_dir(path.clone()) };
+            let (ino, inode) = inodes.remember(&file(size));
+            inode.version = Some(Arc::new(Version { stat: file(3), source: Source::Whole("old".into()) }));
+            inodes.unlink(&path);
+            assert_eq!(inodes.get(ino).unwrap().readable().is_ok(), is_readable);
+        }
+    }
+}
