@@ -48,7 +48,7 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
         Threads::start(config.id.site, config.threads.unwrap_or((cores / 6).clamp(1, 8)))?;
     // Dials resolve names on the other runtimes' threads, and in a partition that can block them all.
     let lookups =
-        tokio::runtime::Builder::new_current_thread().max_blocking_threads(cores.clamp(4, 16)).build()?;
+        tokio::runtime::Builder::new_current_thread().on_thread_start(|| drop(rustix::process::nice(2 * plait_protocol::knob(6) as i32))).max_blocking_threads(cores.clamp(4, 16)).build()?;
     let result = main.block_on(serve(config, threads, lookups.handle().clone()));
     spare.into_iter().chain([main, lookups]).for_each(tokio::runtime::Runtime::shutdown_background);
     result

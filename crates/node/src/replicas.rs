@@ -68,6 +68,7 @@ impl Replicas {
             let unfinished = Arc::new(AtomicUsize::new(0));
             let left = unfinished.clone();
             let work = move || {
+                drop(rustix::process::nice(plait_protocol::knob(6) as i32));
                 let mut folder = Folder { dir, is_sound: false };
                 for job in queue {
                     let outcome = folder.run(&shared, &theirs, job);

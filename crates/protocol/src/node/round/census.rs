@@ -64,7 +64,7 @@ impl Census {
     pub fn shortages<'a>(&self, cx: &'a Context, cut: &Cut) -> Vec<Shortage<'a>> {
         let mut shortages = Vec::new();
         for (&lane, cut) in &cut.lanes {
-            let copies = if lane.author().site == cx.me.site { 2 } else { cx.site().remote_copies.into() };
+            let copies = if lane.author().site == cx.me.site { 2 } else if crate::knob(3) > 0 { 1 } else { cx.site().remote_copies.into() };
             let lost =
                 cx.topology.lost.iter().filter(|lost| lost.lane == lane).map(|lost| lost.range.clone());
             let ranges = self.holders(lane).iter().flat_map(|(_, ranges)| ranges.iter()).chain(lost);

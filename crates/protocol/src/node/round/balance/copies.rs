@@ -16,7 +16,7 @@ fn duties(cx: &Context) -> BTreeMap<NodeId, Vec<(Duty, Option<NodeId>)>> {
     for author in cx.topology.member_ids() {
         let local = author.site == cx.me.site;
         let Some(keeper) = (if local { Some(author) } else { cx.keeper_for(author) }) else { continue };
-        let doubled = local || cx.site().remote_copies > 1;
+        let doubled = local || (cx.site().remote_copies > 1 && crate::knob(3) != 1);
         let partner = cx.best_partner(author, keeper).filter(|_| doubled);
         if !local {
             duties.entry(keeper).or_default().push((Duty { author, second: false }, partner));
