@@ -1,5 +1,8 @@
 //! The five promises, each at its sharpest moment.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use futures::future::{join, join_all};
 use plait_client::Error;
 use plait_model::SiteId;
@@ -51,6 +54,34 @@ fn a_flush_is_answered_from_the_copies_that_a_site_holds_now() {
         let stopped = stop_shipping(sim, |_| true);
         restart_with(sim, node(1, 0), None);
         assert!(matches!(client.flush(SOON).await, Err(Error::Flush(_))));
+        sim.world().heal([stopped]);
+        client.flush(SOON * 2).await.unwrap();
+    });
+}
+
+#[test]
+fn a_repeated_flush_is_not_confirmed_by_copies_that_were_counted_for_the_first() {
+    case(&[THREE, Shape { remote_copies: 1, ..THREE }], async |sim| {
+        let (client, confirmations) = (open(sim, node(0, 0)).await, Rc::new(RefCell::new(Vec::new())));
+        client.put("f", "data").await.unwrap();
+        let held = confirmations.clone();
+        let unconfirmed = sim.world().lose(move |from, to, message| {
+            let is_it = matches!(message, Message::Flushed(_));
+            held.borrow_mut().extend(is_it.then(|| (from, to, message.clone())));
+            is_it
+        });
+        assert!(matches!(client.flush(SOON).await, Err(Error::Flush(_))));
+        let stopped = stop_shipping(sim, |_| true);
+        restart_with(sim, node(1, 0), None);
+        sim.world().heal([unconfirmed]);
+        let late = async {
+            sim.sleep(ms(10)).await;
+            assert!(!confirmations.borrow().is_empty());
+            for (from, to, message) in confirmations.take() {
+                sim.world().deliver_late(from, to, message);
+            }
+        };
+        assert!(matches!(join(client.flush(SOON), late).await.0, Err(Error::Flush(_))));
         sim.world().heal([stopped]);
         client.flush(SOON * 2).await.unwrap();
     });
