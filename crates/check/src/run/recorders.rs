@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use plait_dev::{Cluster, Program};
+use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use tokio::process::{Child, Command};
 
 use super::{Options, access};
-use crate::history::Event;
+use crate::history::{Contest, Ending, Event};
 use crate::{log, record};
 
 /// The runner stops its recorders. If it dies, they end by themselves this long after the run should have.
@@ -127,7 +128,7 @@ impl Recorder {
     }
 
     pub fn strand(&mut self, site: &str) {
-        self.is_stranded |= self.stem.ends_with(format!("{MOUNT}-{site}"));
+        self.is_stranded |= self.stem.to_string_lossy().ends_with(&format!("-{site}"));
     }
 
     /// `plait run` passes SIGTERM on to its recorder, and cannot do so with the others.
@@ -152,28 +153,74 @@ impl Recorder {
         for recorder in all {
             if let Some(mut child) = recorder.child.take() {
                 let status = child.wait().await?;
-                if !(status.success() || status.code() == Some(UNSAVED) && recorder.may_have_unsaved()?) {
-                    complaints.push(format!("the recorder {} ended with {status}", recorder.stem.display()));
-                }
+                let ending = format!("the recorder {} ended with {status}", recorder.stem.display());
+                complaints.extend(match &recorder.mount {
+                    Some(mount) if status.code() == Some(UNSAVED) => recorder
+                        .false_alarm(mount)?
+                        .map(|loss| format!("{ending}, and told no program: {loss}")),
+                    _ => (!status.success()).then_some(ending),
+                });
             }
         }
         Ok(complaints)
     }
 
-    /// A mount reports the writes that it did not save, of which its programs must have been told too.
-    fn may_have_unsaved(&self) -> Result<bool> {
-        let mut was_told = false;
+    /// A loss that the mount has reported, though its programs were not told of it.
+    fn false_alarm(&self, mount: &Path) -> Result<Option<String>> {
+        let mut told = Vec::new();
         log::read(&self.stem.with_extension(self.starts.to_string()), |entry| {
-            was_told |= matches!(entry.event, Event::Failed { call, .. } if call == "write to a mount");
+            match entry.event {
+                Event::Failed { call, error } if !call.contains("read") && !call.contains("listing") => {
+                    told.push(error)
+                }
+                Event::Contest(Contest::Created { ending: Ending::Beaten, .. }) => {
+                    told.push(Errno::STALE.to_string())
+                }
+                _ => {}
+            }
             Ok(())
         })?;
-        Ok(was_told || self.is_stranded || self.contends())
+        let said = std::fs::read_to_string(mount.with_extension("log"))?;
+        Ok(untold(&said, &told, self.is_stranded).map(String::from))
     }
+}
+
+/// The first loss in a mount's log for which none of its programs' writes got the matching error.
+fn untold<'a>(said: &'a str, told: &[String], is_stranded: bool) -> Option<&'a str> {
+    let losses = said.lines().filter(|line| line.contains("saved: "));
+    losses.chain([said.lines().last().unwrap_or("nothing")]).find(|line| {
+        let causes = [
+            ("while it was open", Errno::STALE),
+            ("quota exceeded", Errno::DQUOT),
+            ("no space", Errno::NOSPC),
+        ];
+        let errno = causes.iter().find(|(words, _)| line.contains(words)).map_or(Errno::IO, |it| it.1);
+        !(told.contains(&errno.to_string()) || is_stranded && errno == Errno::IO)
+    })
 }
 
 impl Drop for Recorder {
     /// A mount that is killed stays in the way, so it is asked to end.
     fn drop(&mut self) {
         let _ = self.signal(Signal::TERM).and_then(|()| self.signal(Signal::CONT));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_failed_write_excuses_no_loss_of_another_kind() {
+        let stale =
+            r#"a write may not have been saved: "f" was replaced, deleted or renamed while it was open"#;
+        let full = r#"plait: not all writes were saved: "g": quota exceeded: container c may hold 1 bytes"#;
+        let ended = "plait: the session has ended: its site has lost its disks";
+        let told = [std::io::Error::from(Errno::DQUOT).to_string()];
+        assert_eq!(untold(full, &told, false), None);
+        assert_eq!(untold(full, &[], true), Some(full));
+        assert_eq!(untold(&format!("{stale}\n{full}"), &told, true), Some(stale));
+        assert_eq!(untold(ended, &told, false), Some(ended));
+        assert_eq!(untold(ended, &[], true), None);
     }
 }
