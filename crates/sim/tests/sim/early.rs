@@ -172,7 +172,7 @@ fn early_dependencies_on_very_many_logs_collapse_and_still_hold() {
         sim.sleep(SOON).await;
         let client = sim.open_early(node(1, 0)).await.unwrap();
         assert_eq!(client.session.stat("log").await.unwrap().size, 4400);
-        sim.sleep(ms(50)).await;
+        sim.sleep(ms(1000)).await;
         client.put("summary", "done").await.unwrap();
         sim.sleep(ms(500)).await;
         assert_eq!(read(sim, node(1, 0), "summary").await, None);

@@ -212,12 +212,14 @@ fn a_new_site_serves_reads_though_the_end_of_a_rename_below_its_bar_is_lost() {
         let [first, ..] = rename_in_three_batches(sim).await;
         floor::floor_passes(sim, node(0, 0)).await;
         sim.world().lose(move |_, _, message| {
-            matches!(message, Message::Shipped { run, .. } if run.lane == first.lane && run.start >= first.range.end)
+            let Message::Shipped { run, .. } = message else { return false };
+            run.lane == first.lane && (run.start >= first.range.end || run.batches.len() > 1)
         });
         sim.add_site(BRIEF).await;
-        sim.sleep(SOON).await;
+        sim.sleep(AGES * 3).await;
         sim.world().destroy_site(SiteId(0));
         sim.settle().await;
+        assert!(!sim.world().topology.lost.is_empty());
         assert!(files_in(&open(sim, node(1, 0)).await, "to").await >= 3);
     });
 }

@@ -166,10 +166,12 @@ fn a_lost_end_of_a_large_rename_releases_the_logs_that_wait_for_it() {
 fn a_session_that_has_had_slow_writes_still_leaves_a_dead_node_in_time() {
     case(&[THREE], async |sim| {
         let (client, nodes) = (open(sim, node(0, 0)).await, sim.world().nodes());
-        client.put("f", "quick").await.unwrap();
-        client.stop_before_writing(ms(2500));
-        client.put("f", "slow").await.unwrap();
-        sim.world().end_process(nodes[0], plait_sim::Crash::PowerLoss);
+        for sync in [500, 1000, 2000, 3000, 3000, 1] {
+            nodes.iter().for_each(|&node| sim.world().change(node, |it| it.sync = ms(sync)));
+            client.put("f", "slow").await.unwrap();
+        }
+        let home = client.home().unwrap();
+        sim.world().end_process(home, plait_sim::Crash::PowerLoss);
         client.put("f", "elsewhere").await.unwrap();
     });
 }
