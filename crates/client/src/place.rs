@@ -11,7 +11,7 @@ use plait_model::{Kind, Path};
 use plait_protocol::Error;
 
 use crate::port::unexpected;
-use crate::rename::Kinds;
+use crate::rename::Relocation;
 use crate::walk::{Last, Name, Place};
 use crate::{Result, Session};
 
@@ -140,9 +140,16 @@ impl Session {
     /// [`Self::rename`] by the rules of `rename(2)`: a directory replaces only an empty directory, and nothing
     /// else replaces one.
     pub async fn mv(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
-        let (from, to) = self.ends(from.as_ref(), to.as_ref(), Last::Keep).await?;
-        let kinds = if from.is_dir() { Kinds::Unknown } else { Kinds::NoDirectory };
-        self.relocate(from.path.as_bytes(), to.path.as_bytes(), false, kinds, |_| Ok(())).await.map(drop)
+        let (from, to) = (from.as_ref(), to.as_ref());
+        // Where a file is, all above it are directories, so a new name beside it needs no look.
+        let slash = |name: &[u8]| name.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1);
+        let is_beside =
+            from[..slash(from)] == to[..slash(to)] && slash(from) < from.len() && slash(to) < to.len();
+        if is_beside && self.relocate(from, to, Relocation::RenameIfFile, |_| Ok(())).await?.is_some() {
+            return Ok(());
+        }
+        let (from, to) = self.ends(from, to, Last::Keep).await?;
+        self.rename(from.path, to.path).await
     }
 
     /// [`Self::copy`] by the rules of [`Self::mv`], except that a link at `to` stands for its target unless

@@ -12,10 +12,12 @@ use crate::{Reader, Result, Session, gate};
 /// A long change goes out in operations of about this size.
 const DRAFT_BYTES: usize = 256 << 10;
 
-/// What the caller has just found at a rename's two paths.
-pub(crate) enum Kinds {
-    Unknown,
-    NoDirectory,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Relocation {
+    Copy,
+    Rename,
+    /// It does nothing unless the source exists, and neither path is a directory's.
+    RenameIfFile,
 }
 
 /// The edits of one atomic change.
@@ -145,7 +147,7 @@ impl Session {
             each(stat);
             Ok(())
         };
-        self.relocate(from.as_ref(), to.as_ref(), false, Kinds::Unknown, each).await
+        self.relocate(from.as_ref(), to.as_ref(), Relocation::Rename, each).await
     }
 
     /// Like [`Self::rename`], but keeps the source. No data is copied.
@@ -161,7 +163,7 @@ impl Session {
         to: impl AsRef<[u8]>,
         check: impl FnMut(&Stat) -> Result<()>,
     ) -> Result<Option<OrderKey>> {
-        self.relocate(from.as_ref(), to.as_ref(), true, Kinds::Unknown, check).await
+        self.relocate(from.as_ref(), to.as_ref(), Relocation::Copy, check).await
     }
 
     /// Ends a move to another container: removes a file or a tree as the fixed `view` shows it, file by file.
@@ -180,8 +182,7 @@ impl Session {
         &self,
         from: &[u8],
         to: &[u8],
-        keep_source: bool,
-        mut kinds: Kinds,
+        kind: Relocation,
         mut each: impl FnMut(&Stat) -> Result<()>,
     ) -> Result<Option<OrderKey>> {
         self.check_writable()?;
@@ -191,17 +192,11 @@ impl Session {
         // The view must have the session's writes there, or a pipelined one would stay behind.
         if self.port().inspect(|machine| machine.paths_under_way().any(|path| gate::touches(&ends, path))) {
             self.port().drain(self.0.timeout).await?;
-            kinds = Kinds::Unknown;
         }
         let (mut view, latest) = (self.latest(), self.latest());
-        let kinds = async {
-            match kinds {
-                Kinds::NoDirectory => Ok(true),
-                Kinds::Unknown => Ok(!latest.stat_many(ends).await?.iter().flatten().any(Stat::is_dir)),
-            }
-        };
-        let (top, is_plain, ()) =
-            futures::try_join!(view.request_file(Read::Layout(from.clone())), kinds, self.learn_time())?;
+        let layout = view.request_file(Read::Layout(from.clone()));
+        let (top, stats, ()) = futures::try_join!(layout, latest.stat_many(ends), self.learn_time())?;
+        let (is_plain, keep_source) = (!stats.iter().flatten().any(Stat::is_dir), kind == Relocation::Copy);
         let Plan { mut drafts, .. } = match top {
             // Only the shards that own the two paths have been asked.
             Some(file) if is_plain && !file.stat.is_dir() && from != to => {
@@ -209,6 +204,7 @@ impl Session {
                 each(&file.stat)?;
                 plan.add(file, to, keep_source).map(|()| plan)?
             }
+            _ if kind == Relocation::RenameIfFile => return Ok(None),
             top => plan(&view, top, &from, &to, keep_source, each).await?,
         };
         drafts.iter_mut().for_each(|draft| draft.lease.clone_from(&view.lease));
