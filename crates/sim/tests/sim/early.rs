@@ -172,7 +172,26 @@ fn early_dependencies_on_very_many_logs_collapse_and_still_hold() {
         sim.sleep(SOON).await;
         let client = sim.open_early(node(1, 0)).await.unwrap();
         assert_eq!(client.session.stat("log").await.unwrap().size, 4400);
-        sim.sleep(ms(1000)).await;
+        sim.sleep(ms(50)).await;
+        client.put("summary", "done").await.unwrap();
+        sim.sleep(ms(500)).await;
+        assert_eq!(read(sim, node(1, 0), "summary").await, None);
+    });
+}
+
+#[test]
+fn so_do_those_from_very_many_logs_that_are_read_one_by_one() {
+    case(&[THREE, THREE], async |sim| {
+        hold_up_data(sim, &[ARDEN]);
+        let names: Vec<_> = (0..1025).map(|number| format!("f{number}")).collect();
+        join_all(names.iter().map(async |name| open(sim, node(0, 0)).await.put(name, "line").await.unwrap()))
+            .await;
+        sim.sleep(SOON).await;
+        let client = sim.open_early(node(1, 0)).await.unwrap();
+        for name in &names {
+            client.session.stat(name).await.unwrap();
+        }
+        sim.sleep(ms(50)).await;
         client.put("summary", "done").await.unwrap();
         sim.sleep(ms(500)).await;
         assert_eq!(read(sim, node(1, 0), "summary").await, None);
