@@ -78,7 +78,7 @@ class Turn:
         self.dir: Path = args.dir / "step"
         self.prefix = args.out / f"{number:02}-{step.build}-{step.rate}"
         self.per_site = len(self.hosts) // len(SITES)
-        self.lead = 2 + len(self.hosts) / 40
+        self.lead = 2 + len(self.hosts) / 30
         self.copies = [f"--remote-copies={step.remote_copies}"] if step.remote_copies else []
         self.stack = contextlib.ExitStack()
 
