@@ -1,0 +1,142 @@
+# Every run of 0.4.0's candidates on separate machines
+
+docs/scale.md has the method and the summary. Each table is one set of machines, with its runs in order. The runs of 8 s only warmed the
+machines. No run had an error or a wrong byte. `2775c50` differs from `a88101a` chiefly in giving the node no huge pages.
+
+- The sets at `a88101a` ran at the same time, beside 224 busy cores of simulation on the same farm. Those at `2775c50` did too for their last minutes.
+- The tunnel costs more in a larger farm: looking up its sockets took 1 point of a core with 60 machines, and 5 to 11 with 250 or more.
+- Hosts matter more than any change. In one hour the same bare run at 1,500 a second had a p99 from 19 to 1,360 ms, on different sets.
+
+## Before the runtime changed
+
+`3502b1e` against 0.3.0, in six alternating pairs of 20 s on 30 two-core machines. CPU of node and writers for a write, µs:
+
+| Each, /s | `3502b1e` | 0.3.0 |
+| --- | --- | --- |
+| 1,000 | 568 · 542 · 542 · 554 · 548 · 547 | 521 · 521 · 517 · 531 · 519 · 522 |
+| 1,500 | 438 · 418 · 402 · 421 · 417 · 412 | 397 · 391 · 381 · 398 · 404 · 399 |
+
+That was 5% more. The runtime's changes took it back, and no further: the writers gained 13%, and the node is level or 4% worse.
+
+## The visibility spike
+
+On 30 machines visibility p99 is about 0.5 s in most seconds, and reaches 2 s about every ten. `ss` showed BBR's probe of the round trip,
+with a window of four packets, on shipping connections. Runs without BBR and without balancing settled nothing: machines stalled for
+seconds in half of them. Waiting longer before a lane takes a second connection did not remove the spike. Without rationing, p99 at
+1,500 a second was 668 ms against 995 and 1,090, in one run each.
+
+With faults, at `261453c` and 1,000 a second for 50 s (1% of the writers stopped, a node killed and one paused at each site for 6 s, a window of 10 s),
+nothing failed and the slowest acknowledgement took 475 ms. The run was not fresh before the faults either.
+
+## The runs
+
+### 30 of two cores, first set
+
+| Build | Each, /s | s | Acknowledgement p50, p99, ms | Visibility p99, worst, ms | Node + writers, µs | Fresh |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a88101a` | 1,500 | 8 | 14.4, 79.4 | 1,614, 2,130 | 259 + 123 | no |
+| `a88101a` | 1,500 | 60 | 12.9, 53.0 | 1,016, 1,843 | 247 + 120 | no |
+| 0.3.0 | 1,500 | 60 | 15.0, 49.7 | 950, 1,933 | 236 + 135 | no |
+| bare | 1,500 | 30 | 9.0, 19.5 | | 162 | |
+| `a88101a` | 1,500 | 60 | 12.2, 41.2 | 799, 1,303 | 239 + 119 | no |
+| 0.3.0 | 1,500 | 60 | 14.9, 51.2 | 877, 2,359 | 233 + 136 | no |
+| bare | 1,500 | 30 | 9.3, 21.6 | | 144 | |
+| `a88101a` | 1,500 | 60 | 13.4, 59.4 | 1,212, 3,342 | 244 + 122 | no |
+| 0.3.0 | 1,500 | 60 | 17.0, 89.6 | 1,032, 2,966 | 237 + 140 | no |
+| bare | 1,500 | 30 | 9.2, 24.3 | | 135 | |
+
+### The second set
+
+| Build | Each, /s | s | Acknowledgement p50, p99, ms | Visibility p99, worst, ms | Node + writers, µs | Fresh |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a88101a` | 1,000 | 8 | 11.6, 44.3 | 668, 831 | 340 + 159 | no |
+| `a88101a` | 1,000 | 60 | 10.9, 27.6 | 561, 2,261 | 317 + 156 | no |
+| 0.3.0 | 1,000 | 60 | 12.3, 30.7 | 578, 2,146 | 310 + 173 | no |
+| bare | 1,000 | 30 | 8.2, 15.9 | | 172 | |
+| `a88101a` | 1,000 | 60 | 10.6, 28.5 | 578, 2,195 | 306 + 152 | no |
+| 0.3.0 | 1,000 | 60 | 12.4, 30.6 | 549, 2,015 | 309 + 172 | no |
+| bare | 1,000 | 30 | 8.1, 15.9 | | 146 | |
+| `a88101a` | 1,000 | 60 | 10.7, 26.5 | 565, 1,638 | 305 + 150 | no |
+| 0.3.0 | 1,000 | 60 | 12.4, 33.5 | 532, 860 | 310 + 172 | no |
+| bare | 1,000 | 30 | 8.2, 16.3 | | 145 | |
+
+### The third set
+
+| Build | Each, /s | s | Acknowledgement p50, p99, ms | Visibility p99, worst, ms | Node + writers, µs | Fresh |
+| --- | --- | --- | --- | --- | --- | --- |
+| bare | 1,500 | 15 | 9.2, 38.4 | | 137 | |
+| `a88101a` | 100 | 60 | 5.8, 15.6 | 397, 557 | 1,833 + 420 | yes |
+| 0.3.0 | 100 | 60 | 6.2, 17.3 | 313, 348 | 2,140 + 455 | yes |
+| bare | 100 | 20 | 7.7, 14.5 | | 819 | |
+| `a88101a` | 100 | 60 | 6.0, 16.3 | 393, 461 | 1,826 + 420 | yes |
+
+### The fourth set
+
+| Build | Each, /s | s | Acknowledgement p50, p99, ms | Visibility p99, worst, ms | Node + writers, µs | Fresh |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a88101a` | 1,000 | 25 | 11.2, 45.8 | 729, 2,343 | 329 + 158 | no |
+| `a88101a` | 1,000 | 25 | 10.7, 35.1 | 684, 1,688 | 315 + 153 | no |
+| `a88101a` | 300 | 60 | 9.5, 22.7 | 444, 1,204 | 837 + 281 | yes |
+| 0.3.0 | 300 | 60 | 9.3, 23.3 | 397, 1,139 | 861 + 302 | yes |
+| bare | 300 | 20 | 7.7, 16.1 | | 394 | |
+| `a88101a` | 2,000 | 25 | 18.2, 2,900.0 | 8,454, 10,617 | 206 + 96 | no |
+| bare | 2,000 | 20 | 10.2, 28.7 | | 150 | |
+
+### 30 of one core, first set
+
+| Build | Each, /s | s | Acknowledgement p50, p99, ms | Visibility p99, worst, ms | Node + writers, µs | Fresh |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a88101a` | 1,000 | 8 | 58.9, 374.8 | 4,096, 4,981 | 270 + 119 | no |
+| `a88101a` | 1,000 | 60 | 33.5, 260.1 | 1,786, 3,146 | 253 + 121 | no |
+| 0.3.0 | 1,000 | 60 | 36.1, 290.8 | 1,425, 3,277 | 233 + 139 | no |
+| bare | 1,000 | 30 | 8.8, 59.9 | | 175 | |
+| `a88101a` | 1,000 | 60 | 33.3, 303.1 | 2,425, 5,079 | 243 + 120 | no |
+| 0.3.0 | 1,000 | 60 | 35.6, 258.0 | 1,327, 4,358 | 229 + 140 | no |
+| bare | 1,000 | 30 | 8.8, 55.3 | | 154 | |
+| `a88101a` | 1,000 | 60 | 38.7, 276.5 | 1,606, 4,358 | 242 + 121 | no |
+| 0.3.0 | 1,000 | 60 | 35.6, 264.2 | 1,163, 2,998 | 229 + 139 | no |
+| bare | 1,000 | 30 | 8.3, 44.3 | | 145 | |
+
+### The second set of one core
+
+| Build | Each, /s | s | Acknowledgement p50, p99, ms | Visibility p99, worst, ms | Node + writers, µs | Fresh |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a88101a` | 600 | 8 | 14.4, 191.5 | 958, 2,589 | 419 + 173 | no |
+| `a88101a` | 600 | 60 | 14.7, 162.8 | 864, 2,146 | 413 + 178 | no |
+| 0.3.0 | 600 | 60 | 15.6, 151.6 | 717, 2,097 | 394 + 204 | no |
+| bare | 600 | 30 | 7.8, 38.7 | | 237 | |
+| `a88101a` | 600 | 60 | 12.7, 139.3 | 856, 2,277 | 394 + 174 | no |
+| 0.3.0 | 600 | 60 | 15.2, 157.7 | 745, 2,073 | 385 + 200 | no |
+| bare | 600 | 30 | 7.3, 29.7 | | 188 | |
+| `a88101a` | 600 | 60 | 12.6, 140.3 | 823, 2,359 | 382 + 169 | no |
+| 0.3.0 | 600 | 60 | 15.0, 158.7 | 868, 1,982 | 371 + 193 | no |
+| bare | 600 | 30 | 7.8, 31.2 | | 188 | |
+
+### 30 of two cores, fifth set
+
+| Build | Each, /s | s | Acknowledgement p50, p99, ms | Visibility p99, worst, ms | Node + writers, µs | Fresh |
+| --- | --- | --- | --- | --- | --- | --- |
+| `2775c50` | 750 | 8 | 11.6, 31.9 | 475, 729 | 553 + 187 | no |
+| `2775c50` | 500 | 60 | 10.0, 21.6 | 455, 659 | 619 + 223 | yes |
+| `2775c50` | 750 | 60 | 10.6, 25.1 | 455, 795 | 434 + 186 | no |
+| bare | 500 | 15 | 7.9, 15.4 | | 277 | |
+| 0.3.0 | 500 | 60 | 10.3, 24.4 | 426, 1,098 | 580 + 259 | yes |
+| `2775c50` | 250 | 60 | 9.3, 17.5 | 416, 483 | 1,059 + 304 | yes |
+| `2775c50` | 500 | 60 | 10.5, 23.8 | 453, 1,933 | 613 + 235 | yes |
+| `2775c50` | 1,500 | 60 | 12.7, 46.3 | 1,106, 2,376 | 268 + 131 | no |
+| bare | 1,500 | 15 | 9.0, 19.8 | | 134 | |
+| `2775c50` | 500 | 60 | 10.2, 20.7 | 449, 623 | 572 + 224 | yes |
+
+### 300 of two cores
+
+| Build | Each, /s | s | Acknowledgement p50, p99, ms | Visibility p99, worst, ms | Node + writers, µs | Fresh |
+| --- | --- | --- | --- | --- | --- | --- |
+| `2775c50` | 1,500 | 8 | 22.3, 1,654.8 | 7,963, 9,437 | 407 + 116 | no |
+| `2775c50` | 1,500 | 60 | 13.2, 88.6 | 7,176, 37,487 | 293 + 122 | no |
+| bare | 1,500 | 20 | 9.5, 62.0 | | 147 | |
+| `2775c50` | 2,000 | 25 | 19.2, 1,130.5 | 11,010, 14,615 | 239 + 101 | no |
+| bare | 2,000 | 15 | 10.4, 5,931.0 | | 120 | |
+| `2775c50` | 500 | 60 | 10.6, 28.9 | 565, 1,991 | 623 + 226 | no |
+| bare | 500 | 15 | 8.1, 19.2 | | 277 | |
+| 0.3.0 | 1,500 | 25 | 19.3, 241.7 | 4,522, 8,782 | 332 + 136 | no |
+| `2775c50` | 1,000 | 25 | 11.4, 47.6 | 1,360, 4,882 | 367 + 159 | no |
