@@ -44,6 +44,8 @@ tunnel that carries the machine's traffic, and the kernel's workers.
 - **Plait adds about 38 points at 1,000 and at 1,500.** Taking half busy as the roof, it could be fresh up to about 1,200 a second on
   these hosts at that cost, even with the bare path's scheme. For 1,500 it has to shed 15 points, and for 2,000 nearly all 38.
 - **One core** is half busy with the bare path at about 750 a second.
+- **Half busy proved too hopeful a roof.** [Later](runs-on-separate-machines.md) the bare path missed on one core at 600 a second, and
+  Plait, still with one partner, was fresh on two only up to 500.
 
 Where the time went at 1,500 a second, in the better run:
 

@@ -1,10 +1,10 @@
-# Every run of 0.4.0's candidates on separate machines
+# The runs of 0.4.0's candidates on separate machines
 
 docs/scale.md has the method and the summary. Each table is one set of machines, with its runs in order. The runs of 8 s only warmed the
 machines. No run had an error or a wrong byte. `2775c50` differs from `a88101a` chiefly in giving the node no huge pages.
 
-- The sets at `a88101a` ran at the same time, beside 224 busy cores of simulation on the same farm. Those at `2775c50` did too for their last minutes.
-- The tunnel costs more in a larger farm: looking up its sockets took 1 point of a core with 60 machines, and 5 to 11 with 250 or more.
+- The sets at `a88101a` ran at the same time, beside 224 busy cores of simulation, which may have shared their hosts. Those at `2775c50` did too for their last minutes.
+- The tunnel costs more when it joins more machines: looking up its sockets took 1 point of a core with 60 machines, and 5 to 11 with 250 or more.
 - Hosts matter more than any change. In one hour the same bare run at 1,500 a second had a p99 from 19 to 1,360 ms, on different sets.
 
 ## Before the runtime changed
@@ -16,7 +16,7 @@ machines. No run had an error or a wrong byte. `2775c50` differs from `a88101a` 
 | 1,000 | 568 · 542 · 542 · 554 · 548 · 547 | 521 · 521 · 517 · 531 · 519 · 522 |
 | 1,500 | 438 · 418 · 402 · 421 · 417 · 412 | 397 · 391 · 381 · 398 · 404 · 399 |
 
-That was 5% more. The runtime's changes took it back, and no further: the writers gained 13%, and the node is level or 4% worse.
+That was 5% more. The runtime's changes took it back, and no further: the writers gained 13%, and the node is level or up to 6% worse.
 
 ## The visibility spike
 
