@@ -45,3 +45,7 @@ A write at such a site may depend on data that only the other has, so the home n
 directory lists a range that the site has only in doubt. The directory follows the cut by one poll, so a node that loses its cutter
 in that moment can miss it. Only a full site's lanes are taken in this way: one with room could send records until no delete fits.
 So a delete that depends on a third site's data, which the other full site lacks, waits until that site is full too.
+
+## The margin for taking the ballast again
+It was a quarter of the ballast at first. A node with 96 MiB then reported room in the middle of freeing, with 2 MB to spare, and the next
+put of 5 MiB failed. It now waits until the ballast fits twice.

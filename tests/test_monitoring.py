@@ -172,7 +172,7 @@ def test_the_rules_and_the_docs_name_metrics_that_exist(cluster, arden):
     rules = (ROOT / "examples/prometheus/plait.rules.yml").read_text()
     assert set(re.findall(r"\bplait_(\w+)", rules)) <= names
     documented = set(re.findall(r"`plait_(\w+)", (ROOT / "docs/monitoring.md").read_text()))
-    assert documented == {re.sub("^ack_seconds.*", "ack_seconds", name) for name in names}
+    assert documented == {re.sub("^((ack|stage)_seconds).*", r"\1", name) for name in names}
 
 
 def test_a_node_logs_json_and_tells_systemd_how_it_is(tmp_path, monkeypatch):

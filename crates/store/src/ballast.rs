@@ -91,8 +91,8 @@ impl Ballast {
             State::Held(_) if (wanted - wanted / 8..=wanted + wanted / 4).contains(&held) => return,
             State::Held(_) => wanted,
             State::GivenUp { at, .. } if at.elapsed() < TRY_EVERY => return,
-            // Without a margin, the next write would meet the limit again.
-            State::GivenUp { .. } => wanted + wanted / 4,
+            // Without a margin, the next writes would meet the limit again.
+            State::GivenUp { .. } => 2 * wanted,
         };
         let mut taken = held;
         match self.resize(&mut taken, tried, wanted) {

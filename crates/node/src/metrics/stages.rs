@@ -26,7 +26,7 @@ impl EncodeMetric for Histograms {
 fn encode(mut encoder: MetricEncoder, timing: &Timing) -> fmt::Result {
     let buckets = timing
         .buckets()
-        .map(|(bound, count)| (bound.map_or(f64::MAX, |it| it.as_micros() as f64 / 1e6), count));
+        .map(|(bound, count)| (bound.map_or(f64::INFINITY, |it| it.as_micros() as f64 / 1e6), count));
     let count = timing.buckets().map(|(_, count)| count).sum();
     encoder.encode_histogram::<NoLabelSet>(
         timing.sum.as_secs_f64(),
