@@ -4,6 +4,7 @@
 
 #[path = "../../../crates/protocol/tests/clients/bystander.rs"]
 mod bystander;
+#[expect(dead_code, reason = "the tests that share it use more")]
 #[path = "../../../crates/protocol/tests/clients/cluster.rs"]
 mod cluster;
 mod forger;
