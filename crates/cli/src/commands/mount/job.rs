@@ -8,8 +8,7 @@ use std::path::Path;
 
 use futures::stream::{Stream, StreamExt};
 use rustix::process::{
-    Pid, Resource, Rlimit, Signal, WaitOptions, getpid, getsid, kill_process, set_child_subreaper, setrlimit,
-    wait,
+    Pid, Resource, Rlimit, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, setrlimit, wait,
 };
 use tokio::signal::unix::{self, SignalKind};
 
@@ -68,8 +67,8 @@ impl Job {
 
     /// A process that has outlived the command, other than a daemon, which has a session of its own.
     pub fn leftover(&mut self) -> io::Result<Option<String>> {
-        let session = getsid(None)?;
-        let is_job = |child: &Pid| !self.inherited.contains(child) && getsid(Some(*child)) == Ok(session);
+        let session = session_of(getpid())?;
+        let is_job = |child: &Pid| !self.inherited.contains(child) && session_of(*child) == Ok(session);
         // One that has ended counts until it is reaped, by when its own children are listed here.
         let leftover = children()?.into_iter().find(is_job).map(|child| {
             let name = std::fs::read_to_string(format!("/proc/{child}/comm")).unwrap_or_default();
@@ -93,6 +92,11 @@ impl Job {
 
 pub fn killed_by(signal: i32) -> u8 {
     128 + signal as u8
+}
+
+/// It is 0 in a container whose session began outside, which rustix's `Pid` cannot hold.
+fn session_of(process: Pid) -> nix::Result<nix::unistd::Pid> {
+    nix::unistd::getsid(Some(nix::unistd::Pid::from_raw(process.as_raw_pid())))
 }
 
 /// Orphans go to the first thread, which also starts the command.
