@@ -103,6 +103,11 @@ def test_a_waiting_site_acknowledges_writes_and_shows_them_later(new_cluster):
     cluster.dev("heal")
     session.flush(PATIENCE)
     brisk = cluster.connect("brisk", after=session.token())
+    shown = brisk.get_many(["large", "log", "doomed"])
+    # The session has read nothing, so its token does not name the first put.
+    assert shown in ([large, b"two", None], [large, b"one,two", None])
+    assert session.get("log") == b"one,two"
+    brisk.wait_for(session.token(), PATIENCE)
     assert brisk.get_many(["large", "log", "doomed"]) == [large, b"one,two", None]
 
 
