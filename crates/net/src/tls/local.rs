@@ -57,7 +57,9 @@ impl Meeting {
     pub fn host(self) -> impl Future<Output = io::Result<Met>> {
         let listener = UnixListener::bind(&self.name);
         async move {
-            let mut socket = Socket::local(listener?.accept().await?.0)?;
+            // The name stays taken meanwhile. Otherwise a caller could take it, and pass on the client's proof.
+            let listener = listener?;
+            let mut socket = Socket::local(listener.accept().await?.0)?;
             expect(&mut socket, self.clients).await?;
             socket.write_all(&self.nodes).await?;
             Ok(Met(socket))
@@ -96,5 +98,23 @@ mod tests {
         assert_eq!(meet("both", 1, 2).await, [true, true]);
         assert_eq!(meet("client", 9, 2).await, [false, false]);
         assert_eq!(meet("node", 1, 9).await, [true, false]);
+    }
+
+    #[tokio::test]
+    async fn a_caller_without_a_proof_cannot_take_the_name() {
+        let name = format!("\0plait/test-{}-early", std::process::id());
+        let hosting = Meeting { name: name.clone(), clients: [1; _], nodes: [2; _] }.host();
+        let _early = UnixStream::connect(&name).await.unwrap();
+        tokio::select! {
+            biased;
+            _ = hosting => panic!("it did not wait for a proof"),
+            taken = async {
+                // Each turn lets the runtime tell the listener of its caller.
+                for _ in 0..10 {
+                    tokio::task::yield_now().await;
+                }
+                UnixListener::bind(&name)
+            } => assert_eq!(taken.unwrap_err().kind(), ErrorKind::AddrInUse),
+        }
     }
 }
