@@ -68,8 +68,10 @@ impl Context {
         partners
     }
 
+    /// A node that hears no majority cannot tell: the rest may well have room.
     pub fn site_is_full(&self) -> bool {
         self.is_full(self.me.site)
+            && self.members().filter(|&node| self.directory.is_up(node)).count() >= self.majority()
     }
 
     /// Whether new data would find no room on two of the site's machines, as far as the directory knows.

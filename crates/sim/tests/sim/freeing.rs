@@ -2,7 +2,7 @@
 
 use plait_model::SiteId;
 use plait_protocol::wire::peer::Message;
-use plait_sim::{Crash, node, noise};
+use plait_sim::{Crash, Fullness, node, noise};
 
 use crate::*;
 
@@ -200,4 +200,39 @@ fn a_new_cutter_confirms_flushes_from_thinned_copies_beside_one_slow_replica() {
             writer.flush(AGES).await.unwrap();
         });
     }
+}
+
+/// A replica rests in proportion to its last pass.
+#[test]
+fn a_disk_that_fills_up_waits_for_no_replica_that_was_slow_once() {
+    for slow in 0..3 {
+        case(&[BRIEF], async move |sim| {
+            let client = open(sim, node(0, 0)).await;
+            sim.world().change(node(0, slow), |it| it.index = ms(3000));
+            for turn in 0..20 {
+                put_all(&client, &[&turn.to_string()]).await;
+                sim.sleep(ms(500)).await;
+            }
+            sim.heal_everything();
+            sim.sleep(AGES).await;
+            fill(sim, 0, Fullness::Nearly);
+            for turn in 0..20 {
+                client.write(&turn.to_string(), Effect::Delete).await.unwrap();
+            }
+            sim.sleep(AGES).await;
+            assert!(freed(sim, 0).await >= 2 * 20 * SIZE as u64, "progress: deletes made no room");
+        });
+    }
+}
+
+#[test]
+fn a_full_node_that_hears_no_other_does_not_say_that_its_site_is_full() {
+    case(&[THREE], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        sim.world().change(node(0, 0), |it| it.fullness = Fullness::Nearly);
+        sim.world().cut_one_way(&[node(0, 1), node(0, 2)], &[node(0, 0)]);
+        sim.sleep(SOON).await;
+        let result = client.put("f", "bytes").await;
+        assert!(!result.as_ref().is_err_and(|error| error.is_no_space()), "{result:?}");
+    });
 }

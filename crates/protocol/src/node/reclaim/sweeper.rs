@@ -143,11 +143,16 @@ impl Sweeper {
             return;
         }
         self.asked = Some(cx.now);
+        let haste = match () {
+            () if is_hurried => Haste::Awaited,
+            () if is_scarce(cx) => Haste::Scarce,
+            () => Haste::None,
+        };
         self.asking.take_if(|asking| {
             asking.awaited.values().any(|(_, reminders)| reminders.silent > MOST_SILENCES)
-                || (is_hurried && asking.question.haste < Haste::Awaited)
+                || asking.question.haste < haste
         });
-        self.asking = self.asking.take().or_else(|| self.begin(cx, revision, is_hurried));
+        self.asking = self.asking.take().or_else(|| self.begin(cx, revision, haste));
         let Some(Asking { question, awaited, .. }) = &mut self.asking else { return };
         for (&shard, (first, reminders)) in awaited {
             reminders.silent += 1;
@@ -155,7 +160,7 @@ impl Sweeper {
             // Nothing that waits should wait for one slow replica.
             let others =
                 cx.directory.replicas(shard).iter().filter(|&&(node, ready)| ready && node != *first);
-            let others = others.filter(|_| is_hurried && reminders.all > 2).map(|&(node, _)| node);
+            let others = others.filter(|_| haste > Haste::None && reminders.all > 2).map(|&(node, _)| node);
             for replica in others.chain([*first]).collect::<Vec<_>>() {
                 cx.send_on(replica, Channel::Bulk, Message::Sweep(Sweep::Ask(shard, question.clone())));
             }
@@ -180,7 +185,7 @@ impl Sweeper {
     }
 
     /// `None` if there is nothing to free or to check, or a shard has no replica to ask.
-    fn begin(&mut self, cx: &mut Context, revision: Arc<Revision>, is_hurried: bool) -> Option<Asking> {
+    fn begin(&mut self, cx: &mut Context, revision: Arc<Revision>, haste: Haste) -> Option<Asking> {
         let (retained, mut tallies) = (&revision.retained, BTreeMap::new());
         for (&lane, held) in &cx.disk.held {
             let below_floor = held.within(0..retained.floor.upto(lane));
@@ -219,11 +224,7 @@ impl Sweeper {
             revisions: earliest..=revision.id,
             lanes: tallies.keys().map(|region| region.lane).collect(),
             listed: BTreeSet::from_iter(due),
-            haste: match () {
-                () if is_hurried => Haste::Awaited,
-                () if is_scarce(cx) => Haste::Scarce,
-                () => Haste::None,
-            },
+            haste,
         });
         Some(Asking {
             question,
