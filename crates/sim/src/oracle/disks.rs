@@ -40,6 +40,11 @@ impl Contents {
         self.bytes.get(&lane).is_some_and(|bytes| bytes.covers(range))
     }
 
+    /// The parts of `range` that take room.
+    pub fn within(&self, lane: LaneId, range: Range<Offset>) -> impl Iterator<Item = Range<Offset>> {
+        self.bytes.get(&lane).map(|bytes| bytes.within(range)).into_iter().flatten()
+    }
+
     pub fn has(&self, lane: LaneId, range: &Range<Offset>) -> bool {
         self.seems_to_have(lane, range)
             && self.rotten.get(&lane).is_none_or(|rotten| rotten.bytes_within(range.clone()) == 0)

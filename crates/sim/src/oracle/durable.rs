@@ -71,8 +71,7 @@ impl Oracle {
     /// Tells the operations of which the disks have a whole copy, between them. One that has never left its site
     /// needs all before it in its lane too: nothing tells it from a write that was cut short by a crash.
     pub(super) fn survivors(&self) -> impl Fn(OpId) -> bool {
-        // Bytes that later writes supersede count too: a record that comes without them may stay held back.
-        let (shown, exists) = (OpSet::default(), |lane, range: &_| self.exists(lane, range));
+        let (shown, exists) = (self.reached(|_| true), |lane, range: &_| self.exists(lane, range));
         let is_in_reach = move |lane: LaneId, range: &Range<Offset>| {
             let is_there = |end: Offset| exists(lane, &(end - 1..end)) || self.is_declared(lane, end - 1);
             self.disks.holders(lane, range).any(|node| node.site != lane.author().site)
@@ -139,12 +138,14 @@ impl Oracle {
     pub fn kept(&mut self, node: NodeId, batch: &Batch, cut: Option<&Cut>) {
         let lane = batch.header.lane;
         self.copies.synced(node, lane, batch.header.start..batch.header.end());
+        self.note_data(batch);
         // A removed node can run on for a while.
         if !self.sites.contains(&node.site) || !self.members[&node.site].contains(&node) {
             return;
         }
         let dropped = self.disks.present.entry(node).or_default().keep(batch);
         if !dropped.is_empty() {
+            self.check_superseded(node, lane, &dropped);
             self.check_freeing(node, lane, &dropped, cut);
         }
     }

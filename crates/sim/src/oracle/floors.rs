@@ -68,9 +68,14 @@ impl Oracle {
             self.floors.by_node.insert(node, retained.clone());
             if !self.floors.highest.covers(&retained.floor) {
                 self.checks.count("floors");
+                self.check_window(node, &retained.floor);
                 self.floors.highest.join(&retained.floor);
             }
         }
+    }
+
+    pub(super) fn floor_of(&self, node: NodeId) -> &Cut {
+        &self.floors.by_node[&node].floor
     }
 
     /// Whether `view` shows a record with data that the floor supersedes, and that no kept cut shows.

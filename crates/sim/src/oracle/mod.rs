@@ -16,6 +16,7 @@ mod health;
 mod history;
 mod results;
 mod sessions;
+mod space;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,6 +41,7 @@ pub use self::health::{Excuse, Faults, REVIEW_EVERY};
 use self::history::History;
 use self::sessions::Session;
 pub use self::sessions::{Past, SessionNumber};
+use self::space::Space;
 use crate::Tally;
 
 #[derive(Default)]
@@ -54,6 +56,7 @@ pub struct Oracle {
     files: Files,
     floors: Floors,
     freshness: Freshness,
+    pub space: Space,
     pub credentials: Credentials,
     sessions: Vec<Session>,
     /// Every cut that a cutter has proposed.
@@ -74,6 +77,7 @@ impl Oracle {
         self.copies.configured(topology);
         let live = topology.live_sites().filter(|site| !self.destroyed.contains(&site.id));
         self.sites = live.map(|site| site.id).collect();
+        self.note_sites(topology.live_sites().map(|site| site.id));
         self.is_alone = topology.live_sites().count() == 1;
         self.members = topology.sites.iter().map(|site| (site.id, site.member_ids().collect())).collect();
         let is_gone = |node: &&NodeId| topology.member(**node).is_none() || !self.sites.contains(&node.site);

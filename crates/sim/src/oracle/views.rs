@@ -84,6 +84,7 @@ impl Oracle {
             self.check_cut(cutter.site, &cut);
             self.check_nothing_freed_comes_back(&cut);
             Arc::make_mut(self.newest.entry(cutter.site).or_default()).join(&cut);
+            self.note_newest(cutter.site);
             self.cuts.insert(*name, cut);
         }
     }

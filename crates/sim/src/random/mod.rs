@@ -10,6 +10,7 @@ mod nemesis;
 mod policy;
 mod probe;
 mod retention;
+mod room;
 mod stage;
 mod workload;
 
@@ -88,6 +89,7 @@ pub fn run(seed: u64, trace: Trace) -> Record {
         sim.settle().await;
         if seed.is_multiple_of(4) {
             retention::floor_catches_up(&sim).await;
+            room::deletes_free_everything(&sim).await;
         } else if stage.guarded {
             policy::revocations_have_spread(&sim).await;
             policy::quota_is_exact(&sim).await;

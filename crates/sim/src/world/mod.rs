@@ -90,6 +90,7 @@ impl World {
             traffic: None,
             tracer: Tracer::new(trace),
         };
+        world.oracle.space.window = retention;
         world.configure(topology);
         world
     }

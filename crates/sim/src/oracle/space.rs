@@ -1,0 +1,84 @@
+//! Room: a node frees only what has been superseded for a whole window, and in the end all that no file has.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::batch::Batch;
+use plait_model::ranges::LaneRanges;
+use plait_model::{Block, Cut, LaneId, NodeId, Ranges, SiteId};
+use plait_protocol::Now;
+
+use super::Oracle;
+
+#[derive(Default)]
+pub struct Space {
+    /// The shortest retention window of any node.
+    pub window: Duration,
+    /// The sites that the cluster began with and that are not retired. Each comes with the join of its cuts over time.
+    pasts: BTreeMap<SiteId, Vec<(Now, Arc<Cut>)>>,
+    /// The parts of batches that can be freed.
+    data: LaneRanges,
+}
+
+impl Oracle {
+    pub(super) fn note_sites(&mut self, live: impl Iterator<Item = SiteId>) {
+        let (mut before, is_first) = (std::mem::take(&mut self.space.pasts), self.now.is_zero());
+        let past = |site| Some((site, before.remove(&site).or(is_first.then(Vec::new))?));
+        self.space.pasts = live.filter_map(past).collect();
+    }
+
+    pub(super) fn note_newest(&mut self, site: SiteId) {
+        if let Some(past) = self.space.pasts.get_mut(&site) {
+            past.push((self.now, self.newest[&site].clone()));
+        }
+    }
+
+    pub(super) fn note_data(&mut self, batch: &Batch) {
+        self.space.data.insert(batch.header.lane, batch.header.data());
+    }
+
+    pub(super) fn check_window(&self, node: NodeId, floor: &Cut) {
+        for (site, past) in &self.space.pasts {
+            let old = past.iter().rfind(|(at, _)| *at + self.space.window <= self.now);
+            let old = old.map(|(_, cut)| cut.clone()).unwrap_or_default();
+            assert!(old.covers(floor), "freed: {node} has {floor:?}, and a window ago {site:?} had {old:?}");
+        }
+    }
+
+    /// Any view from the node's floor on can be read. So each copy stays of what a record names that is not
+    /// superseded there, unless that borrows and is late.
+    pub(super) fn check_superseded(&self, node: NodeId, lane: LaneId, dropped: &Ranges) {
+        let is_hit = |block: &Block| block.lane == lane && dropped.bytes_within(block.range()) > 0;
+        let floor = self.passed(self.floor_of(node));
+        for (id, record) in self.history.records().filter(|(_, it)| it.blocks().any(|it| is_hit(&it))) {
+            let op = &self.history.ops[id];
+            let is_timely = self.disks.damaged.is_none() && op.returned.is_some() && op.attempts.len() == 1;
+            if !record.lost && (!op.leans || is_timely) {
+                let needed = self.live_blocks(id, record, &floor).into_iter().find(is_hit);
+                assert_eq!(needed, None, "freed: {node} has freed what its floor leaves of {:?}", op.key);
+            }
+        }
+    }
+
+    /// Data that a disk still has, once every file and snapshot is deleted. What is withheld from view may stay.
+    pub fn leftover(&self) -> Option<String> {
+        let withheld = self.may_be_withheld();
+        let kept = self.history.records().filter(|(op, it)| {
+            withheld.has(*op) && self.sites.iter().any(|&site| !self.newest_cut(site).contains(it.at))
+        });
+        let kept: LaneRanges = kept.flat_map(|(_, it)| it.blocks()).map(|it| (it.lane, it.range())).collect();
+        self.space.data.clone().without(&kept).iter().find_map(|(lane, range)| {
+            let (node, left) =
+                self.disks.present.iter().find_map(|(node, disk)| {
+                    disk.within(lane, range.clone()).next().map(|left| (node, left))
+                })?;
+            let names = |block: Block| block.lane == lane && left.contains(&block.offset);
+            let named = self.history.records().filter(|(_, it)| it.blocks().any(names));
+            let cut = self.newest_cut(node.site);
+            let named: Vec<_> = named.map(|(_, it)| (&it.path, it.at, cut.contains(it.at))).collect();
+            let upto = cut.upto(lane);
+            Some(format!("{node} has {left:?} of {lane}, whose cut is at {upto}; named and shown: {named:?}"))
+        })
+    }
+}
