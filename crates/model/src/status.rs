@@ -120,8 +120,9 @@ pub struct HeldBack {
     pub at: u64,
     /// How long this cutter has seen it stand there.
     pub held_s: f64,
-    /// Its next record names freed bytes that no site has. It stays held back unless a disk brings them back.
-    pub lacks_bytes: bool,
+    /// Freed bytes that its next records name and no site has. It waits until a disk brings them back, or they are
+    /// declared lost.
+    pub lacks: Vec<Missing>,
     /// Empty while the site works that out.
     pub waits_for: Vec<Awaited>,
 }

@@ -314,7 +314,7 @@ impl Cutter {
                 .for_each(|message| self.spread(cx, message));
         }
         if self.sites.are_digests_due(cx) {
-            let complete = self.is_publishing(cx) && status::is_complete(&self.roster, &cut);
+            let complete = self.is_publishing(cx) && status::is_complete(cx, &self.roster, &cut);
             let cut = (&cut, self.published.is_some());
             self.sites.send_digests(cx, &self.roster, self.round.term, self.quorate, cut, complete);
         }

@@ -92,7 +92,7 @@ impl Disk {
     }
 
     /// The batches that are synced and sound.
-    pub(super) fn sound(&self) -> impl Iterator<Item = Place> {
+    pub fn sound(&self) -> impl Iterator<Item = Place> {
         self.batches.keys().copied().filter(|place| !self.rotten.contains(place))
     }
 

@@ -1,7 +1,7 @@
 //! What can befall a node and its disk.
 
 use plait_model::disk::Outcome;
-use plait_model::{NodeId, SiteId};
+use plait_model::{LaneId, NodeId, Offset, SiteId};
 use plait_protocol::node::{Cpu, IndexOutcome, Input};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -134,10 +134,14 @@ impl World {
         let Some(place) = place.filter(|&place| self.holders(&others, place).next().is_some()) else {
             return false;
         };
+        self.damage_the_batch(node, place);
+        true
+    }
+
+    pub fn damage_the_batch(&mut self, node: NodeId, place: (LaneId, Offset)) {
         self.note(format_args!("{node} has flipped bits at {place:?}"));
         let now = self.now();
         let range = self.host(node).disk.rot(place, now);
         self.oracle.rotted(node, place.0, range);
-        true
     }
 }

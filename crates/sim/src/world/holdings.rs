@@ -1,6 +1,7 @@
 //! What the disks really hold.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use plait_model::access::Subject;
 use plait_model::{LaneId, NodeId, Offset, Ranges, SiteId};
@@ -38,6 +39,10 @@ impl World {
         let disks = self.nodes().into_iter().map(|node| &self.hosts[&node].disk);
         let held = disks.filter_map(|disk| disk.held().remove(&lane));
         held.flat_map(|ranges| ranges.iter().collect::<Vec<_>>()).collect()
+    }
+
+    pub(crate) fn has_anywhere(&self, lane: LaneId, bytes: &Range<Offset>) -> bool {
+        self.nodes().iter().any(|node| self.hosts[node].disk.contents().has(lane, bytes))
     }
 
     /// Whether the node's site has two machines without it.

@@ -60,7 +60,7 @@ fn an_old_disks_rename_does_not_show_after_its_source_is_freed() {
         g_stays_good(sim).await;
         for site in [SiteId(0), SiteId(1)] {
             let held_back = sim.status_of(site).await.unwrap().held_back;
-            assert!(matches!(&held_back[..], [log] if log.lacks_bytes), "{held_back:?}");
+            assert!(matches!(&held_back[..], [log] if !log.lacks.is_empty()), "{held_back:?}");
         }
         let later = open(sim, HOME).await;
         later.put("flushed", "in spite of it").await.unwrap();

@@ -57,7 +57,8 @@ pub async fn declare_lost(
     confirm: &Confirm,
 ) -> Result<()> {
     let (mut topology, statuses, name) = (cluster.agreed()?, cluster.statuses().await?, lane.to_string());
-    let missing = statuses.iter().flat_map(|status| &status.missing);
+    let freed = statuses.iter().flat_map(|status| &status.held_back).flat_map(|log| &log.lacks);
+    let missing = statuses.iter().flat_map(|status| &status.missing).chain(freed);
     let missing = missing.filter(|gap| gap.lane == name && start.is_none_or(|start| start == gap.from));
     let ranges: Ranges = missing.map(|gap| gap.from..gap.to).collect();
     ensure!(!ranges.is_empty(), "no site reports such a range of lane {lane} as missing; see `plait status`");
@@ -72,7 +73,13 @@ pub async fn declare_lost(
         for absent in down.chain(status.links.iter().filter(|link| !link.reachable).map(|link| &link.site)) {
             show::line(format_args!("{} does not hear {absent}, which may still hold a copy", status.site))?;
         }
-        let waits = |log: &&HeldBack| log.waits_for.iter().any(|awaited| awaited.lane == name);
+        let waits = |log: &&HeldBack| {
+            log.waits_for
+                .iter()
+                .map(|it| &it.lane)
+                .chain(log.lacks.iter().map(|it| &it.lane))
+                .any(|it| *it == name)
+        };
         match status.held_back.iter().filter(waits).count() {
             0 => show::line(format_args!("no log at {} waits for this lane", status.site))?,
             count => show::line(format_args!(

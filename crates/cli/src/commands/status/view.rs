@@ -139,7 +139,10 @@ pub fn held_back<'a>(logs: impl Iterator<Item = &'a HeldBack>) -> String {
     let row = |log: &HeldBack| {
         let awaited =
             log.waits_for.iter().map(|on| format!("{} (lane {} at {})", on.node, on.lane, on.offset));
-        let bytes = log.lacks_bytes.then(|| "freed bytes that no site has".into());
+        let bytes = log
+            .lacks
+            .first()
+            .map(|gap| format!("freed bytes that no site has (lane {} at {})", gap.lane, gap.from));
         let awaited =
             awaited.chain(bytes).reduce(|all, next| all + ", " + &next).unwrap_or("not known yet".into());
         let (number, at, time) = (log.log.to_string(), log.at.to_string(), format!("{:.0} s", log.held_s));
@@ -164,7 +167,7 @@ mod tests {
             log: 7,
             at: 300,
             held_s: 12.2,
-            lacks_bytes: false,
+            lacks: Vec::new(),
             waits_for,
         };
         assert_eq!(words(&held_back([log].iter())), ["brisk-1 b 7 300 12 s arden-0 (lane a at 50)"]);

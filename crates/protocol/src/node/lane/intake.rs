@@ -134,6 +134,13 @@ impl Intake {
         self.take(now, if passes { self.waiting.len() } else { 0 })
     }
 
+    /// All that waits, if `is_on_offer` says that nobody could send it again. Memory is no place for a last copy,
+    /// and the floor waits only for what disks hold.
+    pub fn take_last_copies(&mut self, now: Now, is_on_offer: impl Fn(Offset) -> bool) -> Vec<Batch> {
+        let is_last = self.waiting.front().is_some_and(|first| !is_on_offer(first.header.start));
+        self.take(now, if is_last { self.waiting.len() } else { 0 })
+    }
+
     /// What the rate allows since the last tick.
     pub fn tick(&mut self, now: Now, index: Duration) -> Vec<Batch> {
         let step = LONGEST_STEP.min(now - std::mem::replace(&mut self.ticked, now));

@@ -50,15 +50,15 @@ impl Census {
         }
     }
 
-    /// Whether there is a copy of all of `range`, apart from the first `losses` lost ranges.
-    pub fn covers(&self, cx: &Context, lane: LaneId, range: &Range<Offset>, losses: usize) -> bool {
+    /// The parts of `range` that have no copy, apart from the first `losses` lost ranges.
+    pub fn gaps(&self, cx: &Context, lane: LaneId, range: Range<Offset>, losses: usize) -> Ranges {
         let held = self.holders(lane).iter().flat_map(|(_, ranges)| ranges.iter());
         let lost = cx.topology.lost.iter().take(losses).filter(|lost| lost.lane == lane);
-        held.chain(lost.map(|lost| lost.range.clone())).collect::<Ranges>().covers(range)
+        held.chain(lost.map(|lost| lost.range.clone())).collect::<Ranges>().gaps(range)
     }
 
     pub fn holds(&self, cx: &Context, cut: &Cut, losses: usize) -> bool {
-        cut.lanes.iter().all(|(&lane, cut)| self.covers(cx, lane, &(0..cut.upto), losses))
+        cut.lanes.iter().all(|(&lane, cut)| self.gaps(cx, lane, 0..cut.upto, losses).is_empty())
     }
 
     /// What has too few copies, the least copied first: of `cut`, and of all that the draining nodes hold. Those may
@@ -77,9 +77,13 @@ impl Census {
         for lane in lanes {
             let due: Ranges = leaving.of(lane).iter().chain(std::iter::once(0..cut.upto(lane))).collect();
             let copies = if lane.author().site == cx.me.site { 2 } else { cx.site().remote_copies.into() };
-            let lost =
-                cx.topology.lost.iter().filter(|lost| lost.lane == lane).map(|lost| lost.range.clone());
-            let ranges = self.holders(lane).iter().flat_map(|(_, ranges)| ranges.iter()).chain(lost);
+            // Lost bytes may lie inside a batch that is still held, and that is only ever copied whole.
+            let is_held = |range: &Range<Offset>| {
+                cx.directory.holders(lane).any(|(node, held)| held.covers(range) && cx.directory.is_up(node))
+            };
+            let lost = cx.topology.lost.iter().filter(|lost| lost.lane == lane && !is_held(&lost.range));
+            let lost: Ranges = lost.map(|lost| lost.range.clone()).collect();
+            let ranges = self.holders(lane).iter().flat_map(|(_, ranges)| ranges.iter()).chain(lost.iter());
             let mut edges: Vec<_> =
                 ranges.chain(due.iter()).flat_map(|range| [range.start, range.end]).collect();
             edges.sort_unstable();
@@ -89,7 +93,7 @@ impl Census {
                 let mut machines: Vec<_> = holders.filter_map(|&(node, _)| cx.machine(node)).collect();
                 machines.sort_unstable();
                 machines.dedup();
-                if machines.len() < copies && cx.topology.lost_at(lane, range.start).is_none() {
+                if machines.len() < copies && !lost.covers(&range) {
                     shortages.push(Shortage { lane, range, machines });
                 }
             }

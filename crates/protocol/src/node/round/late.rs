@@ -3,8 +3,9 @@
 //! Such a record is *late*: its claim does not allow the floor. It comes from a site that was restored and forgot
 //! its promise, or was never acknowledged and comes from an old disk. Its batch is stored and indexed like any
 //! other, so the next sweeps keep its bytes, or fetch them from wherever they are. If they are nowhere, its log stays
-//! held back and the files that it would have replaced stay as they are. It is taken without them only if another site has
-//! published it, or another log depends on it: the sites would otherwise differ, or that log wait, for good.
+//! held back and the files that it would have replaced stay as they are, until an operator declares them lost. It is also
+//! taken without them if another site has published it, or another log depends on it: the sites would otherwise differ,
+//! or that log wait, for good.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,8 +23,8 @@ pub struct Late {
     seen: BTreeMap<Position, Option<Moment>>,
     /// Those that wait for their bytes.
     pub waiting: BTreeSet<Position>,
-    /// The logs of those whose bytes no holder at any site has.
-    pub hopeless: BTreeSet<(LaneId, LogId)>,
+    /// The bytes that they name and no holder at any site has, for each log.
+    pub hopeless: BTreeMap<(LaneId, LogId), LaneRanges>,
 }
 
 impl Late {
@@ -49,18 +50,22 @@ impl Late {
             let since = before.get(&position).copied().flatten().or_else(passed);
             self.seen.insert(position, since);
             let is_up = |node| roster.presence(node) == Presence::Up;
-            let mut is_covered = |strict| {
-                since.is_some_and(|since| {
-                    let copies = copies
-                        .entry((since, strict))
-                        .or_insert_with(|| checks.copies(roster, since, strict, is_up));
-                    borrowed.ranges.iter().all(|(lane, range)| copies.covers(cx, lane, &range, usize::MAX))
-                })
+            let mut gaps = |strict| {
+                let Some(since) = since else { return borrowed.ranges.clone() };
+                let copies = copies
+                    .entry((since, strict))
+                    .or_insert_with(|| checks.copies(roster, since, strict, is_up));
+                let mut gaps = LaneRanges::default();
+                for (lane, range) in borrowed.ranges.iter() {
+                    gaps.extend(copies.gaps(cx, lane, range, usize::MAX).iter().map(|gap| (lane, gap)));
+                }
+                gaps
             };
-            if is_covered(true) || had_shown(position) {
+            let lacking = gaps(true);
+            if lacking.is_empty() || had_shown(position) {
                 continue;
             }
-            let is_hopeless = is_covered(false);
+            let is_hopeless = gaps(false).is_empty();
             let is_published = || {
                 let mut cuts = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
                 cuts.any(|cut| cut.contains(position))
@@ -73,7 +78,7 @@ impl Late {
             }
             self.waiting.insert(position);
             if is_hopeless {
-                self.hopeless.insert((lane, *log));
+                self.hopeless.entry((lane, *log)).or_default().extend(lacking.iter());
             } else if let Some(since) = since.filter(|&since| checks.are_pending(roster, since)) {
                 checks.await_sweeps(cx.now, since);
             }

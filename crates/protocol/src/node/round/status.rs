@@ -1,6 +1,7 @@
 //! The cutter's account of its site, for operators.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use plait_model::access::Bearer;
 use plait_model::ranges::LaneRanges;
@@ -24,7 +25,7 @@ pub fn lead(cut: &Cut, other: &Cut) -> u64 {
     cut.lanes.iter().map(|(&lane, cut)| cut.upto.saturating_sub(other.upto(lane))).sum()
 }
 
-/// How far the site's disks have each lane. Batches behind a gap past the cut were never acknowledged.
+/// How far the site's disks have each lane without a gap past the cut.
 pub fn written(roster: &Roster, cut: &Cut) -> BTreeMap<LaneId, Offset> {
     written_by(roster, roster.attendees.keys().copied(), cut)
 }
@@ -41,25 +42,34 @@ pub fn written_by(
     held.into_iter().map(|(lane, ranges)| (lane, ranges.run_from(cut.upto(lane)))).collect()
 }
 
-/// The ends of what the site holds of orphans beyond a gap. Another site's batches leave it only when
-/// they are sealed, so such a gap is missing data, and what follows shows once it is filled or declared lost.
+/// The ends of what may have been acknowledged, and lies beyond a gap. That is missing data, and what follows shows
+/// once it is filled or declared lost.
+///
+/// A crash can leave a gap too, but only before batches that were never sealed. So these count: what a keeper has
+/// sealed, what two machines have of the site's own lanes, and all of an orphan, which left its site only when sealed.
 pub fn beyond_gaps(
     cx: &Context,
     roster: &Roster,
     written: &BTreeMap<LaneId, Offset>,
 ) -> Vec<(LaneId, Offset)> {
-    let held = roster.attendees.keys().flat_map(|&node| roster.holdings(node));
-    let is_beyond = |&(lane, end): &(LaneId, Offset)| {
-        written.get(&lane).is_some_and(|&written| end > written)
-            && lane.author().site != cx.me.site
-            && cx.is_orphan(lane, end)
+    let is_beyond = |lane, end| end > written.get(&lane).copied().unwrap_or(0);
+    let held = roster.attendees.keys().flat_map(|&node| roster.holdings(node).map(move |it| (node, it)));
+    let held = held.map(|(node, (lane, ranges))| (node, lane, ranges.end()));
+    let held: Vec<_> = held.filter(|&(_, lane, end)| is_beyond(lane, end)).collect();
+    let was_sealed = |&&(node, lane, end): &&(NodeId, LaneId, Offset)| match lane.author().site == cx.me.site
+    {
+        true => held.iter().any(|it| it.1 == lane && it.2 >= end && cx.machine(it.0) != cx.machine(node)),
+        false => cx.is_orphan(lane, end),
     };
-    held.map(|(lane, ranges)| (lane, ranges.end())).filter(is_beyond).collect()
+    let offered = roster.reports().flat_map(|(_, report)| &report.offers).map(|it| (it.lane, it.upto));
+    let held_ends = held.iter().filter(was_sealed).map(|&(_, lane, end)| (lane, end));
+    held_ends.chain(offered.filter(|&(lane, end)| is_beyond(lane, end))).collect()
 }
 
 /// Whether `cut` has all that the site's disks are known to hold.
-pub fn is_complete(roster: &Roster, cut: &Cut) -> bool {
-    written(roster, cut).into_iter().all(|(lane, end)| end <= cut.upto(lane))
+pub fn is_complete(cx: &Context, roster: &Roster, cut: &Cut) -> bool {
+    let written = written(roster, cut);
+    written.iter().all(|(&lane, &end)| end <= cut.upto(lane)) && beyond_gaps(cx, roster, &written).is_empty()
 }
 
 /// `cut` is the last one published.
@@ -95,10 +105,10 @@ pub fn describe(
         waiting: catch_up.waiting,
         unshown: unshown(cx, &needs),
         caught_up: publishing
-            && held_back.iter().all(|log| log.lacks_bytes)
+            && held_back.iter().all(|log| !log.lacks.is_empty())
             && links.iter().all(level)
             && sites.others.values().all(|other| other.complete && other.cut.covers(cut))
-            && is_complete(roster, cut)
+            && is_complete(cx, roster, cut)
             && missing.is_empty()
             && cut.covers(&cx.floor.pledge.bar)
             && cx.topology.sites.iter().all(heard),
@@ -229,7 +239,7 @@ fn held_back(
         log,
         at,
         held_s: cx.now.saturating_sub(stragglers.since(cx.now, (lane, log, at))).as_secs_f64(),
-        lacks_bytes: late.hopeless.contains(&(lane, log)),
+        lacks: listed(late.hopeless.get(&(lane, log)).into_iter().flat_map(LaneRanges::iter)),
         waits_for: first_needs.get(&(lane, log)).map(|need| awaited(need)).unwrap_or_default(),
     };
     let mut held: Vec<_> = held.collect();
@@ -285,7 +295,13 @@ fn missing(
         });
         let present: Ranges = held.chain(lost).collect();
         let gaps: Vec<_> = present.gaps(0..end).iter().collect();
-        gaps.into_iter().map(move |gap| Missing { lane: lane.to_string(), from: gap.start, to: gap.end })
+        gaps.into_iter().map(move |gap| (lane, gap))
     });
-    gaps.take(MOST_LISTED).collect()
+    listed(gaps)
+}
+
+fn listed(gaps: impl Iterator<Item = (LaneId, Range<Offset>)>) -> Vec<Missing> {
+    let describe =
+        |(lane, gap): (LaneId, Range<_>)| Missing { lane: lane.to_string(), from: gap.start, to: gap.end };
+    gaps.take(MOST_LISTED).map(describe).collect()
 }

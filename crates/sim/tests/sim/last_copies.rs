@@ -1,0 +1,122 @@
+//! Acknowledged writes that lie behind something of which every copy is gone.
+
+use std::cell::Cell;
+
+use plait_client::Error;
+use plait_model::SiteId;
+use plait_protocol::wire::peer::Message;
+use plait_sim::{World, node, noise};
+
+use crate::floor::{delete, space_is_freed};
+use crate::*;
+
+const HOME: NodeId = node(0, 0);
+
+/// Lets a site acknowledge writes, and neither index nor publish them.
+fn only_acknowledge(sim: &Sim) -> u64 {
+    sim.world().lose(|_, _, it| !matches!(it, Message::Copy { .. } | Message::Copied { .. }))
+}
+
+/// Two sessions put a file each, one after the other. Then bits flip in every copy of the first.
+async fn write_behind_a_rotten_batch(sim: &Sim, home: NodeId) -> u64 {
+    let (first, second) = (open(sim, home).await, open(sim, home).await);
+    let unpublished = only_acknowledge(sim);
+    first.put("gap", "rots").await.unwrap();
+    let rotten: Vec<_> = back_up(sim, 0).into_iter().flat_map(|(_, disk)| disk.sound().next()).collect();
+    second.put("behind", "is sound").await.unwrap();
+    for holder in back_up(sim, 0).into_iter().filter(|(_, disk)| disk.sound().next().is_some()) {
+        sim.world().damage_the_batch(holder.0, rotten[0]);
+    }
+    [first, second].iter().for_each(Client::kill);
+    unpublished
+}
+
+async fn the_gap_is_listed(sim: &Sim) {
+    sim.sleep(AGES * 2).await;
+    let status = sim.status_of(HOME.site).await.unwrap();
+    assert!(!status.caught_up && status.missing.len() == 1, "{status:?}");
+    sim.declare_lost(&status).await;
+    sees(sim, &open(sim, HOME).await, "behind", "is sound").await;
+}
+
+#[test]
+fn a_gap_that_no_cut_has_passed_is_listed_if_two_machines_have_what_follows() {
+    case(&[THREE], async |sim| {
+        let unpublished = write_behind_a_rotten_batch(sim, HOME).await;
+        restore(sim, back_up(sim, 0));
+        sim.world().heal([unpublished]);
+        the_gap_is_listed(sim).await;
+    });
+}
+
+#[test]
+fn and_if_only_its_author_has_who_knows_that_it_was_sealed() {
+    for author in 0..5 {
+        case(&[Shape { shards: 1, ..Shape::of(5) }], async move |sim| {
+            let author = node(0, author);
+            let unpublished = write_behind_a_rotten_batch(sim, author).await;
+            let is_partner = |&node: &NodeId| node != author && sim.world().stored_bytes(node) > 0;
+            let partner = (0..5).map(|number| node(0, number)).find(is_partner).unwrap();
+            restart_with(sim, partner, None);
+            sim.world().heal([unpublished]);
+            the_gap_is_listed(sim).await;
+        });
+    }
+}
+
+#[test]
+fn a_commit_that_waits_in_a_keepers_memory_when_its_site_is_retired_keeps_its_staged_data() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let (writer, other) = (open(sim, node(1, 0)).await, open(sim, node(1, 0)).await);
+        let (data, unshipped) = (Bytes::from(noise(1, limits::BLOCK + 1)), Cell::new(0));
+        // The commit arrives behind a backlog of records, which a keeper takes in slowly.
+        let pause = async {
+            sim.sleep(SOON).await;
+            unshipped.set(stop_shipping(sim, |_| true));
+            fill_large_dir(&other, "backlog").await;
+        };
+        writer.put_slowly("g", data.clone(), pause).await.unwrap();
+        sim.sleep(ms(1000)).await;
+        let stored = |world: &World| (0..3).map(|number| world.stored_bytes(node(0, number))).sum::<u64>();
+        let before = stored(&sim.world());
+        sim.world().heal([unshipped.get()]);
+        assert!(sim.comes_true(SOON, |world| stored(world) > before).await);
+        sim.sleep(ms(200)).await;
+        sim.world().destroy_site(SiteId(1));
+        sim.retire(SiteId(1)).await;
+        sim.sleep(AGES * 10).await;
+        assert!(open(sim, HOME).await.get("g").await.unwrap() == Some(data));
+    });
+}
+
+#[test]
+fn a_write_behind_a_rename_whose_bytes_are_freed_shows_once_those_are_declared_lost() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 1), "f", "bytes").await;
+        publish(sim, node(0, 1), "g", "good").await;
+        let client = open(sim, HOME).await;
+        let unheard = sim.world().lose(|from, _, it| from == HOME && matches!(it, Message::ToCutter(_)));
+        client.rename("f", "g").await.unwrap();
+        client.put("behind", "is sound").await.unwrap();
+        client.kill();
+        let disk = sim.world().back_up(HOME);
+        [HOME, node(0, 1)].into_iter().for_each(|holder| restart_with(sim, holder, None));
+        // An index that has the rename would keep its bytes.
+        restore(sim, back_up(sim, 0));
+        sim.world().heal([unheard]);
+        sim.sleep(AGES * 2).await;
+        delete(sim, node(0, 2), "f").await;
+        space_is_freed(sim, node(0, 2)).await;
+        restart_with(sim, HOME, Some(disk));
+        sim.sleep(AGES).await;
+        assert_eq!(read(sim, HOME, "g").await.unwrap(), "good");
+        assert_eq!(read(sim, HOME, "behind").await, None);
+
+        sim.declare_lost(&sim.status_of(HOME.site).await.unwrap()).await;
+        let reader = open(sim, HOME).await;
+        sees(sim, &reader, "behind", "is sound").await;
+        assert!(matches!(reader.get("g").await, Err(Error::Lost(_))));
+        // The batch that had those bytes is still repaired.
+        restart_with(sim, node(0, 2), None);
+    });
+}
