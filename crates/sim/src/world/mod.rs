@@ -68,6 +68,15 @@ pub struct World {
     tracer: Tracer,
 }
 
+/// How many 256ths of its usual time something takes.
+struct Luck(u64);
+
+impl Luck {
+    fn about(self, mean: Duration) -> Duration {
+        Duration::from_nanos(mean.as_nanos() as u64 / 256 * self.0)
+    }
+}
+
 impl World {
     pub(crate) fn new(seed: u64, topology: Topology, retention: Duration, trace: Trace) -> Self {
         let mut world = Self {
@@ -157,7 +166,11 @@ impl World {
 
     /// Between half of `mean` and one and a half times it.
     fn about(&mut self, mean: Duration) -> Duration {
-        Duration::from_nanos(mean.as_nanos() as u64 / 256 * self.rng.random_range(128..384))
+        self.luck().about(mean)
+    }
+
+    fn luck(&mut self) -> Luck {
+        Luck(self.rng.random_range(128..384))
     }
 
     /// Adds a line to the trace.

@@ -153,3 +153,15 @@ fn a_flush_waits_until_its_own_site_has_the_data_of_what_it_saw() {
         client.flush(AGES).await.unwrap();
     });
 }
+
+/// Of the simulator: the jobs that queued up meanwhile are not slow any more.
+#[test]
+fn an_index_that_was_slow_catches_up_at_its_usual_speed() {
+    case(&[Shape { shards: 8, ..Shape::of(2) }], async |sim| {
+        sim.world().change(node(0, 1), |it| it.index = ms(1500));
+        publish(sim, node(0, 0), "f", "data").await;
+        sim.heal_everything();
+        sim.sleep(SOON).await;
+        assert!(sim.status_of(SiteId(0)).await.unwrap().index_complete);
+    });
+}
