@@ -233,6 +233,11 @@ impl Replica {
         since.map_or(Ok(()), |since| self.pruned.check_since(since, asks)).and(answers)
     }
 
+    /// Gives [`Error::Revived`], as every answer would, if the replica must be rebuilt because of `lost`.
+    pub fn check_losses(&self, lost: &[Lost]) -> Result<()> {
+        self.pruned.check_losses(lost)
+    }
+
     /// Like [`Self::answer`], for a thread that others wait for. It gives [`Error::Slow`] for anything
     /// but a few look-ups, and rather than fold a long history or wait for a reader who does.
     pub fn answer_promptly(&self, view: &View, lost: &[Lost], asks: &[Ask]) -> Result<Vec<Answer>> {

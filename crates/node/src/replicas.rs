@@ -181,6 +181,10 @@ fn run(slot: &Slot, job: IndexJob) -> Result<Option<IndexOutcome>, Error> {
             }
             IndexOutcome::Applied(reached)
         }
+        IndexJob::CheckLosses(topology) => {
+            slot.read().iter().try_for_each(|replica| replica.check_losses(&topology.lost))?;
+            return Ok(None);
+        }
         IndexJob::Answer { asker, view, since, topology, asks } => {
             let replica = slot.try_read();
             let replica = replica.as_ref().and_then(|replica| replica.as_ref());

@@ -129,7 +129,7 @@ pub enum AuditEvent {
     },
 }
 
-/// `Open`, `Apply` and `Close` of one shard run in order. `Answer` and `Survey` may run at any time.
+/// `Answer` and `Survey` may run at any time. The other jobs of one shard run in order.
 #[derive(Debug)]
 pub enum IndexJob {
     /// Opens the replica, or makes an empty one.
@@ -151,6 +151,8 @@ pub enum IndexJob {
         topology: Arc<Topology>,
         listed: BTreeSet<Region>,
     },
+    /// Fails the replica if these losses bring back records that it has pruned. Otherwise it has no outcome.
+    CheckLosses(Arc<Topology>),
     /// Closes and deletes it.
     Close,
 }

@@ -96,6 +96,7 @@ impl Disk {
                 IndexOutcome::Answered { asker, answers: Some(answers) }
             }
             IndexJob::Survey { id, .. } => IndexOutcome::Surveyed { id, found: None },
+            IndexJob::CheckLosses(_) => return None,
             IndexJob::Close => return self.replicas.remove(&shard).and(None),
         })
     }

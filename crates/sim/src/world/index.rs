@@ -69,6 +69,9 @@ impl Indexes {
                     }
                 }
             }
+            IndexJob::CheckLosses(topology) => {
+                self.open.get(&shard)?.check_losses(&topology.lost).err().map(|_| IndexOutcome::Failed)?
+            }
             IndexJob::Close => {
                 self.open.remove(&shard);
                 self.checkpoints.remove(&shard);

@@ -165,3 +165,31 @@ fn an_index_that_was_slow_catches_up_at_its_usual_speed() {
         assert!(sim.status_of(SiteId(0)).await.unwrap().index_complete);
     });
 }
+
+/// The replicas have pruned what the lost puts superseded, and only one node has the lane with the earlier ones.
+#[test]
+fn a_declared_loss_rebuilds_the_index_before_anybody_reads() {
+    case(&[Shape { nodes: 5, shards: 4, remote_copies: 1, ..BRIEF }, BRIEF], async |sim| {
+        let mut sole_holders = Vec::new();
+        for (author, data) in [(0, "first"), (2, "the second")] {
+            let writer = open(sim, node(1, author)).await;
+            for name in ["a", "b", "c", "d", "e", "f", "g", "h"] {
+                writer.put(name, data).await.unwrap();
+            }
+            writer.session.close().await.unwrap();
+            sim.sleep(AGES).await;
+            sole_holders.push(node(0, author + 1));
+        }
+        sim.world().destroy_site(SiteId(1));
+        restart_with(sim, sole_holders[1], None);
+        sim.sleep(ms(11_000)).await;
+        sim.declare_lost(&sim.status_of(SiteId(0)).await.unwrap()).await;
+        sim.sleep(SOON).await;
+        assert!(sim.status_of(SiteId(0)).await.unwrap().index_complete);
+
+        sim.world().end_process(sole_holders[0], Crash::PowerLoss);
+        let reader = open(sim, node(0, 0)).await;
+        let files = reader.list(&reader.session.latest(), "", true).await.unwrap();
+        assert_eq!(files.iter().map(|file| file.size).collect::<Vec<_>>(), [5; 8]);
+    });
+}

@@ -67,6 +67,8 @@ pub struct Replica {
     covered: Option<CutName>,
     /// The cut that it is catching up with, and since when.
     goal: (Option<Arc<Cut>>, Now),
+    /// How many of the topology's losses it has been checked against.
+    losses: usize,
 }
 
 impl Replica {
@@ -85,6 +87,7 @@ impl Replica {
             paging: BTreeSet::new(),
             covered: None,
             goal: (None, now),
+            losses: 0,
         }
     }
 
@@ -230,6 +233,10 @@ impl Replica {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        // Left to the next query, a rebuild would begin when the site may no longer have the nodes for it.
+        if std::mem::replace(&mut self.losses, cx.topology.lost.len()) < self.losses {
+            cx.outputs.push(Output::Index(self.shard, IndexJob::CheckLosses(cx.topology.clone())));
+        }
         self.gaps.retain(|_, gap| cx.now < gap.expires);
         let now = cx.now;
         for query in self.parked.extract_if(.., |query| now > query.arrived + PARKED_FOR) {
