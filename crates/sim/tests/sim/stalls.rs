@@ -193,3 +193,22 @@ fn a_declared_loss_rebuilds_the_index_before_anybody_reads() {
         assert_eq!(files.iter().map(|file| file.size).collect::<Vec<_>>(), [5; 8]);
     });
 }
+
+/// It could not show the flushed file if the first site were lost now.
+#[test]
+fn a_new_site_confirms_no_flush_until_it_has_all_below_the_floor() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 0), "old", "data").await;
+        sim.sleep(AGES).await;
+        let backlog = stop_shipping(sim, |lane| lane.author() == node(0, 0));
+        sim.add_site(BRIEF).await;
+        sim.sleep(AGES).await;
+        let writer = open(sim, node(0, 1)).await;
+        writer.put("new", "data").await.unwrap();
+        assert!(writer.flush(SOON).await.is_err());
+        sim.world().heal([backlog]);
+        writer.flush(AGES).await.unwrap();
+        sim.world().destroy_site(SiteId(0));
+        assert_eq!(read(sim, node(1, 0), "new").await.as_deref(), Some("data"));
+    });
+}

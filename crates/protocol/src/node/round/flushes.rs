@@ -57,6 +57,10 @@ impl Flushes {
         round: u64,
         cut: &Cut,
     ) -> bool {
+        // Below the bar, as a new site can be, it could show nothing if the other were lost.
+        if self.0.is_empty() || !cut.covers(&cx.floor.pledge.bar) {
+            return false;
+        }
         let (mut verdicts, mut wants_round) = (BTreeMap::new(), false);
         self.0.retain(|&(node, position, id), ask| {
             if !cut.contains(position) {
