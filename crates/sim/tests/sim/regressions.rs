@@ -163,6 +163,35 @@ fn a_lost_end_of_a_large_rename_releases_the_logs_that_wait_for_it() {
 }
 
 #[test]
+fn also_if_that_rename_is_late_and_waits_for_bytes_that_are_gone() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        fill_large_dir(&client, "from").await;
+        sim.sleep(ms(2000)).await;
+        let mut runs = 0;
+        sim.world().lose(move |_, _, message| {
+            let is_rename = matches!(message, Message::Shipped { run, .. } if run.lane.is_bulk());
+            runs += u32::from(is_rename);
+            is_rename && runs > 1
+        });
+        stop_shipping(sim, |lane| lane.author() == node(0, 2));
+        publish(sim, node(0, 2), "from/00", "unshipped").await;
+        sees(sim, &client, "from/00", "unshipped").await;
+        client.rename("from", "to").await.unwrap();
+        let dependent = open(sim, node(0, 1)).await;
+        sees(sim, &dependent, "to/0", "data").await;
+        dependent.put("effect", "data").await.unwrap();
+        sim.sleep(ms(500)).await;
+        sim.world().destroy_site(SiteId(0));
+        sim.retire(SiteId(0)).await;
+        publish(sim, node(1, 0), "later", "data").await;
+        floor_passes(sim, node(1, 0)).await;
+        sim.settle().await;
+        assert_eq!(read(sim, node(1, 0), "effect").await.unwrap(), "data");
+    });
+}
+
+#[test]
 fn a_session_that_has_had_slow_writes_still_leaves_a_dead_node_in_time() {
     case(&[THREE], async |sim| {
         let (client, nodes) = (open(sim, node(0, 0)).await, sim.world().nodes());

@@ -68,15 +68,15 @@ pub fn extend(
     }
     let needs =
         offers.iter().flat_map(|(offer, _)| offer.needs.iter().map(|(log, need)| (offer.lane, *log, need)));
-    for (lane, log, need) in needs.clone().filter(|&(lane, log, need)| base.reach(lane, log) < need.end) {
+    // An atomic change whose end is lost is held back last, so that nothing waits for it, whatever else it lacks.
+    let (cut_short, mut open): (Vec<_>, Vec<_>) = needs
+        .filter(|&(lane, log, need)| base.reach(lane, log) < need.end)
+        .partition(|&need| is_cut_short(base, offers, lost, need));
+    for &(lane, log, need) in &open {
         if is_barred(Position { lane, log, end: need.end }) {
             hold_back(&mut cut, base, (lane, log, need));
         }
     }
-    // An atomic change whose end is lost is held back last, so that nothing waits for it.
-    let (cut_short, mut open): (Vec<_>, Vec<_>) = needs
-        .filter(|&(lane, log, need)| base.reach(lane, log) < need.end)
-        .partition(|&need| is_cut_short(base, offers, lost, need));
     loop {
         let before = open.len();
         open.retain(|&need| stays_open(&mut cut, base, need));
