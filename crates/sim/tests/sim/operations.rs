@@ -286,3 +286,18 @@ fn a_strained_machine_is_relieved_of_all_lanes_but_its_own() {
         assert_eq!(sim.world().short_of_copies(SiteId(0)), None);
     });
 }
+
+#[test]
+fn a_drained_node_takes_no_write_whose_copy_would_go_with_it() {
+    case(&[Shape::of(4)], async |sim| {
+        assert!(sim.drain(node(0, 0)).await);
+        sim.sleep(ms(500)).await;
+        for file in 0..20 {
+            open(sim, node(0, 0)).await.put(&format!("f{file}"), "data").await.unwrap();
+        }
+        sim.world().end_process(node(0, 0), Crash::PowerLoss);
+        sim.world().replace_disk(node(0, 0), None);
+        assert_eq!(sim.world().short_of_copies(SiteId(0)), None);
+        sim.set_state(node(0, 0), MemberState::Removed).await;
+    });
+}

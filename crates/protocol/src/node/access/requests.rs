@@ -87,6 +87,10 @@ impl Guard {
         };
         match request {
             Request::Write(_) if client.discarding => Verdict::Handled,
+            // It may be removed at any moment, and its copy with it.
+            Request::Write(op) if cx.is_draining() => {
+                Verdict::Refuse(op, Refusal::here(Error::Invalid("the node is draining".into())))
+            }
             Request::Write(op) => {
                 if let Err(reason) = client.check_op(policy, &op) {
                     return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason)));
