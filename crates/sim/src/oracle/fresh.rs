@@ -20,8 +20,9 @@ struct Site {
     published: BTreeMap<OpId, Now>,
     /// Each other site has been told, on the disks that it has now, what was published before this time.
     told: BTreeMap<SiteId, Now>,
-    /// What was in the cuts of disks that have been taken away since it last caught up.
+    /// What was in the cuts of disks that have been taken away, until it has caught up and its disks have that again.
     taken_back: OpSet,
+    has_caught_up: bool,
 }
 
 #[derive(Default)]
@@ -59,16 +60,28 @@ impl Oracle {
     pub(super) fn cut_went_back(&mut self, site: SiteId, cut: Option<Arc<Cut>>) {
         let had = self.within(&cut.unwrap_or_default().into());
         self.freshness.site(site).taken_back.extend(had.iter());
+        self.freshness.site(site).has_caught_up = false;
         self.freshness.sites.values_mut().for_each(|other| _ = other.told.remove(&site));
     }
 
     pub(super) fn caught_up(&mut self, site: SiteId) {
-        self.freshness.site(site).taken_back = OpSet::default();
+        self.freshness.site(site).has_caught_up = true;
+    }
+
+    /// The cuts on the site's disks. A backlog can take longer to arrive than a site has to adapt.
+    pub fn note_stored(&mut self, id: SiteId, cuts: &[Option<Arc<Cut>>]) {
+        let site = self.freshness.site(id);
+        if site.has_caught_up && site.taken_back.iter().next().is_some() {
+            let stored: Vec<_> = cuts.iter().flatten().map(|cut| self.within(&cut.clone().into())).collect();
+            let is_stored = |op| 2 * stored.iter().filter(|ops| ops.has(op)).count() > cuts.len();
+            let Site { published, taken_back, .. } = self.freshness.site(id);
+            taken_back.retain(|op| published.contains_key(&op) && !is_stored(op));
+        }
     }
 
     /// The site has too few sound nodes to know what it had published, and may go by any one other site's word.
     pub(super) fn forget_the_untold(&mut self, id: SiteId) {
-        let Site { published, told, taken_back } = self.freshness.site(id);
+        let Site { published, told, taken_back, .. } = self.freshness.site(id);
         if taken_back.iter().next().is_none() {
             return;
         }

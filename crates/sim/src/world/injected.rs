@@ -63,5 +63,9 @@ impl World {
         faults.ailing.extend(faults.severed.iter().chain(&faults.full));
         self.reviewed = self.now();
         self.check(|oracle| oracle.review(&faults));
+        for site in self.sites() {
+            let cuts: Vec<_> = self.nodes_of(site).iter().map(|node| self.hosts[node].disk.cut()).collect();
+            self.check(|oracle| oracle.note_stored(site, &cuts));
+        }
     }
 }
