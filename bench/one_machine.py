@@ -1,4 +1,4 @@
-"""Measures the one-machine table of docs/performance.md, and prints a line for each figure.
+"""Measures the one-machine table of docs/results.md, and prints a line for each figure.
 
 It needs 50 GB free in DIR, SeaweedFS's `weed`, and `cargo build --release --bins --example seaweedfs`.
 `bench/plots.py` draws from the output of `--json`.

@@ -1,4 +1,4 @@
-"""Draws the plots of docs/scale.md, from files that each hold the output of `plait bench merge --json`."""
+"""Draws the plots of docs/results.md, from files that each hold the output of `plait bench merge --json`."""
 
 import argparse
 import json

@@ -60,3 +60,57 @@ p99. Counting it as slow for 3 s after a pause left 1.9 to 2.8 times (three runs
 The guess was that background syncs and messages were most of the fixed cost. Syncs fell only from 445 to 365 a second,
 so most are the writers' own: a batch every 6 ms, on two machines. One sync for all of a node's lanes is the next thing
 to try.
+
+## The rules and their thresholds
+
+A site's slowest machine would set its percentiles, so the cutter moves work off it. There is nothing to configure.
+
+### Strain
+
+Every 2 s the cutter gives each node a strain, from what the nodes report.
+
+| Part | From 0 to 100 |
+| --- | --- |
+| Load | How busy the processors are that the node may use, whoever uses them; or, if that is more, 1.5 times the percentage by which its free space falls short of the site's median |
+| Slowness | The share of its *delay* that is beyond the site's median plus 5 ms |
+
+The delay is how long the node's writes wait for the disk, or its timers for the processor, over the last seconds and
+with more weight on the longer waits. Strain is the sum of the two parts, so a slow machine stands out even where
+workflows keep every machine busy.
+
+A node is *swamped* if its slowness is 60 or more, and it has also been in a wait of over 25 ms for half of the last 0.75 s.
+The cutter looks for that ten times a second.
+
+### What moves
+
+| Work | Leaves when | Cost |
+| --- | --- | --- |
+| Copies of other nodes' lanes, one every 2 s, or all at once from a swamped node | strain is 60 or more, and 20 above another node's | none; written data stays where it is |
+| An index replica | strain has been 60 or more, and 20 above that of another node with a replica, for 10 s | the new replica reads the index records of all lanes; the old one serves until it is ready |
+| Writers, a quarter every 2 s, or all at once from a swamped node | slowness has been 60 or more for 10 s, which is a delay of 2.5 times the usual; or the node is still swamped after 1 s | each session reconnects, and its writes then cross the network once more |
+
+- Each move of a copy adds a range to the directory for good. So a cutter makes three for each node, and then one for each
+  node in ten minutes. A node that is slow or short of space can still shed one every 2 s.
+- A replica waits one more second for each 50 MB of lanes that the site has for each node, and four times as long each
+  time that its shard has moved again. At most one shard in eight, or else one, moves at a time. The cutter logs `moving an index replica`.
+- Writers stay with a node that is only busy, and when most of the site is as slow. Heavy writers
+  stay too, since they would slow any node. Reads avoid a node that is losing its writers.
+- A node that has stood still for 0.4 s or more (longer at a large site) takes no copies until it has run for 3 s, and is asked last for reads.
+
+`PLAIT_LOG=plait_protocol::node::round::balance=debug` makes the cutter log every node's strain.
+
+### Measured
+
+In the simulation one node of eight turns slow, and six writers are at that node. Each cell has three seeds of
+`cargo test -p plait-sim only_briefly`.
+
+| Fault | The last slow write at the site begins after, s |
+| --- | --- |
+| syncs take 80 ms | 1.7 · 1.9 · 1.8 |
+| the process stands still for 70 ms of every 100 | 1.7 · 1.7 · 1.7 |
+
+### Limits
+
+- Nothing moves back until its new node is strained in turn. A session that has left its own machine stays away.
+- A restart of the whole site forgets the moves. Replicas that had moved are then built again where they began.
+- The cutter's own job does not move by strain.

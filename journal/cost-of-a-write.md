@@ -84,7 +84,7 @@ Visibility p99 comes from the first seconds. A stream's window starts at 1 MiB, 
 bulk lanes were rationed to nothing, while most writers were moved into them. A window that is only opening no longer counts.
 In two quiet runs p99 went from 2,736 · 2,884 ms to 578 · 590, and from the third second on it was 140 to 170.
 
-**This is not solved:** three [later runs](../docs/performance.md#on-a-ram-disk-at-60000-writes-a-second) gave 598 · 999 · 2,310 ms, where
+**This is not solved:** three [later runs](runs-on-one-machine.md#on-a-ram-disk-at-60000-writes-a-second) gave 598 · 999 · 2,310 ms, where
 0.3.0 gave 655 · 692 · 602. Once one run is overdue, the link counts as thin for 10 s, and the lag can again last for seconds. That
 seems to be what happened with a first window of 3 MiB (3.9 · 3.3 s), and in a third run while the host held the machine back
 (6.7 s). Counting only a stream's own overdue bytes as late may end it, and needs the thin-link rows beside it.

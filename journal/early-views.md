@@ -20,7 +20,7 @@ dependencies are exact, and the closure holds its log back.
 
 ## Against fair shipping alone
 `plait bench table DIR burst-hog burst-all`, three runs at commit `8b19cf5`: 40 Mbit/s, 150 ms, no loss, files of 4 to
-64 KiB. Lags are in seconds. [The docs](../docs/early-views.md#figures) describe the machine.
+64 KiB. Lags are in seconds. [The docs](runs-on-one-machine.md#early-views) describe the machine.
 
 | Burst from | Views | Read | Names, most | Bytes, p50 | Bytes, p99 | Ordinary reader of the burst, most | Of the light writer, p99 |
 | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |

@@ -57,3 +57,20 @@ census, in flush and in status. As it is, none of those changed.
 ## Power loss
 The store's tests replace `fsync` and `fdatasync`, and reopen every state that a power loss could leave: each file with its synced
 bytes, under any name that it has had since its directory was synced. The test fails if either of a pack's two syncs is removed.
+
+## The pace of sweeps
+
+The work follows what is written and what dies. A replica keeps a census of the blocks that its records name. Each sweep
+adds the new records, and looks up only the paths in which one record may have superseded another.
+
+A replica reads all of its records only in these cases:
+
+- after it starts, after a snapshot is made or deleted, and after a range is declared lost;
+- when more than a sixteenth of its paths would need a look-up, or it has enough dead records to prune;
+- when its disk is too full for the census.
+
+That takes about a second for each million records, so with tens of millions it delays freeing by
+minutes. More shards shorten it.
+
+After a sweep the replica rests 24 times as long, but no more than 40 s, and always four times as long. It rests only that
+least time for a holder with under a third of its disk free. Nothing runs while the floor stands still.

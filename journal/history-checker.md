@@ -132,3 +132,70 @@ these, at `00d0f4c`, the two sites left after a destruction confirmed no flush i
 
 On a shared 32-core machine with the data in memory, `--seconds 150 --rate 2000 --sessions 24` gave 851,000 events in 22 MiB,
 which took 5.5 s and 44 CPU-seconds to verify. Thirty processes at `--rate 100` record about 9 MiB a minute.
+
+## Runs of 0.3.0 and of 0.4.0's candidates
+
+Every run ends with the destruction of a site under load. The reads are those that rule `intact` checked.
+
+| Run | Commit | Faults injected | Writes | Reads | Sessions | Violations |
+| --- | --- | --- | ---: | ---: | ---: | --- |
+| A. 12 machines, 205 s | `7ad7ebb` (0.3.0) | 12 power cuts, and those below | 36,871 | 37,615 | 1,264 | 0 |
+| B. 102 machines, about 430 s | `cf2db28` (0.3.0) | 8 power cuts of a site, and those below | 51,419 | 47,505 | 3,063 | 0 |
+| C. `--seed 201 --seconds 240 --mounts` | `df63fca` | 42 | 124,380 | 597,003 | 2,619 | 0 |
+| D. `--seed 203 --seconds 240 --mounts --gateways --restore` | `df63fca` | 46 | 149,581 | 771,520 | 3,208 | 0 |
+| E. `--seed 204 --seconds 200 --mounts --restore` | `df63fca` | 42 | 149,759 | 987,918 | 2,763 | 0 |
+| F. `--seed 207 --seconds 420` | `df63fca` | 74 | 123,012 | 120,206 | 4,297 | 0 |
+
+The runs with a seed are of `plait check run --destroy`, and their faults include the operator's steps. They shared one 32-core
+AMD EPYC virtual machine with other work, at a load average of up to about 60, with the data in memory. No longer run was made at
+that commit. The simulation has its own results.
+
+| Run | Hand-off during a fault: median, worst | Whole again: median, worst | Longest gap in acknowledgements | in reads | in new data |
+| --- | --- | --- | ---: | ---: | ---: |
+| A | | | 12 s | 12 s | 23 s |
+| B | | | 11 s | 11 s | 72 s |
+| C | 1.4 s, 2.2 s | 1.5 s, 1.9 s | 11 s | 11 s | 25 s |
+| D | 0.2 s, 2.1 s | 1.5 s, 8.6 s | 7.5 s | 13 s | 26 s |
+| E | 0.2 s, 1.7 s | 1.5 s, 1.8 s | 7.4 s | 17 s | 26 s |
+| F | 0.2 s, 2.6 s | 1.5 s, 6.8 s | 12 s | 16 s | 21 s |
+
+"Whole again" runs from the end of a fault until every site serves reads and has all its nodes, copies and index replicas.
+The checker cannot measure less than about 1.5 s. A gap is the longest time in the run without an acknowledgement at a
+site, a read there, or new data from another site. It includes the length of the fault itself.
+
+Recovery slows as the history grows: in an hour's run of 0.3.0, a wiped site took up to 69 s.
+
+**Separate machines (0.3.0).** One-core virtual machines ran the nodes, and three more the clients. Only these runs test the syncs,
+since their power cuts dropped unsynced writes. Rule `local-writes` and the waits were not checked, because the records did not
+say when the faults struck.
+
+- The 12 had 1% packet loss on all WAN links, and a retention window of 3 s. Power was cut to a single node three times, and to
+  a whole site nine times: once while it was cut off, at all three sites at once, and at both survivors at the end. The other
+  faults were a partition of 20 s and an emptied disk. The third site was destroyed while its clients still wrote and flushed.
+- The 102 had 0.1% loss and a window of 10 s. They went through a hand-off with faults, which
+  has a partition of 60 s. Then two sites lost power in turn, then all three, then the third for good, and both survivors 5 s later.
+
+## Faults
+
+They come from a shuffled deck, a third of them during a WAN partition. `--faults` picks some.
+
+| Fault | What happens |
+| --- | --- |
+| `kill-node`, `kill-cutter`, `kill-site`, `pause-node`, `slow-node`, `storm` | Nodes crash or stall, up to four at once in a storm |
+| `empty-disk`, `old-disk`, `stale-disk`, `amnesia`, `flip-bits`, `tear-tails`, `full-disk` | A disk is lost, old, damaged or full |
+| `restart-alone` | A site that is cut off restarts, waits and is vouched for |
+| `stale-site`, `wipe-site` | All of a site's disks are old or empty. The sites catch up first, so nothing may be lost |
+| `isolate-site`, `cut-link`, `one-way`, `thin-links`, `split-site` | Partitions between sites or inside one |
+| `pause-writer`, `kill-writer`, `pause-holder` | A client stalls or dies, or a mount outstays its locks |
+| `clock` | Clocks are hours wrong, and step back. It needs `libfaketime` |
+| `add-node`, `remove-node`, `reshard`, `revoke`, `rotate`, `quota` | Operators' changes |
+
+A fault of 2 s or more stays until a *hand-off* works: each site flushes a file, and all in its reach read it.
+The next fault waits until no site is short of copies.
+
+Two faults end a run, under load and with no catching up first:
+
+- `--restore` gives old disks to one site, two, or any of their nodes, at times with a partition, wrong clocks or a wrong
+  `vouch`. What stays missing is declared lost. Writes made after the backup at a site with two old disks, or by an
+  early session, may go. Those that were flushed to, or seen at, an intact site may not.
+- `--destroy` wipes one site for good. With `--restore` it is a restored one, before the WAN heals.

@@ -55,3 +55,33 @@ visibility p99 went from 6.7 s to 0.44 s; in-site links changed from BBR to CUBI
 A log could put 2 MiB in the shared lane before it was moved. On a 40 Mbit/s link that alone raised the others'
 visibility p99 from 166 to 999 ms. With 384 KiB it was 274 against 243 ms, on a busier machine. So small an
 allowance also moves ordinary writers now and then, so logs now move back when they calm down.
+
+## The node's threads, and their thresholds
+
+A node serves all connections on one thread until that is 70% busy. It then moves them to two others, and adds one
+whenever those are 90% busy, up to `threads` in all. Disks and index replicas have threads of their own, and slow
+look-ups run at a lower priority. A client on the node's machine uses a Unix socket.
+
+| While | The node | It costs |
+| --- | --- | --- |
+| a writer sends each write as soon as the last is acknowledged | and its partner poll for up to 0.8 ms instead of sleeping, if their machines are at least half idle. It feeds the index and ships at most every 20 ms, so that fewer syncs compete with the writer's. | up to a core on each |
+| a thread gets more than 7,000 small reads a second | polls there for 0.15 ms for each read, and up to 10 ms at a stretch, if its machine is less than 92% busy. Above 75% it keeps to three threads. | a core for each such thread |
+| batches are 4 ms or more apart, and a session pipelines small writes and makes no calls | reads that connection only when a batch is due | up to 8 ms for its next call, and for the node's timers |
+| batches are that far apart, other writes arrive more than 500 times a second, and nobody makes one call right after another | looks at its sockets once a millisecond, instead of waking for each message | up to a millisecond for each hop of an occasional call |
+| 32 or more sessions are at one path | has them take turns, eight at a time on each thread, after all other work. Handshakes take turns too. | the crowd waits, mostly for itself |
+| syncs of the site's own lanes take over 6 ms, and three times what the disk can do | gives other sites' lanes less of the disk's queue, down to 512 KiB | visibility is delayed first, and acknowledgements far less |
+
+A node with one thread never polls.
+
+## Limits of the rules between sites
+
+- A burst from many moderate writers fills the shared lanes for a moment before they are moved, and light writers wait
+  for that much: up to 4 s above.
+- A backlog that fills a weak site's processors still slows its writers severalfold, as in the partition above.
+- A large file is paced like any backlog, even if the receiving site has no writers. On a quiet machine that costs
+  little. On a busy one a put and flush of 500 MB took up to twice as long as in 0.2.0.
+- Hogs on one node share its bulk lane, so one that is awaited takes the others along.
+- Moving a writer to the bulk lane affects all links, also those that keep up.
+- A failed gateway, or a change of a lane's keeper, costs the bytes that were on their way a second time.
+- Gateways have not been measured at more than three nodes a site. Each holds two sockets for every connection that
+  crosses it, about ten for each node and remote site.

@@ -1,6 +1,6 @@
 # The runs of 0.4.0's candidates on separate machines
 
-docs/scale.md has the method and the summary. Each table is one set of machines, with its runs in order. The runs of 8 s only warmed the
+docs/results.md has the method and the summary. Each table is one set of machines, with its runs in order. The runs of 8 s only warmed the
 machines. No run had an error or a wrong byte. `2775c50` differs from `a88101a` chiefly in giving the node no huge pages.
 
 - The sets at `a88101a` ran at the same time, beside 224 busy cores of simulation, which may have shared their hosts. Those at `2775c50` did too for their last minutes.
@@ -140,3 +140,117 @@ nothing failed and the slowest acknowledgement took 475 ms. The run was not fres
 | bare | 500 | 15 | 8.1, 19.2 | | 277 | |
 | 0.3.0 | 1,500 | 25 | 19.3, 241.7 | 4,522, 8,782 | 332 + 136 | no |
 | `2775c50` | 1,000 | 25 | 11.4, 47.6 | 1,360, 4,882 | 367 + 159 | no |
+
+## Against the targets
+
+**The targets for rate are missed.** 300 two-core machines took **450,000 writes a second** for 60 s, but not fresh.
+The highest fresh rate was **15,000 a second**, on 30. No run had an error or a wrong byte, and none had more than 300 machines.
+
+| Figure | Must; goal | Measured |
+| --- | --- | --- |
+| Fresh rate, 4k, two cores | 1,500; 2,000 a second for each of 1,000 | **missed**: 500 on 30. On 300 it was not fresh at 500, the least tried |
+| The same on one core | 600; 1,500 | **missed**: 600 is not fresh on 30 |
+| Acknowledgement p99 at 1,500, against the bare path | 1.5x; 1.2x | **missed**: 2.5x on 30. It is 1.4x on 300, where both miss 25 ms |
+| CPU for a write at 1,000 on one core, against 0.3.0 | a half; a third | **missed**: the same |
+| Fresh rate, mixed | 300 for each | **missed**: acknowledgement p99 57 ms on 30, and 24 ms bare, in one run of 20 s |
+| Faults, 200 million files, catching up | | measured only before 0.3.0 |
+
+## Summary
+
+4 KiB writes. CPU is the median run's. Plait's last 60 s unless marked, and the bare path's 15 to 30 s.
+
+| Machines | Writes a second for each | Acknowledgement p99, ms | 0.3.0's | Bare | Visibility p99, s | CPU for a write, µs: node + writers | 0.3.0's |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 30 of two cores | 500 | **22 · 24 · 21** | 24 | 15 | 0.45 | 613 + 224 | 580 + 259 |
+| | 750 | 25.1 | | | 0.45 | 434 + 186 | |
+| | 1,000 | 28 · 29 · 26 | 31 · 31 · 34 | 16 · 16 · 16 | 0.56 to 0.58 | 306 + 152 | 310 + 172 |
+| | 1,500 | 53 · 41 · 59 | 50 · 51 · 90 | 19 · 22 · 24 | 0.80 to 1.2 | 244 + 120 | 236 + 136 |
+| | 2,000, for 25 s | 2,900 | | 29 | 8.5 | 206 + 96 | |
+| 30 of one core | 600 | 163 · 139 · 140 | 152 · 158 · 159 | 39 · 30 · 31 | 0.82 to 0.86 | 394 + 174 | 385 + 200 |
+| | 1,000 | 260 · 303 · 276 | 291 · 258 · 264 | 60 · 55 · 44 | 1.6 to 2.4 | 243 + 121 | 229 + 139 |
+| 300 of two cores | 500 | 29 | | 19 | 0.57 | 623 + 226 | |
+| | 1,000, for 25 s | 48 | | | 1.4 | 367 + 159 | |
+| | 1,500 | 89 | 242, for 25 s | 62 | 7.2 | 293 + 122 | 332 + 136 |
+| | 2,000, for 25 s | 1,131 | | 5,931 | 11 | 239 + 101 | |
+
+**Why they are missed.**
+
+- **On 30 two-core machines, and on 300 at 500 a second, the cause is Plait's**, since the bare path stays within 25 ms. At 1,500 on 30, a batch's own sync
+  takes 10 ms at p99, but sealing it on the one partner takes 32 ms, with the machine 60% busy. The profile is flat.
+- **On one core, and on 300 machines at 1,500 a second, the bare path misses too.** One of the 300 lost half its processor time to its host.
+- **Visibility's tail grows.** On the 300, a few writes fell further behind throughout, the last by 37 s. 0.3.0's p99 was 4.5 s
+  in its shorter run. The cause was not found.
+
+After the run at 1,500 on 300 machines, with 21.6 million files, a get took 42 ms at p99, and connecting with a first get 129 ms.
+
+### Method
+
+`bench/machines.py` ran the builds in turn on three equal sites of virtual machines, with
+round trips of 40, 90 and 150 ms, 60,000-byte packets and no loss. Each machine's traffic passed through a tunnel on its own cores. Their
+speed varies with their hosts' other work, and rows may come from different machines, so compare within a row. Each site checked
+every name and size, and 1% of the bytes. `bench/scale_plots.py` draws the plots, and [the journal](runs-on-separate-machines.md)
+has the runs and their builds.
+
+## Earlier releases
+
+These ran on one-core machines before 0.3.0, and have not been repeated. On quieter hosts than those above, 30 were fresh at
+1,000 writes a second each, and 102 at 600.
+
+### 200 million files
+
+On 300 machines, 6,000 writer processes wrote 270,000 times a second for 930 s, with one copy of other sites' data.
+
+| | |
+| --- | --- |
+| Acknowledgement p99; visibility p99 | 223 ms; 7.4 s |
+| Checked | every name and size at each site, and the bytes of 2.5 million writes |
+| The largest node's memory; an index replica | 526 MiB; 1.6 GB for 12.6 million files |
+| Cold get p99; connect and first get p99 | 9 to 19 ms; 105 to 120 ms |
+
+### Faults on 102 machines
+
+The hand-off ran for 230 s at 300 writes a second for each machine, with 0.1% loss, a retention window of 10 s, and from second 46 with 1% of
+the writers stopped. No write failed, and the slowest took 0.50 s. The history checker recorded beside it.
+
+| Fault | Worst second's acknowledgement p99 | Worst second's visibility p99 |
+| --- | --- | --- |
+| none | 69 and 122 ms | 1.1 and 0.85 s |
+| a node at each site, or a cutter, is killed; a node is paused for 8 s | 139 ms | 1.6 s |
+| a site is cut off for 60 s | 294 ms | until it has caught up, 54 s later |
+
+## Calculated: the real Halcyon
+
+Nothing here was run. At 4 to 64 KiB a write has 22 kB on average, so 1.5 million a second are 33 GB/s, a third of it
+from each site.
+
+| Need | At each site | Why |
+| --- | --- | --- |
+| Disk writes | 66 GB/s | two copies of every site's writes |
+| Network inside the site | 33 GB/s | the second copies |
+| WAN | 89 Gbit/s each way to each other site | its own writes, once to each |
+| Processors | 350 cores | about 0.7 ms for a mixed write over all sites, as measured on one machine |
+| Space | 11 TB | 200 million files and their appends, twice |
+
+At half load that is about **70 nodes a site**, each with 10 cores, 25 Gbit/s and a disk that sustains 2 GB/s, and two
+WAN links of 200 Gbit/s. With `--remote-copies 1` the disks need a third less. A thinner link costs only lag: 10 s of
+the peak take 89 s to cross 10 Gbit/s, and fair shipping and early views serve light
+writers and selective readers meanwhile.
+
+A thousand of the machines above could not hold this container (26 TB in six copies, before appends), nor move it at that rate.
+
+## A thousand nodes
+
+`scale --nodes 999 --rate 40 --bytes 8 --watch shares --stalls 12` runs three sites with 64 shards each, and a writer and a reader on
+every node. Each node stands still for 10 to 200 ms about every 5 s, and is otherwise infinitely fast. It takes ten minutes and 8 GB.
+With `--watch`, the oracle does not follow the run.
+
+A round took 121 ms, and both other sites had read a write after 306 ms (p50) and 474 ms (p99). Each figure below counts what one node
+sends and receives. Rounds and the number of feeds do not follow the load; their bytes, copies and shipping do.
+
+| | messages/s: median | worst | cutter | kB/s: median | worst | cutter |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| feeds to replicas | 190 | 398 | 0 | 254 | 516 | 0 |
+| questions to replicas | 25 | 145 | 25 | 3 | 163 | 22 |
+| clients | 112 | 122 | 114 | 206 | 229 | 214 |
+| all | 995 | 1510 | 2093 | 829 | 4193 | 7027 |
+| connections in use | 268 | 383 | 691 | | | |

@@ -1,4 +1,4 @@
-//! Injects faults at random, several at once, within the fault model of docs/simulation.md.
+//! Injects faults at random, several at once, within the fault model of docs/testing.md.
 
 use std::time::Duration;
 
