@@ -26,11 +26,22 @@ Memory needed three further rules. Each has a scripted test that fails without i
 ## Fencing
 
 A record that has entered a lane shows at every site sooner or later, so the check has to come before that. It leaves a window: the
-panel agrees, and then both the node and the holder fall silent for a lease before the batch is sealed. Closing it would take a copy of each
-write at the panel, or records that void others in the index. Instead the panel notes the write's time, the next holder's writes sort
-after it, and `fsync` asks again, so it is never reported as saved.
+panel agrees, and then both the node and the holder fall silent for a lease before the batch is sealed. At first the panel only noted
+the write's time, so that the next holder's writes sorted after it. In a scripted run the next holder found no file, and the file came later.
 
-The same ordering lets a create skip its check, if it is stamped before a time that its claim named.
+| Option | Verdict |
+| --- | --- |
+| The panel keeps a copy of each write, and the next holder makes it again | Five more copies of every byte that HDF5 or SQLite writes. Whoever repeats it can fall silent too, so it needs ballots. Not built. |
+| A record that voids the write | Another site may show the write first, and the record has the same window. Not built. |
+| The partner refuses a late batch | The author's own copy is sealed when it returns, and a refused batch ends its lane. Not built. |
+| The panel waits for word of what it let through | Chosen. Either the session or its home node can give it. |
+
+Waiting would let one dead machine keep a lock, since a session prefers the node on its own machine. So it moves away before it
+writes under a lock. One case is left: votes are in memory, so a panel that restarts forgets what it let through. Waiting for every
+node then would stop all locks at a site that comes back from a power cut with one node dead.
+
+A create skips its check if it is stamped before a time that its claim named: the next creator's file replaces it. Its `close` first
+waited for the release only if the claim was a second old, which trusted the mount's clock to run while it was stopped. It now always waits.
 
 ## Cost
 

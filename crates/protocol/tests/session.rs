@@ -7,6 +7,7 @@ use plait_model::change::Payload;
 use plait_model::{Change, Cut, CutName, LaneId, Path, Position, View};
 use plait_protocol::session::{Draft, Event, Past, Session};
 use plait_protocol::wire::client::{At, Call, Edit, Read, Reply, Request, Response, Seq, Value, Welcome};
+use plait_protocol::wire::locks::{LockKey, LockKind, Ruling, Span};
 use plait_protocol::{Error, Now};
 
 const DEADLINE: Now = Duration::from_secs(30);
@@ -122,4 +123,27 @@ fn answers_from_before_a_whole_cut_that_replaces_the_dependencies_may_not_be_rep
     let before = rig.0.horizon();
     answer(&mut rig, 2, Vec::new(), Some(View { cut: Cut::default().into(), ahead: Vec::new() }));
     assert!(before.views >= before.news && before.views < rig.0.horizon().news);
+}
+
+#[test]
+fn a_holder_leaves_the_node_on_its_own_machine_once_before_it_writes() {
+    let mut rig = Rig::open();
+    let connect_beside = |rig: &mut Rig| {
+        rig.0.connected(Now::ZERO);
+        rig.0.receive(Now::ZERO, Reply::Welcome(Welcome { is_beside: true, ..Welcome::default() }));
+    };
+    connect_beside(&mut rig);
+    rig.append("plain");
+    assert_eq!(rig.sent().len(), 1);
+    let key = LockKey::new(LockKind::File, &Path::file("lock").unwrap());
+    let (id, _) = rig.0.lock(Now::ZERO, key, Span::whole(true), DEADLINE, "lock").unwrap();
+    let result = Ok(Value::Lock(Ruling::Yes { enough: Vec::new() }).into());
+    rig.0.receive(Now::ZERO, Reply::Done { id, result });
+    rig.append("guarded");
+    assert!(rig.sent().is_empty());
+    assert!(std::iter::from_fn(|| rig.0.next_event()).any(|event| matches!(event, Event::Move)));
+    // No other node has taken it.
+    connect_beside(&mut rig);
+    rig.append("more");
+    assert_eq!(rig.sent().len(), 3);
 }

@@ -18,9 +18,6 @@ use crate::turns::Turns;
 /// wait still tries for this long.
 const CLOSING: Duration = Duration::from_millis(30);
 
-/// A tenth of a lease.
-const OLD_CLAIM: Duration = Duration::from_secs(1);
-
 /// A kind of lock, and an inode.
 pub type Target = (LockKind, u64);
 
@@ -30,8 +27,8 @@ pub struct Locks {
     held: Mutex<BTreeMap<Target, (Path, Owners)>>,
     /// Which owner each waits for.
     waits: Mutex<BTreeMap<u64, u64>>,
-    /// By inode, since when each new file's name has been claimed. The channel closes when that has ended.
-    claims: Mutex<BTreeMap<u64, (Instant, watch::Receiver<()>)>>,
+    /// By inode, a channel for each new file that closes when the claim of its name has ended.
+    claims: Mutex<BTreeMap<u64, watch::Receiver<()>>>,
     turns: Turns,
     released: Notify,
 }
@@ -216,7 +213,7 @@ impl Volume {
     /// Keeps the claim until the operations so far are in the session, without hurrying them.
     pub(super) fn keep_claim(self: &Arc<Self>, claim: Claim, path: Path, ino: u64, seq: u64) {
         let (volume, (end, ended)) = (self.clone(), watch::channel(()));
-        self.locks.claims.lock().insert(ino, (Instant::now(), ended));
+        self.locks.claims.lock().insert(ino, ended);
         tokio::spawn(async move {
             volume.sent_in_time(seq).await;
             if let Err(error) = claim.release().await {
@@ -227,10 +224,10 @@ impl Volume {
         });
     }
 
-    /// Waits to hear whether the claim of a new file has held, if it is so old that it may not have.
+    /// Waits to hear whether the claim of a new file has held.
     pub(super) async fn settle_claim(&self, ino: u64) {
         let claim = self.locks.claims.lock().get(&ino).cloned();
-        if let Some((_, mut ended)) = claim.filter(|(since, _)| since.elapsed() > OLD_CLAIM) {
+        if let Some(mut ended) = claim {
             let _ = ended.changed().await;
         }
     }

@@ -94,10 +94,10 @@ impl Roundup {
     fn has_heard_enough(&self, cx: &Context) -> bool {
         let mut machines = self.silent(cx).map(|node| cx.machine(node));
         let first = machines.next();
-        machines.all(|machine| Some(machine) == first)
-            || (self.container.is_none()
-                && self.heard.len() >= cx.majority()
-                && self.silent(cx).all(|node| !cx.directory.is_up(node)))
+        let are_others_down = || self.silent(cx).all(|node| !cx.directory.is_up(node));
+        self.silent(cx).all(|node| node != cx.me)
+            && (machines.all(|machine| Some(machine) == first)
+                || (self.container.is_none() && self.heard.len() >= cx.majority() && are_others_down()))
     }
 
     /// Whether the published cut will do.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use plait_model::{Path, Time, path};
 use plait_model::{Position, ids::later};
 
-use super::{Draft, Event, Outcome, Session};
+use super::{Draft, Event, Link, Outcome, Session};
 use crate::wire::client::{Call, CallId, Response, Seq, Value};
 use crate::wire::locks::*;
 use crate::{Error, Now, ms};
@@ -45,11 +45,15 @@ pub(super) struct Locks<W> {
     holdings: BTreeMap<LockKey, Holding>,
     releases: VecDeque<Release<W>>,
     last_version: Version,
+    /// The first operation that the session has given up although a node may store it.
+    pub given_up: Option<Seq>,
+    pub is_beside_home: bool,
 }
 
 impl<W> Default for Locks<W> {
     fn default() -> Self {
-        Self { holdings: BTreeMap::new(), releases: VecDeque::new(), last_version: 0 }
+        let (holdings, releases) = Default::default();
+        Self { holdings, releases, last_version: 0, given_up: None, is_beside_home: false }
     }
 }
 
@@ -98,7 +102,15 @@ impl<W> Locks<W> {
         let mut held: Vec<_> = held.iter().chain(pending).copied().collect();
         held.sort_unstable();
         held.dedup();
-        Telling { version: *version, granted: *granted, held, want: None, wrote: *wrote, unasked_until: 0 }
+        Telling {
+            version: *version,
+            granted: *granted,
+            held,
+            want: None,
+            wrote: *wrote,
+            unasked_until: 0,
+            saved: 0,
+        }
     }
 
     /// Moves on to a state that overrides all earlier ones, and any want among them.
@@ -174,6 +186,15 @@ impl<W> Session<W> {
         self.release_locks(now);
     }
 
+    /// A write that is on its way keeps the lock from others until the session or its home node says what became of
+    /// it. So before it makes one, it leaves a node that would be lost along with it.
+    pub(super) fn keep_apart(&mut self, locks: &[Grant]) {
+        let is_guarded = locks.iter().any(|grant| grant.key.kind != LockKind::Name);
+        if is_guarded && std::mem::take(&mut self.locks.is_beside_home) && self.link == Link::Up {
+            self.leave("moving to a node on another machine");
+        }
+    }
+
     /// Whether it holds something that it was granted under this version.
     pub fn holds(&self, grant: Grant) -> bool {
         let holding = self.locks.holdings.get(&grant.key);
@@ -206,6 +227,8 @@ impl<W> Session<W> {
         if telling.held.is_empty() {
             (holding.granted, holding.is_lost) = (None, false);
         }
+        let open = self.locks.given_up.or(self.outbox.first());
+        let telling = Telling { saved: open.map_or(self.next_id, |seq| seq - 1), ..telling };
         self.start_call(now, Call::Lock(LockCall::Tell(key, telling)), deadline, waiter);
     }
 

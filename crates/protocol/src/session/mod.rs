@@ -282,6 +282,7 @@ impl<W> Session<W> {
         self.leases.renewal = welcome.renewal;
         self.renew_leases_now(now);
         self.clock = (welcome.clock, now);
+        self.locks.is_beside_home = welcome.is_beside && self.outbox.is_empty();
         self.past.observe(welcome.time);
         if !welcome.is_guess {
             self.heard_time(self.greeted);

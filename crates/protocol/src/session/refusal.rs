@@ -64,6 +64,7 @@ impl<W> Session<W> {
             return self.end(Error::EndedNoSpace(format!("{in_doubt}, so the session has ended")));
         }
         self.fail_waiting(|_| true, &same_kind(in_doubt));
+        self.locks.given_up = self.locks.given_up.or(self.outbox.first());
         self.past.restore(self.outbox.clear());
         self.leave(&reason);
     }

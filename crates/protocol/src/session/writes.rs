@@ -56,6 +56,7 @@ impl<W> Session<W> {
             Ok(locks) => locks,
             Err(error) => return self.events.push_back(Event::Done(waiter, Err(error))),
         };
+        self.keep_apart(&locks);
         self.begin_waiting(now);
         let idle = self.outbox.is_empty();
         if idle {

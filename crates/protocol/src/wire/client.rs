@@ -252,6 +252,8 @@ pub struct Welcome {
     pub nodes: Vec<String>,
     /// The first of them is on the client's machine, and this node is not.
     pub nearer: bool,
+    /// This node is on the client's machine, and the first of them is not.
+    pub is_beside: bool,
     /// How many ranges have been declared lost. The session never sees those, but may have seen later ones.
     pub losses: u32,
     /// How often to renew leases.

@@ -3,9 +3,10 @@
 
 use std::time::Duration;
 
-use plait_model::{CutName, Path, Position, SessionId, Time, path};
+use plait_model::{CutName, NodeId, Path, Position, SessionId, Time, path};
 use serde::{Deserialize, Serialize};
 
+use super::client::Seq;
 use super::peer::RequestId;
 use crate::ms;
 
@@ -95,6 +96,8 @@ pub struct Telling {
     /// With the want of a name: its writes there up to this time will not ask, so if the hold expires, the next
     /// holder's must be later.
     pub unasked_until: Time,
+    /// Each of its operations up to here is acknowledged, or stored nowhere.
+    pub saved: Seq,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +135,25 @@ pub enum LockMessage {
         experience: Experience,
         holds: Vec<(LockId, SessionId, Hold)>,
     },
+    /// Asks a home node for `Settled`, about its present process or an earlier one.
+    Settle {
+        process: u64,
+    },
+    /// The writes of that process's passages below this number are where a roundup finds them, or nowhere.
+    Settled {
+        process: u64,
+        below: u64,
+    },
+}
+
+/// The writes of one session that a home node puts to a panel with one question.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Passage {
+    pub home: NodeId,
+    pub process: u64,
+    /// They rise within a process.
+    pub number: u64,
+    pub last: Seq,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,6 +191,7 @@ pub enum Question {
     Check {
         granted: Version,
         time: Time,
+        passage: Option<Passage>,
     },
     Test(Span),
 }
@@ -218,4 +241,8 @@ pub struct Hold {
     pub time: Time,
     /// The lease ran out at this version, and no want up to it counts any more.
     pub expired: Option<Version>,
+    /// The writes that it has let through and that may still be on their way: the last of each process.
+    pub passages: Vec<Passage>,
+    /// The last operation that it has let through.
+    pub passed: Seq,
 }

@@ -177,6 +177,54 @@ fn the_next_holder_sees_the_unpublished_write_of_one_that_died_with_its_node() {
     });
 }
 
+/// The holder's write has been let through, and is on no disk but that of its home, node 0. Gives the fault that keeps it there.
+async fn write_halfway(sim: &Sim, holder: &Client) -> u64 {
+    lock(holder, "lock").await;
+    let uncopied = sim.world().lose(
+        |_, _, message| matches!(message, Message::Copy { run, .. } if run.lane.author() == node(0, 0)),
+    );
+    assert!(sim.within(ms(50), holder.put("f", "halfway")).await.is_none());
+    uncopied
+}
+
+#[test]
+fn a_write_that_was_on_its_way_when_its_holder_and_node_fell_silent_does_not_show_behind_the_next_holder() {
+    for restarts in [false, true] {
+        case(&[THREE], async move |sim| {
+            let (holder, rival) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+            let uncopied = write_halfway(sim, &holder).await;
+            match restarts {
+                true => sim.world().end_process(node(0, 0), Crash::PowerLoss),
+                false => sim.world().set_paused(node(0, 0), true),
+            }
+            holder.kill();
+            sim.world().heal([uncopied]);
+            let heal = async {
+                sim.sleep(LEASE * 3).await;
+                sim.heal_everything();
+                sim.sleep(SOON * 2).await;
+            };
+            let take_over = async {
+                lock(&rival, "lock").await;
+                text(&rival, "f").await
+            };
+            assert_eq!(futures::join!(heal, take_over).1.as_deref(), Some("halfway"));
+        });
+    }
+}
+
+#[test]
+fn a_holder_that_has_sent_its_write_elsewhere_hands_on_the_lock_without_its_dead_node() {
+    case(&[THREE], async |sim| {
+        let (holder, rival) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        write_halfway(sim, &holder).await;
+        sim.world().end_process(node(0, 0), Crash::PowerLoss);
+        unlock(&holder, "lock").await.unwrap();
+        assert!(!is_busy(&rival, "lock").await);
+        assert_eq!(text(&rival, "f").await.unwrap(), "halfway");
+    });
+}
+
 #[test]
 fn when_a_whole_site_restarts_its_holders_are_refused_and_locks_work_with_a_node_dead() {
     case(&[THREE], async |sim| {

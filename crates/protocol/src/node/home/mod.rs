@@ -239,6 +239,7 @@ impl Home {
             self.take_turn(cx, conn, turn);
         }
         self.writes.advance(cx, keepers, voter.clock(cx));
+        self.locks.settle(cx, voter, self.writes.sealed(), |conn| self.writes.appended(conn));
         if let Some((id, container, at, read)) = cx.own_reads.asked.take() {
             let reading =
                 Reading::new((caller::OWN, id), container, Basis::default(), None, at, read, cx.now);

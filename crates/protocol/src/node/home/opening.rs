@@ -46,13 +46,15 @@ fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, answer:
     let beside = |member: &&Member| {
         member.machine == machine || member.address.rsplit_once(':').is_some_and(|(host, _)| host == machine)
     };
+    let is_beside = cx.topology.member(cx.me).is_some_and(|me| beside(&me));
+    let apart = others.clone().find(|member| is_beside && !beside(member));
     let nearer = up
         .filter(|&(node, _)| !cx.directory.is_shunned(node))
         .map(|(_, member)| member)
         .find(beside)
-        .filter(|_| cx.topology.member(cx.me).is_none_or(|me| !beside(&me)));
-    let nodes =
-        nearer.into_iter().chain(others).take(NODES_NAMED).map(|member| member.address.clone()).collect();
+        .filter(|_| !is_beside);
+    let named = nearer.or(apart).into_iter().chain(others).take(NODES_NAMED);
+    let nodes = named.map(|member| member.address.clone()).collect();
     let (clock, time, losses) = (voter.clock(cx), time_of(cx, answer), cx.topology.lost.len() as u32);
     cx.reply(
         conn,
@@ -62,6 +64,7 @@ fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, answer:
             is_guess: !matches!(answer, Answer::Known(_)),
             nodes,
             nearer: nearer.is_some(),
+            is_beside: apart.is_some(),
             losses,
             renewal: cx.floor.renewal(),
         }),

@@ -75,6 +75,16 @@ impl Writes {
         Some([(shared, first.end(bar)?), (bulk, second.end(bar)?)])
     }
 
+    pub fn sealed(&self) -> [Offset; 2] {
+        self.authors.each_ref().map(Author::sealed)
+    }
+
+    /// How far the lanes must be sealed for the connection's writes so far, unless some have yet to enter one.
+    pub fn appended(&self, conn: ConnId) -> Option<[Offset; 2]> {
+        let is_moving = self.writers.get(&conn).is_some_and(|writer| !writer.moving.is_empty());
+        (!is_moving).then(|| self.authors.each_ref().map(Author::appended))
+    }
+
     pub fn is_congested(&self, conn: ConnId) -> bool {
         self.writers.get(&conn).is_some_and(|writer| {
             writer.held_back

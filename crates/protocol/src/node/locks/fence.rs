@@ -8,7 +8,7 @@ use plait_model::Time;
 use super::polls::Decision;
 use crate::Error;
 use crate::node::refusal::Refusal;
-use crate::wire::client::Op;
+use crate::wire::client::{Op, Seq};
 use crate::wire::locks::{Grant, Ruling};
 
 /// A connection is not read while this much waits.
@@ -39,6 +39,8 @@ pub struct Fence {
     covered: usize,
     unanswered: usize,
     refusals: Vec<(Grant, Refusal)>,
+    /// The number that those turns have as a passage.
+    pub passage: Option<u64>,
 }
 
 impl Fence {
@@ -55,8 +57,8 @@ impl Fence {
         self.turns.push_back(turn);
     }
 
-    /// The grants to ask about now, and the latest time of the writes.
-    pub fn next_questions(&mut self) -> (BTreeSet<Grant>, Time) {
+    /// The grants to ask about now, and the latest time and number of the writes.
+    pub fn next_questions(&mut self) -> (BTreeSet<Grant>, (Time, Seq)) {
         if self.covered > 0 {
             return Default::default();
         }
@@ -64,7 +66,7 @@ impl Fence {
             self.turns.iter().filter_map(|turn| if let Turn::Write(op) = turn { Some(op) } else { None });
         let grants: BTreeSet<_> = ops.clone().flat_map(|op| &op.locks).copied().collect();
         (self.covered, self.unanswered) = (self.turns.len(), grants.len());
-        (grants, ops.map(|op| op.time).max().unwrap_or(0))
+        (grants, ops.fold((0, 0), |(time, seq), op| (op.time.max(time), op.seq.max(seq))))
     }
 
     pub fn answered(&mut self, grant: Grant, decision: Decision) {
@@ -83,6 +85,7 @@ impl Fence {
         if self.unanswered > 0 {
             return Vec::new();
         }
+        self.passage = None;
         let (turns, refusals) =
             (self.turns.drain(..std::mem::take(&mut self.covered)), std::mem::take(&mut self.refusals));
         let judge = |turn: Turn| {

@@ -1,17 +1,19 @@
 //! Locks that hold across a site.
 //!
 //! Each has a panel of up to five nodes, and whoever has a majority of their votes holds it. Every write of a holder
-//! is put to the panel before it enters a lane. A lease only decides when others may ask the panel to end a hold.
+//! is put to the panel before it enters a lane. A lease only decides when others may ask the panel to end a hold,
+//! and the next holder waits for what the panel has let through.
 
 mod fence;
 mod panels;
+mod passages;
 mod poll;
 mod polls;
 mod recovery;
 mod table;
 mod voter;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +25,7 @@ use plait_model::{Container, CutName, NodeId, SessionId, Time, path};
 use self::fence::Fence;
 pub use self::fence::Turn;
 use self::panels::Panels;
+use self::passages::{Ends, Passages};
 use self::polls::{Asker, Decision, Polls};
 use self::voter::LockVoter;
 use super::caller::{self, Caller};
@@ -60,6 +63,7 @@ pub struct Locks {
     polls: Polls,
     calls: BTreeMap<Caller, Stage>,
     fences: BTreeMap<ConnId, (Holder, Fence)>,
+    passages: Passages,
 }
 
 fn lock_of((session, container): &Holder, key: LockKey) -> (LockId, SessionId) {
@@ -77,8 +81,8 @@ fn rule(cx: &mut Context, caller: Caller, ruling: Ruling) {
 
 impl Locks {
     pub fn new(cx: &Context) -> Self {
-        let (panels, polls, calls, fences) = Default::default();
-        Self { panels, voter: LockVoter::new(cx), polls, calls, fences }
+        let (panels, polls, calls, fences, passages) = Default::default();
+        Self { panels, voter: LockVoter::new(cx), polls, calls, fences, passages }
     }
 
     fn panels(&mut self, cx: &mut Context) -> Arc<Panels> {
@@ -127,7 +131,9 @@ impl Locks {
                 wanting = telling.want.map(|_| (basis.fresh.then(|| voter.draw_ticket(cx)), basis));
                 (key, Question::Tell { telling, expired: Vec::new() })
             }
-            LockCall::Check(grant) => (grant.key, Question::Check { granted: grant.version, time: 0 }),
+            LockCall::Check(grant) => {
+                (grant.key, Question::Check { granted: grant.version, time: 0, passage: None })
+            }
             LockCall::Test(key, span) => (key, Question::Test(span)),
         };
         let panels = self.panels(cx);
@@ -190,11 +196,14 @@ impl Locks {
                 self.voter.helped(&panels, (from, id, experience), holds);
                 cx.wake_now()
             }
+            LockMessage::Settle { process } => self.passages.asked(cx, from, process),
+            LockMessage::Settled { process, below } => self.voter.settled(cx, process, below),
         }
     }
 
     pub fn rounded_up(&mut self, cx: &mut Context, from: NodeId, answer: &Roundup) {
-        self.voter.roundup.iter_mut().for_each(|roundup| roundup.receive(cx, from, answer));
+        let roundups = self.voter.roundup.iter_mut().chain(&mut self.passages.roundup);
+        roundups.for_each(|roundup| roundup.receive(cx, from, answer));
     }
 
     /// Gives the turns that have waited and may now go to their logs.
@@ -215,10 +224,21 @@ impl Locks {
         self.calls.retain(|&caller, stage| !finish(cx, voter, caller, stage));
         self.fences.retain(|&conn, (holder, fence)| {
             turns.extend(fence.take_turns().into_iter().map(|turn| (conn, turn)));
-            let (grants, time) = fence.next_questions();
+            let (grants, (time, last)) = fence.next_questions();
             let time = tame(cx, voter, time);
+            // A late write to a new name sorts before the next creator's, which replaces it.
+            let is_on_file = |grant: &Grant| grant.key.kind != LockKind::Name;
+            let on_files = grants.iter().filter(|grant| is_on_file(grant));
+            let voters: BTreeSet<_> =
+                on_files.flat_map(|grant| panels.of(lock_of(holder, grant.key).0)).copied().collect();
+            if !voters.is_empty() {
+                fence.passage = Some(self.passages.begin(conn, voters));
+            }
             for grant in grants {
-                let question = Question::Check { granted: grant.version, time };
+                let passage = fence.passage.filter(|_| is_on_file(&grant));
+                let passage =
+                    passage.map(|number| Passage { home: cx.me, process: cx.incarnation, number, last });
+                let question = Question::Check { granted: grant.version, time, passage };
                 self.polls.begin(
                     cx,
                     &panels,
@@ -232,6 +252,20 @@ impl Locks {
         });
         self.polls.send(cx);
         turns
+    }
+
+    /// Comes after the turns that [`Self::advance`] gave have been taken.
+    pub fn settle(
+        &mut self,
+        cx: &mut Context,
+        voter: &mut Voter,
+        sealed: Ends,
+        appended: impl Fn(ConnId) -> Option<Ends>,
+    ) {
+        self.passages.advance(cx, voter, sealed, |conn, number| {
+            let is_fenced = self.fences.get(&conn).is_some_and(|(_, fence)| fence.passage == Some(number));
+            appended(conn).filter(|_| !is_fenced)
+        });
     }
 
     fn decided(&mut self, cx: &mut Context, caller: Caller, decision: Decision) {

@@ -1,9 +1,9 @@
 //! The holds that one voter has agreed to. They are only in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use plait_model::{Cut, SessionId};
+use plait_model::{Cut, NodeId, SessionId};
 
 use crate::wire::locks::*;
 use crate::{Now, ms};
@@ -28,6 +28,8 @@ struct Entry {
 #[derive(Default)]
 pub struct Table {
     entries: BTreeMap<(LockId, SessionId), Entry>,
+    /// Those that may have passages.
+    passing: BTreeSet<(LockId, SessionId)>,
     /// The time for which the node has run. A pause of its own expires nobody.
     pub clock: Now,
     /// The number of the next roundup to begin, of the last that has ended, and of the last that is needed.
@@ -62,12 +64,13 @@ impl Table {
                 self.adopt(lock, session, telling);
                 Verdict::NotYet
             }
-            Question::Check { granted, time } if self.knows(lock, session, granted) => {
+            Question::Check { granted, time, passage } if self.knows(lock, session, granted) => {
                 let (clock, entry) = (self.clock, self.entry(lock, session));
                 if entry.hold.spans.is_empty() {
                     return Verdict::Unknown;
                 }
                 (entry.heard, entry.hold.time) = (clock, entry.hold.time.max(time));
+                passage.into_iter().for_each(|passage| self.pass(lock, session, passage));
                 Verdict::Yes(Legacy::default())
             }
             Question::Check { .. } => Verdict::Unknown,
@@ -82,6 +85,43 @@ impl Table {
         }
     }
 
+    fn pass(&mut self, lock: LockId, session: SessionId, passage: Passage) {
+        self.passing.insert((lock, session));
+        let Hold { passages, passed, .. } = &mut self.entry(lock, session).hold;
+        *passed = passage.last.max(*passed);
+        match passages.iter_mut().find(|known| known.process == passage.process) {
+            Some(known) => {
+                (known.number, known.last) = (known.number.max(passage.number), known.last.max(passage.last))
+            }
+            None => passages.push(passage),
+        }
+    }
+
+    /// Forgets the passages whose writes are no longer on their way.
+    pub fn settle(&mut self, is_settled: impl Fn(&Passage) -> bool) {
+        for key in std::mem::take(&mut self.passing) {
+            if self.settle_one(key, &is_settled) {
+                self.passing.insert(key);
+            }
+        }
+    }
+
+    /// Whether any are left.
+    fn settle_one(&mut self, key: (LockId, SessionId), is_settled: impl Fn(&Passage) -> bool) -> bool {
+        let Some(Entry { hold, settled_by, .. }) = self.entries.get_mut(&key) else { return false };
+        if hold.passages.extract_if(.., |passage| is_settled(passage)).count() > 0 && hold.spans.is_empty() {
+            (*settled_by, self.needed_roundup) = (self.next_roundup, self.next_roundup);
+        }
+        !hold.passages.is_empty()
+    }
+
+    /// The home nodes and processes for whose word ended holds wait.
+    pub fn awaited(&self) -> BTreeSet<(NodeId, u64)> {
+        let holds = self.passing.iter().filter_map(|key| Some(&self.entries.get(key)?.hold));
+        let passages = holds.filter(|hold| hold.spans.is_empty()).flat_map(|hold| &hold.passages);
+        passages.map(|passage| (passage.home, passage.process)).collect()
+    }
+
     fn conflicts(&self, lock: LockId, session: SessionId, want: Span) -> Vec<Conflict> {
         let conflict = |(session, entry): (SessionId, &Entry)| {
             let span = *entry.hold.spans.iter().find(|span| span.conflicts(&want))?;
@@ -92,7 +132,8 @@ impl Table {
     }
 
     fn tell(&mut self, lock: LockId, session: SessionId, telling: Telling) -> Verdict {
-        let Telling { version, granted, held, want, wrote, unasked_until } = telling;
+        let Telling { version, granted, held, want, wrote, unasked_until, saved } = telling;
+        self.settle_one((lock, session), |passage| passage.last <= saved);
         let is_known = granted.is_none_or(|granted| self.knows(lock, session, granted));
         let is_new = !self.entries.contains_key(&(lock, session));
         if is_new && self.entries.len() >= MOST_HOLDS {
@@ -111,7 +152,7 @@ impl Table {
             // A crowd that waits for a lock leaves nothing here.
             return verdict;
         }
-        let (clock, entry) = (self.clock, self.entry(lock, session));
+        let (clock, roundup, entry) = (self.clock, self.next_roundup, self.entry(lock, session));
         if version < entry.hold.version || Some(version) <= entry.hold.expired {
             // The session has said more since.
             return if want.is_some() && is_known { Verdict::NotYet } else { verdict };
@@ -120,6 +161,12 @@ impl Table {
         }
         let hold = &mut entry.hold;
         (hold.version, hold.wrote) = (version, wrote.or(hold.wrote));
+        if held.is_empty() && !hold.spans.is_empty() && want.is_none() && hold.passed > saved {
+            // The session has given up on a write, which its position does not cover.
+            (entry.settled_by, self.needed_roundup) = (roundup, roundup);
+        }
+        let entry = self.entry(lock, session);
+        let hold = &mut entry.hold;
         if !is_known {
             hold.spans.retain(|_| !held.is_empty());
             return verdict;
@@ -142,11 +189,12 @@ impl Table {
         if !conflicts.is_empty() {
             return Verdict::Conflicts(conflicts);
         }
+        let mut all = self.entries.range((lock, 0)..=(lock, SessionId::MAX));
+        if all.any(|(_, entry)| entry.is_unsettled(self.last_roundup)) {
+            return Verdict::NotYet;
+        }
         let mut legacy = Legacy::default();
-        for (other, Entry { hold, settled_by, heard }) in self.others(lock, session) {
-            if *settled_by > self.last_roundup {
-                return Verdict::NotYet;
-            }
+        for (other, Entry { hold, heard, .. }) in self.others(lock, session) {
             legacy.wrote.extend(hold.wrote);
             legacy.time = legacy.time.max(hold.time);
             let expired = hold.expired.filter(|_| self.clock < *heard + ABANDONED);
@@ -156,14 +204,14 @@ impl Table {
     }
 
     fn adopt(&mut self, lock: LockId, session: SessionId, telling: Telling) {
-        let Telling { version, granted, mut held, want, wrote, unasked_until } = telling;
+        let Telling { version, granted, mut held, want, wrote, unasked_until, .. } = telling;
         let Some(granted) = want.map(|_| version).or(granted) else { return };
-        let (clock, entry) = (self.clock, self.entry(lock, session));
-        if version >= entry.hold.version && Some(granted) > entry.hold.expired {
+        let (clock, Entry { hold, heard, .. }) = (self.clock, self.entry(lock, session));
+        if version >= hold.version && Some(granted) > hold.expired {
             held.extend(want);
-            entry.hold.time = entry.hold.time.max(unasked_until);
-            let (grants, wrote) = (Some((granted, granted)), wrote.or(entry.hold.wrote));
-            (entry.heard, entry.hold) = (clock, Hold { version, grants, spans: held, wrote, ..entry.hold });
+            (hold.time, hold.wrote) = (hold.time.max(unasked_until), wrote.or(hold.wrote));
+            (*heard, hold.version, hold.grants, hold.spans) =
+                (clock, version, Some((granted, granted)), held);
         }
     }
 
@@ -179,7 +227,9 @@ impl Table {
     }
 
     /// Takes over what another voter knows.
-    pub fn merge(&mut self, lock: LockId, session: SessionId, theirs: Hold) {
+    pub fn merge(&mut self, lock: LockId, session: SessionId, mut theirs: Hold) {
+        let ours = std::mem::take(&mut self.entry(lock, session).hold.passages);
+        let passages = [ours, std::mem::take(&mut theirs.passages)].concat();
         let (clock, entry) = (self.clock, self.entry(lock, session));
         let (hold, heard) = (&mut entry.hold, &mut entry.heard);
         let (time, expired) = (hold.time.max(theirs.time), hold.expired.max(theirs.expired));
@@ -192,6 +242,7 @@ impl Table {
         if hold.grants.is_some_and(|(first, _)| Some(first) <= expired) {
             (hold.grants, hold.spans) = (None, Vec::new());
         }
+        passages.into_iter().for_each(|passage| self.pass(lock, session, passage));
     }
 
     /// Vouches no more for the holds that may have expired elsewhere. They still stand in others' way for a lease.
@@ -220,7 +271,7 @@ impl Table {
             // A write that is still not published by then never will be.
             entry.hold.wrote.take_if(|wrote| floor.contains(*wrote) || silence > ABANDONED);
             let Hold { spans, wrote, .. } = &entry.hold;
-            let is_unsettled = wrote.is_some() || entry.settled_by > self.last_roundup;
+            let is_unsettled = wrote.is_some() || entry.is_unsettled(self.last_roundup);
             if !spans.is_empty() || is_unsettled || silence < LINGER {
                 return true;
             }
@@ -232,6 +283,11 @@ impl Table {
 }
 
 impl Entry {
+    /// Whether it has ended with writes that the voter's floor may lack.
+    fn is_unsettled(&self, last_roundup: u64) -> bool {
+        self.settled_by > last_roundup || (self.hold.spans.is_empty() && !self.hold.passages.is_empty())
+    }
+
     fn expire(&mut self, version: Version, roundup: u64) {
         let hold = &mut self.hold;
         (hold.grants, hold.spans, hold.expired) = (None, Vec::new(), Some(hold.version.max(version)));

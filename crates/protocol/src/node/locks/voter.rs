@@ -128,6 +128,13 @@ impl LockVoter {
         }
     }
 
+    pub fn settled(&mut self, cx: &mut Context, process: u64, below: u64) {
+        self.table.settle(|passage| passage.process == process && passage.number < below);
+        if self.table.needed_roundup > self.table.last_roundup {
+            cx.wake_now();
+        }
+    }
+
     pub fn advance(&mut self, cx: &mut Context, panels: &Panels, voter: &mut Voter) {
         if let Phase::Recovering(recovery) = &mut self.phase
             && recovery.advance(cx, panels, self.former.as_deref(), self.table.clock)
@@ -157,6 +164,10 @@ impl LockVoter {
             self.floor
                 .iter()
                 .for_each(|(_, cut)| self.table.sweep(cut, |lock| panels.of(lock).contains(&cx.me)));
+            self.table.settle(|passage| cx.topology.member(passage.home).is_none());
+            for (home, process) in self.table.awaited() {
+                cx.send(home, Message::Locks(LockMessage::Settle { process }));
+            }
         }
     }
 }
