@@ -50,3 +50,17 @@ It cannot see `io_uring`, or a caller that it may not trace. The kernel adds onl
 without the look must guess. A write at the kernel's size, into a file that has grown since, is an append for one program and the first
 rank's share of a file for another. Moving only past others' *appends* misplaces a deliberate overwrite, and still lets two such appenders
 erase each other. Neither was built.
+
+The kernel sets the offset from its size before it sends the request, and asks nothing first. So `io_submit` with `RWF_APPEND` and a plain
+write at that offset reach the mount as the same request, and they need different results. Under Yama's default, that is so for every
+write of a program that a standing mount without root did not start.
+
+| Option for such a write | Verdict |
+| --- | --- |
+| Keep the kernel's size at a value at which nobody writes | `lseek` to the end, `sendfile` and mappings use that size. Not built. |
+| A record that becomes an append if the file has grown | Two programs that write the same bytes to one file would double it, silently. Not built. |
+| A record that is void if the file has grown | It loses the write instead of the other's, after `close` has succeeded. Not built. |
+| Tell the kernel the size, and fail the write with `EINTR` if it would cover bytes | Chosen. The repeated call is right for both kinds of caller, and most runtimes repeat it unasked. |
+
+A write into a hole goes through, since that is the first rank's share. The mount asks the site at most every 5 ms for each handle, and not at all in a quiet
+container. Bytes that the site does not show yet can still be covered, since no write may wait for another site.

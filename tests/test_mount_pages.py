@@ -1,8 +1,12 @@
 """Calls that the kernel serves from its own pages, or by its own idea of a file's size."""
 
 import contextlib
+import ctypes
+import errno
 import mmap
 import os
+import platform
+import struct
 
 import pytest
 from harness import eventually, noise
@@ -113,3 +117,51 @@ def test_a_write_with_the_append_flag_keeps_what_others_wrote(mount, arden):
         os.pwritev(file, [b"F"], 0, os.RWF_DSYNC)
     # The mount had not read the other append, so their clocks decide the order.
     eventually(lambda: arden.get("log") in (b"First other last", b"First lastother "))
+
+
+def write_unseen(file, data, offset=0, flags=0):
+    """The result of a write through `io_submit`, whose flags the mount cannot see."""
+    setup, destroy, get_events, submit = {"x86_64": range(206, 210), "aarch64": (0, 1, 4, 2)}[
+        platform.machine()
+    ]
+    call, context, event = ctypes.CDLL(None).syscall, ctypes.c_ulong(), (ctypes.c_int64 * 4)()
+    buffer, one = ctypes.create_string_buffer(data), ctypes.c_long(1)
+    fields = flags, 1, file, ctypes.addressof(buffer), len(data), offset
+    request = ctypes.create_string_buffer(struct.pack("12xiH2xIQQq16x", *fields))
+    assert call(setup, 1, ctypes.byref(context)) == 0
+    assert call(submit, context, one, ctypes.byref(ctypes.c_void_p(ctypes.addressof(request)))) == 1
+    assert call(get_events, context, one, one, event, None) == 1
+    call(destroy, context)
+    return event[2]
+
+
+@pytest.mark.parametrize(
+    "offset, flags, expected",
+    [(0, os.RWF_APPEND, b"aaOTHERbb"), (2, 0, b"aabbHER")],
+    ids=["append", "overwrite"],
+)
+def test_a_write_that_may_be_an_append_is_turned_back_from_bytes_that_the_kernel_has_not_heard_of(
+    mount, arden, offset, flags, expected
+):
+    top = mount()
+    with opened(top / "log") as file:
+        assert write_unseen(file, b"aa", 0, flags) == 2
+    eventually(lambda: arden.get_many(["log"]) == [b"aa"])
+    with opened(top / "log", os.O_WRONLY) as blind:
+        arden.append("log", b"OTHER")
+        arden.put("marker", b"")
+        eventually((top / "marker").exists)
+        assert [write_unseen(blind, b"bb", offset, flags) for _ in range(2)] == [-errno.EINTR, 2]
+    eventually(lambda: arden.get("log") == expected)
+
+
+def test_a_write_that_may_be_an_append_fills_the_hole_before_another_writers_share(mount, arden):
+    top = mount()
+    with opened(top / "shared", os.O_WRONLY | os.O_CREAT) as file:
+        os.fsync(file)
+        eventually(lambda: arden.exists("shared"))
+        arden.write_at("shared", 4, b"second")
+        arden.put("marker", b"")
+        eventually((top / "marker").exists)
+        assert [write_unseen(file, b"1!", offset) for offset in (0, 2)] == [2, 2]
+    eventually(lambda: arden.get("shared") == b"1!1!second")

@@ -1,5 +1,7 @@
 //! Many small changes to a file as one write, which leaves the bytes between them to other writers.
 
+use std::ops::Range;
+
 use plait_model::stencil::Stencil;
 use plait_model::{Path, Piece};
 use plait_protocol::wire::client::Read;
@@ -7,6 +9,12 @@ use plait_protocol::wire::client::Read;
 use crate::{Reader, Result};
 
 impl Reader {
+    /// Whether any byte in `range` has been written, as opposed to lying in a hole or past the end.
+    pub async fn has_data(&self, path: &Path, range: Range<u64>) -> Result<bool> {
+        let read = Read::Pieces { path: path.clone(), offset: range.start, len: range.end - range.start };
+        Ok(self.file(read).await?.is_some_and(|file| file.pieces.iter().any(|piece| piece.block().is_some())))
+    }
+
     /// The stencil and the bytes for a [`Write::Patch`](crate::Write::Patch) that changes the file only at `changed`,
     /// which count from `offset`, as `data` does. That is at most a block long.
     pub async fn patch(

@@ -46,7 +46,7 @@ impl Trust {
         self.quiet.filter(|&(_, until)| now < until + WATCH_SILENCE).map(|(since, _)| since)
     }
 
-    fn allows(&self, then: Option<Asked>, now: Asked) -> bool {
+    pub fn allows(&self, then: Option<Asked>, now: Asked) -> bool {
         then.is_some_and(|then| {
             Some(then.at) > self.cleared
                 && then.horizon.views >= now.horizon.news

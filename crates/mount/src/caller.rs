@@ -26,18 +26,18 @@ fn dies(stat: &str) -> Option<bool> {
 pub struct Syscalls(Mutex<Option<(u32, File)>>);
 
 impl Syscalls {
-    /// Whether its write has `RWF_APPEND`. FUSE sends that as a write at the size that the kernel last heard of.
-    pub fn appends(&self, thread: u32) -> bool {
+    /// Whether its write has `RWF_APPEND`, if that can be seen.
+    pub fn appends(&self, thread: u32) -> Option<bool> {
         /// The call shows only once the thread sleeps, which it does as soon as it gets a processor.
         const FALLS_ASLEEP: Duration = Duration::from_secs(5);
         let (began, mut line) = (Instant::now(), [0; 256]);
         while let Some(call) = self.read(thread, &mut line) {
             if !call.starts_with("running") || began.elapsed() > FALLS_ASLEEP {
-                return is_append(call).unwrap_or(false);
+                return is_append(call);
             }
             std::thread::yield_now();
         }
-        false
+        None
     }
 
     fn read<'a>(&self, thread: u32, line: &'a mut [u8]) -> Option<&'a str> {
@@ -55,5 +55,9 @@ fn is_append(call: &str) -> Option<bool> {
     let mut words = call.split(' ');
     let number: libc::c_long = words.next()?.parse().ok()?;
     let flags = u64::from_str_radix(words.nth(5)?.strip_prefix("0x")?, 16).ok()?;
-    Some(number == libc::SYS_pwritev2 && flags & libc::RWF_APPEND as u64 != 0)
+    match number {
+        libc::SYS_pwritev2 => Some(flags & libc::RWF_APPEND as u64 != 0),
+        libc::SYS_write | libc::SYS_writev | libc::SYS_pwrite64 | libc::SYS_pwritev => Some(false),
+        _ => None,
+    }
 }

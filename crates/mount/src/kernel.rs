@@ -379,13 +379,17 @@ impl Filesystem for Kernel {
                 .await
                 .map(|()| len));
         }
-        let appends = open_flags(flags).contains(OFlags::APPEND) || self.syscalls.appends(request.pid());
-        let edits = OpenFile::edits((!appends).then_some(offset), data);
+        let appends = open_flags(flags).contains(OFlags::APPEND).then_some(true);
+        let appends = appends.or_else(|| self.syscalls.appends(request.pid()));
+        let edits = OpenFile::edits((appends != Some(true)).then_some(offset), data);
         // The kernel sends no `fsync` of its own for files that it does not cache.
         let is_synchronous = open_flags(flags).intersects(OFlags::SYNC);
         serve!(self, request, reply, |_volume| {
-            let file = file?;
-            file.write(edits?).await?;
+            let (file, edits) = (file?, edits?);
+            if appends.is_none() {
+                file.check_end(offset..offset + u64::from(len)).await?;
+            }
+            file.write(edits).await?;
             if is_synchronous {
                 file.sync().await?;
             }

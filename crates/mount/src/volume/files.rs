@@ -17,6 +17,7 @@ use rustix::fs::OFlags;
 
 use super::{Node, State, Volume};
 use crate::backlog::{Edit, Witness};
+use crate::cache::Asked;
 use crate::errors::{Result, ensure, errno, warn};
 use crate::inodes::{CHECK_EVERY, Inode, Link};
 use crate::predict::UNSTAMPED;
@@ -35,6 +36,8 @@ pub struct OpenFile {
     /// It has written at an offset.
     has_placed: AtomicBool,
     ahead: Mutex<ReadAhead>,
+    /// When the site last showed nothing beyond the kernel's end of the file.
+    pub(super) end_asked: Mutex<Option<Asked>>,
 }
 
 impl Drop for OpenFile {
@@ -88,6 +91,7 @@ impl Volume {
             takeovers,
             has_placed: false.into(),
             ahead: Mutex::default(),
+            end_asked: Mutex::default(),
         }
     }
 

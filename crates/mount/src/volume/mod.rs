@@ -3,6 +3,7 @@
 //! An operation may be dropped wherever it waits, so each changes the state in one step.
 
 mod attrs;
+mod ends;
 mod files;
 mod listing;
 mod locks;
