@@ -79,6 +79,10 @@ impl Oracle {
         self.sites = live.map(|site| site.id).collect();
         self.note_sites(topology.live_sites().map(|site| site.id));
         self.is_alone = topology.live_sites().count() == 1;
+        // One whose disk is still empty may be about to acknowledge a write.
+        for &node in self.members.values().flatten().filter(|&&node| topology.is_removed(node)) {
+            self.disks.present.entry(node).or_default();
+        }
         self.members = topology.sites.iter().map(|site| (site.id, site.member_ids().collect())).collect();
         let is_gone = |node: &&NodeId| topology.member(**node).is_none() || !self.sites.contains(&node.site);
         for node in self.disks.present.keys().filter(is_gone).copied().collect::<Vec<_>>() {
