@@ -3,12 +3,12 @@
 //! A round polls the nodes, joins the cuts that a majority has, extends the join by what keepers offer,
 //! and publishes the result once a majority has it on disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::status::{FloorStatus, Status};
-use plait_model::{Cut, CutName, LaneId, NodeId};
+use plait_model::{Cut, CutName, LaneId, NodeId, Position};
 
 use super::context::Context;
 use super::cuts::descends;
@@ -83,6 +83,8 @@ pub struct Cutter {
     checks: Checks,
     hollow: bool,
     late: Late,
+    /// The ends of the needs that the last round held back for their credentials.
+    barred: BTreeSet<Position>,
     flushes: Flushes,
     status_calls: StatusCalls,
     repairs: Every,
@@ -124,6 +126,7 @@ impl Cutter {
             checks: Checks::new(cx),
             hollow: true,
             late: Late::default(),
+            barred: BTreeSet::new(),
             flushes: Flushes::default(),
             status_calls: StatusCalls::default(),
             repairs: Every::default(),
@@ -269,7 +272,7 @@ impl Cutter {
             cx,
             &self.roster,
             &self.sites,
-            (&self.stragglers, &self.late),
+            (&self.stragglers, &self.late, &self.barred),
             &self.catch_up,
             &cut,
             publishing,
@@ -447,7 +450,7 @@ impl Cutter {
         self.sites.recall(&mut self.base);
         self.hollow = checks::has_hollow_copies(&self.roster);
         self.wanted |=
-            is_sure && self.flushes.answer(cx, &self.roster, &mut self.checks, round.round, &self.base);
+            is_sure && self.flushes.judge(cx, &self.roster, &mut self.checks, round.round, &self.base);
         self.progressed = self.proposed.as_ref().is_none_or(|(_, cut)| *cut != self.base);
         // The cut that reaches the goal is judged in the next round.
         self.wanted |= self.progressed && !is_sure;
@@ -503,11 +506,11 @@ impl Cutter {
         if late::takes_unseen(&self.base, &base, &by_lane) {
             self.checks.doubt(cx.next_id());
         }
-        let barred = unchecked::barred(&offers, |position, bearer| {
+        self.barred = unchecked::barred(&offers, |position, bearer| {
             let is_shown_elsewhere = || cx.cuts.elsewhere.0.values().any(|cut| cut.contains(position));
             self.catch_up.lets_pass(cx, bearer) || had_shown(position) || is_shown_elsewhere()
         });
-        let is_barred = |position| self.late.waiting.contains(&position) || barred.contains(&position);
+        let is_barred = |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
         let cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, is_barred);
         self.late.note_taken(cx, &mut self.checks, &cut);
         self.adoption.review(cx, &self.sites, &cut, ready);
@@ -521,6 +524,7 @@ impl Cutter {
             return;
         }
         self.published = self.proposed.clone();
+        self.flushes.confirm(cx);
         let policy = self.tickets.are_admitting().then(|| cx.policy.clone());
         let tickets = self.tickets.take_served();
         if let Some((name, cut)) =

@@ -311,6 +311,47 @@ fn a_site_catches_up_with_what_it_had_shown_of_a_user_who_was_revoked_later() {
 }
 
 #[test]
+fn what_a_revoked_user_had_shown_is_listed_with_the_lost_range_that_it_waits_for() {
+    case(&[THREE, THREE], async |sim| {
+        let kim = sim.open_as(node(0, 0), users::limited("kim".into()), None, false).await.unwrap();
+        stop_shipping(sim, |lane| lane.author() == node(0, 2));
+        publish(sim, node(0, 2), "cause", "unshipped").await;
+        sees(sim, &kim, "cause", "unshipped").await;
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        kim.put("f", "in time").await.unwrap();
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        sees(sim, &open(sim, node(0, 1)).await, "f", "in time").await;
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        let status = sim.status_of(SiteId(1)).await.unwrap();
+        assert_eq!((status.unshown.len(), status.held_back.len()), (0, 1));
+        sim.world().destroy_site(HERE);
+        sim.settle().await;
+        assert_eq!(read(sim, node(1, 0), "f").await.unwrap(), "in time");
+    });
+}
+
+#[test]
+fn a_flush_outlasts_its_site_its_users_revocation_and_a_power_cut_where_it_was_confirmed() {
+    case(&[THREE, THREE], async |sim| {
+        let there = sim.world().nodes_of(SiteId(1));
+        // The writer's site waits throughout, so only the other ever lets the log in.
+        sim.world().lose(|_, to, it| to.site == HERE && matches!(it, Message::Lasting(Lasting::Tell(..))));
+        restart_site(sim, HERE);
+        there.iter().for_each(|&node| sim.world().change(node, |it| it.sync = ms(150)));
+        let kim = sim.open_as(node(0, 0), users::limited("kim".into()), None, false).await.unwrap();
+        kim.put("f", "flushed").await.unwrap();
+        kim.flush(SOON).await.unwrap();
+        sim.world().destroy_site(HERE);
+        restart_site(sim, SiteId(1));
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        sim.settle().await;
+        assert_eq!(read(sim, node(1, 0), "f").await.unwrap(), "flushed");
+    });
+}
+
+#[test]
 fn a_session_that_only_writes_wins_over_what_was_published_a_second_before() {
     for is_split in [false, true] {
         case(&[THREE, THREE], async move |sim| {

@@ -1,4 +1,4 @@
-//! Other sites' flushes. One is done when a closed cut covers it and this site holds a copy of all of
+//! Other sites' flushes. One is done when a stored cut covers it and this site holds a copy of all of
 //! that cut now, with the bytes that its records name.
 
 use std::collections::BTreeMap;
@@ -28,6 +28,8 @@ struct Ask {
     /// The cut's last doubt when it first covered the flush.
     doubted: Option<Moment>,
     asked: Now,
+    /// By the cut of the round under way.
+    is_done: bool,
 }
 
 impl Ask {
@@ -41,15 +43,18 @@ pub struct Flushes(BTreeMap<Flush, Ask>);
 
 impl Flushes {
     pub fn ask(&mut self, now: Now, round: u64, flush: Flush, losses: u32) {
-        self.0.entry(flush).or_insert(Ask { round, losses, doubted: None, asked: now }).asked = now;
+        self.0
+            .entry(flush)
+            .or_insert(Ask { round, losses, doubted: None, asked: now, is_done: false })
+            .asked = now;
     }
 
     pub fn expire(&mut self, now: Now) {
         self.0.retain(|_, ask| now < ask.asked + KEPT);
     }
 
-    /// Answers those that are done at `cut`, and says whether another round might finish more.
-    pub fn answer(
+    /// Finds those that are done at `cut`, and says whether another round might finish more.
+    pub fn judge(
         &mut self,
         cx: &mut Context,
         roster: &Roster,
@@ -62,12 +67,12 @@ impl Flushes {
             return false;
         }
         let (mut verdicts, mut wants_round) = (BTreeMap::new(), false);
-        self.0.retain(|&(node, position, id), ask| {
+        for (&(_, position, _), ask) in &mut self.0 {
             if !cut.contains(position) {
-                return true;
+                continue;
             }
             let since = *ask.doubted.get_or_insert(checks.doubted);
-            let done = *verdicts.entry((ask.round, ask.losses, since)).or_insert_with(|| {
+            ask.is_done = *verdicts.entry((ask.round, ask.losses, since)).or_insert_with(|| {
                 let copies = checks.copies(roster, since, false, |node| ask.counts(roster, node));
                 let holds = copies.holds(cx, cut, ask.losses as usize);
                 if !holds && round > ask.round && checks.are_pending(roster, since) {
@@ -75,12 +80,15 @@ impl Flushes {
                 }
                 holds
             });
-            wants_round |= !done && round < ask.round + HASTENED;
-            if done {
-                cx.send(node, Message::Flushed(id));
-            }
-            !done
-        });
+            wants_round |= !ask.is_done && round < ask.round + HASTENED;
+        }
         wants_round
+    }
+
+    /// Answers them, once a majority has stored that cut. A later cutter might not let the same logs in.
+    pub fn confirm(&mut self, cx: &mut Context) {
+        for ((node, _, id), _) in self.0.extract_if(.., |_, ask| ask.is_done) {
+            cx.send(node, Message::Flushed(id));
+        }
     }
 }

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use plait_model::access::Bearer;
 use plait_model::ranges::LaneRanges;
 use plait_model::status::*;
 use plait_model::topology::{Lost, Member, Site};
-use plait_model::{Cut, LaneId, LogId, NodeId, Offset, Ranges, ShardId};
+use plait_model::{Cut, LaneId, LogId, NodeId, Offset, Position, Ranges, ShardId};
 
 use super::catch_up::CatchUp;
 use super::census::Census;
@@ -77,13 +76,14 @@ pub fn describe(
     cx: &Context,
     roster: &Roster,
     sites: &Sites,
-    stragglers: (&Stragglers, &Late),
+    (stragglers, late, barred): (&Stragglers, &Late, &BTreeSet<Position>),
     catch_up: &CatchUp,
     cut: &Cut,
     publishing: bool,
 ) -> Status {
     let needs = first_needs(roster, cut);
-    let (links, held_back) = (links(cx, sites, cut), held_back(cx, &needs, stragglers, cut));
+    let (links, unshown) = (links(cx, sites, cut), unshown(cx, &needs, barred));
+    let held_back = held_back(cx, &needs, (stragglers, late, &unshown), cut);
     let written = written(roster, cut);
     let unflushed =
         written.iter().filter(|(lane, _)| lane.author().site == cx.me.site).map(|(&lane, &end)| {
@@ -103,7 +103,7 @@ pub fn describe(
         topology_version: cx.topology.version,
         publishing,
         waiting: catch_up.waiting,
-        unshown: unshown(cx, &needs),
+        unshown: unshown.into_values().take(MOST_LISTED).collect(),
         caught_up: publishing
             && held_back.iter().all(|log| !log.lacks.is_empty())
             && links.iter().all(level)
@@ -192,22 +192,23 @@ fn first_needs<'a>(roster: &'a Roster, cut: &Cut) -> Needs<'a> {
     first_needs
 }
 
-fn revoked<'a>(cx: &Context, need: &'a Need) -> Option<&'a Bearer> {
-    need.unchecked.as_deref().filter(|bearer| bearer.is_revoked(&cx.policy))
-}
+type UnshownLogs = BTreeMap<(LaneId, LogId), Unshown>;
 
-fn unshown(cx: &Context, first_needs: &Needs<'_>) -> Vec<Unshown> {
+/// A revoked user's log that is not `barred` has been shown somewhere, and waits as any other does.
+fn unshown(cx: &Context, first_needs: &Needs<'_>, barred: &BTreeSet<Position>) -> UnshownLogs {
     let describe = |(&(lane, log), need): (&(LaneId, LogId), &&Need)| {
-        let (principal, node) = (revoked(cx, need)?.name.clone(), cx.topology.node_name(lane.author()));
-        Some(Unshown { principal, node, lane: lane.to_string(), log })
+        let is_barred = barred.contains(&Position { lane, log, end: need.end });
+        let bearer = need.unchecked.as_ref().filter(|bearer| is_barred && bearer.is_revoked(&cx.policy))?;
+        let (principal, node) = (bearer.name.clone(), cx.topology.node_name(lane.author()));
+        Some(((lane, log), Unshown { principal, node, lane: lane.to_string(), log }))
     };
-    first_needs.iter().filter_map(describe).take(MOST_LISTED).collect()
+    first_needs.iter().filter_map(describe).collect()
 }
 
 fn held_back(
     cx: &Context,
     first_needs: &Needs<'_>,
-    (stragglers, late): (&Stragglers, &Late),
+    (stragglers, late, unshown): (&Stragglers, &Late, &UnshownLogs),
     cut: &Cut,
 ) -> Vec<HeldBack> {
     let awaited = |need: &Need| {
@@ -229,9 +230,8 @@ fn held_back(
     };
     // An atomic change without its last chunk is not acknowledged, and stays so if its writer has gone.
     let held = stragglers::holds(cut).filter(|&(lane, log, _)| {
-        first_needs
-            .get(&(lane, log))
-            .is_none_or(|need| need.kind != NeedKind::Unfinished && revoked(cx, need).is_none())
+        first_needs.get(&(lane, log)).is_none_or(|need| need.kind != NeedKind::Unfinished)
+            && !unshown.contains_key(&(lane, log))
     });
     let describe = |(lane, log, at): (LaneId, _, _)| HeldBack {
         node: cx.topology.node_name(lane.author()),
