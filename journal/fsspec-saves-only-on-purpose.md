@@ -17,10 +17,12 @@ All were judged on paper, from the wrappers' source; only the last was built.
 
 The handling frame is at the head of the exception's traceback. In `with` and `finally` its ordinary control flow
 reaches `RERAISE`, and in `except` it does not. `dis` shows that; it runs only while an exception is being handled. The
-tests hold ten ways of opening to it, so a Python that compiles handlers differently fails them. They have run on 3.11;
-the test of the handler alone has also run on 3.12 and 3.13.
-An `except` that calls nothing but `close` before it raises has written nothing, and counts as `finally`. One that calls anything else
-first saves, because it cannot be told from a report that is followed by the same `raise`.
+tests hold ten ways of opening to it, so a Python that compiles handlers differently fails them. They have run on 3.11.
+An `except` block saves only a file that it has opened or written to. At first any call before `close` passed for a write, so
+`log(error); f.close(); raise` saved half a file. Writes are now observed. A wrapper of `io` buffers them, but reads `closed` of the
+file below at each. Bytes that arrive under a `close`, `flush` or `__exit__` are a wrapper's last, and do not count.
+Where the block may swallow the exception, a failed write looks like a whole one that `queue.Empty` has ended. Saving risks the old
+file and silence the new one, so `close` raises. Only `StopIteration` is taken for an end.
 `sys.exit(0)` and `GeneratorExit` would hide the loss, so they become errors.
 
 ## Finalisers
@@ -31,6 +33,16 @@ their finaliser through `_dealloc_warn`.
 
 A compressed file must then be saved by the compressor's `close`. `fsspec.open(...).open()` hands out only that, so
 the codecs are wrapped in fsspec's registry, and leave other file systems' files alone.
+
+## Files that an exception keeps open
+A traceback keeps its frames' files, and a large one's lease stopped freeing in every container.
+
+| Option, on paper | Why not |
+| --- | --- |
+| Ask the collector whether only tracebacks reach the file | A scan of the heap for each step, racing other threads. |
+| Move the lease on while the file is unchanged, as a mount does | The usual next step after a failed read is to write the file again. |
+| Drop an idle file's lease | A slow reader would lose its version. |
+| **Move it on; copy a changed, idle version to a temporary file** | Chosen. Over 1 GiB the lease is dropped instead. |
 
 ## Signal handlers
 A handler ran while the interrupted call's future stood still, perhaps holding the rename's lock. Spawning only renames

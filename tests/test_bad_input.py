@@ -38,7 +38,7 @@ def test_bad_paths(arden, path):
     ]:
         with raises(ValueError, "path"):
             call(path, *args)
-    assert list(arden.list()) == []
+    assert not arden.exists("")
 
 
 def test_bad_arguments(cluster, arden):
@@ -62,7 +62,7 @@ def test_bad_arguments(cluster, arden):
     ]:
         with raises(kind):
             call()
-    assert list(arden.list()) == []
+    assert not arden.exists("")
 
 
 def test_missing_files_and_directories(arden, tmp_path):

@@ -109,14 +109,67 @@ def test_a_good_write_is_saved_while_an_exception_is_handled(fs, name, how):
             save("in finally")
 
 
+def tidy(file):
+    if not file.closed:
+        file.flush()
+        file.close()
+
+
+def leave(file):
+    with file:
+        print("giving up")
+
+
 @every_opener
-def test_a_close_that_only_cleans_up_in_an_except_block_saves_nothing(fs, name, how):
+@pytest.mark.parametrize("close", [None, tidy, leave])
+def test_a_close_that_only_cleans_up_in_an_except_block_saves_nothing(fs, name, how, close):
     file = plain(OPENERS[how](fs, name))
-    with pytest.raises(KeyError):
+    with pytest.raises(KeyError, match="not saved"):
         try:
             write(file, "half")
             raise KeyError
+        except KeyError as error:
+            print("failed:", error, file.closed, file.writable())
+            close(file) if close else file.close()
+            raise
+    assert fs.cat(name) == OLD
+
+
+@every_opener
+def test_a_close_says_that_it_saves_nothing_where_the_exception_may_end(fs, name, how):
+    file, is_fatal = plain(OPENERS[how](fs, name)), False
+    with pytest.raises(plait.Error, match="not saved"):
+        try:
+            write(file, "half")
+            raise KeyError
+        except KeyError as error:
+            print("failed:", error)
+            file.close()
+            if is_fatal:
+                raise
+    assert fs.cat(name) == OLD
+
+
+@every_opener
+def test_the_end_of_the_input_is_no_failure(fs, name, how):
+    file, parts = plain(OPENERS[how](fs, name)), iter(["who", "le"])
+    try:
+        while True:
+            write(file, next(parts))
+    except StopIteration:
+        file.close()
+    assert read(fs, name, how) == b"whole"
+
+
+def test_a_wrappers_last_bytes_are_no_good_write(fs, name):
+    file = fs.open(name, "wb")
+    text = io.TextIOWrapper(gzip.GzipFile(fileobj=file, mode="wb"))
+    with pytest.raises(KeyError, match="not saved"):
+        try:
+            text.write("half")
+            raise KeyError
         except KeyError:
+            text.close()
             file.close()
             raise
     assert fs.cat(name) == OLD
@@ -569,3 +622,34 @@ def test_kept_errors_do_not_hold_back_freeing(new_cluster):
         return True
 
     eventually(has_expired, "the floor to pass the errors' views")
+
+
+def test_a_large_file_that_an_error_keeps_open_holds_back_no_freeing_and_keeps_its_version(new_cluster):
+    cluster = new_cluster("--sites=arden", "--retention=2s")
+    fs = fsspec.filesystem("plait", config=cluster.config("arden"))
+    data, names = noise(1 << 20), ["c/same", "c/replaced", "c/deleted"]
+    fs.pipe(dict.fromkeys(names, data))
+    kept = []
+    for name in names:
+        try:
+            raise KeyError(fs.open(name, cache_type="none"))
+        except KeyError as error:
+            kept.append(error)
+    pickles = [pickle.dumps(error.args[0]) for error in kept]
+    fs.pipe("c/replaced", noise(2 << 20))
+    fs.rm("c/deleted")
+    session = cluster.connect("arden", "c")
+    cut = session.view().cut
+
+    def has_expired():
+        session.put("tick", os.urandom(8))
+        with contextlib.suppress(plait.ExpiredError):
+            return session.view(cut).close()
+        return True
+
+    eventually(has_expired, "the floor to pass the open files")
+    assert all(error.args[0].read() == data for error in kept)
+    assert pickle.loads(pickles[0]).read() == data
+    for changed in pickles[1:]:
+        with pytest.raises(plait.ExpiredError):
+            pickle.loads(changed)

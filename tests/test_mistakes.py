@@ -1,8 +1,9 @@
 """The mistakes of a first deployment get errors that name their cause."""
 
+import fsspec
 import pytest
 from deployments import Deployment, loopback_network
-from harness import eventually, run
+from harness import PATIENCE, eventually, run
 
 
 @pytest.fixture
@@ -152,6 +153,38 @@ def test_a_mistyped_container_is_not_taken_for_an_empty_one(cluster, container, 
     cluster.run("arden", "put", "-", f"{container}/f")
     cluster.run("arden", "rm", f"{container}/f")
     assert cluster.run("arden", "ls", container).stdout == b""
+
+
+def test_a_session_does_not_take_a_mistyped_container_for_an_empty_one(arden, tmp_path):
+    for call in [
+        arden.list,
+        lambda: arden.list("dir", recursive=True),
+        lambda: arden.view().list(),
+        lambda: arden.stat(""),
+        lambda: arden.download("", tmp_path / "copy"),
+        lambda: arden.create_snapshot("nightly"),
+        arden.flush_site,
+        arden.site_token,
+    ]:
+        with pytest.raises(FileNotFoundError, match="nothing has been written"):
+            call()
+    assert not arden.exists("")
+    watch = arden.watch(timeout=PATIENCE)
+    arden.put("f", b"")
+    assert next(watch).path == "f"
+    arden.delete("f")
+    assert (list(arden.list()), arden.exists("")) == ([], True)
+
+
+def test_a_delete_does_not_make_a_mistyped_container_known(cluster, container, arden):
+    for options in [], ["-r"]:
+        assert b"no write" in cluster.run("arden", "rm", *options, f"{container}/x").stderr
+    fs = fsspec.filesystem("plait", config=cluster.config("arden"))
+    for recursive in False, True:
+        arden.delete("x", recursive=recursive)
+        fs.rm(f"{container}/x", recursive=recursive)
+    arden.publish()
+    assert "no write" in error("--config", cluster.config("arden"), "ls", container)
 
 
 def test_a_client_file_may_be_pasted_with_an_indent(cluster, tmp_path):

@@ -82,7 +82,7 @@ def test_a_reader_never_sees_an_effect_without_its_cause(trial):
             brisk.put("b" + next(watch).path[1:], b"effect")
 
     def complete():
-        names = paths(corvel.list(recursive=True))
+        names = paths(corvel.list(recursive=True)) if corvel.exists("") else []
         causes, effects = ([name[2:] for name in names if name[0] == side] for side in "ab")
         assert causes == [f"{number:03}" for number in range(len(causes))]
         assert set(effects) <= set(causes)

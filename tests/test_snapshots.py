@@ -78,10 +78,10 @@ def test_a_session_on_a_snapshot_changes_nothing(cluster, container, token):
 
 
 def test_names_are_checked_and_can_be_used_again_after_a_delete(cluster, container, arden):
+    arden.put("f", b"1")
     for name in "", "a/b", "..", "a~1", "x" * 129:
         with pytest.raises(ValueError, match="bad snapshot name"):
             arden.create_snapshot(name)
-    arden.put("f", b"1")
     made = arden.create_snapshot("2027-01-05T10:00")
     assert arden.snapshots() == [made]
     assert arden.snapshot(made.full_name).get("f") == b"1"

@@ -1,6 +1,7 @@
 """Reads, which sessions and views share."""
 
 import builtins
+import errno
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from typing import Self
@@ -10,14 +11,27 @@ from ._args import Path
 from ._records import Stat, decode
 from ._saving import check_metadata
 from ._streams import Batched
-from .errors import ClosedError, InvalidError
+from .errors import ClosedError, InvalidError, NotFoundError
 
 
 class Reading(ABC):
     """Each call, and each iterator, reads from one cut."""
 
+    container: str
+    _is_known = False
+
     @abstractmethod
     def _reader(self) -> _native.Reader: ...
+
+    def _is_written(self) -> bool:
+        self._is_known = self._is_known or self._reader().was_written()
+        return self._is_known
+
+    def _check_known(self) -> None:
+        """Refuses a container that nobody has written to or made, which is likely to be a typing error."""
+        if not self._is_written():
+            reason = "nothing has been written to this container, as far as this site knows"
+            raise NotFoundError(errno.ENOENT, reason, self.container)
 
     def get(self, path: Path, offset: int = 0, length: int | None = None) -> bytes:
         """A file's bytes, or those of a range. Raises FileNotFoundError if there is no such file."""
@@ -36,6 +50,7 @@ class Reading(ABC):
 
     def download(self, path: Path, local: Path, *, lose_metadata: bool = False) -> None:
         """Makes `local` a copy of a file or directory of any size, with its modes, links and mtimes."""
+        self._check_known()
         check_metadata(self._reader().download_tree(_args.path(path), _args.local_path(local)), lose_metadata)
 
     def stat(self, path: Path, *, follow_symlinks: bool = False) -> Stat:
@@ -43,11 +58,15 @@ class Reading(ABC):
 
         With `follow_symlinks`, a path that is a link stands for what it leads to.
         """
+        if not _args.path(path):
+            self._check_known()
         return self._reader().stat(_args.path(path), bool(follow_symlinks))
 
     def stat_many(self, paths: Iterable[Path]) -> builtins.list[Stat | None]:
         """Like `stat` for each path, with None for one that is missing."""
-        return self._reader().stat_many(_args.paths(paths))
+        names = _args.paths(paths)
+        stats = self._reader().stat_many(names)
+        return stats if all(names) or self._is_written() else [None] * len(names)
 
     def exists(self, path: Path) -> bool:
         return self.stat_many([path])[0] is not None
@@ -60,17 +79,24 @@ class Reading(ABC):
         """What lies below the directory `prefix`, sorted by path.
 
         A flat listing has the files and directories in it. A recursive one has all files, and the
-        directories that were made explicitly.
+        directories that were made explicitly. Raises FileNotFoundError if the container was never written to.
         """
         listing, first = self._reader().list(_args.path(prefix), bool(recursive))
+        if not first:
+            del listing
+            self._check_known()
+            return Batched(builtins.list)
         return Batched(listing.next_page, first)
 
 
 class View(Reading):
     """The container at one fixed cut. Until it is closed, the cluster keeps what it shows."""
 
-    def __init__(self, reader: _native.Reader, reopen: Callable[["View"], _native.Reader]) -> None:
+    def __init__(
+        self, of: Reading, reader: _native.Reader, reopen: Callable[["View"], _native.Reader]
+    ) -> None:
         """`reopen` is for a forked child."""
+        self.container, self._is_known = of.container, of._is_known
         self._reopen = reopen
         self._fixed: _native.Reader | None = reader
         self._cut = reader.cut()

@@ -4,51 +4,12 @@ Text wrappers, compressors, `fsspec.open` and pandas all close a file without sa
 on its way, and so do finalisers.
 """
 
-import dis
-import itertools
 import sys
 import warnings
 from types import FrameType
 
+from ._handlers import brings_data, is_passing, will_raise
 from .errors import Error, LocalError
-
-_ENDS_HANDLER = {"POP_EXCEPT", "RAISE_VARARGS"}
-_ALWAYS_JUMPS = {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT"}
-
-
-def _only_closes(code: list[dis.Instruction]) -> bool:
-    """Whether the last handler in `code` has called nothing but `close`, and so has written nothing."""
-    handler = list(itertools.takewhile(lambda step: step.opname != "PUSH_EXC_INFO", reversed(code)))
-    calls = sum(step.opname.startswith("CALL") for step in handler)
-    return sum(step.argval == "close" for step in handler) >= max(calls, 1)
-
-
-def _passes_on(frame: FrameType) -> bool:
-    """Whether a frame only cleans up: in `with`, `finally`, or an `except` that closes and raises."""
-    if not frame.f_code.co_exceptiontable:
-        return True  # It stands in for compiled code.
-    code = list(dis.get_instructions(frame.f_code))
-    index = {step.offset: number for number, step in enumerate(code)}
-    ahead, seen = [sum(step.offset <= frame.f_lasti for step in code) - 1], set()
-    exits = {"RERAISE", "RAISE_VARARGS"} if _only_closes(code[: ahead[0] + 1]) else {"RERAISE"}
-    while ahead:
-        if (at := ahead.pop()) in seen or at == len(code):
-            continue
-        seen.add(at)
-        step = code[at]
-        if step.opname in exits:
-            return True
-        if step.opcode in dis.hasjrel:
-            ahead.append(index[step.argval])
-        if step.opname not in _ENDS_HANDLER | _ALWAYS_JUMPS:
-            ahead.append(at + 1)
-    return False
-
-
-def _failure() -> BaseException | None:
-    """The exception that the caller is cleaning up after, unless an `except` block has caught it."""
-    error = sys.exception()
-    return error if error and error.__traceback__ and _passes_on(error.__traceback__.tb_frame) else None
 
 
 def _finaliser() -> int | None:
@@ -76,18 +37,36 @@ class Attempt:
     def __init__(self, name: str) -> None:
         self._name = name
         # Clean-up code may make a whole write of its own.
-        self._failure, self._finaliser = _failure(), _finaliser()
+        error = sys.exception()
+        self._failure, self._finaliser = error if error and is_passing(error) else None, _finaliser()
+        self._written_during = error
         self.dropped = False
+
+    def note_write(self) -> None:
+        """For `write`, and for `closed`, which the wrappers of `io` read at each write that they buffer."""
+        error = sys.exception()
+        if error and error is not self._written_during and brings_data(sys._getframe(2), error):
+            self._written_during = error
 
     def is_good(self) -> bool:
         """Whether a close by the caller should save the write. If not, it has said why."""
         if self.dropped or _finaliser() not in (None, self._finaliser):
             warn_unsaved(self._name, "the file was dropped without close()")
             return False
-        failure = _failure()
-        if failure is None or failure is self._failure:
+        error = sys.exception()
+        if error is None or error is self._failure:
             return True
-        self.fail(failure)
+        if not is_passing(error):
+            if error is self._written_during:
+                return True
+            if not will_raise(error):
+                if isinstance(error, StopIteration | StopAsyncIteration):
+                    return True
+                raise Error(
+                    f"the write to {self._name!r} was not saved, since {type(error).__name__} cut it short; "
+                    "if it is whole, close the file after the except block"
+                )
+        self.fail(error)
         return False
 
     def fail(self, cause: BaseException) -> None:
@@ -111,7 +90,7 @@ class SavedOnClose:
         raise NotImplementedError
 
     def close(self) -> None:
-        """Saves the file, unless an exception is passing through the `with` or `finally` that closes it."""
+        """Saves the file, unless an exception has cut the write short."""
         attempt, self._attempt = self._attempt, None
         try:
             if attempt and attempt.is_good():

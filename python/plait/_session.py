@@ -53,7 +53,6 @@ class Session(Reading):
     """
 
     site: str
-    container: str
 
     def __init__(
         self,
@@ -204,10 +203,13 @@ class Session(Reading):
     def flush_site(self, timeout: float | None = 30.0) -> None:
         """Like `flush`, for all that this site has acknowledged in the container, to any session."""
         self._link.connection().flush_site(_args.seconds(timeout))
+        self._check_known()
 
     def site_token(self, timeout: float | None = 30.0) -> str:
         """Like `token`, for all that this site has acknowledged in the container, to any session."""
-        return self._link.connection().site_token(_args.seconds(timeout))
+        token = self._link.connection().site_token(_args.seconds(timeout))
+        self._check_known()
+        return token
 
     def publish(self) -> None:
         """Waits until the writes so far are in the view of every session that opens later at this site."""
@@ -228,11 +230,13 @@ class Session(Reading):
         """
         wait = _args.seconds(timeout)
         reader = self._link.connection().view(None if cut is None else _args.text("cut", cut), wait)
-        return View(reader, lambda view: self._link.connection().view(view.cut, wait))
+        return View(self, reader, lambda view: self._link.connection().view(view.cut, wait))
 
     def create_snapshot(self, name: str) -> Snapshot:
         """Names the container as it is now. Raises FileExistsError if the name is taken."""
-        return Snapshot(*self._link.connection().create_snapshot(_args.text("name", name)))
+        name = _args.text("name", name)
+        self._check_known()
+        return Snapshot(*self._link.connection().create_snapshot(name))
 
     def snapshots(self) -> builtins.list[Snapshot]:
         """The container's snapshots, oldest first."""
@@ -244,7 +248,7 @@ class Session(Reading):
         def open_it(*_: View) -> _native.Reader:
             return self._link.connection().snapshot(_args.text("name", name))
 
-        return View(open_it(), open_it)
+        return View(self, open_it(), open_it)
 
     def delete_snapshot(self, name: str) -> None:
         """Raises FileNotFoundError if there is no such snapshot."""

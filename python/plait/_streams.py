@@ -81,10 +81,18 @@ class Writer(SavedOnClose, io.BufferedIOBase):
     def write(self, data: Any, /) -> int:
         if self._upload is None:
             raise ClosedError("the writer is closed")
+        if self._attempt:
+            self._attempt.note_write()
         chunk = _args.data(data)
         self._upload.write(chunk)
         self._size += len(chunk)
         return len(chunk)
+
+    @property
+    def closed(self) -> bool:
+        if self._attempt:
+            self._attempt.note_write()
+        return super().closed
 
     def tell(self) -> int:
         return self._size

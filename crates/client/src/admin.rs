@@ -6,7 +6,7 @@ use plait_model::Topology;
 use plait_model::status::Status;
 use plait_protocol::wire::client::{At, Call, Read, Value};
 
-use crate::port::unexpected;
+use crate::port::{Machine, unexpected};
 use crate::{Quota, Result, Session, Usage};
 
 impl Session {
@@ -36,6 +36,11 @@ impl Session {
             Value::Usage(usage) => Ok(usage),
             _ => Err(unexpected()),
         }
+    }
+
+    /// How often leases are renewed, which is a small part of the retention window.
+    pub fn lease_renewal(&self) -> Duration {
+        self.port().inspect(Machine::lease_renewal)
     }
 
     /// False if nothing was ever written to the container, as far as this site has heard. Deleted files count.

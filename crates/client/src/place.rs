@@ -134,7 +134,17 @@ impl Session {
                 return Err(Error::NotEmpty(place.path));
             }
         }
-        self.delete(place.path).await
+        if place.stat.is_some() {
+            self.delete(place.path).await
+        } else {
+            self.delete_unseen(place.path).await
+        }
+    }
+
+    /// Deletes what others may have written and the view lacks. It leaves a container that was never written
+    /// to as it is, since a mistyped one would pass for a real one from then on.
+    pub async fn delete_unseen(&self, path: Path) -> Result<()> {
+        if self.was_written().await? { self.delete(path).await } else { Ok(()) }
     }
 
     /// [`Self::rename`] by the rules of `rename(2)`: a directory replaces only an empty directory, and nothing

@@ -329,10 +329,6 @@ impl Connection {
         block(py, self.0.get(py)?.follow_name(path)).map(Follow::new)
     }
 
-    fn was_written(&self, py: Python<'_>) -> PyResult<bool> {
-        block(py, self.0.get(py)?.was_written())
-    }
-
     fn site_is_waiting(&self, py: Python<'_>) -> PyResult<bool> {
         block(py, self.0.get(py)?.site_is_waiting())
     }

@@ -7,6 +7,7 @@ mod errors;
 mod reader;
 mod records;
 mod streams;
+mod version;
 
 use std::ffi::OsString;
 
@@ -28,6 +29,8 @@ mod _native {
     use super::run_command;
     #[pymodule_export]
     use super::streams::{Appender, Chunks, Follow, Listing, Upload, Watch};
+    #[pymodule_export]
+    use super::version::Version;
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

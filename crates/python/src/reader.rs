@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use plait_client::{Content, Error, Last, View};
 use plait_transfer::Progress;
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
@@ -11,6 +12,7 @@ use crate::blocking::{Owned, block};
 use crate::errors::Raise;
 use crate::records::{self, Record};
 use crate::streams::{Chunks, Listing};
+use crate::version::{self, Version};
 
 pub fn slices<'a>(paths: &'a [Bound<'_, PyBytes>]) -> Vec<&'a [u8]> {
     paths.iter().map(|path| path.as_bytes()).collect()
@@ -74,6 +76,33 @@ impl Reader {
         let contents = block(py, self.0.get(py)?.fetch_many(slices(&paths), offset, length))?;
         let data = |content| Ok(if_any::<Content>(content)?.map(|file| PyBytes::new(py, &file.data)));
         contents.into_iter().map(data).collect::<Result<_, Error>>().map_err(|error| error.raise(py))
+    }
+
+    fn was_written(&self, py: Python<'_>) -> PyResult<bool> {
+        block(py, self.0.get(py)?.session().was_written())
+    }
+
+    /// The file at this fixed view, with its identity, and its bytes if it is `small` or else a [`Version`].
+    fn version<'py>(
+        &self,
+        py: Python<'py>,
+        path: &[u8],
+        small: u64,
+    ) -> PyResult<(Record<'py>, String, Bound<'py, PyAny>)> {
+        let view = self.0.get(py)?;
+        let (stat, whole) = block(py, async {
+            match view.find(path, Last::Follow).await? {
+                stat if stat.is_dir() => Err(Error::IsDirectory(stat.path)),
+                stat if stat.size <= small => view.get(&stat.path).await.map(|data| (stat, Some(data))),
+                stat => Ok((stat, None)),
+            }
+        })?;
+        let source = match whole {
+            Some(data) => PyBytes::new(py, &data).into_any(),
+            None => Version::new(py, view.clone(), stat.clone())?.into_bound_py_any(py)?,
+        };
+        let identity = version::identity(&stat);
+        Ok((records::stat(py, stat)?, identity, source))
     }
 
     fn readlink<'py>(&self, py: Python<'py>, path: &[u8]) -> PyResult<Bound<'py, PyBytes>> {

@@ -114,7 +114,7 @@ pub async fn remove_tree(session: &Session, top: &Path, progress: &Progress) -> 
         page = next;
     }
     if !top.is_root() {
-        session.delete(top).await?;
+        session.delete_unseen(top.clone()).await?;
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
 """Writes through `simplecache::`, which uploads its local file at any close, even after a failure."""
 
+import contextlib
 from typing import Any
 
 from fsspec.implementations.cached import LocalTempFile
@@ -19,9 +20,17 @@ def guard_cached_writes() -> None:
 
     def guarded_commit(self: LocalTempFile) -> None:
         attempt = vars(self).get("plait_attempt")
-        if attempt is None or attempt.is_good():
-            commit(self)
-        else:
-            self.discard()
+        with contextlib.ExitStack() as unsaved:
+            unsaved.callback(self.discard)
+            if attempt and not attempt.is_good():
+                return
+            unsaved.pop_all()
+        commit(self)
 
+    def write(self: LocalTempFile, data: Any) -> int:
+        if attempt := vars(self).get("plait_attempt"):
+            attempt.note_write()
+        return int(self.fh.write(data))
+
+    LocalTempFile.write = write
     LocalTempFile.__init__, LocalTempFile.commit = guarded_begin, guarded_commit

@@ -18,6 +18,7 @@ from ._files import AppendFile, ReadFile, WriteFile
 class CompressedFile(io.BufferedIOBase):
     def __init__(self, compressor: Any, file: AbstractBufferedFile) -> None:
         self._compressor, self._file = compressor, file
+        self._attempt = file._attempt if isinstance(file, WriteFile) else None
 
     def readable(self) -> bool:
         return bool(self._file.readable())
@@ -41,6 +42,8 @@ class CompressedFile(io.BufferedIOBase):
         return int(self._compressor.seek(offset, whence))
 
     def write(self, data: Any, /) -> int:
+        if self._attempt:
+            self._attempt.note_write()
         self._compressor.write(data)
         return memoryview(data).nbytes
 
@@ -52,6 +55,8 @@ class CompressedFile(io.BufferedIOBase):
 
     @property
     def closed(self) -> bool:
+        if self._attempt:
+            self._attempt.note_write()
         return bool(self._compressor.closed)
 
     def close(self) -> None:

@@ -1,45 +1,68 @@
 """Open files."""
 
-import errno
+import contextlib
 import io
-from typing import Any
+from typing import Any, NamedTuple
 
 from fsspec.spec import AbstractBufferedFile
 
 from .. import _args, _native
+from .._records import Stat
 from .._saving import Attempt, SavedOnClose, warn_unsaved
-from ..errors import ClosedError, Error, _from_errno
+from ..errors import ClosedError, Error, ExpiredError, IsDirectoryError
 from ._base import Base
-from ._listings import describe
+from ._listings import MISSING, describe
 
 SMALL = 256 << 10
-"""A file up to this long is fetched when it is opened, and then holds back no freeing."""
+"""A file up to this long is fetched when it is opened."""
+
+
+class Pin(NamedTuple):
+    """Finds a file's version again."""
+
+    cut: str
+    identity: str
+
+
+def _take(fs: Base, name: str, pin: Pin | None) -> tuple[Stat, Pin, bytes | _native.Version]:
+    """The present version of a file, or the pinned one."""
+    session, path = fs._locate(name)
+
+    def at(cut: str | None) -> tuple[Stat, Pin, bytes | _native.Version]:
+        with session.view(cut, fs._timeout) as view:
+            stat, identity, source = view._reader().version(_args.path(path), SMALL)
+            return stat, Pin(view.cut, identity), source
+
+    try:
+        return at(pin.cut if pin else None)
+    except ExpiredError:
+        # The present view will do if the file has the same bytes there.
+        with contextlib.suppress(*MISSING, IsDirectoryError):
+            if pin and (present := at(None))[1].identity == pin.identity:
+                return present
+        raise
 
 
 class ReadFile(AbstractBufferedFile):
     """Reads the file as it was when it was opened, also in a process that unpickles it."""
 
-    def __init__(self, fs: Base, name: str, cut: str | None = None, **options: Any) -> None:
-        session, path = fs._locate(name)
-        self._view = session.view(cut, fs._timeout)
+    _source: bytes | _native.Version = b""
+
+    def __init__(self, fs: Base, name: str, pin: Pin | None = None, **options: Any) -> None:
+        stat, self._pin, self._source = _take(fs, name, pin)
         try:
-            stat = self._view.stat(path, follow_symlinks=True)
-            if stat.is_dir:
-                raise _from_errno(errno.EISDIR, path)
-            self._path, self._details, self._options = stat.path, describe(stat, name), options
+            self._details, self._options = describe(stat, name), options
             super().__init__(fs, name, "rb", **{**options, "size": stat.size})
-            self._cut, self._whole = self._view.cut, None
-            if stat.size <= SMALL:
-                self._whole = self._view.get(stat.path)
-                self._view.close()
         except BaseException:
-            self._view.close()
+            self._source = b""
             raise
 
     def _fetch_range(self, start: int, end: int) -> bytes:
-        if self._whole is not None:
-            return self._whole[start:end]
-        return self._view.get(self._path, start, max(0, end - start))
+        if isinstance(self._source, _native.Version) and not self._source.is_ours():
+            self._source = _take(self.fs, self.path, self._pin)[2]
+        if isinstance(self._source, bytes):
+            return self._source[start:end]
+        return self._source.read(start, max(0, end - start))
 
     def readline(self, size: int | None = -1) -> bytes:
         start = self.tell()
@@ -52,14 +75,14 @@ class ReadFile(AbstractBufferedFile):
 
     def close(self) -> None:
         super().close()
-        self._view.close()
+        self._source = b""
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _reopen, (self.fs, self.path, self._cut, self.tell(), self._options)
+        return _reopen, (self.fs, self.path, self._pin, self.tell(), self._options)
 
 
-def _reopen(fs: Base, name: str, cut: str, position: int, options: dict[str, Any]) -> ReadFile:
-    file = ReadFile(fs, name, cut, **options)
+def _reopen(fs: Base, name: str, pin: Pin, position: int, options: dict[str, Any]) -> ReadFile:
+    file = ReadFile(fs, name, pin, **options)
     file.seek(position)
     return file
 
@@ -68,6 +91,7 @@ class WriteFile(SavedOnClose, AbstractBufferedFile):
     """Replaces the file atomically when it is closed or, in a transaction, committed."""
 
     _upload: _native.Upload | None = None
+    _is_closed = True
     is_complete = False
     """It was closed after a good write."""
     was_dropped = False
@@ -80,6 +104,21 @@ class WriteFile(SavedOnClose, AbstractBufferedFile):
         attrs = _args.attrs("file", bits=bits)
         self._upload = self.session._upload(self.place.path, attrs, "refuse" if is_new else "narrow")
         self._attempt = Attempt(name)
+
+    @property
+    def closed(self) -> bool:
+        if self._attempt:
+            self._attempt.note_write()
+        return self._is_closed
+
+    @closed.setter
+    def closed(self, value: bool) -> None:
+        self._is_closed = value
+
+    def write(self, data: Any) -> int:
+        if self._attempt:
+            self._attempt.note_write()
+        return int(super().write(data))
 
     def _upload_chunk(self, final: bool = False) -> None:
         if self._upload is None:

@@ -22,8 +22,6 @@ def check_depth(maxdepth: int | None) -> None:
 class Listings(Base):
     def _stat(self, name: str, follow: bool) -> Stat:
         session, path = self._locate(name)
-        if not path:
-            session._check_known()
         return session.stat(path, follow_symlinks=follow)
 
     def _kind(self, name: str, follow: bool = True) -> str | None:

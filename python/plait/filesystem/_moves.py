@@ -141,15 +141,15 @@ class Moves(Writes):
     def _remove(self, names: list[str], recursive: bool, maxdepth: int | None) -> None:
         doomed = {}
         for session, group in self._grouped(names).items():
-            if "" in group.values() and next(session.list(), None):
+            is_blind = not recursive and session._site_is_waiting()
+            if "" in group.values() and session._is_written() and next(session.list(), None):
                 hint = f"to empty it, remove '{session.container}/*'"
                 raise InvalidError(f"{session.container!r} is a whole container; {hint}")
             paths = list(filter(None, group.values()))
-            if not recursive and session._site_is_waiting():
-                places = [Place(path, None) for path in paths]
-            else:
-                places = session._places(paths, "removal")
-            doomed[session] = places
+            places = [Place(path, None) for path in paths] if is_blind else session._places(paths, "removal")
+            # A delete would make a mistyped container pass for a written one.
+            if is_blind or session._is_written():
+                doomed[session] = places
             for place in places:
                 if place.stat and place.stat.is_dir and not recursive:
                     raise _from_errno(errno.EISDIR, place.path)

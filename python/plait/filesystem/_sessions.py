@@ -1,6 +1,5 @@
 """The sessions behind file systems."""
 
-import errno
 import os
 import weakref
 from collections.abc import Callable
@@ -17,20 +16,11 @@ class SharedSession(Session):
     since a library such as Dask spreads one job's writes over many processes.
     """
 
-    _is_known = False
-
     def token(self) -> str:
         return self.site_token()
 
     def flush(self, timeout: float | None = 30.0) -> None:
         self.flush_site(timeout)
-
-    def _check_known(self) -> None:
-        """Refuses a container that nobody has written to or made, which is likely to be a typing error."""
-        if not (self._is_known or self._link.connection().was_written()):
-            reason = f"nothing has been written to this container, as far as {self.site} knows"
-            raise NotFoundError(errno.ENOENT, reason, self.container)
-        self._is_known = True
 
     def _site_is_waiting(self) -> bool:
         """Whether the site has restarted and gives no views yet. It still takes plain writes."""

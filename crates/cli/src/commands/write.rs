@@ -220,6 +220,9 @@ async fn remove(session: &Session, remote: &Remote, recursive: bool) -> Result<(
     if path.is_root() && (*slash || !recursive) {
         bail!("this names the whole container; `plait rm -r {container}`, with no /, deletes all of it");
     }
+    if !session.site_is_waiting().await? && !session.was_written().await? {
+        eprintln!("plait: nothing to delete: this site has seen no write to the container {container}");
+    }
     if !recursive {
         return match session.rm(remote.name()).await {
             Err(error @ Error::NotEmpty(_)) => bail!("{error}; use rm -r"),

@@ -80,6 +80,11 @@ impl<W> Session<W> {
         lease
     }
 
+    /// How often leases are renewed, which is a small part of the retention window.
+    pub fn lease_renewal(&self) -> Duration {
+        self.leases.renewal
+    }
+
     /// For a lease on a view that the retention window may be about to leave.
     pub fn renew_leases_now(&mut self, now: Now) {
         self.leases.renewed = None;
