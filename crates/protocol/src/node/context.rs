@@ -6,7 +6,7 @@ use plait_model::access::Policy;
 use plait_model::batch::Batch;
 use plait_model::disk::Job;
 use plait_model::topology::{MemberState, Site};
-use plait_model::{NodeId, Time, Topology, codec};
+use plait_model::{NodeId, SiteId, Time, Topology, codec};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::caller::{self, Caller, OwnReads};
@@ -37,6 +37,8 @@ pub struct Context {
     /// Always lists this node's site.
     pub topology: Arc<Topology>,
     pub topology_stamp: TopologyStamp,
+    /// No site up to this one was added after this node's own.
+    pub last_older_site: SiteId,
     pub pace: Pace,
     pub hurry: Hurry,
     pub pressure: Pressure,
@@ -72,6 +74,7 @@ impl Context {
         let stored = setup.disk.topology.filter(|stored| stamp(stored) > stamp(&setup.topology));
         let topology =
             Arc::new(stored.filter(|stored| stored.site(setup.me.site).is_some()).unwrap_or(setup.topology));
+        let founders = topology.sites.iter().map(|site| site.id).filter(|_| topology.version == 1);
         let mut rng = StdRng::from_seed(setup.seed);
         let pledged = setup.disk.pledge.unwrap_or_default();
         let disk = Ledger::new(setup.disk.held, Thinning::new(setup.disk.thinned, pledged.intact));
@@ -82,6 +85,7 @@ impl Context {
             wall: clocks.wall,
             topology: topology.clone(),
             topology_stamp: (0, 0),
+            last_older_site: founders.fold(setup.me.site, SiteId::max),
             pace: Pace::new(0, 0.0, 0.0),
             cpu: Cpu::default(),
             written: Meter::default(),

@@ -19,6 +19,7 @@ mod restarts;
 mod seeds;
 mod stalls;
 mod stranded;
+mod timeouts;
 mod traps;
 mod wan;
 mod watching;

@@ -40,7 +40,7 @@ pub struct CatchUp {
     question: Option<Question>,
     /// What the site is known to have published or flushed. It need not be closed.
     pub goal: Cut,
-    /// An answering site knew of something that this one has published.
+    /// An answering site is as old as this one, or knew of something that it has published.
     is_known: bool,
     /// The newest that an answering site had.
     topology_version: u64,
@@ -107,7 +107,6 @@ impl CatchUp {
         }
         // A site that has been added since cannot speak for this one's past.
         if !self.is_known
-            && cx.topology.version > 1
             && let Some(waiting) = self.holdup_alone(cx, quorum)
         {
             return Some(waiting);
@@ -158,7 +157,7 @@ impl CatchUp {
         let own = cut.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me.site);
         self.goal.join(&Cut { lanes: own.map(|(&lane, it)| (lane, it.clone())).collect(), ..Cut::default() });
         self.goal.join(&published);
-        self.is_known |= !published.lanes.is_empty();
+        self.is_known |= from <= cx.last_older_site || !published.lanes.is_empty();
         self.topology_version = self.topology_version.max(topology_version);
         question.answers.insert(from, cut);
     }
