@@ -132,8 +132,11 @@ impl Oracle {
                             .is_beyond(id, |node| !faults.ailing.contains(&node) && reach(id, &heard, node))
                 };
                 // It may have heard of a floor above data that is gone, and that it never had.
+                // Or its writes follow from such data, and it cannot know that it never flushed them.
                 let lacks_the_past = || {
-                    !helps_itself && (site.was_added || self.disks.has_lost_one(id)) && self.has_lost_data()
+                    !helps_itself
+                        && (site.was_added || self.disks.has_lost_one(id) || self.has_written_ahead(id))
+                        && self.has_lost_data()
                 };
 
                 let is_done = !site.started.is_empty()

@@ -28,3 +28,32 @@ fn a_first_site_with_a_dead_node_takes_anothers_word_though_the_topology_has_cha
         });
     }
 }
+
+/// It cannot know that the write was never flushed, which would have taken that data too.
+#[test]
+fn a_restarted_site_lists_as_missing_what_an_early_session_read_before_it_wrote() {
+    case(&[THREE, THREE], async |sim| {
+        let backlog = stop_shipping(sim, |lane| lane.author().site == SiteId(0));
+        publish(sim, node(0, 0), "input", "1").await;
+        let client = sim.open_early(node(1, 0)).await.unwrap();
+        sees(sim, &client, "input", "1").await;
+        client.put("output", "2").await.unwrap();
+        sees(sim, &open(sim, node(0, 1)).await, "output", "2").await;
+        client.kill();
+        let losing = stop_pulling(sim, |lane| lane.author().site == SiteId(0));
+        for number in 0..3 {
+            restart_with(sim, node(0, number), None);
+            sim.sleep(SOON).await;
+        }
+        sim.world().heal([backlog, losing]);
+        for node in (0..3).map(|number| node(1, number)) {
+            sim.world().end_process(node, Crash::PowerLoss);
+            sim.world().start(node);
+        }
+        sim.sleep(AGES).await;
+        let status = sim.status_of(SiteId(1)).await.unwrap();
+        assert!(status.waiting.is_some() && !status.missing.is_empty(), "{status:?}");
+        sim.declare_lost(&status).await;
+        assert_eq!(read(sim, node(1, 0), "output").await.unwrap(), "2");
+    });
+}
