@@ -10,6 +10,7 @@ use plait_model::{Block, Cut, LaneId, NodeId, Ranges, SiteId};
 use plait_protocol::Now;
 
 use super::Oracle;
+use super::history::{OpId, Record};
 
 #[derive(Default)]
 pub struct Space {
@@ -61,18 +62,25 @@ impl Oracle {
         }
     }
 
-    /// Data that a disk still has, once every file and snapshot is deleted. What is withheld from view may stay.
+    fn follows_a_loss(&self, op: OpId) -> bool {
+        let is_lost = |op: OpId| self.history.ops[op].is_lost();
+        !self.lost.is_empty() && self.history.causal_past([op]).into_iter().any(is_lost)
+    }
+
+    /// Data that a disk still has, once every file and snapshot is deleted. Records may keep theirs if
+    /// they are withheld from view, or if injected faults have taken every copy of them or of a cause.
     pub fn leftover(&self) -> Option<String> {
         let withheld = self.may_be_withheld();
-        let kept = self.history.records().filter(|(op, it)| {
-            withheld.has(*op) && self.sites.iter().any(|&site| !self.newest_cut(site).contains(it.at))
+        let kept = self.history.records().filter(|(op, Record { at, .. })| {
+            let is_unshown = self.sites.iter().any(|&site| !self.newest_cut(site).contains(*at));
+            let is_gone = self.disks.damaged.is_some() && !self.exists(at.lane, &(at.end - 1..at.end));
+            (withheld.has(*op) && is_unshown) || is_gone || self.follows_a_loss(*op)
         });
         let kept: LaneRanges = kept.flat_map(|(_, it)| it.blocks()).map(|it| (it.lane, it.range())).collect();
         self.space.data.clone().without(&kept).iter().find_map(|(lane, range)| {
-            let (node, left) =
-                self.disks.present.iter().find_map(|(node, disk)| {
-                    disk.within(lane, range.clone()).next().map(|left| (node, left))
-                })?;
+            let (node, left) = self.disks.present.iter().find_map(|(node, disk)| {
+                disk.within(lane, range.clone()).find(|left| disk.has(lane, left)).map(|left| (node, left))
+            })?;
             let names = |block: Block| block.lane == lane && left.contains(&block.offset);
             let named = self.history.records().filter(|(_, it)| it.blocks().any(names));
             let cut = self.newest_cut(node.site);
