@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::layered::Layered;
 use crate::ranges::LaneRanges;
-use crate::{Container, Cut, LaneCut, LaneId, Offset, View, codec};
+use crate::{Container, Cut, LaneCut, LaneId, LogId, Offset, Position, View, codec};
 
 /// A cut of one container that a snapshot names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,14 +19,14 @@ pub struct Kept {
 ///
 /// A record is *dead* if records in `floor` supersede it, and no kept cut of its container shows it.
 /// A block is dead if it ends at or below its lane's `upto` in `floor`, and only dead records name it
-/// among those in batches that start below the lanes' `upto` in `horizon`. A later record that names it
-/// is held back until the site has its bytes again.
+/// among those in `horizon`. Any other record that names it is held back until the site has its bytes again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retained {
     /// Every site has it, and every view that may still be read covers it or is kept.
     /// It need not be causally closed, and its offsets need not be the ends of batches.
     pub floor: Arc<Cut>,
-    /// How far the site's cut had taken each lane when this was made. It holds no log back.
+    /// How far the site's cut had taken each lane when this was made. It holds back only *abandoned* changes: those
+    /// in several parts that the floor has passed unfinished, so that no node takes the rest.
     pub horizon: Arc<Cut>,
     /// The snapshots that exist at the floor or at the horizon, unless they are new and cover the floor.
     pub kept: Arc<Vec<Kept>>,
@@ -51,6 +51,21 @@ impl Retained {
     /// Whether it keeps a snapshot that `other` did not.
     pub fn revives(&self, other: &Retained) -> bool {
         !Arc::ptr_eq(&self.kept, &other.kept) && !self.kept.iter().all(|kept| other.has(kept))
+    }
+
+    /// The lane and the log of each abandoned change, and where it begins.
+    pub fn abandoned(&self) -> impl Iterator<Item = (LaneId, LogId, Offset)> {
+        let lanes = self.horizon.lanes.iter();
+        lanes.flat_map(|(&lane, cut)| cut.held.iter().map(move |(&log, &from)| (lane, log, from)))
+    }
+
+    pub fn is_abandoned(&self, Position { lane, log, end }: Position) -> bool {
+        self.horizon.lanes.get(&lane).is_some_and(|cut| cut.reach(log) < end && end <= cut.upto)
+    }
+
+    /// Whether it counts a change that `other` had as abandoned. An old disk can bring the last part.
+    pub fn resumes(&self, other: &Retained) -> bool {
+        other.abandoned().any(|(lane, log, from)| self.horizon.reach(lane, log) > from)
     }
 
     pub fn has(&self, snapshot: &Kept) -> bool {

@@ -84,6 +84,7 @@ impl Census {
         if bytes > MOST_BYTES_EACH * (self.records + self.blocks + FEW_LOOK_UPS) as u64
             || !retained.follows(&self.retained)
             || retained.kept != self.retained.kept
+            || !retained.abandoned().eq(self.retained.abandoned())
             || lost != self.lost
         {
             return Ok(None);
@@ -192,7 +193,9 @@ impl Census {
         while let Some((key, value)) = cursor.row() {
             if let Some((record, position)) = Record::in_row(key, value)? {
                 let matters = judge.matters(name, &record, position);
-                let counts = matters && !judge.is_void(inquiry.table, &record)?;
+                let counts = matters
+                    && !inquiry.retained.is_abandoned(position)
+                    && !judge.is_void(inquiry.table, &record)?;
                 record.blocks(inquiry.table, name, |bytes, block| {
                     if !(counts && judge.shows(&record.change, bytes.clone(), block)) {
                         self.ledger.note(Word::Dead, key, bytes.start, block);

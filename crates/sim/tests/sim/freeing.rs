@@ -236,3 +236,54 @@ fn a_full_node_that_hears_no_other_does_not_say_that_its_site_is_full() {
         assert!(!result.as_ref().is_err_and(|error| error.is_no_space()), "{result:?}");
     });
 }
+
+/// Stores the first part of a rename of nine files on two machines, and the rest only on the first, which dies.
+async fn leave_a_rename_unfinished(sim: &Sim) {
+    let client = open(sim, node(0, 1)).await;
+    fill_large_dir(&client, "from").await;
+    client.session.close().await.unwrap();
+    sim.sleep(SOON).await;
+    let client = open(sim, node(0, 0)).await;
+    let lost = sim.world().lose(|from, _, message| {
+        from == node(0, 0) && matches!(message, Message::Copy { run, .. } if run.start > 0)
+    });
+    assert!(sim.within(ms(150), client.rename("from", "to")).await.is_none());
+    client.kill();
+    sim.world().end_process(node(0, 0), Crash::PowerLoss);
+    sim.world().heal([lost]);
+}
+
+async fn delete_large_dir(sim: &Sim) {
+    let client = open(sim, node(0, 1)).await;
+    for file in 0..9 {
+        client.write(&format!("from/{file}"), Effect::Delete).await.unwrap();
+    }
+}
+
+#[test]
+fn a_rename_that_is_never_finished_keeps_no_bytes() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        leave_a_rename_unfinished(sim).await;
+        sim.world().replace_disk(node(0, 0), None);
+        sim.world().start(node(0, 0));
+        delete_large_dir(sim).await;
+        sim.sleep(AGES * 2).await;
+        assert_eq!(freed(sim, 1).await, 2 * 9 * "data".len() as u64);
+    });
+}
+
+#[test]
+fn the_last_part_of_an_abandoned_rename_shows_nothing_without_its_bytes() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        leave_a_rename_unfinished(sim).await;
+        delete_large_dir(sim).await;
+        sim.sleep(AGES * 2).await;
+        assert_eq!(freed(sim, 1).await, 2 * 9 * "data".len() as u64);
+        sim.world().start(node(0, 0));
+        sim.sleep(AGES * 2).await;
+        for file in 0..9 {
+            let text = read(sim, node(1, 0), &format!("to/{file}")).await;
+            assert!(text.is_none_or(|text| text == "data"));
+        }
+    });
+}

@@ -11,6 +11,7 @@
 //! A lease that is late or lost costs its holder an error. Old disks can forget a promise, and then a record may
 //! come that no floor has counted: see `round/late.rs`.
 
+mod abandoned;
 mod borrowers;
 mod catalog;
 mod leases;

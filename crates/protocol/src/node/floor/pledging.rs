@@ -34,7 +34,8 @@ impl Context {
     pub(super) fn revise(&mut self, revision: Arc<Revision>) {
         let old = std::mem::replace(&mut self.floor.pledge.retained, revision.retained.clone());
         assert!(revision.retained.floor.covers(&old.floor), "a node's floor went back");
-        if self.disk.thinning.is_thinned && revision.retained.revives(&old) {
+        let names_more = revision.retained.revives(&old) || revision.retained.resumes(&old);
+        if self.disk.thinning.is_thinned && names_more {
             for (&lane, held) in &self.disk.held {
                 held.within(0..old.floor.upto(lane)).for_each(|range| self.disk.thinning.doubt(lane, range));
             }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use plait_model::retained::Kept;
 use plait_model::{Cut, LaneCut, Retained};
 
+use super::abandoned;
 use super::catalog::CatalogRead;
 use super::scene::Scene;
 use crate::node::context::Context;
@@ -73,6 +74,10 @@ impl Reviser {
         self.draft.is_some()
     }
 
+    fn before<'a>(&'a self, cx: &'a Context) -> &'a Retained {
+        self.current.as_ref().map_or(&cx.floor.pledge.retained, |it| &it.retained)
+    }
+
     pub fn begin(&mut self, cx: &mut Context, scene: &Scene, floor: Arc<Cut>, permit: Arc<Processes>) {
         assert!(
             scene.base.covers(&floor) && floor.covers(&self.own),
@@ -83,6 +88,7 @@ impl Reviser {
         let horizon = Arc::new(Cut { lanes, ..Cut::default() });
         let held = Some(scene.base).filter(|base| !base.covers(&horizon));
         let unread = held.into_iter().chain([&horizon, &floor]).cloned().map(CatalogRead::new).collect();
+        let horizon = abandoned::held_back(horizon, abandoned::find(scene, &floor, self.before(cx)));
         self.draft = Some(Draft { id: cx.next_id(), floor, horizon, permit, unread, read: Vec::new() });
     }
 
@@ -96,7 +102,10 @@ impl Reviser {
             return;
         };
         let same = self.current.as_ref().filter(|it| it.retained.floor.covers(&floor));
-        if is_wanted || (same.is_none() && !floor.lanes.is_empty()) {
+        let has_abandoned = |it: &Arc<Revision>| {
+            !abandoned::find(scene, &floor, &it.retained).into_iter().eq(it.retained.abandoned())
+        };
+        if is_wanted || same.is_some_and(has_abandoned) || (same.is_none() && !floor.lanes.is_empty()) {
             let permit = same.map(|it| it.permit.clone()).unwrap_or_default();
             self.begin(cx, scene, floor, permit);
         }
@@ -111,7 +120,7 @@ impl Reviser {
             draft.unread.pop();
         }
         let Draft { id, floor, horizon, permit, mut read, .. } = self.draft.take()?;
-        let before = self.current.as_ref().map_or(&cx.floor.pledge.retained, |it| &it.retained);
+        let before = self.before(cx);
         let mut kept = read.remove(0);
         // One that was deleted before any revision kept it stays gone.
         kept.retain(|it| before.has(it) || read.iter().flatten().any(|present| present == it));
@@ -122,8 +131,8 @@ impl Reviser {
         }
         let kept = if kept == *before.kept { before.kept.clone() } else { kept.into() };
         let retained = Arc::new(Retained { floor, horizon, kept });
-        let oldest =
-            self.current.as_ref().filter(|it| retained.follows(&it.retained)).map_or(id, |it| it.oldest);
+        let follows = |it: &&Arc<Revision>| retained.follows(&it.retained) && !retained.resumes(&it.retained);
+        let oldest = self.current.as_ref().filter(follows).map_or(id, |it| it.oldest);
         let permit = if !permit.is_empty() && checks.permit(id) { permit } else { Arc::default() };
         Some(self.current.insert(Arc::new(Revision { term, id, oldest, retained, permit })).clone())
     }

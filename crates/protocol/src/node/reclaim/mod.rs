@@ -28,7 +28,7 @@ fn interval(cx: &Context) -> Duration {
 
 /// Whether more can be dead by one than by the other.
 fn differ(a: &Retained, b: &Retained) -> bool {
-    a.floor.lanes != b.floor.lanes || a.kept != b.kept
+    a.floor.lanes != b.floor.lanes || a.kept != b.kept || !a.abandoned().eq(b.abandoned())
 }
 
 pub struct Reclaimer {
