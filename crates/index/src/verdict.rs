@@ -110,6 +110,33 @@ impl Descent {
     }
 }
 
+/// A path's renames above the floor, on the way down its records. One that had not seen all of the floor may carry off
+/// an overwrite, and leave behind the write under it. Any other must not name that write's bytes: they may be freed.
+#[derive(Default)]
+struct OpenRenames {
+    /// What each takes, for those that have taken no overwrite so far, and for those that have.
+    harmless: Vec<Mask>,
+    lifting: Vec<Mask>,
+}
+
+impl OpenRenames {
+    fn pass_open(&mut self, record: &Record) {
+        if let Change::MovedAway(moved) = &record.change {
+            // One that takes all below here leaves nothing behind.
+            self.harmless.pop_if(|mask| mask.through >= Some(record.key));
+            self.harmless.push_mut(Mask::default()).add(record.key, moved);
+        }
+    }
+
+    /// Passes a record that applies at the floor.
+    fn may_uncover(&mut self, &Record { key, ref change, .. }: &Record) -> bool {
+        if matches!(change, Change::WriteAt { .. } | Change::Truncate { .. } | Change::Rewrite) {
+            self.lifting.extend(self.harmless.extract_if(.., |mask| mask.hides(key)));
+        }
+        self.lifting.iter().any(|mask| !mask.hides(key))
+    }
+}
+
 /// The kept cuts, and how far each takes the lanes that have been asked about.
 struct Snapshots<'a> {
     kept: &'a [Kept],
@@ -142,7 +169,8 @@ pub struct Judge<'a> {
     applying: (bool, Vec<usize>),
     /// That record is above the floor, so views to come may show any of it.
     is_open: bool,
-    /// A rename above the floor may carry off an overwrite, and leave behind the write under it.
+    open_renames: OpenRenames,
+    /// One of those may carry off what covers that record, and leave the record.
     may_uncover: bool,
     /// Those of the path that are in the floor, once a write through an open file has needed them.
     ends: Option<Vec<(End, Position)>>,
@@ -163,6 +191,7 @@ impl<'a> Judge<'a> {
             put_off,
             applying,
             is_open: true,
+            open_renames: OpenRenames::default(),
             may_uncover: false,
             ends: None,
         }
@@ -172,13 +201,16 @@ impl<'a> Judge<'a> {
     pub fn matters(&mut self, name: &[u8], record: &Record, position: Position) -> bool {
         if self.name != name {
             name.clone_into(&mut self.name);
-            (self.at_floor, self.at_kept, self.may_uncover, self.ends) = Default::default();
+            (self.at_floor, self.at_kept, self.open_renames, self.ends) = Default::default();
             self.put_off.clear();
         }
         let is_lost = record::is_lost(self.lost, position);
         self.is_open = is_lost || !self.floor.contains(position);
-        self.may_uncover |= self.is_open && matches!(record.change, Change::MovedAway(_));
         self.applying.0 = !self.is_open && self.at_floor.applies(record);
+        if self.is_open {
+            self.open_renames.pass_open(record);
+        }
+        self.may_uncover = self.applying.0 && self.open_renames.may_uncover(record);
         self.applying.1.clear();
         if !is_lost && !self.snapshots.kept.is_empty() {
             self.consult_snapshots(name, record, position);

@@ -97,6 +97,24 @@ fn overwritten_bytes_go_unless_a_rename_in_flight_may_uncover_them() {
 }
 
 #[test]
+fn a_rename_that_has_seen_the_floor_names_no_overwritten_bytes_again() {
+    let mut script = Script::new(Replica::in_memory());
+    script.write(0, 1, "f", write_at(0, 100, 4));
+    script.write(1, 2, "f", write_at(0, 200, 4));
+    let floor = retained(&script.cut, &[]);
+    let moved = |seen: &[_]| {
+        let seen = seen.iter().map(|&(session, time)| OrderKey { time, session }).collect();
+        Change::MovedAway(Moved { through: None, seen })
+    };
+    script.write(1, 3, "f", moved(&[(0, 1), (1, 2)]));
+    assert_eq!(ids(&script, &floor), [200]);
+    // The next one does not mention what that has taken.
+    script.write(2, 4, "f", append(300, 4));
+    script.write(2, 5, "f", moved(&[(2, 4)]));
+    assert_eq!(ids(&script, &floor), [200, 300]);
+}
+
+#[test]
 fn a_write_through_an_open_file_frees_what_it_overwrites_unless_it_is_void() {
     let mut script = Script::new(Replica::in_memory());
     let [old, new] = [1, 2].map(|time| OrderKey { time, session: 0 });
