@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use plait_model::batch::Batch;
+use plait_model::ranges::LaneRanges;
 use plait_model::{LaneId, NodeId, Offset, Ranges, SiteId};
 use plait_protocol::Now;
 
@@ -56,6 +57,8 @@ pub struct Disks {
     pub present: BTreeMap<NodeId, Contents>,
     /// Those that were taken away, and when.
     pub former: Vec<(NodeId, Contents, Now)>,
+    /// The bytes that any node has ever freed.
+    pub freed: LaneRanges,
     /// When bits last flipped or a disk was taken away.
     pub damaged: Option<Now>,
 }

@@ -145,6 +145,7 @@ impl Oracle {
         }
         let dropped = self.disks.present.entry(node).or_default().keep(batch);
         if !dropped.is_empty() {
+            self.disks.freed.extend(dropped.iter().map(|range| (lane, range)));
             self.check_superseded(node, lane, &dropped);
             self.check_freeing(node, lane, &dropped, cut);
         }
@@ -199,7 +200,9 @@ impl Oracle {
         let is_freed = |block: &Block| {
             let was_at = |&site: &SiteId| self.disks.seemed_to_have(site, block.lane, &block.range(), since);
             let end = self.copies.ends_before(block.lane, block.offset).last().unwrap_or(1);
-            self.exists(block.lane, &(end - 1..end))
+            // A full site takes batches without their data, which no node has then freed.
+            self.disks.freed.of(block.lane).bytes_within(block.range()) > 0
+                && self.exists(block.lane, &(end - 1..end))
                 && !self.is_declared(block.lane, block.offset)
                 && !self.members.keys().any(was_at)
         };

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use plait_client::Error;
 use plait_model::SiteId;
 use plait_protocol::wire::peer::Message;
-use plait_sim::{World, node, noise};
+use plait_sim::{Fullness, World, node, noise};
 
 use crate::floor::{delete, space_is_freed};
 use crate::*;
@@ -118,5 +118,53 @@ fn a_write_behind_a_rename_whose_bytes_are_freed_shows_once_those_are_declared_l
         assert!(matches!(reader.get("g").await, Err(Error::Lost(_))));
         // The batch that had those bytes is still repaired.
         restart_with(sim, node(0, 2), None);
+    });
+}
+
+#[test]
+fn a_rename_of_a_file_whose_overwritten_bytes_are_freed_holds_up_no_flush_while_a_site_is_silent() {
+    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let writer = open(sim, HOME).await;
+        writer.put("f", "old!").await.unwrap();
+        writer.write("f", Effect::WriteAt(0, "new!".into())).await.unwrap();
+        writer.flush(SOON).await.unwrap();
+        space_is_freed(sim, HOME).await;
+        sim.world().destroy_site(SiteId(2));
+        writer.rename("f", "g").await.unwrap();
+        for _ in 0..5 {
+            writer.put("later", "data").await.unwrap();
+            writer.flush(SOON).await.unwrap();
+            // A new cutter has every thinned copy checked.
+            restart_with(sim, node(1, 2), None);
+            sim.sleep(SOON).await;
+        }
+    });
+}
+
+#[test]
+fn an_early_rename_of_bytes_that_never_left_a_full_site_holds_back_no_later_write() {
+    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let (writer, early) = (open(sim, node(2, 0)).await, sim.open_early(HOME).await.unwrap());
+        let (everywhere, here) = (
+            stop_pulling(sim, |_| true),
+            sim.world().lose(|from, to, it| {
+                (from.site == HOME.site || to.site == HOME.site) && matches!(it, Message::Shipped { .. })
+            }),
+        );
+        writer.put("f", "bytes").await.unwrap();
+        sees(sim, &early, "f", "bytes").await;
+        early.rename("f", "g").await.unwrap();
+        early.put("behind", "is sound").await.unwrap();
+        writer.write("f", Effect::Delete).await.unwrap();
+        (1..3).for_each(|site| fill(sim, site, Fullness::Nearly));
+        sim.sleep(ms(1000)).await;
+        // The second site takes the records without their data.
+        sim.world().heal([everywhere]);
+        sim.sleep(SOON).await;
+        sim.world().destroy_site(SiteId(2));
+        sim.sleep(AGES).await;
+        sim.world().heal([here]);
+        sim.sleep(AGES).await;
+        assert_eq!(read(sim, HOME, "behind").await.unwrap(), "is sound");
     });
 }
