@@ -5,7 +5,7 @@ use futures::executor::block_on;
 use plait_model::codec;
 use plait_net::frame::Reader;
 use plait_protocol::wire::client::{Reply, Request};
-use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::patcher::Frame;
 use serde::{Serialize, de::DeserializeOwned};
 
 fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
@@ -20,6 +20,6 @@ fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
 libfuzzer_sys::fuzz_target!(|input: &[u8]| match input {
     [0, bytes @ ..] => decode::<Request>(bytes),
     [1, bytes @ ..] => decode::<Reply>(bytes),
-    [2, bytes @ ..] => decode::<Message>(bytes),
+    [2, bytes @ ..] => decode::<Frame>(bytes),
     _ => {}
 });

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
+use crate::held::Held;
 use crate::layered::Layered;
 use crate::{LaneId, LogId, Offset, Position, SiteId, Time};
 
@@ -17,13 +18,13 @@ pub const EVERY_LOG: LogId = LogId::MAX;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneCut {
     pub upto: Offset,
-    pub held: BTreeMap<LogId, Offset>,
+    pub held: Held,
 }
 
 impl LaneCut {
     /// Takes every log to `upto`.
     pub fn at(upto: Offset) -> Self {
-        Self { upto, held: BTreeMap::new() }
+        Self { upto, held: Held::default() }
     }
 
     pub fn reach(&self, log: LogId) -> Offset {
@@ -36,11 +37,22 @@ impl LaneCut {
     }
 
     pub fn covers(&self, other: &LaneCut) -> bool {
-        self.upto >= other.upto && self.held.iter().all(|(&log, &reach)| reach >= other.reach(log))
+        self.upto >= other.upto
+            && (self.held.is_copy_of(&other.held)
+                || self.held.differing(&other.held).all(|(&log, &reach)| reach >= other.reach(log)))
     }
 
     pub fn join(&mut self, other: &LaneCut) {
         self.combine(other, Offset::max);
+    }
+
+    /// Takes one log to `offset`, unless it is further, and no further than the lane.
+    pub fn raise(&mut self, log: LogId, offset: Offset) {
+        match self.held.get(&log) {
+            Some(_) if offset >= self.upto => self.held.remove(&log),
+            Some(&reach) if offset > reach => self.held.insert(log, offset),
+            _ => {}
+        }
     }
 
     pub fn meet(&mut self, other: &LaneCut) {
@@ -49,15 +61,18 @@ impl LaneCut {
 
     fn combine(&mut self, other: &LaneCut, pick: impl Fn(Offset, Offset) -> Offset) {
         let upto = pick(self.upto, other.upto);
-        if self.held.is_empty() && other.held.is_empty() {
-            self.upto = upto;
-            return;
+        if !self.held.is_copy_of(&other.held) {
+            let logs = self.held.differing(&other.held).chain(other.held.differing(&self.held));
+            let picked: Vec<_> =
+                logs.map(|(&log, _)| (log, pick(self.reach(log), other.reach(log)))).collect();
+            for (log, reach) in picked {
+                if reach < upto { self.held.insert(log, reach) } else { self.held.remove(&log) }
+            }
+            if self.held.is_empty() {
+                self.held = Held::default();
+            }
         }
-        let held = (self.held.keys().chain(other.held.keys()))
-            .map(|&log| (log, pick(self.reach(log), other.reach(log))))
-            .filter(|&(_, reach)| reach < upto)
-            .collect();
-        *self = LaneCut { upto, held };
+        self.upto = upto;
     }
 }
 
@@ -124,6 +139,7 @@ impl Cut {
             let ours = self.terms.entry(term).or_default();
             *ours = round.max(*ours);
         }
+        self.terms.share_with(&other.terms);
         self.time = self.time.max(other.time);
         self.retired = self.retired.max(other.retired);
     }
@@ -134,6 +150,7 @@ impl Cut {
         for (lane, theirs) in change {
             self.lanes.entry(lane).or_default().join(&theirs);
         }
+        self.lanes.share_with(&other.lanes);
     }
 
     /// Keeps only the records that `other` has too.
@@ -178,6 +195,12 @@ impl Cut {
     /// The same cut, in a form that others can share.
     pub fn shared(&self) -> Cut {
         Cut { lanes: self.lanes.shared(), terms: self.terms.shared(), ..*self }
+    }
+
+    /// See [`Layered::share_with`].
+    pub fn share_with(&mut self, other: &Cut) {
+        self.lanes.share_with(&other.lanes);
+        self.terms.share_with(&other.terms);
     }
 }
 

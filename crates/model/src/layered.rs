@@ -27,7 +27,28 @@ pub struct Patch<K, V> {
     set: BTreeMap<K, V>,
 }
 
+impl<K, V> Patch<K, V> {
+    pub(crate) fn entries_mut(&mut self) -> btree_map::IterMut<'_, K, V> {
+        self.set.iter_mut()
+    }
+}
+
+impl<K, V> Layered<K, V> {
+    pub const fn new() -> Self {
+        Self { base: None, top: BTreeMap::new(), hidden: BTreeSet::new() }
+    }
+}
+
 impl<K: Ord + Copy, V: Clone + PartialEq> Layered<K, V> {
+    pub(crate) fn base_len(&self) -> usize {
+        self.base().len()
+    }
+
+    /// How many entries a copy costs.
+    pub fn unshared(&self) -> usize {
+        self.top.len() + self.hidden.len()
+    }
+
     fn base(&self) -> &[(K, V)] {
         self.base.as_deref().unwrap_or_default()
     }
@@ -106,6 +127,18 @@ impl<K: Ord + Copy, V: Clone + PartialEq> Layered<K, V> {
     pub fn shared(&self) -> Self {
         let base = self.iter().map(|(key, value)| (*key, value.clone())).collect();
         Self { base: Some(base), ..Self::default() }
+    }
+
+    /// Moves over to `other`'s base if that is larger than its own, and so newer, and it has most of those keys.
+    pub fn share_with(&mut self, other: &Self) {
+        let size = other.base_len();
+        if size > self.base_len() && 2 * (self.base_len() + self.top.len()) > size {
+            let mut new = Self { base: other.base.clone(), ..Self::new() };
+            let gone: Vec<_> = new.keys().filter(|key| !self.contains_key(key)).copied().collect();
+            new.top = self.differing(&new).map(|(key, value)| (*key, value.clone())).collect();
+            new.hidden = gone.into_iter().collect();
+            *self = new;
+        }
     }
 
     /// Its entries that `other` lacks or has with another value, in no order.
@@ -190,7 +223,7 @@ impl<'a, K: Ord + Copy, V: Clone + PartialEq> IntoIterator for &'a Layered<K, V>
 
 impl<K, V> Default for Layered<K, V> {
     fn default() -> Self {
-        BTreeMap::new().into()
+        Self::new()
     }
 }
 

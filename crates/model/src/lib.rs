@@ -11,6 +11,7 @@ pub mod cut;
 pub mod deep;
 pub mod disk;
 pub mod entry;
+pub mod held;
 pub mod ids;
 pub mod layered;
 pub mod limits;

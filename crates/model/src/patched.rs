@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::access::Policy;
 use crate::cut::Elsewhere;
+use crate::held::Held;
 use crate::layered::Patch;
 use crate::retained::{Pledge, Pledged};
-use crate::{Cut, LaneCut, LaneId, Retained, Topology};
+use crate::{Cut, LaneCut, LaneId, LogId, Offset, Retained, Topology};
 
 pub type Visit<'a> = dyn FnMut(&mut Cut) + 'a;
 
@@ -23,34 +24,50 @@ pub struct Patched<T> {
     /// Its cuts have no lanes and no terms.
     rest: T,
     patches: Vec<(Patch<LaneId, LaneCut>, Patch<u64, u64>)>,
+    /// The held logs of each lane that those set, in order. The lanes themselves then have none.
+    #[serde(deserialize_with = "absent_before_0_4")]
+    held: Vec<Patch<LogId, Offset>>,
+}
+
+fn absent_before_0_4<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Patch<LogId, Offset>>, D::Error> {
+    Ok(Vec::deserialize(input).unwrap_or_default())
+}
+
+fn held_in(base: &Cut, lane: &LaneId) -> Held {
+    base.lanes.get(lane).map(|it| it.held.clone()).unwrap_or_default()
 }
 
 impl<T: HasCuts> Patched<T> {
     pub fn new(mut value: T, base: &Cut) -> Self {
-        let mut patches = Vec::new();
+        let (mut patches, mut held) = (Vec::new(), Vec::new());
         value.each_cut(&mut |cut| {
             let (lanes, terms) = (std::mem::take(&mut cut.lanes), std::mem::take(&mut cut.terms));
-            patches.push((lanes.patch_from(&base.lanes), terms.patch_from(&base.terms)));
+            let mut lanes = lanes.patch_from(&base.lanes);
+            for (lane, reach) in lanes.entries_mut() {
+                held.push(std::mem::take(&mut reach.held).patch_from(&held_in(base, lane)));
+            }
+            patches.push((lanes, terms.patch_from(&base.terms)));
         });
-        Self { rest: value, patches }
+        Self { rest: value, patches, held }
+    }
+
+    /// The value, with empty cuts.
+    pub fn rest(&self) -> &T {
+        &self.rest
     }
 
     /// The value again, given the same `base`. Its cuts share what they can with that.
     pub fn open(self, base: &Cut) -> T {
-        let (mut value, mut patches) = (self.rest, self.patches.into_iter());
+        let (mut value, mut patches, mut held) = (self.rest, self.patches.into_iter(), self.held.into_iter());
         value.each_cut(&mut |cut| {
-            if let Some((lanes, terms)) = patches.next() {
+            if let Some((mut lanes, terms)) = patches.next() {
+                for ((lane, reach), patch) in lanes.entries_mut().zip(&mut held) {
+                    reach.held = held_in(base, lane).patched(patch).into();
+                }
                 (cut.lanes, cut.terms) = (base.lanes.patched(lanes), base.terms.patched(terms));
             }
         });
         value
-    }
-}
-
-impl Cut {
-    /// The same cut, holding only what differs from `shared`.
-    pub fn resting_on(&self, shared: &Cut) -> Cut {
-        Patched::new(self.clone(), shared).open(shared)
     }
 }
 

@@ -11,6 +11,7 @@ use plait_model::NodeId;
 use plait_net::frame::Reader;
 use plait_net::tls::{Acceptor, Identity, Peer, Stream, is_rejection};
 use plait_protocol::node::{Input, Principal};
+use plait_protocol::wire::patcher::{Frame, Patcher};
 use plait_protocol::wire::{self, Opening, lasting, peer::Message};
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
@@ -173,21 +174,21 @@ async fn take_messages(
         }
         return Ok(());
     }
-    let (mut inputs, mut caller) = (Vec::new(), Caller::default());
-    while let Some(message) = input.next().await? {
+    let (mut frames, mut patcher, mut caller) = (Vec::new(), Patcher::default(), Caller::default());
+    while let Some(frame) = input.next::<Frame>().await? {
         // Answers go by another connection, so the time since the last question stands in.
         if matches!(
-            message,
+            frame.outline(),
             Message::Query { .. } | Message::Fetch { .. } | Message::Copy { hurried: true, .. }
         ) {
             caller.asked(&shared.threads.naps, Instant::now());
             caller.answered(Instant::now());
         }
-        inputs.push(Input::Peer(node, message));
-        while let Some(message) = input.buffered()? {
-            inputs.push(Input::Peer(node, message));
+        frames.push(frame);
+        while let Some(frame) = input.buffered()? {
+            frames.push(frame);
         }
-        shared.handle(inputs.drain(..));
+        shared.handle_frames(node, &mut patcher, frames.drain(..));
     }
     Ok(())
 }

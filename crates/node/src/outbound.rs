@@ -9,6 +9,7 @@ use std::time::Duration;
 use plait_model::{NodeId, Topology};
 use plait_net::frame::Writer;
 use plait_net::tls;
+use plait_protocol::wire::patcher::Patcher;
 use plait_protocol::wire::peer::{Channel, Message};
 use plait_protocol::wire::{self, Opening, Route, lasting};
 use prometheus_client::metrics::counter::Counter;
@@ -144,12 +145,12 @@ async fn send_all(
     first: Message,
     queue: &mut Queue,
 ) -> io::Result<()> {
-    let mut next = Some(first);
+    let (mut next, mut patcher) = (Some(first), Patcher::default());
     while next.is_some() {
         while let Some(message) = next {
-            let pushed = match &message {
-                Message::Lasting(message) => output.push(message),
-                message => output.push(message),
+            let pushed = match message {
+                Message::Lasting(message) => output.push(&message),
+                message => patcher.send(message, |frame| output.push(frame)),
             };
             if let Err(error) = pushed {
                 tracing::warn!(%error, "dropped a message");

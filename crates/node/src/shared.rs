@@ -4,13 +4,14 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
-use plait_model::Container;
 use plait_model::disk::Job;
+use plait_model::{Container, NodeId};
 use plait_net::config::NodeConfig;
 use plait_net::tls::Identity;
 use plait_protocol::Now;
 use plait_protocol::node::{Clocks, ConnId, Input, Node, Output, Principal, Setup, Vitals};
 use plait_protocol::wire::client::Reply;
+use plait_protocol::wire::patcher::{Frame, Patcher};
 use plait_store::Store;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -121,6 +122,18 @@ impl Shared {
 
     pub fn handle(self: &Arc<Self>, inputs: impl IntoIterator<Item = Input>) {
         self.step(|core, clocks| inputs.into_iter().for_each(|input| core.node.handle(clocks, input)));
+    }
+
+    /// Handles the next messages of the connection that `patcher` is an end of.
+    pub fn handle_frames(
+        self: &Arc<Self>,
+        from: NodeId,
+        patcher: &mut Patcher,
+        frames: impl Iterator<Item = Frame>,
+    ) {
+        self.step(|Core { node, .. }, clocks| {
+            frames.for_each(|frame| node.handle(clocks, Input::Peer(from, patcher.open(frame, node.known()))))
+        });
     }
 
     /// Like [`Self::handle`], and says whether the connection should pause.

@@ -23,6 +23,10 @@ impl EarlyCut {
         &self.0
     }
 
+    pub(crate) fn for_wire(&mut self) -> &mut Arc<Cut> {
+        &mut self.0
+    }
+
     pub(crate) fn join(&mut self, other: &EarlyCut) {
         Arc::make_mut(&mut self.0).join(&other.0);
     }

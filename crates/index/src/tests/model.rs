@@ -190,7 +190,7 @@ impl World {
         let mut cut = self.cuts.last().map_or_else(Cut::default, |cut| Cut::clone(cut));
         for lane in 0..LANES {
             let upto = self.ends[lane as usize].saturating_sub(self.rng.random_range(0..20));
-            let stuck = cut.lanes.get(&LaneId(lane)).map_or(BTreeMap::new(), |lane| lane.held.clone());
+            let stuck = cut.lanes.get(&LaneId(lane)).map(|lane| lane.held.clone()).unwrap_or_default();
             let holds = |log: &u64| self.rng.random_bool(if stuck.contains_key(log) { 0.8 } else { 0.1 });
             let held = (0..LOGS).filter(holds).map(|log| (log, 0)).collect();
             cut.lanes.entry(LaneId(lane)).or_default().join(&LaneCut { upto, held });

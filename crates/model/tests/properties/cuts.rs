@@ -46,7 +46,8 @@ proptest! {
         let common = Cut { lanes: (100..108).map(|lane| (LaneId(lane), LaneCut::at(1))).collect(), ..Cut::default() };
         let [a, b, base] = [a, b, join(&base, &more)].map(|cut| join(&cut, &common));
         let base = base.shared();
-        let (x, y) = (a.resting_on(&base), b.resting_on(&base));
+        let (mut x, y) = (a.clone(), Patched::new(b.clone(), &base).open(&base));
+        x.share_with(&base);
         prop_assert!(x.lanes.shares_base_with(&y.lanes));
         let meet = |a: &Cut, b: &Cut| {
             let mut met = a.clone();
@@ -62,6 +63,32 @@ proptest! {
         }
         let sent: Patched<Cut> = codec::decode(&codec::encode(&Patched::new(x, &y)), "patch").unwrap();
         prop_assert_eq!(sent.open(&b), a);
+    }
+
+    #[test]
+    fn many_held_logs_join_meet_and_patch_as_few_do(steps in prop::collection::vec((0..600u64, 0..6u64, 0..3usize), 0..400)) {
+        let many = (0..300).map(|log| (2 * log, log % 4)).collect();
+        let mut lanes = [LaneCut { upto: 4, held: many }, LaneCut::default(), LaneCut::default()];
+        lanes[1] = LaneCut { upto: 5, ..lanes[0].clone() };
+        lanes[2] = lanes[1].clone();
+        for (log, reach, which) in steps {
+            let lane = &mut lanes[which];
+            if reach < lane.upto { lane.held.insert(log, reach) } else { lane.held.remove(&log) }
+        }
+        let reaches = |lane: &LaneCut| (0..=600).map(|log| lane.reach(log)).collect::<Vec<_>>();
+        let whole = |lane: &LaneCut| Cut { lanes: [(LaneId(1), lane.clone())].into(), ..Cut::default() };
+        for (a, b) in [(&lanes[0], &lanes[1]), (&lanes[1], &lanes[0]), (&lanes[1], &lanes[2])] {
+            let (mut joined, mut met) = (a.clone(), a.clone());
+            joined.join(b);
+            met.meet(b);
+            let both = || reaches(a).into_iter().zip(reaches(b));
+            prop_assert_eq!(reaches(&joined), both().map(|(a, b)| a.max(b)).collect::<Vec<_>>());
+            prop_assert_eq!(reaches(&met), both().map(|(a, b)| a.min(b)).collect::<Vec<_>>());
+            prop_assert_eq!(a.covers(b), both().all(|(a, b)| a >= b));
+            prop_assert!(joined.covers(a) && b.covers(&met) && joined.held.values().all(|&it| it < joined.upto));
+            let sent = codec::encode(&Patched::new(whole(a), &whole(b)));
+            prop_assert_eq!(codec::decode::<Patched<Cut>>(&sent, "patch").unwrap().open(&whole(b)), whole(a));
+        }
     }
 
     #[test]
@@ -143,4 +170,12 @@ proptest! {
         let seen: BTreeSet<_> = all_positions().filter(|&position| view.contains(position)).collect();
         prop_assert_eq!(seen, &members(&view.cut) | &prefixes(&view.ahead));
     }
+}
+
+#[test]
+fn a_patch_that_0_3_0_stored_has_its_held_logs_in_its_lanes() {
+    let stored = [0, 0, 6, 0, 1, 0, 1, 1, 0, 0, 0, 0, 0, 0, 0, 9, 1, 2, 3, 0, 0];
+    let lanes = [(LaneId(1), LaneCut { upto: 9, held: [(2, 3)].into() })].into();
+    let patched: Patched<Cut> = codec::decode(&stored, "patch").unwrap();
+    assert_eq!(patched.open(&Cut::default()), Cut { lanes, time: 6, ..Cut::default() });
 }

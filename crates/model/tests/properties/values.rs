@@ -24,7 +24,7 @@ pub fn position() -> impl Strategy<Value = Position> {
 pub fn cut() -> impl Strategy<Value = Cut> {
     let lane = (0..ENDS, btree_map(0..LOGS, 0..ENDS, 0..3)).prop_map(|(upto, mut held)| {
         held.retain(|_, reach| *reach < upto);
-        LaneCut { upto, held }
+        LaneCut { upto, held: held.into_iter().collect() }
     });
     let lanes = btree_map((0..LANES).prop_map(LaneId), lane, 0..3);
     (lanes, btree_map(0..3u64, 0..4u64, 0..3), any::<u64>(), 0..3u64).prop_map(

@@ -48,7 +48,14 @@ impl Cuts {
         self.arrival.iter().rev().filter_map(|name| Some((*name, self.named.get(name)?.clone())))
     }
 
-    pub fn insert(&mut self, name: CutName, cut: Arc<Cut>) {
+    /// Cuts share one list of the finished lanes. It is made anew once a cut adds more than the `live` ones to it.
+    pub fn insert(&mut self, name: CutName, mut cut: Arc<Cut>, live: usize) {
+        if cut.lanes.unshared().max(cut.terms.unshared()) > live {
+            Arc::make_mut(&mut cut).share_with(&self.known);
+        }
+        if cut.lanes.unshared().max(cut.terms.unshared()) > live {
+            cut = cut.shared().into();
+        }
         if descends(&cut, &self.known) {
             (self.known, self.known_name) = (cut.clone(), Some(name));
         } else if !self.known.covers_name(name) {

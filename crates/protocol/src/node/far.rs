@@ -42,7 +42,11 @@ impl Context {
     /// Sends a message to another site, and counts it against the link's ration. Only the urgent channel
     /// waits here: the shipper asks before it sends, and the rest is too small and too vital to wait.
     pub(super) fn send_far(&mut self, to: NodeId, channel: Channel, class: Class, message: Message) {
-        let (link, bytes) = (self.wan.link(to.site), (codec::size(&message) + FRAMING) as u64);
+        let size = match &message {
+            Message::Errand { .. } => self.wan.errands.entry(to.site).or_default().size(message.clone()),
+            _ => codec::size(&message),
+        };
+        let (link, bytes) = (self.wan.link(to.site), (size + FRAMING) as u64);
         if channel == Channel::Urgent {
             link.enqueue(self.now, to, message, bytes);
             self.release_urgent();

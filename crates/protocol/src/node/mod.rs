@@ -155,6 +155,11 @@ impl Node {
         self.cx.cuts.published.as_ref().map(|(_, cut)| cut)
     }
 
+    /// The join of all cuts that the node has.
+    pub fn known(&self) -> &Cut {
+        &self.cx.cuts.known
+    }
+
     /// What the node's site keeps, as far as it knows.
     pub fn retained(&self) -> &Arc<Retained> {
         &self.cx.floor.pledge.retained

@@ -6,6 +6,7 @@ pub mod client;
 pub mod floor;
 pub mod lasting;
 pub mod locks;
+pub mod patcher;
 pub mod peer;
 pub mod round;
 pub mod roundup;

@@ -343,7 +343,7 @@ impl Voter {
             Arc::make_mut(&mut cx.cuts.elsewhere).join(&elsewhere);
             cx.submit(Job::SaveElsewhere(cx.cuts.elsewhere.clone()));
         }
-        cx.cuts.insert(name, cut);
+        cx.cuts.insert(name, cut, 2 * cx.topology.sites.iter().map(|site| site.nodes.len()).sum::<usize>());
         let id = cx.next_id();
         self.saving.push_back((id, route, name));
         // While the disk is stuck, only the newest proposals can still matter.

@@ -10,12 +10,15 @@ use plait_model::{LaneId, SiteId};
 use self::awaited::Awaited;
 pub use self::link::Link;
 use crate::Now;
+use crate::wire::patcher::Patcher;
 use crate::wire::wan::Demands;
 
 #[derive(Default)]
 pub struct Wan {
     pub(super) links: BTreeMap<SiteId, Link>,
     pub(super) rationed_at: Option<Now>,
+    /// Stand in for the connections that errands take, to tell how short they are there.
+    pub(super) errands: BTreeMap<SiteId, Patcher>,
     pub(super) awaited: Awaited,
 }
 

@@ -29,8 +29,7 @@ fn admit(cut: &mut Cut, own: &[Position]) -> bool {
     let reached = own.iter().all(|own| own.end <= cut.upto(own.lane));
     for own in own.iter().filter(|_| reached) {
         let lane = cut.lanes.entry(own.lane).or_default();
-        lane.held.entry(own.log).and_modify(|reach| *reach = own.end.max(*reach));
-        lane.held.retain(|_, reach| *reach < lane.upto);
+        lane.raise(own.log, own.end);
     }
     reached
 }
