@@ -193,3 +193,30 @@ impl HasCuts for Account {
         cuts.for_each(|cut| cut.each_cut(visit))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use plait_model::LaneCut;
+
+    use super::*;
+
+    fn with_cut(upto: u64) -> Message {
+        let lanes = (0..1000).map(|lane| (LaneId(lane), LaneCut::at(if lane < 500 { upto } else { 1 })));
+        let bar = Some(Arc::new(Cut { lanes: lanes.collect(), ..Cut::default() }));
+        Message::Copied { lane: LaneId(0), range: 0..1, bar }
+    }
+
+    #[test]
+    fn a_frame_that_was_not_sent_leaves_the_ends_in_step() {
+        let (mut sender, mut receiver) = (Patcher::default(), Patcher::default());
+        for (upto, is_sent) in [(2, true), (3, false), (3, true), (1, true), (3, true)] {
+            let sent = sender.send(with_cut(upto), |frame| {
+                let opened = is_sent.then(|| receiver.open(frame.clone(), &Cut::default())).ok_or(())?;
+                assert_eq!(codec::encode(&opened), codec::encode(&with_cut(upto)));
+                Ok::<_, ()>(())
+            });
+            assert_eq!(sent.is_ok(), is_sent);
+        }
+        assert!(sender.size(with_cut(3)) < 40);
+    }
+}
