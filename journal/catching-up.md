@@ -38,3 +38,12 @@ during a drain of 17 s. With pacing the worst second's p99 was 115 ms, and the d
 
 The last step in the table halved the typical second's p99 during the drain, from 0.29 to 0.16 s. The simulation found two more floods:
 a backlog's last megabyte counted as fresh and passed at once, and the search for a rate began too high for a slow disk.
+
+## Too slow where readers wait
+
+Seven of 120,000 seeds timed out at a new or restored site. A lane of records alone starts at 12 kB/s and grows by half each second for
+its first 5 s, and on a disk whose syncs vary by 25 ms it never leaves that state. The batch that had passed was also paid for at the rate of
+the next one, so 256 KiB of data ahead of a delete stood for seconds. A batch now pays at its own rate.
+
+Where the site's own sessions wait for the lane, the rate may triple under the looser limits. It keeps the low start, since the high
+one is what flooded a slow disk. Not pacing such lanes at all was rejected on paper: a site that waits still acknowledges writes.

@@ -6,9 +6,10 @@ use futures::future::{join, join_all};
 use plait_client::Attrs;
 use plait_model::{NodeId, SiteId};
 use plait_protocol::Now;
-use plait_sim::{Conditions, Effect, Shape, Sim, ms, node, noise};
+use plait_protocol::wire::peer::Message;
+use plait_sim::{Client, Conditions, Effect, Shape, Sim, ms, node, noise};
 
-use super::{AGES, SOON, THREE, case, open, restart_with};
+use super::{AGES, SOON, THREE, back_up, case, fill_large_dir, open, read, restart_with, restore};
 
 const PARTITION: Duration = ms(15_000);
 /// Each node's writer puts this often.
@@ -71,6 +72,57 @@ fn a_backlog_leaves_the_index_to_local_writers() {
     // Each site's index takes six lanes of 40 kB/s, and could take 500 kB/s.
     let size = Size { data: 10, meta: 2000 };
     case(&[THREE, THREE], async move |sim| catches_up(sim, size, |it| it.index_per_kb = ms(2)).await);
+}
+
+/// Writes 3 MB of records and next to no data.
+async fn write_records(client: &Client) {
+    for dir in 0..5 {
+        fill_large_dir(client, &format!("{dir}")).await;
+    }
+}
+
+#[test]
+fn a_site_that_gives_no_views_takes_in_records_eagerly() {
+    case(&[THREE], async |sim| {
+        write_records(&open(sim, node(0, 0)).await).await;
+        sim.add_site(THREE).await;
+        let first_read = sim.within(SOON, read(sim, node(1, 0), "4/8")).await;
+        assert_eq!(first_read, Some(Some("data".into())));
+    });
+}
+
+/// The other site has stored them and not indexed them, so the restored one gives views without them.
+#[test]
+fn a_restored_site_takes_back_its_own_records_eagerly() {
+    case(&[THREE, THREE], async |sim| {
+        let (disks, writer) = (back_up(sim, 0), open(sim, node(0, 0)).await);
+        (0..3).for_each(|number| sim.world().change(node(1, number), |it| it.index = ms(15_000)));
+        let unheard = sim.world().lose(|from, _, it| {
+            from.site == SiteId(0) && matches!(it, Message::Lasting(_) | Message::Errand { .. })
+        });
+        write_records(&writer).await;
+        sim.sleep(ms(1000)).await;
+        restore(sim, disks);
+        sim.world().heal([unheard]);
+        assert_eq!(sim.within(SOON, writer.session.close()).await, Some(Ok(())));
+    });
+}
+
+#[test]
+fn a_small_write_in_a_backlog_does_not_wait_long_for_the_large_one_before_it() {
+    case(&[THREE, THREE], async |sim| {
+        let writer = open(sim, node(0, 0)).await;
+        let partition = sim.world().isolate(SiteId(1));
+        // Syncs that vary so much look like a queue now and then.
+        (0..3).for_each(|number| sim.world().change(node(1, number), |it| it.sync = ms(30)));
+        for file in 0..6 {
+            writer.write("large", Effect::Delete).await.unwrap();
+            writer.put("large", noise(file, 256 << 10)).await.unwrap();
+        }
+        sim.sleep(SOON).await;
+        sim.world().heal(partition);
+        writer.flush(ms(600)).await.unwrap();
+    });
 }
 
 /// Wipes a node of all that its disk, with these syncs, can write in a second. Returns when its repair has begun.

@@ -46,6 +46,8 @@ struct Search {
 const BOLD: Search = Search { seed: 16e6, most_gain: 3.0 };
 /// For a while after a shared lane's stream has begun, or the waits have met their limits.
 const WARY: Search = Search { seed: 1e6, most_gain: 1.2 };
+/// While readers wait for the lane. It goes by the limits for the author's own rate.
+const EAGER: Search = Search { most_gain: BOLD.most_gain, ..WARY };
 const WARY_FOR: Duration = ms(5000);
 /// The bytes a second that pass whatever the waits.
 const TRICKLE: f64 = 100e3;
@@ -79,6 +81,8 @@ pub struct Intake {
     taken: f64,
     /// Bytes that were let through ahead of the rate.
     debt: f64,
+    /// The [`cost`] of those bytes.
+    debt_cost: f64,
     ticked: Now,
     wary_until: Now,
     /// From when batches are let through until they are sealed.
@@ -141,22 +145,27 @@ impl Intake {
         self.take(now, if is_last { self.waiting.len() } else { 0 })
     }
 
-    /// What the rate allows since the last tick.
-    pub fn tick(&mut self, now: Now, index: Duration) -> Vec<Batch> {
+    /// What the rate allows since the last tick. `is_urgent` if the site's own sessions wait for the lane.
+    pub fn tick(&mut self, now: Now, index: Duration, is_urgent: bool) -> Vec<Batch> {
         let step = LONGEST_STEP.min(now - std::mem::replace(&mut self.ticked, now));
         (self.growth, self.taken) = (self.growing.per_second(now), self.taking.per_second(now));
-        let gain = SPARE.gain(self.sealing.wait(now), index);
+        let (gain, due_gain) = (SPARE.gain(self.sealing.wait(now), index), self.due_gain(now, index));
         if gain < 1.0 {
             self.wary_until = now + WARY_FOR;
         }
-        let Some(first) = self.waiting.front() else { return Vec::new() };
-        let search = if now < self.wary_until { WARY } else { BOLD };
-        let spare = gain.min(search.most_gain) * (self.taken + search.seed / cost(first));
-        let due = self.due_gain(now, index).min(CATCHING_UP) * self.growth;
-        self.debt -= spare.max(due).max(TRICKLE / cost(first)) * step.as_secs_f64();
+        let owed = (self.debt > 0.0).then_some(self.debt_cost);
+        let Some(weight) = owed.or_else(|| self.waiting.front().map(cost)) else { return Vec::new() };
+        let found =
+            |search: Search, gain: f64| gain.min(search.most_gain) * (self.taken + search.seed / weight);
+        let spare = found(if now < self.wary_until { WARY } else { BOLD }, gain);
+        let urgent = if is_urgent { found(EAGER, due_gain) } else { 0.0 };
+        let due = due_gain.min(CATCHING_UP) * self.growth;
+        self.debt -= spare.max(urgent).max(due).max(TRICKLE / weight) * step.as_secs_f64();
         let affordable = |batch: &&Batch| {
             let affordable = self.debt < 0.0;
-            self.debt += if affordable { batch.bytes.len() as f64 } else { 0.0 };
+            if affordable {
+                (self.debt, self.debt_cost) = (self.debt + batch.bytes.len() as f64, cost(batch));
+            }
             affordable
         };
         let count = self.waiting.iter().take_while(affordable).count();
