@@ -18,7 +18,7 @@ mod writes;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use plait_model::access::{Allowance, SessionKey, Voucher};
+use plait_model::access::{SessionKey, Voucher};
 use plait_model::text::Token;
 use plait_model::{Container, OrderKey, Piece, SessionId, Time};
 
@@ -72,7 +72,6 @@ pub struct Session<W> {
     patience: Patience,
     /// The site's clock at a known moment.
     clock: (Time, Now),
-    allowance: Option<Allowance>,
     /// It has a time as high as all that was published at about this moment.
     timed: Option<Now>,
     /// When it sent its last greeting.
@@ -119,7 +118,6 @@ impl<W> Session<W> {
             locks: Locks::default(),
             patience: Patience::default(),
             clock: (0, Now::ZERO),
-            allowance: None,
             timed: None,
             greeted: Now::ZERO,
             losses: 0,
@@ -201,7 +199,7 @@ impl<W> Session<W> {
         self.patience.connected(now);
         self.outbox.restart();
         self.requests = [Request::Hello(self.hello.clone())].into();
-        self.requests.extend(self.allowance.map(Request::Allowance));
+        self.requests.extend(self.past.allowance.map(Request::Allowance));
     }
 
     pub fn disconnected(&mut self, reason: &str) {
@@ -265,9 +263,7 @@ impl<W> Session<W> {
             }
             Reply::Done { id, result } => self.answered(now, id, result),
             Reply::Joined(nodes) => self.events.push_back(Event::Nodes { nodes, nearer: false }),
-            Reply::Allowance(new) => {
-                self.allowance = self.allowance.filter(|old| old.until > new.until).or(Some(new))
-            }
+            Reply::Allowance(allowance) => self.past.allow(allowance),
             Reply::Pong => {}
             Reply::Busy => self.patience.progress(now),
             Reply::Leave => self.leave("no node of the site would serve the session"),

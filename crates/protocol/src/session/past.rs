@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use plait_model::access::Allowance;
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::{Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time};
 use rustc_hash::FxHashMap;
@@ -32,6 +33,8 @@ pub struct Past {
     last: Option<Position>,
     /// The highest time seen or used.
     time: Time,
+    /// Shows that limited credentials came by that time honestly, to a site that has forgotten it.
+    pub(super) allowance: Option<Allowance>,
     /// Seen, and not yet named by any operation.
     pending: FxHashMap<(LaneId, LogId), Offset>,
     pending_whole: Option<Arc<Cut>>,
@@ -51,6 +54,7 @@ impl Default for Past {
             basis: Basis { fresh: true, ..Basis::default() },
             last: None,
             time: 0,
+            allowance: None,
             pending: FxHashMap::default(),
             pending_whole: None,
             named: FxHashMap::default(),
@@ -89,6 +93,10 @@ impl Past {
 
     pub(super) fn observe(&mut self, time: Time) {
         self.time = self.time.max(time);
+    }
+
+    pub(super) fn allow(&mut self, new: Allowance) {
+        self.allowance = self.allowance.filter(|old| old.until > new.until).or(Some(new));
     }
 
     /// A time above all that the session has seen or used, and no earlier than `clock`.

@@ -107,3 +107,19 @@ fn limited_credentials_write_after_an_early_read_from_a_site_whose_clock_is_ahea
         client.put("output", "2").await.unwrap();
     });
 }
+
+#[test]
+fn a_forked_process_writes_though_the_site_has_forgotten_its_parents_time() {
+    case(&[THREE], async |sim| {
+        let (parent, nodes) = (open_limited(sim, node(0, 0), false).await.unwrap(), sim.world().nodes());
+        let disks = back_up(sim, 0);
+        sim.sleep(SOON).await;
+        publish(sim, node(0, 0), "f", "data").await;
+        parent.get("other").await.unwrap();
+        nodes.iter().for_each(|&node| sim.world().end_process(node, plait_sim::Crash::Kill));
+        set_clocks(sim, 0, -2);
+        restore(sim, disks);
+        sim.sleep(SOON).await;
+        parent.fork().await.unwrap().put("g", "data").await.unwrap();
+    });
+}
