@@ -113,6 +113,9 @@ impl Batch {
         let index_at = buffer.len();
         codec::encode_into(index, &mut buffer);
         index.claims.iter().for_each(|claims| codec::encode_into(claims, &mut buffer));
+        if !index.unproven.is_empty() {
+            codec::encode_into(&index.unproven, &mut buffer);
+        }
         let header = Header {
             lane,
             start,
@@ -142,9 +145,18 @@ pub struct Outline {
 
 impl Outline {
     pub fn decode(&self) -> Result<BatchIndex<'_>, Damaged> {
-        let (index, rest) = postcard::take_from_bytes(&self.index).map_err(|_| Damaged("batch index"))?;
-        let claims = (!rest.is_empty()).then(|| codec::decode(rest, "batch index")).transpose()?;
-        Ok(BatchIndex { claims, ..index })
+        let damaged = |_| Damaged("batch index");
+        let (mut index, mut rest): (BatchIndex<'_>, _) =
+            postcard::take_from_bytes(&self.index).map_err(damaged)?;
+        if !rest.is_empty() {
+            let claims;
+            (claims, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            index.claims = Some(claims);
+        }
+        if !rest.is_empty() {
+            index.unproven = codec::decode(rest, "batch index")?;
+        }
+        Ok(index)
     }
 }
 
@@ -162,6 +174,10 @@ pub struct BatchIndex<'a> {
     /// batches from before 0.4.0 lack it.
     #[serde(skip)]
     pub claims: Option<Vec<(LogId, Claim)>>,
+    /// The logs of limited credentials whose chunks depend on more than the author's cut had, in order. This follows
+    /// the claims, unless it is empty.
+    #[serde(skip)]
+    pub unproven: Vec<LogId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -14,7 +14,16 @@ pub fn admin() -> Principal {
 
 /// May only write the container, and so needs vouchers for the blocks that it names.
 pub fn limited(name: String) -> Principal {
+    limited_to(name, container())
+}
+
+/// The oracle knows one container, so the session of such a user must keep to paths of its own.
+pub fn limited_to(name: String, container: Container) -> Principal {
     let mut user = Principal { name, ..Principal::default() };
-    user.credential.terms.grants = Some([(container(), Right::Write)].into());
+    user.credential.terms.grants = Some([(container, Right::Write)].into());
     user
+}
+
+pub fn container_of(user: &Principal) -> Container {
+    user.credential.terms.grants.iter().flatten().next().map_or_else(container, |(it, _)| it.clone())
 }

@@ -37,6 +37,7 @@ fn batch() -> impl Strategy<Value = Batch> {
             chunks: vec![chunk],
             hints: vec![Hint { container: "c", dir: b"dir" }],
             claims: Some(Vec::new()),
+            unproven: if time % 2 == 0 { Vec::new() } else { vec![1] },
         };
         Batch::finish(LANE, start, [&[0; HEADER], &data[..]].concat(), &index)
     })
@@ -89,7 +90,8 @@ proptest! {
         let outline = batch.outline();
         let index = outline.decode().unwrap();
         let claims = index.claims.iter().flat_map(codec::encode);
-        prop_assert_eq!(codec::encode(&index).into_iter().chain(claims).collect::<Vec<_>>(), outline.index);
+        let unproven = Some(&index.unproven).filter(|it| !it.is_empty()).into_iter().flat_map(codec::encode);
+        prop_assert_eq!(codec::encode(&index).into_iter().chain(claims).chain(unproven).collect::<Vec<_>>(), outline.index);
     }
 
     #[test]

@@ -218,6 +218,8 @@ pub struct Need {
     pub borrowed: Option<Box<Borrowed>>,
     /// A checksum of the name of the log's container, if the chunk shows it.
     pub container: Option<u32>,
+    /// See [`plait_model::batch::BatchIndex::unproven`].
+    pub is_unproven: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ mod stalls;
 mod stranded;
 mod timeouts;
 mod traps;
+mod unshown;
 mod wan;
 mod watching;
 mod wiped;

@@ -5,9 +5,8 @@ use plait_model::SiteId;
 use plait_model::status::Waiting;
 use plait_protocol::wire::lasting::Lasting;
 use plait_protocol::wire::peer::Message;
-use plait_sim::{Crash, node, users};
+use plait_sim::{Crash, node};
 
-use crate::access::revocation;
 use crate::*;
 
 const HERE: SiteId = SiteId(0);
@@ -17,7 +16,7 @@ fn restart(sim: &Sim, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| sim.world().start(node));
 }
 
-fn restart_site(sim: &Sim, site: SiteId) {
+pub fn restart_site(sim: &Sim, site: SiteId) {
     let nodes = sim.world().nodes_of(site);
     restart(sim, &nodes);
 }
@@ -205,149 +204,6 @@ fn the_only_site_does_not_wait_for_a_dead_node() {
         sim.world().end_process(node(0, 2), Crash::PowerLoss);
         restart(sim, &[node(0, 0), node(0, 1)]);
         assert_eq!(read(sim, node(0, 0), "f").await.unwrap(), "data");
-    });
-}
-
-#[test]
-fn a_revoked_users_write_stays_unshown_though_its_node_dies_before_it_finds_out() {
-    case(&[THREE, THREE], async |sim| {
-        publish(sim, node(0, 0), "f", "good").await;
-        let disks = back_up(sim, 0);
-        let nodes = sim.world().nodes();
-        for node in nodes {
-            assert!(sim.amend(node, &revocation()).await);
-        }
-        let apart = sim.world().isolate(HERE);
-        restore(sim, disks);
-        let open_as = async |name: &str| {
-            sim.open_as(node(0, 0), users::limited(name.into()), None, false).await.unwrap()
-        };
-        let (kim, ada) = (open_as("kim").await, open_as("ada").await);
-        kim.put("f", "revoked").await.unwrap();
-        ada.put("g", "allowed").await.unwrap();
-        assert!(matches!(kim.session.vouch().await, Err(Error::Denied(_))));
-        assert!(matches!(kim.get("f").await, Err(Error::Unavailable(_))));
-        restart_site(sim, HERE);
-        sim.world().heal(apart);
-        assert!(matches!(kim.flush(SOON).await, Err(Error::Flush(_))));
-        ada.flush(SOON).await.unwrap();
-        for home in [node(0, 1), node(1, 1)] {
-            let client = open(sim, home).await;
-            sees(sim, &client, "g", "allowed").await;
-            assert_eq!(text(&client, "f").await.unwrap(), "good");
-            let unshown = client.status().await.unwrap().unshown;
-            assert_eq!(unshown.iter().map(|log| &log.principal).collect::<Vec<_>>(), ["kim"]);
-            client.session.site_token(SOON).await.unwrap();
-        }
-    });
-}
-
-#[test]
-fn a_log_that_carries_on_from_an_unshown_one_is_listed_with_it() {
-    case(&[Shape::of(5), THREE], async |sim| {
-        let (apart, holders) = (sim.world().isolate(HERE), [node(0, 0), node(0, 1)]);
-        restart_site(sim, HERE);
-        let kim = sim.open_as(holders[0], users::limited("kim".into()), None, false).await.unwrap();
-        kim.put("f", "unchecked").await.unwrap();
-        holders.iter().for_each(|&holder| sim.world().end_process(holder, Crash::Kill));
-        sim.world().heal(apart);
-        sim.sleep(SOON).await;
-        assert!(sim.status_of(HERE).await.unwrap().floor.sure);
-        kim.put("g", "behind it").await.unwrap();
-        assert!(sim.amend(node(0, 2), &revocation()).await);
-        holders.iter().for_each(|&holder| sim.world().start(holder));
-        sim.sleep(SOON).await;
-        let client = open(sim, node(0, 1)).await;
-        let status = client.status().await.unwrap();
-        assert_eq!((status.unshown.len(), status.held_back.len()), (2, 0));
-        client.session.site_token(SOON).await.unwrap();
-    });
-}
-
-#[test]
-fn what_was_read_before_its_writer_was_revoked_holds_back_no_reader() {
-    case(&[THREE, THREE], async |sim| {
-        let apart = sim.world().isolate(HERE);
-        restart_site(sim, HERE);
-        let kim = sim.open_as(node(0, 0), users::limited("kim".into()), None, false).await.unwrap();
-        kim.put("f", "in time").await.unwrap();
-        // The other site can adopt no cut that has this.
-        open(sim, node(0, 2)).await.put("other", "data").await.unwrap();
-        let stuck = stop_shipping(sim, |lane| lane.author() == node(0, 2));
-        let backlog = stop_shipping(sim, |lane| lane.author().site == HERE);
-        sim.world().heal(apart);
-        let reader = open(sim, node(0, 1)).await;
-        sees(sim, &reader, "f", "in time").await;
-        reader.put("g", "derived").await.unwrap();
-        assert!(sim.amend(node(1, 0), &revocation()).await);
-        sim.world().heal([backlog]);
-        let there = open(sim, node(1, 1)).await;
-        sees(sim, &there, "g", "derived").await;
-        assert_eq!(text(&there, "f").await.unwrap(), "in time");
-        sim.world().heal([stuck]);
-    });
-}
-
-#[test]
-fn a_site_catches_up_with_what_it_had_shown_of_a_user_who_was_revoked_later() {
-    case(&[THREE, THREE], async |sim| {
-        let disks = back_up(sim, 0);
-        let apart = sim.world().isolate(HERE);
-        restart_site(sim, HERE);
-        let kim = sim.open_as(node(0, 0), users::limited("kim".into()), None, false).await.unwrap();
-        kim.put("f", "in time").await.unwrap();
-        sim.world().heal(apart);
-        kim.flush(SOON).await.unwrap();
-        sim.sleep(ms(1000)).await;
-        assert!(sim.amend(node(1, 0), &revocation()).await);
-        sim.sleep(ms(1000)).await;
-        // The other site's cut would release the log too, if this one could adopt it.
-        let backlog = stop_pulling(sim, |lane| lane.author().site != HERE);
-        publish(sim, node(1, 0), "g", "data").await;
-        restore(sim, disks);
-        assert_eq!(read(sim, node(0, 1), "f").await.unwrap(), "in time");
-        sim.world().heal([backlog]);
-    });
-}
-
-#[test]
-fn what_a_revoked_user_had_shown_is_listed_with_the_lost_range_that_it_waits_for() {
-    case(&[THREE, THREE], async |sim| {
-        let kim = sim.open_as(node(0, 0), users::limited("kim".into()), None, false).await.unwrap();
-        stop_shipping(sim, |lane| lane.author() == node(0, 2));
-        publish(sim, node(0, 2), "cause", "unshipped").await;
-        sees(sim, &kim, "cause", "unshipped").await;
-        let apart = sim.world().isolate(HERE);
-        restart_site(sim, HERE);
-        kim.put("f", "in time").await.unwrap();
-        sim.world().heal(apart);
-        sim.sleep(SOON).await;
-        sees(sim, &open(sim, node(0, 1)).await, "f", "in time").await;
-        assert!(sim.amend(node(1, 0), &revocation()).await);
-        let status = sim.status_of(SiteId(1)).await.unwrap();
-        assert_eq!((status.unshown.len(), status.held_back.len()), (0, 1));
-        sim.world().destroy_site(HERE);
-        sim.settle().await;
-        assert_eq!(read(sim, node(1, 0), "f").await.unwrap(), "in time");
-    });
-}
-
-#[test]
-fn a_flush_outlasts_its_site_its_users_revocation_and_a_power_cut_where_it_was_confirmed() {
-    case(&[THREE, THREE], async |sim| {
-        let there = sim.world().nodes_of(SiteId(1));
-        // The writer's site waits throughout, so only the other ever lets the log in.
-        sim.world().lose(|_, to, it| to.site == HERE && matches!(it, Message::Lasting(Lasting::Tell(..))));
-        restart_site(sim, HERE);
-        there.iter().for_each(|&node| sim.world().change(node, |it| it.sync = ms(150)));
-        let kim = sim.open_as(node(0, 0), users::limited("kim".into()), None, false).await.unwrap();
-        kim.put("f", "flushed").await.unwrap();
-        kim.flush(SOON).await.unwrap();
-        sim.world().destroy_site(HERE);
-        restart_site(sim, SiteId(1));
-        assert!(sim.amend(node(1, 0), &revocation()).await);
-        sim.settle().await;
-        assert_eq!(read(sim, node(1, 0), "f").await.unwrap(), "flushed");
     });
 }
 

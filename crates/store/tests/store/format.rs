@@ -40,7 +40,7 @@ fn batches() -> Vec<Batch> {
             records: vec![Record { path: b"run07/notes", time: 6, change: &change }],
         };
         let hints = vec![Hint { container: "halcyon", dir: b"run07" }];
-        let index = BatchIndex { topology: 1, chunks: vec![chunk], hints, claims: None };
+        let index = BatchIndex { topology: 1, chunks: vec![chunk], hints, ..BatchIndex::default() };
         let batch = Batch::finish(LANE, start, [&[0; HEADER], &payload.stored[..]].concat(), &index);
         start = batch.header.end();
         batch

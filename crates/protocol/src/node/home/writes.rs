@@ -118,6 +118,7 @@ impl Writes {
                 principal,
                 opening: Some(Deps::default()),
                 has_unchecked: false,
+                is_limited: credential.terms.grants.is_some(),
                 mid_change: false,
                 eager: false,
             })

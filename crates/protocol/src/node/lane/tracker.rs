@@ -51,7 +51,8 @@ pub fn needs_of(
         };
         let container = container.map(codec::checksum);
         let (from, end, deps) = (range.start, range.end, chunk.deps.clone());
-        Some((chunk.log, Need { from, end, deps, kind, unchecked, borrowed, container }))
+        let is_unproven = index.unproven.binary_search(&chunk.log).is_ok();
+        Some((chunk.log, Need { from, end, deps, kind, unchecked, borrowed, container, is_unproven }))
     })
 }
 
@@ -64,6 +65,7 @@ fn unknown(range: Range<Offset>) -> Need {
         unchecked: None,
         borrowed: None,
         container: None,
+        is_unproven: false,
     }
 }
 
@@ -80,6 +82,7 @@ impl Queue {
             Some(last) if last.kind == NeedKind::Unfinished && need.kind != NeedKind::Unknown => {
                 (last.end, last.kind) = (need.end, need.kind);
                 last.deps.merge(need.deps);
+                last.is_unproven |= need.is_unproven;
                 need.borrowed.inspect(|it| last.borrowed.get_or_insert_default().merge(it));
             }
             Some(last) if crowded && last.kind == NeedKind::Unknown => last.end = need.end,

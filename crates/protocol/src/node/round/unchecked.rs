@@ -2,7 +2,7 @@
 //!
 //! A site may have shown such a log before it heard of the revocation, and then been lost or restored. What its
 //! readers wrote would wait for good, so a log is let in once one that is not barred depends on it. Clients state
-//! their own dependencies, so only a writer of the same container has that say.
+//! their own dependencies, so that takes a writer who may write the same container, or whose node had shown them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,12 +22,13 @@ pub fn barred(offers: &[(&Offer, Offset)], passes: impl Fn(Position, &Bearer) ->
         let logs: BTreeSet<_> = barred.keys().map(|at| (at.lane, at.log)).collect();
         let before = barred.len();
         for (_, need) in needs.clone().filter(|(at, _)| !logs.contains(&(at.lane, at.log))) {
+            let has_a_say = |container: Option<u32>| !need.is_unproven || container == need.container;
             for &read in &need.deps.positions {
                 let log = Position { end: 0, ..read }..=read;
-                barred.extract_if(log, |_, container| *container == need.container).for_each(drop);
+                barred.extract_if(log, |_, container| has_a_say(*container)).for_each(drop);
             }
             if let Some(cut) = &need.deps.whole {
-                barred.retain(|&at, container| *container != need.container || !cut.contains(at));
+                barred.retain(|&at, container| !has_a_say(*container) || !cut.contains(at));
             }
         }
         if barred.len() == before {
@@ -53,7 +54,7 @@ mod tests {
                 let bearer = Bearer { name: "kim".into(), key: Default::default(), issued: 0 };
                 let (deps, unchecked) = (Deps { positions, whole: None }, is_revoked.then(|| bearer.into()));
                 let (from, kind, container) = (end - 1, NeedKind::Plain, Some(container));
-                (log, Need { from, end, deps, kind, unchecked, borrowed: None, container })
+                (log, Need { from, end, deps, kind, unchecked, borrowed: None, container, is_unproven: true })
             };
         let needs = (1..).zip(chunks).map(need).collect();
         let offer = Offer { lane, upto: 9, time: 0, needs, withheld: false };

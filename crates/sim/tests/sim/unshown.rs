@@ -1,0 +1,215 @@
+//! What a node takes before it has the revocations shows only if its credentials pass, or some site has shown it.
+
+use plait_client::Error;
+use plait_model::{Deps, SiteId};
+use plait_protocol::wire::lasting::Lasting;
+use plait_protocol::wire::peer::{Errand, Message};
+use plait_sim::{Crash, node, users};
+
+use crate::access::revocation;
+use crate::restarts::restart_site;
+use crate::*;
+
+const HERE: SiteId = SiteId(0);
+
+async fn open_kim(sim: &Sim) -> Client {
+    sim.open_as(node(0, 0), users::limited("kim".into()), None, false).await.unwrap()
+}
+
+async fn open_in_another_container(sim: &Sim) -> Client {
+    let ada = users::limited_to("ada".into(), "another".try_into().unwrap());
+    sim.open_as(node(0, 1), ada, None, false).await.unwrap()
+}
+
+#[test]
+fn a_revoked_users_write_stays_unshown_though_its_node_dies_before_it_finds_out() {
+    case(&[THREE, THREE], async |sim| {
+        publish(sim, node(0, 0), "f", "good").await;
+        let disks = back_up(sim, 0);
+        let nodes = sim.world().nodes();
+        for node in nodes {
+            assert!(sim.amend(node, &revocation()).await);
+        }
+        let apart = sim.world().isolate(HERE);
+        restore(sim, disks);
+        let open_as = async |name: &str| {
+            sim.open_as(node(0, 0), users::limited(name.into()), None, false).await.unwrap()
+        };
+        let (kim, ada) = (open_as("kim").await, open_as("ada").await);
+        kim.put("f", "revoked").await.unwrap();
+        ada.put("g", "allowed").await.unwrap();
+        assert!(matches!(kim.session.vouch().await, Err(Error::Denied(_))));
+        assert!(matches!(kim.get("f").await, Err(Error::Unavailable(_))));
+        restart_site(sim, HERE);
+        sim.world().heal(apart);
+        assert!(matches!(kim.flush(SOON).await, Err(Error::Flush(_))));
+        ada.flush(SOON).await.unwrap();
+        for home in [node(0, 1), node(1, 1)] {
+            let client = open(sim, home).await;
+            sees(sim, &client, "g", "allowed").await;
+            assert_eq!(text(&client, "f").await.unwrap(), "good");
+            let unshown = client.status().await.unwrap().unshown;
+            assert_eq!(unshown.iter().map(|log| &log.principal).collect::<Vec<_>>(), ["kim"]);
+            client.session.site_token(SOON).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_log_that_carries_on_from_an_unshown_one_is_listed_with_it() {
+    case(&[Shape::of(5), THREE], async |sim| {
+        let (apart, holders) = (sim.world().isolate(HERE), [node(0, 0), node(0, 1)]);
+        restart_site(sim, HERE);
+        let kim = sim.open_as(holders[0], users::limited("kim".into()), None, false).await.unwrap();
+        kim.put("f", "unchecked").await.unwrap();
+        holders.iter().for_each(|&holder| sim.world().end_process(holder, Crash::Kill));
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        assert!(sim.status_of(HERE).await.unwrap().floor.sure);
+        kim.put("g", "behind it").await.unwrap();
+        assert!(sim.amend(node(0, 2), &revocation()).await);
+        holders.iter().for_each(|&holder| sim.world().start(holder));
+        sim.sleep(SOON).await;
+        let client = open(sim, node(0, 1)).await;
+        let status = client.status().await.unwrap();
+        assert_eq!((status.unshown.len(), status.held_back.len()), (2, 0));
+        client.session.site_token(SOON).await.unwrap();
+    });
+}
+
+#[test]
+fn what_was_read_before_its_writer_was_revoked_holds_back_no_reader() {
+    case(&[THREE, THREE], async |sim| {
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        let kim = open_kim(sim).await;
+        kim.put("f", "in time").await.unwrap();
+        // The other site can adopt no cut that has this.
+        open(sim, node(0, 2)).await.put("other", "data").await.unwrap();
+        let stuck = stop_shipping(sim, |lane| lane.author() == node(0, 2));
+        let backlog = stop_shipping(sim, |lane| lane.author().site == HERE);
+        sim.world().heal(apart);
+        let reader = open(sim, node(0, 1)).await;
+        sees(sim, &reader, "f", "in time").await;
+        reader.put("g", "derived").await.unwrap();
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        sim.world().heal([backlog]);
+        let there = open(sim, node(1, 1)).await;
+        sees(sim, &there, "g", "derived").await;
+        assert_eq!(text(&there, "f").await.unwrap(), "in time");
+        sim.world().heal([stuck]);
+    });
+}
+
+#[test]
+fn a_site_catches_up_with_what_it_had_shown_of_a_user_who_was_revoked_later() {
+    case(&[THREE, THREE], async |sim| {
+        let disks = back_up(sim, 0);
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        let kim = open_kim(sim).await;
+        kim.put("f", "in time").await.unwrap();
+        sim.world().heal(apart);
+        kim.flush(SOON).await.unwrap();
+        sim.sleep(ms(1000)).await;
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        sim.sleep(ms(1000)).await;
+        // The other site's cut would release the log too, if this one could adopt it.
+        let backlog = stop_pulling(sim, |lane| lane.author().site != HERE);
+        publish(sim, node(1, 0), "g", "data").await;
+        restore(sim, disks);
+        assert_eq!(read(sim, node(0, 1), "f").await.unwrap(), "in time");
+        sim.world().heal([backlog]);
+    });
+}
+
+#[test]
+fn what_a_revoked_user_had_shown_is_listed_with_the_lost_range_that_it_waits_for() {
+    case(&[THREE, THREE], async |sim| {
+        let kim = open_kim(sim).await;
+        stop_shipping(sim, |lane| lane.author() == node(0, 2));
+        publish(sim, node(0, 2), "cause", "unshipped").await;
+        sees(sim, &kim, "cause", "unshipped").await;
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        kim.put("f", "in time").await.unwrap();
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        sees(sim, &open(sim, node(0, 1)).await, "f", "in time").await;
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        let status = sim.status_of(SiteId(1)).await.unwrap();
+        assert_eq!((status.unshown.len(), status.held_back.len()), (0, 1));
+        sim.world().destroy_site(HERE);
+        sim.settle().await;
+        assert_eq!(read(sim, node(1, 0), "f").await.unwrap(), "in time");
+    });
+}
+
+#[test]
+fn a_flush_outlasts_its_site_its_users_revocation_and_a_power_cut_where_it_was_confirmed() {
+    case(&[THREE, THREE], async |sim| {
+        let there = sim.world().nodes_of(SiteId(1));
+        // The writer's site waits throughout, so only the other ever lets the log in.
+        sim.world().lose(|_, to, it| to.site == HERE && matches!(it, Message::Lasting(Lasting::Tell(..))));
+        restart_site(sim, HERE);
+        there.iter().for_each(|&node| sim.world().change(node, |it| it.sync = ms(150)));
+        let kim = open_kim(sim).await;
+        kim.put("f", "flushed").await.unwrap();
+        kim.flush(SOON).await.unwrap();
+        sim.world().destroy_site(HERE);
+        restart_site(sim, SiteId(1));
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        sim.settle().await;
+        assert_eq!(read(sim, node(1, 0), "f").await.unwrap(), "flushed");
+    });
+}
+
+#[test]
+fn a_reader_in_another_container_lets_in_what_it_was_shown_at_a_site_that_is_lost() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        // The sites exchange data, but no word of revocations or of what is published.
+        sim.world().lose(|from, to, message| match message {
+            Message::Errand { errand: Errand::Digest(digest), .. } => {
+                from.site == HERE && digest.is_published
+            }
+            Message::Lasting(_) | Message::Access(_) => from.site != to.site,
+            _ => false,
+        });
+        restart_site(sim, HERE);
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        let kim = open_kim(sim).await;
+        kim.put("f", "in time").await.unwrap();
+        sim.sleep(ms(1000)).await;
+        assert!(sim.vouch(HERE).await);
+        let reader = open_in_another_container(sim).await;
+        reader.wait_for(&kim.token().await.unwrap(), SOON).await.unwrap();
+        reader.put("g", "derived").await.unwrap();
+        let derived = reader.token().await.unwrap();
+        sim.sleep(ms(500)).await;
+        sim.world().destroy_site(HERE);
+        let there = open(sim, node(1, 1)).await;
+        there.wait_for(&derived, SOON).await.unwrap();
+        assert_eq!(text(&there, "f").await.unwrap(), "in time");
+    });
+}
+
+#[test]
+fn but_not_what_it_only_claims_to_have_read() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        let kim = open_kim(sim).await;
+        kim.put("f", "revoked").await.unwrap();
+        let positions = kim.session.token().await.unwrap().position.into_iter().collect();
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        let forger = open_in_another_container(sim).await;
+        forger.forge(Deps { positions, whole: None });
+        forger.put("g", "forged").await.unwrap();
+        sim.sleep(SOON).await;
+        for home in [node(0, 2), node(1, 2)] {
+            assert_eq!(read(sim, home, "f").await, None);
+        }
+    });
+}
