@@ -177,7 +177,9 @@ impl Oracle {
             let is_confirmed = self.history.ops[op].returned.is_some() || self.confirmed.ever_flushed.has(op);
             repaired && is_confirmed && !withheld.has(op) && survives(op)
         };
-        let mut due = (self.confirmed.flushed.iter().map(|&(op, _)| op))
+        // Nothing tells such a one from a write that a revoked user has made at a restored site.
+        let is_barred = |op: OpId| withheld.has(op) && self.is_forgotten(op);
+        let mut due = (self.confirmed.flushed.iter().map(|&(op, _)| op).filter(|&op| !is_barred(op)))
             .chain(self.acknowledged_before(Now::MAX))
             .chain((0..self.history.ops.len()).filter(is_left))
             .chain(shown.iter().flat_map(OpSet::iter));

@@ -28,6 +28,10 @@ struct Site {
 #[derive(Default)]
 pub struct Freshness {
     sites: BTreeMap<SiteId, Site>,
+    /// All that was ever in the cut of a disk that has been replaced.
+    rolled_back: OpSet,
+    /// The cuts on the present disks, and those that they have word of.
+    remembered: Vec<Arc<Cut>>,
     /// When each term began.
     pub terms: BTreeMap<u64, Now>,
 }
@@ -61,6 +65,7 @@ impl Oracle {
         let had = self.within(&cut.unwrap_or_default().into());
         self.freshness.site(site).taken_back.extend(had.iter());
         self.freshness.site(site).has_caught_up = false;
+        self.freshness.rolled_back.extend(had.iter());
         self.freshness.sites.values_mut().for_each(|other| _ = other.told.remove(&site));
     }
 
@@ -92,6 +97,16 @@ impl Oracle {
             session.fresh.retain(|op| published.contains_key(&op));
             session.restored_at = Some(self.now);
         }
+    }
+
+    /// Whether replaced disks had let the operation in, and no present one knows that any had.
+    pub(super) fn is_forgotten(&self, op: OpId) -> bool {
+        let is_in = |cut: &Arc<Cut>| self.history.ops[op].attempts.iter().any(|it| cut.contains(it.last));
+        self.freshness.rolled_back.has(op) && !self.freshness.remembered.iter().any(is_in)
+    }
+
+    pub fn note_remembered(&mut self, cuts: Vec<Arc<Cut>>) {
+        self.freshness.remembered = cuts;
     }
 
     /// An operator tells the site that its disks are current, which may not be so.

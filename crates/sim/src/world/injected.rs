@@ -67,5 +67,8 @@ impl World {
             let cuts: Vec<_> = self.nodes_of(site).iter().map(|node| self.hosts[node].disk.cut()).collect();
             self.check(|oracle| oracle.note_stored(site, &cuts));
         }
+        let disks = nodes.iter().map(|node| &self.hosts[node].disk);
+        let cuts = disks.flat_map(|disk| disk.elsewhere.0.values().cloned().chain(disk.cut())).collect();
+        self.oracle.note_remembered(cuts);
     }
 }

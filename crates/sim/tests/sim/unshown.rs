@@ -213,3 +213,24 @@ fn but_not_what_it_only_claims_to_have_read() {
         }
     });
 }
+
+/// The disks are then just as if the site had been restored first, and the user revoked before writing.
+#[test]
+fn a_write_is_kept_and_listed_if_every_disk_that_had_let_it_in_is_gone() {
+    case(&[THREE, THREE], async |sim| {
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        open_kim(sim).await.put("f", "flushed").await.unwrap();
+        let disks = back_up(sim, 0);
+        sim.world().heal(apart);
+        let reader = open(sim, node(1, 0)).await;
+        sees(sim, &reader, "f", "flushed").await;
+        reader.flush(SOON).await.unwrap();
+        sim.world().destroy_site(SiteId(1));
+        restore(sim, disks);
+        assert!(sim.amend(node(0, 0), &revocation()).await);
+        sim.settle().await;
+        let unshown = sim.status_of(HERE).await.unwrap().unshown;
+        assert_eq!(unshown.iter().map(|log| &log.principal).collect::<Vec<_>>(), ["kim"]);
+    });
+}
