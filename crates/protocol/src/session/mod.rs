@@ -300,6 +300,9 @@ impl<W> Session<W> {
             return;
         }
         let writing = self.link == Link::Up && !self.outbox.is_empty();
+        if writing && self.patience.is_late(now) {
+            self.test_node(now);
+        }
         let urgent = writing || self.link == Link::Greeting || self.calls.values().any(Calling::is_prompt);
         match self.patience.judge(now, writing, urgent) {
             Verdict::Wait => {}

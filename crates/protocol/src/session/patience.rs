@@ -59,6 +59,11 @@ impl Patience {
         self.progress = now;
     }
 
+    /// Whether an acknowledgement is later than a node that had earned no patience would be allowed.
+    pub fn is_late(&self, now: Now) -> bool {
+        now > self.progress + ACK_WITHIN
+    }
+
     pub fn judge(&mut self, now: Now, writing: bool, urgent: bool) -> Verdict {
         let limit = |base: Duration| base * (1 << self.doublings) + self.slowest * 4;
         let reason = match self.pinged {

@@ -18,6 +18,14 @@ impl<W> Session<W> {
         (!is_recent && self.ended.is_none()).then_some(Call::Time { is_first: self.timed.is_none() })
     }
 
+    /// A node that reaches no partner refuses to tell the time, which tells it from one that is only slow.
+    pub(super) fn test_node(&mut self, now: Now) {
+        let is_asking = self.calls.values().any(|calling| matches!(calling.call, Call::Time { .. }));
+        if let Some(call) = self.time_call(now).filter(|_| !is_asking) {
+            self.start_call(now, call, now + ms(10_000), None);
+        }
+    }
+
     /// An answer may have been on its way for long, so it counts from when it was `asked` for.
     pub(super) fn heard_time(&mut self, asked: Now) {
         self.timed = self.timed.max(Some(asked));

@@ -57,3 +57,29 @@ fn a_restarted_site_lists_as_missing_what_an_early_session_read_before_it_wrote(
         assert_eq!(read(sim, node(1, 0), "output").await.unwrap(), "2");
     });
 }
+
+/// One slow acknowledgement makes a session patient with its node for a long time.
+#[test]
+fn a_patient_session_leaves_a_node_that_reaches_no_partner() {
+    let split = node(0, 0);
+    for (hears, is_heard) in [(true, false), (false, true), (false, false)] {
+        case(&[THREE], async move |sim| {
+            let client = open(sim, split).await;
+            for sync in [900, 1900] {
+                let nodes = sim.world().nodes();
+                nodes.iter().for_each(|&node| sim.world().change(node, |it| it.sync = ms(sync)));
+                let put = client.start("f", append("slow")).await.unwrap();
+                sim.sleep(ms(100)).await;
+                nodes.iter().for_each(|&node| sim.world().change(node, |it| it.sync = ms(1)));
+                put.acknowledged().await.unwrap();
+            }
+            sim.sleep(SOON).await;
+            client.put("g", "quick").await.unwrap();
+            let split = client.home().unwrap();
+            sim.world().lose(move |from, to, _| (to == split && !hears) || (from == split && !is_heard));
+            let began = sim.now();
+            client.put("g", "moved").await.unwrap();
+            assert!(sim.now() < began + SOON, "progress: it took {:?}", sim.now() - began);
+        });
+    }
+}
