@@ -36,6 +36,8 @@ pub struct Recovered {
 pub struct Unnamed {
     pub lane: LaneId,
     pub ranges: Judged,
+    /// Data before this stays, even if it is unnamed.
+    pub spared: Offset,
     /// Data from here on is too young to have been judged.
     pub young: Offset,
     /// More may be about to die, so a file made less than this long ago waits unless nearly all of it is dead.

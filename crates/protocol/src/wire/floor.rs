@@ -1,6 +1,10 @@
 //! The messages that move the floor: a cutter surveys its site, and the sites exchange accounts.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use plait_model::ranges::LaneRanges;
 use plait_model::retained::Claim;
@@ -23,8 +27,24 @@ pub struct Survey {
     pub goal: Arc<Cut>,
     pub retention: Duration,
     pub bar: Arc<Cut>,
-    /// The last survey that every node answered, once the site's cut has all that they had acknowledged by then.
-    pub complete: u64,
+    /// The last survey after which the site's cut has taken in all that its answerers held, and what follows for them.
+    pub counted: Option<(u64, Arc<Count>)>,
+}
+
+/// A process has on its disk all that it has helped to acknowledge and that the site's cut may lack. Its disk may have
+/// been replaced, though, so what an earlier one acknowledged with a silent node may be only there.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Count {
+    pub silent: BTreeSet<NodeId>,
+    /// All data that such a record can name lies below this, or on a silent node's disk.
+    pub spared: Arc<Cut>,
+}
+
+impl Count {
+    /// Whether it speaks for a survey that these nodes do not answer.
+    pub fn allows(&self, silent: &BTreeSet<NodeId>) -> bool {
+        self.silent.is_empty() || (!silent.is_empty() && silent.is_subset(&self.silent))
+    }
 }
 
 /// The node has the survey's bar on its disk, and refuses what that does not allow.
@@ -39,9 +59,7 @@ pub struct Consent {
     pub short: Option<(Arc<Cut>, FloorHold)>,
     /// Its bar, if that goes beyond the survey's.
     pub bar: Option<Arc<Cut>>,
-    /// The process has answered a complete survey. So its disk has all that it has helped to acknowledge and that
-    /// the site's cut may lack.
-    pub is_counted: bool,
+    pub count: Option<Arc<Count>>,
 }
 
 /// No node of a site will acknowledge a record that `bar` does not allow, and those acknowledged lie below `ends`.
@@ -49,6 +67,8 @@ pub struct Consent {
 pub struct Promise {
     pub bar: Arc<Cut>,
     pub ends: Arc<Cut>,
+    /// Apart from any that only a silent node has, which name no data beyond this.
+    pub spared: Arc<Cut>,
 }
 
 /// What one site's cutter tells another's. The wish and the promise are of the nodes in that topology.
@@ -62,6 +82,9 @@ pub struct Account {
     pub wish: Option<Arc<Cut>>,
     pub promise: Option<Promise>,
     pub holds: Vec<FloorHold>,
+    /// For a [`Count`] after this survey, it asks how far the others have published. Early views may have read that.
+    pub asks: Option<u64>,
+    pub answers: BTreeMap<u64, Arc<Cut>>,
 }
 
 /// What a cutter has its site retain. Holders sweep by it.
@@ -73,8 +96,15 @@ pub struct Revision {
     /// It follows the revisions from this one on.
     pub oldest: u64,
     pub retained: Arc<Retained>,
-    /// Those that took part in the survey behind its floor. Only they may free.
-    pub permit: Arc<Processes>,
+    pub permit: Arc<Permit>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Permit {
+    /// Those that took part in the survey behind a floor. Only they may free.
+    pub processes: Processes,
+    /// They free nothing below this.
+    pub spared: Arc<Cut>,
 }
 
 /// By which revision of the polling cutter a node's copies have all the blocks that records name, and will keep

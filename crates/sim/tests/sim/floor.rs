@@ -294,18 +294,6 @@ fn and_that_machine_acknowledges_no_rename_of_what_the_others_have_freed() {
 }
 
 #[test]
-fn a_silent_machine_holds_the_floor_once_another_has_restarted() {
-    case(&[Shape { nodes: 4, ..BRIEF }], async |sim| {
-        [1, 2].into_iter().for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
-        sim.world().start(node(0, 2));
-        publish(sim, node(0, 0), "f", "v1").await;
-        assert_eq!(floor_is_held(sim, node(0, 0)).await, [("s0-1".into(), HoldCause::Silent)]);
-        sim.world().start(node(0, 1));
-        floor_passes(sim, node(0, 0)).await;
-    });
-}
-
-#[test]
 fn two_silent_machines_or_a_silent_site_hold_the_floor_until_they_are_removed() {
     case(&[Shape { nodes: 5, ..BRIEF }, BRIEF, BRIEF], async |sim| {
         [1, 3].into_iter().for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));

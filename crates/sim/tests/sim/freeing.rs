@@ -6,10 +6,10 @@ use plait_sim::{Crash, Fullness, node, noise};
 
 use crate::*;
 
-const SIZE: usize = 1000;
+pub const SIZE: usize = 1000;
 
 /// The bytes that a site's disks have freed.
-async fn freed(sim: &Sim, site: u8) -> u64 {
+pub async fn freed(sim: &Sim, site: u8) -> u64 {
     sim.status_of(SiteId(site)).await.map_or(0, |it| it.nodes.iter().map(|node| node.freed_bytes).sum())
 }
 

@@ -17,6 +17,7 @@ mod promises;
 mod regressions;
 mod restarts;
 mod seeds;
+mod silence;
 mod stalls;
 mod stranded;
 mod timeouts;

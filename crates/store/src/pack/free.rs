@@ -81,8 +81,9 @@ pub fn submit(disk: &Arc<Disk>, id: JobId, lanes: Vec<Unnamed>, permitted: bool)
             let Some(lane) = &disk.lane(unnamed.lane) else { continue };
             // What finds no room is still lacking, and is fetched again.
             _ = keep::commit(disk, lane, unnamed.refills.clone(), |_| {});
-            let unused = unnamed.ranges.unused();
+            let mut unused = unnamed.ranges.unused();
             lacking.extend(lacking::find(disk, lane, &unnamed.checked, &unused));
+            unused.remove(0..unnamed.spared);
             if permitted {
                 let left = Freeing { disk, lane, unnamed: &unnamed, unused }.run();
                 put_off.extend(left.into_iter().map(|range| (lane.id, range)));

@@ -24,6 +24,7 @@ fn unnamed(ranges: Ranges, young: Offset) -> Unnamed {
     Unnamed {
         lane: LANE,
         ranges: Judged(ranges.iter().map(|range| (range, Vec::new())).collect()),
+        spared: 0,
         young,
         patience: Duration::ZERO,
         checked: Ranges::default(),
@@ -118,6 +119,18 @@ fn check(rig: &mut Rig, (end, unused): (Offset, &Ranges), refills: Vec<Batch>, p
     let lacking: Vec<Lack> = rig
         .wait(|it| if let Outcome::Freed { id: 6, lacking, .. } = it { Some(lacking.clone()) } else { None });
     Ranges::union(lacking.iter().flat_map(|lack| lack.bytes.iter()).collect())
+}
+
+#[test]
+fn spared_data_stays_though_it_is_unnamed() {
+    let (dir, batches) = (tempdir().unwrap(), small_files(300));
+    let (end, mut rig) = (spans(&batches).end(), Rig::open(dir.path(), options(SEGMENT)));
+    rig.write(&batches);
+    let (dead, spared) = (at_random(&batches, 1.0), batches[batches.len() / 2].header.start);
+    let lanes = vec![Unnamed { spared, ..unnamed(dead.clone(), end) }];
+    rig.send(Job::Free { id: 6, lanes, permitted: true });
+    rig.wait(|it| matches!(it, Outcome::Freed { id: 6, .. }).then_some(()));
+    rig.check(&batches, &dead.within(spared..end).collect());
 }
 
 #[test]

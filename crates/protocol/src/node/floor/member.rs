@@ -11,7 +11,7 @@ use crate::node::context::Context;
 use crate::node::pace::Every;
 use crate::node::pledges::kept_checksum;
 use crate::node::round::voter::Route;
-use crate::wire::floor::{Consent, Revision, Survey};
+use crate::wire::floor::{Consent, Count, Revision, Survey};
 use crate::wire::round::{Poll, ToCutter};
 
 pub struct Member {
@@ -20,7 +20,7 @@ pub struct Member {
     term: u64,
     /// The first survey that this process has answered in the last term that surveyed it.
     first: Option<(u64, u64)>,
-    is_counted: bool,
+    count: Option<Arc<Count>>,
     /// The survey that it has yet to answer, and since when.
     open: Option<(Route, Arc<Survey>, Now)>,
     asking: Every,
@@ -28,14 +28,7 @@ pub struct Member {
 
 impl Member {
     pub fn new(cx: &Context) -> Self {
-        Self {
-            started: cx.now,
-            term: 0,
-            first: None,
-            is_counted: false,
-            open: None,
-            asking: Every::default(),
-        }
+        Self { started: cx.now, term: 0, first: None, count: None, open: None, asking: Every::default() }
     }
 
     /// Takes a poll of the cutter that the node follows. Another cutter's revisions say nothing of its cuts.
@@ -72,7 +65,13 @@ impl Member {
 
     pub fn surveyed(&mut self, cx: &mut Context, route: Route, survey: Arc<Survey>) {
         cx.raise_bar(Some(survey.bar.clone()));
-        self.is_counted |= self.first.is_some_and(|(term, id)| term == survey.term && id <= survey.complete);
+        if let Some((counted, count)) = &survey.counted
+            && self.first.is_some_and(|(term, id)| term == survey.term && id <= *counted)
+            && !count.silent.contains(&cx.me)
+            && self.count.as_ref().is_none_or(|own| !own.allows(&count.silent))
+        {
+            self.count = Some(count.clone());
+        }
         let since = self.open.as_ref().filter(|(_, open, _)| open.id == survey.id).map(|&(.., since)| since);
         self.open = Some((route, survey, since.unwrap_or(cx.now)));
     }
@@ -98,7 +97,7 @@ impl Member {
             ends,
             short: self.short_of(cx, leases, &survey),
             bar: Some(cx.floor.pledge.bar.clone()).filter(|own| !survey.bar.covers(own)),
-            is_counted: self.is_counted,
+            count: self.count.clone(),
         };
         self.first = self.first.filter(|&(term, _)| term == survey.term).or(Some((survey.term, survey.id)));
         self.open = None;

@@ -4,7 +4,8 @@
 //! 2. The *bar* rises to the meet of all wishes. A node that hears of it acknowledges no rename, snapshot or
 //!    commit of staged data whose claim it does not allow.
 //! 3. Once its nodes have consented to a bar, a site *promises* it, and says where the records end that they took
-//!    before. One machine may be silent, since every acknowledged record is on two.
+//!    before. One machine may be silent, since every acknowledged record is on two. The other may have got an
+//!    older disk if it has restarted, so all data from before that is then *spared*.
 //! 4. The *floor* is the meet of all promises. Once every site has those ends, each cutter makes a *revision* of
 //!    what its site retains, and permits the processes that it surveyed to free by it.
 //!

@@ -13,13 +13,13 @@ use super::catalog::CatalogRead;
 use super::scene::Scene;
 use crate::node::context::Context;
 use crate::node::round::checks::Checks;
-use crate::wire::floor::{Processes, Revision};
+use crate::wire::floor::{Permit, Revision};
 
 struct Draft {
     id: u64,
     floor: Arc<Cut>,
     horizon: Arc<Cut>,
-    permit: Arc<Processes>,
+    permit: Arc<Permit>,
     /// The snapshots are read at the floor, then at the site's cut with and without the logs that it holds back.
     unread: Vec<CatalogRead>,
     read: Vec<Vec<Kept>>,
@@ -60,7 +60,7 @@ impl Reviser {
     }
 
     /// Whether a revision with this floor and permit would be possible, and new.
-    pub fn would_take(&self, floor: &Cut, permit: &Arc<Processes>) -> bool {
+    pub fn would_take(&self, floor: &Cut, permit: &Arc<Permit>) -> bool {
         let is_same = |it: &Arc<Revision>| it.retained.floor.covers(floor) && it.permit == *permit;
         !floor.lanes.is_empty() && floor.covers(&self.own) && !self.current.as_ref().is_some_and(is_same)
     }
@@ -78,7 +78,7 @@ impl Reviser {
         self.current.as_ref().map_or(&cx.floor.pledge.retained, |it| &it.retained)
     }
 
-    pub fn begin(&mut self, cx: &mut Context, scene: &Scene, floor: Arc<Cut>, permit: Arc<Processes>) {
+    pub fn begin(&mut self, cx: &mut Context, scene: &Scene, floor: Arc<Cut>, permit: Arc<Permit>) {
         assert!(
             scene.base.covers(&floor) && floor.covers(&self.own),
             "a floor lies between the last and the cut"
@@ -133,7 +133,7 @@ impl Reviser {
         let retained = Arc::new(Retained { floor, horizon, kept });
         let follows = |it: &&Arc<Revision>| retained.follows(&it.retained) && !retained.resumes(&it.retained);
         let oldest = self.current.as_ref().filter(follows).map_or(id, |it| it.oldest);
-        let permit = if !permit.is_empty() && checks.permit(id) { permit } else { Arc::default() };
+        let permit = if !permit.processes.is_empty() && checks.permit(id) { permit } else { Arc::default() };
         Some(self.current.insert(Arc::new(Revision { term, id, oldest, retained, permit })).clone())
     }
 }

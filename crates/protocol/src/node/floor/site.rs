@@ -1,17 +1,17 @@
 //! Surveys the nodes of the cutter's site, for the site's wish and promise.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use plait_model::status::{FloorHold, HoldCause};
-use plait_model::{Cut, LaneCut, LaneId, NodeId, Offset};
+use plait_model::{Cut, LaneCut, LaneId, NodeId, Offset, SiteId};
 
 use super::scene::Scene;
 use crate::Now;
 use crate::node::context::Context;
 use crate::node::pace::Every;
 use crate::node::round::status;
-use crate::wire::floor::{Consent, Processes, Promise, Survey};
+use crate::wire::floor::{Account, Consent, Count, Processes, Promise, Survey};
 use crate::wire::peer::Message;
 use crate::wire::round::ToVoter;
 
@@ -28,6 +28,15 @@ impl Surveying {
 
     fn silent(&self, cx: &Context) -> impl Iterator<Item = NodeId> + Clone {
         cx.members().filter(|node| !self.consents.contains_key(node))
+    }
+
+    /// What records that only the `silent` have may name. `None` unless each process has a count for that.
+    fn spared(&self, silent: &BTreeSet<NodeId>) -> Option<Arc<Cut>> {
+        let mut spared = Cut::default();
+        for consent in self.consents.values() {
+            spared.join(&consent.count.as_ref().filter(|count| count.allows(silent))?.spared);
+        }
+        Some(spared.into())
     }
 }
 
@@ -65,6 +74,14 @@ struct Draft {
     bar: Arc<Cut>,
     /// Of the other lanes.
     ends: Cut,
+    spared: Arc<Cut>,
+    tally: Tally,
+}
+
+/// A survey that becomes a [`Count`] for the processes that answered it.
+struct Counting {
+    id: u64,
+    silent: BTreeSet<NodeId>,
     tally: Tally,
 }
 
@@ -76,9 +93,8 @@ pub struct SiteSurvey {
     open: Option<Surveying>,
     last: Option<Surveying>,
     draft: Option<Draft>,
-    /// The last complete survey that has been taken in, and the next.
-    complete: u64,
-    completing: Option<(u64, Tally)>,
+    counted: Option<(u64, Arc<Count>)>,
+    counting: Option<Counting>,
     /// The draft waits for records that the site holds beyond a gap.
     has_gap: bool,
     asking: Every,
@@ -100,25 +116,32 @@ impl SiteSurvey {
         self.last.as_ref().map(|last| last.survey.bar.clone()).unwrap_or_default()
     }
 
-    /// A survey that is due now, for all nodes. A bar is promised only once it `is_stored_elsewhere`.
+    /// The survey for whose count it needs the other sites' cuts.
+    pub fn asks(&self) -> Option<u64> {
+        self.counting.as_ref().filter(|it| !it.silent.is_empty()).map(|it| it.id)
+    }
+
+    /// A survey that is due now, for all nodes.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         scene: &Scene,
-        is_stored_elsewhere: impl Fn(&Context, &Cut) -> bool,
+        accounts: &BTreeMap<SiteId, Account>,
     ) -> Option<Arc<Survey>> {
         if self.open.as_ref().is_some_and(|open| self.is_answered(cx, open))
             && let Some(done) = self.open.take()
         {
             self.conclude(cx, scene, done);
         }
-        let is_ours = |lane: LaneId, _| lane.author().site == cx.me.site;
-        if let Some((id, _)) = self.completing.take_if(|(_, tally)| tally.is_taken_in(scene, is_ours)) {
-            self.complete = id;
+        if let Some(counted) = self.counting.as_mut().and_then(|it| it.finish(cx, scene, accounts)) {
+            (self.counted, self.counting) = (Some(counted), None);
         }
+        let is_stored_elsewhere =
+            |bar| cx.other_sites().all(|site| accounts.get(&site.id).is_some_and(|it| it.bar.covers(bar)));
         self.has_gap = self.draft.is_some()
             && !status::beyond_gaps(cx, scene.roster, &scene.written(cx.members())).is_empty();
-        let draft = self.draft.as_mut().filter(|draft| !self.has_gap && is_stored_elsewhere(cx, &draft.bar));
+        let is_ready = !self.has_gap && self.draft.as_ref().is_some_and(|it| is_stored_elsewhere(&it.bar));
+        let draft = self.draft.as_mut().filter(|_| is_ready);
         if let Some(promise) = draft.and_then(|draft| draft.finish(cx, scene)) {
             (self.promise, self.draft) = (Some(promise), None);
         }
@@ -133,7 +156,6 @@ impl SiteSurvey {
     }
 
     /// Whether all have answered but the nodes of one machine, whose sessions have had time to move their leases.
-    /// Each record that those have acknowledged is on one of the other disks, unless that has been replaced since.
     fn is_answered(&self, cx: &Context, open: &Surveying) -> bool {
         let silent = open.silent(cx);
         let Some(machine) = silent.clone().next().map(|node| cx.machine(node)) else { return true };
@@ -143,7 +165,6 @@ impl SiteSurvey {
         silent.clone().all(|node| cx.machine(node) == machine)
             && cx.now > open.since + patience
             && open.consents.len() >= cx.majority()
-            && open.consents.values().all(|consent| consent.is_counted)
     }
 
     fn begin(&mut self, cx: &mut Context, scene: &Scene) -> Arc<Survey> {
@@ -153,7 +174,7 @@ impl SiteSurvey {
             goal: cx.floor.goal(cx.now).cloned().unwrap_or_default(),
             retention: cx.floor.retention,
             bar: cx.floor.pledge.bar.clone(),
-            complete: self.complete,
+            counted: self.counted.clone(),
         });
         self.open = Some(Surveying { survey: survey.clone(), since: cx.now, consents: BTreeMap::new() });
         survey
@@ -164,10 +185,12 @@ impl SiteSurvey {
         let short = done.consents.values().filter_map(|consent| consent.short.as_ref());
         short.for_each(|(cut, _)| Arc::make_mut(&mut wish).meet(cut));
         self.wish = Some(wish);
+        let silent: BTreeSet<_> = done.silent(cx).collect();
+        let spared = done.spared(&silent);
         // Each had the last survey's bar on disk before any gave this consent, so one that restarts will hear of it.
         match self.last.as_ref().filter(|last| last.processes() == processes) {
-            None => (self.draft, self.completing) = (None, None),
-            Some(last) if self.draft.is_none() => {
+            None => (self.draft, self.counting) = (None, None),
+            Some(last) if self.draft.is_none() && (spared.is_some() || silent.is_empty()) => {
                 let ends = done.consents.values().flat_map(|consent| consent.ends);
                 let ends = Cut {
                     lanes: ends.map(|(lane, end)| (lane, LaneCut::at(end))).collect(),
@@ -176,23 +199,26 @@ impl SiteSurvey {
                 self.draft = Some(Draft {
                     bar: last.survey.bar.clone(),
                     ends,
+                    spared: spared.clone().unwrap_or_default(),
                     tally: Tally::new(processes.clone(), scene),
                 });
             }
             Some(_) => {}
         }
-        let is_complete = done.silent(cx).next().is_none();
-        if is_complete && self.completing.is_none() && !done.consents.values().all(|it| it.is_counted) {
-            self.completing = Some((done.survey.id, Tally::new(processes, scene)));
+        if spared.is_none() && self.counting.is_none() {
+            self.counting =
+                Some(Counting { id: done.survey.id, silent, tally: Tally::new(processes, scene) });
         }
         self.last = Some(done);
     }
 
-    /// What keeps the site's wish from its goal, or its survey from ending.
+    /// What keeps the site's wish from its goal, its survey from ending, or old data from being freed.
     pub fn holds(&self, cx: &Context) -> Vec<FloorHold> {
         let overdue =
             |open: &&Surveying| cx.now > open.since + cx.survey_period() * 2 + cx.pace.suspicion * 2;
-        let silent = self.open.iter().filter(overdue).flat_map(|open| open.silent(cx));
+        let is_sparing = self.promise.as_ref().is_some_and(|(it, _)| !it.spared.lanes.is_empty());
+        let survey = self.open.as_ref().filter(overdue).or(self.last.as_ref().filter(|_| is_sparing));
+        let silent = survey.into_iter().flat_map(|it| it.silent(cx));
         let silent =
             silent.map(|node| FloorHold { by: cx.topology.node_name(node), cause: HoldCause::Silent });
         let consents = self.last.iter().flat_map(|last| last.consents.values());
@@ -202,6 +228,28 @@ impl SiteSurvey {
             .chain(consents.filter_map(|consent| Some(consent.short.as_ref()?.1.clone())))
             .take(16)
             .collect()
+    }
+}
+
+impl Counting {
+    fn finish(
+        &mut self,
+        cx: &Context,
+        scene: &Scene,
+        accounts: &BTreeMap<SiteId, Account>,
+    ) -> Option<(u64, Arc<Count>)> {
+        self.tally.is_taken_in(scene, |lane, _| lane.author().site == cx.me.site).then_some(())?;
+        let mut spared = Cut::default();
+        if !self.silent.is_empty() {
+            let others = cx.other_sites().map(|site| accounts.get(&site.id)?.answers.get(&self.id));
+            let cuts = others.chain([Some(scene.base)]).collect::<Option<Vec<_>>>()?;
+            let published = cuts.iter().flat_map(|cut| &cut.lanes).map(|(&lane, it)| (lane, it.upto));
+            let held = self.tally.processes.keys().flat_map(|&node| scene.roster.holdings(node));
+            for (lane, end) in published.chain(held.map(|(lane, ranges)| (lane, ranges.end()))) {
+                spared.lanes.insert(lane, LaneCut::at(end.max(spared.upto(lane))));
+            }
+        }
+        Some((self.id, Count { silent: self.silent.clone(), spared: spared.into() }.into()))
     }
 }
 
@@ -220,9 +268,9 @@ impl Draft {
             ends.lanes.insert(lane, LaneCut::at(cut.upto));
         }
         ends.lanes.retain(|_, end| end.upto > 0);
-        let promise = || {
-            (Promise { bar: self.bar.clone(), ends: Arc::new(ends.clone()) }, self.tally.processes.clone())
-        };
+        let (bar, spared) = (self.bar.clone(), self.spared.clone());
+        let promise =
+            || (Promise { bar, ends: Arc::new(ends.clone()), spared }, self.tally.processes.clone());
         scene.cut.reaches(&ends).then(promise)
     }
 }

@@ -17,7 +17,7 @@ use crate::node::pledges::kept_checksum;
 use crate::node::round::checks::Checks;
 use crate::node::round::status;
 use crate::wire::TopologyStamp;
-use crate::wire::floor::{Account, Consent, Processes, Revision};
+use crate::wire::floor::{Account, Consent, Permit, Processes, Revision};
 use crate::wire::peer::Errand;
 use crate::wire::round::ToVoter;
 
@@ -25,7 +25,7 @@ use crate::wire::round::ToVoter;
 struct Agreement {
     floor: Arc<Cut>,
     ends: Cut,
-    permit: Arc<Processes>,
+    permit: Arc<Permit>,
 }
 
 pub struct Surveyor {
@@ -109,9 +109,8 @@ impl Surveyor {
             self.topology = cx.topology_stamp;
             self.reviser.drop_draft();
         }
-        let survey = self.site.advance(cx, scene, |cx, bar| {
-            cx.other_sites().all(|site| self.accounts.get(&site.id).is_some_and(|it| it.bar.covers(bar)))
-        });
+        let survey = self.site.advance(cx, scene, &self.accounts);
+        let answer = |id| (id, self.sent.0.answers.get(&id).unwrap_or(scene.base).clone());
         let own = Account {
             topology: self.topology,
             bar: self.site.stored_bar(),
@@ -119,12 +118,14 @@ impl Surveyor {
             wish: self.site.wish.clone(),
             promise: self.site.promise.as_ref().map(|(promise, _)| promise.clone()),
             holds: self.site.holds(cx),
+            asks: self.site.asks(),
+            answers: self.accounts.values().filter_map(|it| it.asks).map(answer).collect(),
         };
         let others = cx.other_sites().map(|site| self.accounts.get(&site.id));
         let current = others.map(|account| account.filter(|account| account.topology == self.topology));
         if let Some(all) = current.chain([Some(&own)]).collect::<Option<Vec<_>>>() {
             cx.raise_bar(meet_of(all.iter().map(|account| account.wish.as_ref())));
-            let new = self.site.promise.as_ref().and_then(|(_, permit)| Agreement::of(&all, permit));
+            let new = self.site.promise.as_ref().and_then(|(_, processes)| Agreement::of(&all, processes));
             // Ends that a site no longer asks for may have been lost with its disks.
             if let Some(new) = new.filter(|new| self.reviser.would_take(&new.floor, &new.permit))
                 && self.agreement.as_ref().is_none_or(|old| !new.ends.reaches(&old.ends))
@@ -178,12 +179,19 @@ impl Surveyor {
 
 impl Agreement {
     /// `None` unless all have promised.
-    fn of(accounts: &[&Account], permit: &Arc<Processes>) -> Option<Self> {
+    fn of(accounts: &[&Account], processes: &Processes) -> Option<Self> {
         let promises = || accounts.iter().map(|account| account.promise.as_ref());
         let floor = meet_of(promises().map(|promise| promise.map(|promise| &promise.bar)))?;
-        let mut ends = Cut::default();
-        promises().flatten().for_each(|promise| ends.join(&promise.ends));
-        Some(Self { floor, ends, permit: permit.clone() })
+        let (mut ends, mut spared) = (Cut::default(), Cut::default());
+        for promise in promises().flatten() {
+            ends.join(&promise.ends);
+            spared.join(&promise.spared);
+        }
+        Some(Self {
+            floor,
+            ends,
+            permit: Permit { processes: processes.clone(), spared: spared.into() }.into(),
+        })
     }
 
     fn is_everywhere(&self, cx: &Context, scene: &Scene) -> bool {

@@ -85,6 +85,8 @@ pub struct Sweeper {
     freeing: Option<Freeing>,
     pub seeker: Seeker,
     settled: BTreeMap<Region, Settled>,
+    /// What was spared when those were settled.
+    spared: Arc<Cut>,
     /// What the last sweep went by, and the last that was exact and could free.
     swept: Option<Arc<Revision>>,
     freed_by: Option<Arc<Revision>>,
@@ -99,7 +101,7 @@ pub struct Sweeper {
 }
 
 fn may_free(cx: &Context, revision: &Revision) -> bool {
-    revision.permit.get(&cx.me) == Some(&cx.incarnation)
+    revision.permit.processes.get(&cx.me) == Some(&cx.incarnation)
 }
 
 fn is_scarce(cx: &Context) -> bool {
@@ -187,6 +189,9 @@ impl Sweeper {
     /// `None` if there is nothing to free or to check, or a shard has no replica to ask.
     fn begin(&mut self, cx: &mut Context, revision: Arc<Revision>, haste: Haste) -> Option<Asking> {
         let (retained, mut tallies) = (&revision.retained, BTreeMap::new());
+        if may_free(cx, &revision) && self.spared != revision.permit.spared {
+            (self.spared, self.settled) = (revision.permit.spared.clone(), BTreeMap::new());
+        }
         for (&lane, held) in &cx.disk.held {
             let below_floor = held.within(0..retained.floor.upto(lane));
             for (region, part) in below_floor.flat_map(|range| Region::split(lane, range)) {
@@ -277,7 +282,8 @@ impl Sweeper {
         let (mut lanes, in_doubt) = (BTreeMap::<LaneId, Unnamed>::new(), cx.disk.thinning.in_doubt());
         let new = |lane| {
             let (ranges, checked, refills) = (Judged::default(), Ranges::default(), Vec::new());
-            Unnamed { lane, ranges, young: floor.upto(lane), patience, checked, refills }
+            let spared = revision.permit.spared.upto(lane);
+            Unnamed { lane, ranges, spared, young: floor.upto(lane), patience, checked, refills }
         };
         for (region, Tally { held, used, blocks, .. }) in tallies {
             let (lane, Range { start, end }) = (region.lane, region.range());
