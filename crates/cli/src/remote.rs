@@ -15,6 +15,7 @@ use plait_model::snapshot::ContainerAt;
 use plait_net::config::ClientConfig;
 
 use crate::interrupt::Interrupted;
+use crate::show::report_arrival;
 
 pub const SCHEME: &str = "plait://";
 
@@ -122,7 +123,7 @@ pub struct Opening {
 
 impl Opening {
     pub async fn open(&self, config: &ClientConfig, container: impl Display) -> Result<Session> {
-        let options = Options { early: self.early, ..options(self.timeout) };
+        let options = Options { early: self.early, report_arrival, ..options(self.timeout) };
         let after = self.after.map(|token| (token, self.timeout));
         Ok(Session::connect_after(config, &container.to_string(), options, after).await?)
     }

@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display};
 use std::io::{Write, stdout};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
@@ -87,6 +88,15 @@ pub fn table<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Item = 
         cells.trim_end().to_owned()
     };
     rows.iter().map(padded).collect::<Vec<_>>().join("\n")
+}
+
+/// Says that a token's data is arriving: at once, and then every ten seconds. A job's log gets it too.
+pub fn report_arrival(waited: Duration, missing: u64) {
+    static NEXT: AtomicU64 = AtomicU64::new(0);
+    if missing > 0 && waited.as_secs() >= NEXT.load(Relaxed) {
+        NEXT.store(waited.as_secs() + 10, Relaxed);
+        eprintln!("plait: the token's data is arriving, with {} to go", ByteSize(missing));
+    }
 }
 
 /// Runs `work`, with a line of progress on standard error if that is a terminal and the work takes long.

@@ -17,6 +17,7 @@
 
 mod admin;
 mod append;
+mod arrival;
 mod checksums;
 mod direct;
 mod early;

@@ -40,6 +40,10 @@ impl Drop for Claim {
     }
 }
 
+fn covers(at: CutName, cut: CutName) -> bool {
+    at.term == cut.term && at.round >= cut.round
+}
+
 impl Session {
     fn attempt(&self, key: LockKey, want: Span) -> (Calling, Version) {
         let (waiter, awaited) = oneshot::channel();
@@ -98,6 +102,32 @@ impl Session {
         async move { port::outcome(awaited.await).map(|_| drop(session)) }
     }
 
+    /// Lets [`Self::await_announced`] find the writes so far under this path. Releasing a [`Claim`] does that too.
+    pub fn announce(&self, path: &Path) -> impl Future<Output = Result<()>> + use<> {
+        let (session, (waiter, awaited)) = (self.clone(), oneshot::channel());
+        let (key, deadline) =
+            (LockKey::new(LockKind::Name, path), self.port().now().saturating_add(self.0.timeout));
+        self.port().act(|machine, now| machine.announce(now, key, deadline, waiter));
+        async move { port::outcome(awaited.await).map(|_| drop(session)) }
+    }
+
+    /// Makes later views have all that the site's other sessions have announced under this path. True if a read that
+    /// began with this call may lack some of it.
+    pub fn await_announced(&self, path: &Path) -> impl Future<Output = Result<bool>> + use<> {
+        let (session, marks) = (self.clone(), self.port().inspect(Machine::marks));
+        let key = LockKey::new(LockKind::Name, path);
+        async move {
+            let look = || async {
+                let Ruling::Yes { enough } = ruling(session.call(Call::Lock(LockCall::Look(key))).await?)?
+                else {
+                    return Ok(None);
+                };
+                Ok(Some(!enough.iter().all(|&cut| marks.iter().any(|&at| covers(at, cut)))))
+            };
+            session.persist(look).await
+        }
+    }
+
     /// Gives up all locks and claims, so that nobody has to wait for their leases.
     pub async fn unlock_all(&self) {
         let keys = self.port().inspect(Machine::lock_keys);
@@ -136,8 +166,7 @@ impl Session {
             let (looked_at, granted) = futures::join!(look(), granting);
             let looked_at = looked_at?;
             let Ruling::Yes { enough } = ruling(granted?)? else { return Ok(None) };
-            let covers =
-                |cut: &CutName| looked_at.is_some_and(|at| at.term == cut.term && at.round >= cut.round);
+            let covers = |&cut: &CutName| looked_at.is_some_and(|at| covers(at, cut));
             if !enough.iter().all(covers) {
                 look().await?;
             }

@@ -25,11 +25,18 @@ pub struct Options {
     /// Shows other sites' writes before their data has arrived, and fetches that when it is read. What the
     /// session then writes is published, and can be flushed, only once the data has come.
     pub early: bool,
+    /// For the wait of [`Session::connect_after`]; see [`Session::wait_while_arriving`].
+    pub report_arrival: fn(Duration, u64),
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(30), past: Past::default(), early: false }
+        Self {
+            timeout: Duration::from_secs(30),
+            past: Past::default(),
+            early: false,
+            report_arrival: |_, _| (),
+        }
     }
 }
 
@@ -66,7 +73,7 @@ impl Session {
         Self::connect_after(config, container, options, None).await
     }
 
-    /// Like [`Self::connect_with`] and then [`Self::wait_for`], but it looks for a snapshot after the wait.
+    /// Like [`Self::connect_with`] and then [`Self::wait_while_arriving`], but it looks for a snapshot after the wait.
     pub async fn connect_after(
         config: &ClientConfig,
         container: &str,
@@ -75,11 +82,12 @@ impl Session {
     ) -> Result<Self> {
         let (epoch, ContainerAt { container, snapshot }) = (Instant::now(), container.parse()?);
         let (key, clock) = (SessionKey(rand::random()), move || epoch.elapsed());
+        let report = options.report_arrival;
         let (port, opening) = Self::on_host(link::host_name(), key, container.as_str(), options, clock)?;
         tokio::spawn(link::run(port, config.clone()));
         let session = opening.await?;
         if let Some((token, timeout)) = after {
-            session.wait_for(&token, timeout).await?;
+            session.wait_while_arriving(&token, timeout, report).await?;
         }
         if let Some(name) = snapshot {
             let view = session.snapshot_view(&name).await?;

@@ -52,6 +52,8 @@ pub struct Inode {
     pub version: Option<Arc<Version>>,
     /// Its last queued operation.
     pub written: u64,
+    /// Other mounts' opens wait for the operations up to here.
+    pub announced: u64,
     /// The last one that a full site would refuse, and so take back what `stat` showed.
     pub filled: u64,
     /// A write was refused. All later ones fail too, until it is closed.
@@ -79,12 +81,17 @@ impl Inode {
             takeovers: 0,
             version: None,
             written: 0,
+            announced: 0,
             filled: 0,
             refused: None,
             begun: 0,
             is_amended: false,
             check_at: Some(Instant::now() + CHECK_EVERY),
         }
+    }
+
+    pub fn announce(&mut self, written: u64) {
+        self.announced = written.max(self.announced);
     }
 
     /// How many names it has.

@@ -1,4 +1,4 @@
-//! The kernel's requests that a signal may end: those that wait for a lock.
+//! The kernel's requests that a signal may end: those that wait for a lock or a token.
 
 use std::sync::Arc;
 

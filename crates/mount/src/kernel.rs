@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::*;
+use futures::future::BoxFuture;
 use plait_client::{Kind, LockKind, Span};
 use rustix::fs::OFlags;
 
@@ -19,7 +20,7 @@ use crate::lease::Lease;
 use crate::owners;
 use crate::replies::{self, Answer, Ownership};
 use crate::retries::Retries;
-use crate::volume::{Changes, OpenDir, OpenFile, Target, Volume};
+use crate::volume::{Changes, OpenDir, OpenFile, Target, Volume, awaited_by};
 
 pub struct Kernel {
     volume: Arc<Volume>,
@@ -82,6 +83,22 @@ impl Kernel {
         }
     }
 
+    /// Serves a request that may wait for longer than the time-out, and that a signal ends.
+    fn wait<T, F: Future<Output = crate::errors::Result<T>> + Send + 'static>(
+        &self,
+        request: &Request,
+        reply: impl Answer<T> + Send + 'static,
+        work: impl FnOnce(Arc<Volume>, BoxFuture<'static, ()>) -> F,
+    ) {
+        let (lease, owner) = (self.lease.clone(), self.owner);
+        let work = work(self.volume.clone(), Box::pin(self.interrupts.listen(request.request_id())));
+        self.calls.runtime.spawn(async move {
+            let result = work.await;
+            lease.pass_on(None);
+            reply.answer(result, owner);
+        });
+    }
+
     fn set_lock(
         &self,
         request: &Request,
@@ -95,16 +112,12 @@ impl Kernel {
                 .unlock(target, move |it| it.id == owner.id, span)
                 .await);
         }
-        let (volume, lease, ownership) = (self.volume.clone(), self.lease.clone(), self.owner);
-        let (interrupted, timeout) = (self.interrupts.listen(request.request_id()), self.calls.timeout);
+        let timeout = self.calls.timeout;
         let want = (target, owner, Span { exclusive: kind == LockType::Write, ..span });
-        self.calls.runtime.spawn(async move {
-            let locked = volume.lock(want, waits, timeout, interrupted).await;
-            if locked.is_ok() {
-                let _ = tokio::time::timeout(timeout, volume.showing(async {})).await;
-            }
-            lease.pass_on(None);
-            reply.answer(locked, ownership);
+        self.wait(request, reply, move |volume, interrupted| async move {
+            volume.lock(want, waits, timeout, interrupted).await?;
+            let _ = tokio::time::timeout(timeout, volume.showing(async {})).await;
+            Ok(())
         });
     }
 }
@@ -402,7 +415,7 @@ impl Filesystem for Kernel {
         serve!(self, request, reply, |volume| {
             let unlocked =
                 volume.unlock((LockKind::Bytes, ino.0), move |it| it.id == owner.0, Span::whole(false));
-            file?.sync().await.and(unlocked.await)
+            file?.close().await.and(unlocked.await)
         });
     }
 
@@ -463,6 +476,15 @@ impl Filesystem for Kernel {
     }
 
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        if let Some(token) = awaited_by(ino.0, name).map(str::to_owned) {
+            let timeout = self.calls.timeout;
+            return self.wait(request, reply, move |volume, interrupted| async move {
+                tokio::select! {
+                    shown = volume.show_token(&token, timeout) => shown.map(|()| (Vec::new(), room)),
+                    () = interrupted => Err(Errno::EINTR),
+                }
+            });
+        }
         show!(self, request, reply, |volume, name| Ok((volume.get_xattr(ino.0, &name).await?, room)));
     }
 

@@ -44,7 +44,7 @@ use crate::kernel::Kernel;
 use crate::lease::Lease;
 use crate::place::Place;
 use crate::streams::Streams;
-use crate::volume::Volume;
+use crate::volume::{Closes, Volume};
 
 /// They only answer from memory or hand a request to the runtime.
 const KERNEL_THREADS: usize = 4;
@@ -69,6 +69,10 @@ pub struct Options {
     pub timeout: Duration,
     /// Mount only once the site shows all that this names.
     pub after: Option<Token>,
+    /// See [`plait_client::Options::report_arrival`].
+    pub report_arrival: fn(Duration, u64),
+    /// A file that another mount at the site has closed opens whole in this one, and the reverse.
+    pub close_to_open: bool,
     pub read_only: bool,
     /// Let other users in, as far as the files' modes allow.
     pub allow_other: bool,
@@ -97,8 +101,8 @@ impl Mount {
             let reason = "whoever mounted the descriptor decides who may use it, and whether to write";
             return Err(cannot_mount(io::Error::other(reason)));
         }
-        let timeout = options.timeout;
-        let waiting = |timeout| plait_client::Options { timeout, ..Default::default() };
+        let Options { timeout, report_arrival, .. } = options;
+        let waiting = |timeout| plait_client::Options { timeout, report_arrival, ..Default::default() };
         let after = options.after.map(|token| (token, timeout));
         let connect = |timeout| Session::connect_after(config, container, waiting(timeout), after);
         let watcher = connect(timeout).await?;
@@ -109,7 +113,8 @@ impl Mount {
         let options = Options { read_only: options.read_only || session.is_snapshot(), ..options };
 
         let streams = Streams::new(config.clone(), container.into(), waiting(timeout));
-        let volume = Arc::new(Volume::new(session, streams, !options.allow_other));
+        let closes = (options.close_to_open && !session.is_snapshot()).then(|| Closes::new(timeout / 3));
+        let volume = Arc::new(Volume::new(session, streams, !options.allow_other, closes));
         let mut tasks = JoinSet::new();
         tasks.spawn(volume.clone().pump());
         if !watcher.is_snapshot() {

@@ -99,7 +99,7 @@ impl Connection {
         after: Option<&str>,
     ) -> PyResult<Self> {
         let past = past.map(|past| past.0.clone()).unwrap_or_default();
-        let options = Options { timeout: duration(timeout), past, early };
+        let options = Options { timeout: duration(timeout), past, early, ..Options::default() };
         let after = after.map(str::parse).transpose().map_err(|error| Error::from(error).raise(py))?;
         let (config, after) = (config.0.clone(), after.map(|token| (token, duration(timeout))));
         // The session's id is drawn on the runtime's thread: forked siblings share this one's generator.

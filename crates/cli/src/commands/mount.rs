@@ -21,6 +21,7 @@ use rustix::process::{Rlimit, Signal};
 use self::job::{Job, killed_by};
 use self::token_file::TokenFile;
 use crate::remote::{block_on_threads, parse_time};
+use crate::show::report_arrival;
 use crate::{Context, interrupt};
 
 /// The signals that ask a job to stop or, from a scheduler, warn it.
@@ -69,6 +70,9 @@ pub struct Mounting {
     /// How long to wait for the site, a token, the last writers or a flush: seconds, or a time such as 5m
     #[arg(long, value_name = "TIME", default_value = "30", value_parser = parse_time)]
     timeout: Duration,
+    /// Do not wait for files that other mounts have just closed, nor let them wait for this one's
+    #[arg(long)]
+    no_close_to_open: bool,
     /// Refuse all changes
     #[arg(long)]
     read_only: bool,
@@ -100,8 +104,15 @@ impl Command {
 
 impl Mounting {
     async fn mount(&self, config: &ClientConfig) -> Result<Mount> {
-        let Self { timeout, read_only, allow_other, .. } = *self;
-        let options = Options { timeout, after: self.after, read_only, allow_other };
+        let Self { timeout, after, read_only, allow_other, .. } = *self;
+        let options = Options {
+            timeout,
+            after,
+            report_arrival,
+            close_to_open: !self.no_close_to_open,
+            read_only,
+            allow_other,
+        };
         Ok(Mount::new(config, &self.container, &self.dir, options).await?)
     }
 

@@ -138,6 +138,16 @@ impl Volume {
     pub async fn open(self: Arc<Self>, ino: u64, flags: OFlags, is_last_try: bool) -> Result<OpenFile> {
         let _paths = self.paths.read().await;
         let (access, truncates) = (access_of(flags), flags.contains(OFlags::TRUNC));
+        if let Some(path) = self.path_of(ino)?.filter(|_| self.closes.is_some() && !truncates && !is_last_try)
+        {
+            let fetch = async {
+                self.node(ino).await?;
+                if access == AccessFlags::W_OK { Ok(()) } else { self.with_version(ino, |_, _| ()).await }
+            };
+            self.catch_up(&path, fetch).await?;
+            // The kernel may have found a file that was replaced before this call began.
+            ensure(self.node_or_last(ino).await?.links > 0, Errno::ESTALE)?;
+        }
         let node = self.node(ino).await?;
         self.permit(&node.stat, if truncates { access | AccessFlags::W_OK } else { access })?;
         let mut file = if truncates || access == AccessFlags::W_OK {
@@ -370,9 +380,22 @@ impl OpenFile {
         Ok(())
     }
 
+    pub async fn close(&self) -> Result<()> {
+        let announcing = async {
+            self.volume.stamped(self.written()?).await;
+            self.volume.settle_claim(self.ino).await;
+            self.volume.announce_file(self.ino).await
+        };
+        let (synced, announced) = futures::join!(self.sync(), announcing);
+        synced.and(announced)
+    }
+
+    fn written(&self) -> Result<u64> {
+        Ok(self.volume.state.lock().inodes.get(self.ino)?.written)
+    }
+
     pub async fn sync(&self) -> Result<()> {
-        let written = self.volume.state.lock().inodes.get(self.ino)?.written;
-        self.volume.acknowledged(written).await;
+        self.volume.acknowledged(self.written()?).await;
         self.volume.settle_claim(self.ino).await;
         if self.volume.state.lock().inodes.get(self.ino).map(|it| it.is_amended && it.refused.is_none())? {
             self.volume.confirm(self.ino).await?;

@@ -11,6 +11,7 @@ use tokio::sync::{Notify, watch};
 
 use super::Volume;
 use crate::errors::{Result, ensure, errno};
+use crate::inodes::Inode;
 use crate::owners::{Owner, Owners};
 use crate::turns::Turns;
 
@@ -216,8 +217,14 @@ impl Volume {
         self.locks.claims.lock().insert(ino, ended);
         tokio::spawn(async move {
             volume.sent_in_time(seq).await;
-            if let Err(error) = claim.release().await {
-                volume.refuse(&path, crate::backlog::Witness::File(ino), error);
+            let sent = volume.progress.borrow().sent;
+            match claim.release().await {
+                Ok(()) => {
+                    let inodes = &mut volume.state.lock().inodes;
+                    let is_only_name = |inode: &&mut Inode| inode.stat.path == path && inode.twins.is_empty();
+                    inodes.get(ino).into_iter().filter(is_only_name).for_each(|it| it.announce(sent));
+                }
+                Err(error) => volume.refuse(&path, crate::backlog::Witness::File(ino), error),
             }
             volume.locks.claims.lock().remove(&ino);
             drop(end);

@@ -3,6 +3,7 @@
 //! An operation may be dropped wherever it waits, so each changes the state in one step.
 
 mod attrs;
+mod closes;
 mod ends;
 mod files;
 mod listing;
@@ -27,6 +28,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, RwLock, watch};
 
 pub use self::attrs::Changes;
+pub use self::closes::Closes;
 pub use self::files::OpenFile;
 pub use self::listing::OpenDir;
 use self::locks::Locks;
@@ -34,6 +36,7 @@ pub use self::locks::{Obstacle, Target};
 use self::pages::Pages;
 use self::pump::Progress;
 pub use self::space::Space;
+pub use self::xattrs::awaited_by;
 use crate::backlog::Backlog;
 use crate::cache::{Asked, Cache, split};
 use crate::errors::{Result, ensure, errno};
@@ -78,6 +81,8 @@ pub struct Volume {
     paths: Arc<RwLock<()>>,
     turns: Turns,
     locks: Locks,
+    /// `None` without close-to-open.
+    closes: Option<Closes>,
     queued: Notify,
     progress: watch::Sender<Progress>,
 }
@@ -91,7 +96,7 @@ pub struct Node {
 }
 
 impl Volume {
-    pub fn new(session: Session, streams: Streams, private: bool) -> Self {
+    pub fn new(session: Session, streams: Streams, private: bool, closes: Option<Closes>) -> Self {
         let state = State {
             cache: Cache::default(),
             inodes: Inodes::new(session.id()),
@@ -114,6 +119,7 @@ impl Volume {
             paths: Arc::default(),
             turns: Turns::default(),
             locks: Locks::default(),
+            closes,
             queued: Notify::new(),
             progress: watch::Sender::default(),
         }

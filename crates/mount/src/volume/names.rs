@@ -23,6 +23,9 @@ impl Volume {
         self.acknowledged(written).await;
         let acknowledged = self.progress.borrow().acknowledged;
         let missing = if name.len() > NAME { Errno::ENAMETOOLONG } else { Errno::ENOENT };
+        if !matches!(self.cached(&path), Some(Some(_))) {
+            self.catch_up(&path, self.look(&path, |_, _| ())).await?;
+        }
         let node = self.node_at(&path).await?.ok_or(missing)?;
         let state = &mut *self.state.lock();
         let inode = state.inodes.get(node.ino)?;
@@ -175,14 +178,15 @@ impl Volume {
             if let Some(claim) = claim {
                 renamed = claim.release().await.and(renamed);
             }
-            let (_alone, mut state) = (alone, self.state.lock());
-            state.cache.moved(&from, &to);
-            if is_dir || renamed.is_err() {
-                state.cache.clear(last);
+            {
+                let (_alone, mut state) = (alone, self.state.lock());
+                state.cache.moved(&from, &to);
+                if is_dir || renamed.is_err() {
+                    state.cache.clear(last);
+                }
+                renamed.map_err(errno)?.into_iter().for_each(|key| state.inodes.rename(&from, &to, key));
             }
-            renamed
-                .map(|key| key.into_iter().for_each(|key| state.inodes.rename(&from, &to, key)))
-                .map_err(errno)
+            if is_exclusive { Ok(()) } else { self.announce(&to).await }
         });
         renaming.await.unwrap_or(Err(Errno::EIO))
     }

@@ -19,7 +19,7 @@ use crate::predict::UNSTAMPED;
 #[derive(Clone, Copy, Default)]
 pub struct Progress {
     /// The session has stamped the operations up to here.
-    sent: Seq,
+    pub sent: Seq,
     /// And these are acknowledged or refused.
     pub acknowledged: Seq,
 }

@@ -116,7 +116,7 @@ impl Race {
             Session::over_port(SessionKey(1), "c", Options::default(), || Duration::ZERO).unwrap();
         port.connected();
         port.receive(Reply::Welcome(Welcome::default()));
-        let volume = Volume::new(opening.now_or_never().unwrap().unwrap(), Streams::default(), false);
+        let volume = Volume::new(opening.now_or_never().unwrap().unwrap(), Streams::default(), false, None);
         // Answers then last until the race expires them, whatever the machine's speed.
         let now = Instant::now();
         volume.state.lock().cache.trust.quiet = Some((now, now + Duration::from_secs(1 << 20)));

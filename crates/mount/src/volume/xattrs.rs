@@ -1,8 +1,11 @@
 //! Extended attributes: `user.NAME` is the key `NAME` of the file's metadata.
 
 use std::ffi::OsStr;
+use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::{AccessFlags, Errno, XattrFlags};
+use plait_client::Error;
 use plait_model::limits;
 use plait_model::xattr::{NAMESPACE, decode, encode, key_of};
 
@@ -12,8 +15,26 @@ use crate::inodes::ROOT;
 
 /// On the root, a token that names all that the mount has written and read so far.
 const TOKEN: &str = "plait.token";
+/// On the root, followed by a token. It is empty, and reading it waits until the mount shows what that names.
+const AFTER: &str = "plait.after.";
+
+/// The token that reading this attribute waits for.
+pub fn awaited_by(ino: u64, name: &OsStr) -> Option<&str> {
+    key_of(name).filter(|_| ino == ROOT)?.strip_prefix(AFTER)
+}
 
 impl Volume {
+    /// Fails once none of the token's data has arrived for `timeout`.
+    pub async fn show_token(self: &Arc<Self>, token: &str, timeout: Duration) -> Result<()> {
+        let token = token.parse().ok().filter(|_| !self.session.is_snapshot()).ok_or(Errno::EINVAL)?;
+        match self.session.wait_while_arriving(&token, timeout, |_, _| ()).await {
+            Err(Error::Timeout(_)) => return Err(Errno::ETIMEDOUT),
+            shown => shown.map_err(errno)?,
+        }
+        // The session has now seen the token's last write, which voids the older answers.
+        tokio::time::timeout(timeout, self.showing(async {})).await.map_err(|_| Errno::EIO)
+    }
+
     pub async fn get_xattr(&self, ino: u64, name: &OsStr) -> Result<Vec<u8>> {
         let key = key_of(name).ok_or(Errno::ENOTSUP)?;
         if ino == ROOT && key == TOKEN {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use plait_model::{Path, Time, path};
+use plait_model::{CutName, Path, Time, path};
 use plait_model::{Position, ids::later};
 
 use super::{Draft, Event, Link, Outcome, Session};
@@ -184,6 +184,20 @@ impl<W> Session<W> {
         let (was, after) = (std::mem::replace(&mut holding.held, keep), self.outbox.last().unwrap_or(0));
         self.locks.releases.push_back(Release { key, was, after, deadline, waiter });
         self.release_locks(now);
+    }
+
+    /// Tells the lock's panel where the writes so far end, once they are settled, as a release does.
+    pub fn announce(&mut self, now: Now, key: LockKey, deadline: Now, waiter: W) {
+        let new = || Holding { due: now + RENEW_EVERY, ..Holding::default() };
+        self.begin_waiting(now);
+        let holding = self.ended.is_none().then(|| self.locks.holdings.entry(key).or_insert_with(new));
+        let keep = holding.map_or(Vec::new(), |holding| holding.held.clone());
+        self.unlock(now, key, keep, deadline, waiter);
+    }
+
+    /// The cuts that its next view will cover.
+    pub fn marks(&self) -> Vec<CutName> {
+        self.past.basis().marks
     }
 
     /// A write that is on its way keeps the lock from others until the session or its home node says what became of

@@ -79,6 +79,8 @@ pub enum LockCall {
     Check(Grant),
     /// Whether another session holds something that conflicts.
     Test(LockKey, Span),
+    /// Answered like a grant, at a cut with all that other sessions have told of their writes. It takes nothing.
+    Look(LockKey),
     /// Answered after a random while, which grows with the number of attempts so far.
     Pause(u32),
 }
@@ -194,6 +196,7 @@ pub enum Question {
         passage: Option<Passage>,
     },
     Test(Span),
+    Look,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

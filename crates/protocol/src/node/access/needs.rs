@@ -31,7 +31,10 @@ pub fn of_call(call: &Call) -> Need {
     match call {
         Call::Read { read, .. } | Call::ReadEarly { read, .. } => of_read(read),
         Call::Lock(LockCall::Tell(_, telling)) => of_telling(telling),
-        Call::Usage | Call::Lock(LockCall::Check(_) | LockCall::Test(..) | LockCall::Pause(_)) => Need::Read,
+        Call::Usage
+        | Call::Lock(LockCall::Check(_) | LockCall::Test(..) | LockCall::Look(_) | LockCall::Pause(_)) => {
+            Need::Read
+        }
         Call::Flush { .. } | Call::Time { .. } | Call::Gather | Call::Status | Call::Topology => {
             Need::Nothing
         }

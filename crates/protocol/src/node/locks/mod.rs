@@ -134,6 +134,10 @@ impl Locks {
             LockCall::Check(grant) => {
                 (grant.key, Question::Check { granted: grant.version, time: 0, passage: None })
             }
+            LockCall::Look(key) => {
+                wanting = Some((basis.fresh.then(|| voter.draw_ticket(cx)), basis));
+                (key, Question::Look)
+            }
             LockCall::Test(key, span) => (key, Question::Test(span)),
         };
         let panels = self.panels(cx);

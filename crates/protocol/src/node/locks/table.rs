@@ -74,6 +74,10 @@ impl Table {
                 Verdict::Yes(Legacy::default())
             }
             Question::Check { .. } => Verdict::Unknown,
+            Question::Look => {
+                let wrote = self.others(lock, session).filter_map(|(_, entry)| entry.hold.wrote).collect();
+                Verdict::Yes(Legacy { wrote, ..Legacy::default() })
+            }
             Question::Test(span) => {
                 let conflicts = self.conflicts(lock, session, span);
                 if conflicts.is_empty() {
