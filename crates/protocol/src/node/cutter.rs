@@ -15,8 +15,8 @@ use super::cuts::descends;
 use super::floor::{Scene, Surveyor};
 use super::pace::{Every, Pacer, backoff};
 use super::pressure::Pressure;
-use super::round::adoption::Adoption;
 use super::round::balance::Balancer;
+use super::round::brevity::Brevity;
 use super::round::briefings::{self, Briefings};
 use super::round::catch_up::CatchUp;
 use super::round::census;
@@ -32,7 +32,7 @@ use super::round::sites::Sites;
 use super::round::status_calls::StatusCalls;
 use super::round::stragglers::Stragglers;
 use super::round::tickets::Tickets;
-use super::round::{closure, outlook, relay, status, unchecked};
+use super::round::{adoption, closure, outlook, relay, status, unchecked};
 use crate::wire::access::Notice;
 use crate::wire::lasting::Lasting;
 use crate::wire::peer::{Errand, Message};
@@ -75,7 +75,7 @@ pub struct Cutter {
     announced_step: u64,
     briefings: Briefings,
     gate: Gate,
-    adoption: Adoption,
+    brevity: Brevity,
     sites: Sites,
     stragglers: Stragglers,
     outlook: Option<Arc<Outlook>>,
@@ -118,7 +118,7 @@ impl Cutter {
             announced_step: 0,
             briefings: Briefings::default(),
             gate: Gate::default(),
-            adoption: Adoption::new(cx),
+            brevity: Brevity::new(cx.now),
             sites: Sites::new(cx),
             stragglers: Stragglers::default(),
             outlook: None,
@@ -370,6 +370,7 @@ impl Cutter {
     fn begin(&mut self, cx: &mut Context) {
         self.round.round += 1;
         self.tickets.begin_round();
+        self.brevity.begin(cx.now, &self.base, self.status_calls.are_waiting());
         (self.phase, self.began, self.wanted) = (Phase::Polling, cx.now, false);
         self.poll(cx);
     }
@@ -406,7 +407,7 @@ impl Cutter {
             rations: rationing::rations(cx, self.roster.reports().map(|(_, report)| &report.demands)),
             index_wait: Pressure::of_site(self.roster.reports().filter_map(|(_, report)| report.index_wait)),
             unindexed: self.gate.overdue(cx.now, cx.pace.feed_patience()),
-            adopting: self.adoption.is_waiting,
+            is_brief: self.brevity.is_brief,
             outlook: self.outlook.clone(),
             revision: self.surveyor.revision().map_or(0, |revision| revision.id),
             awaits_sweeps: self.checks.are_awaited(cx.now),
@@ -432,7 +433,7 @@ impl Cutter {
         let missing = prompt.clone().filter(|attendee| !has_reported(attendee)).count();
         // At a large site some node is always late, and its lanes can go in the next round.
         let patience = if missing <= prompt.count() / 8 { cx.pace.round / 4 } else { cx.pace.round };
-        let latest = self.began + patience.min(ms(100));
+        let latest = self.began + patience.min(ms(100)) + self.brevity.patience.min(cx.pace.suspicion / 2);
         if missing > 0 && cx.now < latest {
             return cx.wake_at(latest);
         }
@@ -490,6 +491,7 @@ impl Cutter {
         self.gate.note_held(cx.now, &offers);
         self.wanted |= limits.will_rise && self.gate.is_holding();
         let mut base = Cut::clone(&self.base);
+        base.share_with(&cx.cuts.known);
         let (bar, goal, is_waiting) =
             (cx.floor.pledge.bar.clone(), &self.catch_up.goal, self.catch_up.waiting.is_some());
         let had_shown = |position| bar.contains(position) || goal.contains(position);
@@ -502,7 +504,7 @@ impl Cutter {
         );
         // A site that waits cannot sweep.
         let has_late = |theirs: &Cut| !is_waiting && self.late.waiting.iter().any(|&it| theirs.contains(it));
-        self.adoption.adopt(cx, &self.sites, &mut base, ready, has_late);
+        adoption::adopt(cx, &self.sites, &mut base, ready, has_late);
         if late::takes_unseen(&self.base, &base, &by_lane) {
             self.checks.doubt(cx.next_id());
         }
@@ -513,7 +515,6 @@ impl Cutter {
         let is_barred = |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
         let cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, is_barred);
         self.late.note_taken(cx, &mut self.checks, &cut);
-        self.adoption.review(cx, &self.sites, &cut, ready);
         self.base = Arc::new(cut);
     }
 

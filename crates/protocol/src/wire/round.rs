@@ -103,8 +103,8 @@ pub struct Poll {
     pub contacts: BTreeMap<SiteId, Contact>,
     /// Sealed offsets that too few replicas have been fed.
     pub unindexed: Vec<(LaneId, Offset)>,
-    /// The cutter waits to adopt another site's cut, so keepers withhold the needs of crowded lanes.
-    pub adopting: bool,
+    /// Keepers may leave out the logs that have long stood still.
+    pub is_brief: bool,
     /// How long entries wait for the index, at the median node.
     pub index_wait: Duration,
     /// Given only while some node wants it.
@@ -202,8 +202,8 @@ pub struct Offer {
     pub time: Time,
     /// In order within each log.
     pub needs: Vec<(LogId, Need)>,
-    /// The needs are left out, so only an adopted cut may take more of the lane.
-    pub withheld: bool,
+    /// If given, no other log that the cut holds back may move. Their needs are left out, and lie within that cut's `upto`.
+    pub only: Option<Vec<LogId>>,
 }
 
 /// What a cut must have before it takes a log's chunks between two batch boundaries.

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use futures::{StreamExt, stream};
 use plait_model::topology::Lost;
 use plait_model::{Cut, Deps, Position, SiteId};
 use plait_protocol::wire::peer::Message;
@@ -22,9 +23,7 @@ struct Rounds {
     steps: usize,
     /// Needs that keepers sent to the cutter.
     needs: usize,
-    /// The most logs that a cut held back.
-    most_held: usize,
-    is_adopting: bool,
+    is_brief: bool,
 }
 
 /// Follows those rounds, and requires that each cut takes a prefix of `chain`.
@@ -38,12 +37,10 @@ fn observe(sim: &Sim, chain: &[Position]) -> Rc<RefCell<Rounds>> {
             Message::ToCutter(ToCutter::Report(report)) => {
                 rounds.needs += report.offers.iter().map(|offer| offer.needs.len()).sum::<usize>()
             }
-            Message::ToVoter(ToVoter::Poll(poll)) => rounds.is_adopting = poll.adopting,
+            Message::ToVoter(ToVoter::Poll(poll)) => rounds.is_brief = poll.is_brief,
             Message::ToVoter(ToVoter::Propose { change, .. }) if !rounds.cut.covers(change) => {
                 rounds.cut.join(change);
                 rounds.steps += 1;
-                let held = rounds.cut.lanes.values().map(|lane| lane.held.len()).sum();
-                rounds.most_held = rounds.most_held.max(held);
                 assert!(chain.iter().map(|&link| !rounds.cut.contains(link)).is_sorted(), "not closed");
             }
             _ => {}
@@ -53,12 +50,12 @@ fn observe(sim: &Sim, chain: &[Position]) -> Rc<RefCell<Rounds>> {
     shared
 }
 
-/// Runs `script` while a new site is fetching a chain of 40,000 logs, once it has begun to wait for the cut.
+/// Runs `script` while a new site is fetching a chain of 40,000 logs, once its rounds have become brief.
 fn during_a_long_backlog(script: impl AsyncFn(&Sim, &RefCell<Rounds>, &[Position]) + 'static) {
     Sim::run(0, &[THREE, THREE], Trace::Off, async move |sim| {
         let chain = sim.world().plant_chain(AHEAD, 40_000, 2);
         let rounds = observe(&sim, &chain);
-        assert!(sim.comes_true(AGES, |_| rounds.borrow().is_adopting).await);
+        assert!(sim.comes_true(AGES, |_| rounds.borrow().is_brief).await);
         script(&sim, &rounds, &chain).await;
     });
 }
@@ -95,13 +92,12 @@ fn rounds_stay_small_during_a_long_backlog_and_a_change_of_cutter() {
     during_a_long_backlog(async |sim, rounds, chain| {
         let needs = rounds.borrow().needs;
         sim.sleep(ms(300)).await;
-        assert!(rounds.borrow().is_adopting && sim.world().node(node(1, 2)).unwrap().is_cutter());
+        assert!(rounds.borrow().is_brief && sim.world().node(node(1, 2)).unwrap().is_cutter());
         sim.world().end_process(node(1, 2), Crash::Kill);
         let has_all = || rounds.borrow().cut.contains(chain[chain.len() - 1]);
         assert!(sim.comes_true(ms(30_000), |_| has_all()).await);
-        let Rounds { needs: in_all, most_held, .. } = *rounds.borrow();
-        assert!(most_held < 12_000, "a cut held back {most_held} logs");
-        assert!(in_all - needs < chain.len(), "keepers sent {} more needs", in_all - needs);
+        let more = rounds.borrow().needs - needs;
+        assert!(more < 4 * chain.len(), "keepers sent {more} more needs");
     });
 }
 
@@ -127,6 +123,75 @@ fn a_backlog_that_stops_coming_no_longer_keeps_other_lanes_out() {
         let end = chain.iter().rfind(|link| link.lane == other).unwrap().end;
         assert!(sim.comes_true(ms(30_000), |_| rounds.borrow().cut.upto(other) == end).await);
         assert!(!rounds.borrow().cut.contains(chain[chain.len() - 1]));
+    });
+}
+
+/// So many sessions at one node each put a file that depends on `cause`.
+async fn crowd_behind(sim: &Sim, cause: Position, steps: usize) -> Vec<Client> {
+    let step = async |number| {
+        let client = open(sim, node(0, 1)).await;
+        client.forge(Deps { positions: vec![cause], whole: None });
+        client.put(&format!("out/{number}"), "data").await.unwrap();
+        (number < 2).then_some(client)
+    };
+    stream::iter(0..steps).map(step).buffered(200).filter_map(async |client| client).collect().await
+}
+
+/// A write at a node whose lane the other site does not get until the fault is healed.
+async fn slow_write(sim: &Sim, home: u16) -> (Position, u64) {
+    let writer = open(sim, node(0, home)).await;
+    let fault = stop_pulling(sim, move |lane| lane.author() == node(0, home));
+    writer.put(&format!("slow/{home}"), "data").await.unwrap();
+    (position(&writer).await, fault)
+}
+
+fn shows(sim: &Sim, position: Position) -> bool {
+    sim.world().node(node(1, 0)).unwrap().published().unwrap().contains(position)
+}
+
+#[test]
+fn a_write_passes_ten_thousand_logs_that_wait_in_its_lane() {
+    Sim::run(0, &[THREE, THREE], Trace::Off, async move |sim| {
+        sim.sleep(ms(1500)).await;
+        let (cause, fault) = slow_write(&sim, 0).await;
+        let last = position(&crowd_behind(&sim, cause, 10_000).await[0]).await;
+        sim.sleep(ms(1500)).await;
+        let (rounds, writer) = (observe(&sim, &[]), open(&sim, node(0, 1)).await);
+        for _ in 0..20 {
+            writer.put("unrelated", "data").await.unwrap();
+            let written = position(&writer).await;
+            assert_eq!(written.lane, last.lane);
+            assert!(sim.comes_true(ms(250), |_| rounds.borrow().cut.contains(written)).await);
+        }
+        assert!(rounds.borrow().needs <= 30_000, "keepers sent {} needs", rounds.borrow().needs);
+        assert!(!shows(&sim, last));
+        sim.world().heal([fault]);
+        sim.sleep(SOON).await;
+        assert!(shows(&sim, last));
+    });
+}
+
+/// The other site's cuts always have a lane that is missing, so none is adopted.
+#[test]
+fn a_log_that_rests_moves_when_its_cause_comes_and_no_further() {
+    Sim::run(0, &[THREE, THREE], Trace::Off, async move |sim| {
+        sim.sleep(ms(1500)).await;
+        let (never, _) = slow_write(&sim, 0).await;
+        let (late, fault) = slow_write(&sim, 2).await;
+        crowd_behind(&sim, never, 2000).await;
+        let (steps, mut ends) = (crowd_behind(&sim, late, 2).await, Vec::new());
+        sim.sleep(ms(1500)).await;
+        for step in &steps {
+            ends.push(position(step).await);
+        }
+        steps[1].forge(Deps { positions: vec![never], whole: None });
+        steps[1].put("second", "data").await.unwrap();
+        sim.sleep(ms(1500)).await;
+        assert!(!shows(&sim, ends[0]) && !shows(&sim, ends[1]));
+        let (rounds, second) = (observe(&sim, &[]), position(&steps[1]).await);
+        sim.world().heal([fault]);
+        sim.sleep(SOON).await;
+        assert!(shows(&sim, ends[0]) && shows(&sim, ends[1]) && !rounds.borrow().cut.contains(second));
     });
 }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use plait_model::access::Policy;
 use plait_model::batch::{BatchIndex, Opener, Part};
-use plait_model::{Container, Cut, Deps, LaneId, LogId, Offset, Time, codec};
+use plait_model::{Container, Cut, Deps, LaneCut, LaneId, LogId, Offset, Time, codec};
 
 use super::borrowed::borrowed_by;
 use crate::wire::round::{Need, NeedKind, Offer};
@@ -20,8 +20,10 @@ const MOST_PER_LOG: usize = 128;
 const STUCK_AFTER: u32 = 8;
 /// A need with more dependencies is not sent in every round: it waits here until a cut satisfies them.
 const MOST_OFFERED: usize = 4096;
-/// A lane in which more logs wait is crowded.
-const FEW_LOGS: usize = 32;
+/// After this many, a brief offer leaves the log out.
+const LEFT_OUT_AFTER: u32 = 2;
+/// A brief offer looks at so many of the resting logs, in turn.
+const LOOKED_AT: usize = 4096;
 
 /// The needs of a batch's chunks that `cut` does not satisfy.
 pub fn needs_of(
@@ -95,6 +97,15 @@ impl Queue {
         self.offers_without_progress > STUCK_AFTER
     }
 
+    /// Whether it stands still, and all of its needs lie within `upto`. Then a cut that goes so far either holds it
+    /// back, or has them all.
+    fn may_be_left_out(&self, upto: Offset) -> bool {
+        let waits = |first: &Need| first.kind == NeedKind::Unknown || !first.deps.is_empty();
+        self.offers_without_progress > LEFT_OUT_AFTER
+            && self.needs.front().is_some_and(waits)
+            && self.needs.iter().all(|need| need.end <= upto)
+    }
+
     /// Drops what `cut` satisfies. A log that is stuck pays only for its first need.
     fn prune(&mut self, cut: &Cut, reach: Offset) {
         let is_open = |need: &mut Need| {
@@ -126,28 +137,34 @@ pub struct Tracker {
     upto: Offset,
     time: Time,
     logs: BTreeMap<LogId, Queue>,
-    /// The last offer left out the needs.
-    withheld: bool,
+    /// The logs that brief offers leave out, and the next of them to look at.
+    resting: BTreeMap<LogId, Queue>,
+    turn: LogId,
 }
 
 impl Tracker {
     pub fn new(lane: LaneId) -> Self {
-        Self { lane, upto: 0, time: 0, logs: BTreeMap::new(), withheld: false }
+        Self { lane, upto: 0, time: 0, logs: BTreeMap::new(), resting: BTreeMap::new(), turn: 0 }
+    }
+
+    /// Wakes the log if it rests.
+    fn queue(&mut self, log: LogId) -> &mut Queue {
+        self.logs.entry(log).or_insert_with(|| self.resting.remove(&log).unwrap_or_default())
     }
 
     /// Takes in the next sealed batch.
     pub fn record(&mut self, index: &BatchIndex<'_>, range: Range<Offset>, cut: &Cut) {
         self.upto = range.end;
         self.time = index.chunks.iter().fold(self.time, |time, chunk| time.max(chunk.time));
-        needs_of(index, (self.lane, range), cut)
-            .for_each(|(log, need)| self.logs.entry(log).or_default().push(need));
+        needs_of(index, (self.lane, range), cut).for_each(|(log, need)| self.queue(log).push(need));
     }
 
     /// Passes over batches that are lost, or that `cut` has but for the logs that it holds back.
     pub fn skip_to(&mut self, offset: Offset, cut: &Cut) {
         for (&log, &reach) in cut.lanes.get(&self.lane).iter().flat_map(|lane| &lane.held) {
             if reach < offset {
-                self.logs.entry(log).or_default().push(unknown(reach.max(self.upto)..offset));
+                let skipped = unknown(reach.max(self.upto)..offset);
+                self.queue(log).push(skipped);
             }
         }
         self.upto = offset;
@@ -155,9 +172,6 @@ impl Tracker {
 
     /// The lowest range whose needs should be read again.
     pub fn wanted_scan(&self) -> Option<Range<Offset>> {
-        if self.withheld {
-            return None;
-        }
         let unknown = self.logs.values().filter_map(Queue::next_unknown);
         unknown.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
     }
@@ -185,7 +199,7 @@ impl Tracker {
     /// The waiting logs that belong to other containers, or end in a change that nobody was told is saved.
     pub fn exempt(&self, container: &Container, policy: &Policy) -> impl Iterator<Item = Exempt> {
         let ours = codec::checksum(container.as_str().as_bytes());
-        self.logs.iter().filter_map(move |(&log, queue)| {
+        self.logs.iter().chain(&self.resting).filter_map(move |(&log, queue)| {
             let is_foreign = queue.needs.iter().any(|need| need.container.is_some_and(|it| it != ours));
             let mut unchecked = queue.needs.iter().filter_map(|need| need.unchecked.as_ref());
             let never_shows = unchecked.any(|bearer| bearer.is_revoked(policy));
@@ -196,24 +210,51 @@ impl Tracker {
     }
 
     /// What the lane has beyond `cut`, which the cutter must join before it uses the offer.
-    pub fn offer(&mut self, cut: &Cut, may_withhold: bool) -> Option<Offer> {
-        self.withheld = may_withhold && self.logs.len() > FEW_LOGS;
-        let needs = if self.withheld { Vec::new() } else { self.open_needs(cut) };
-        let lowest = cut.lanes.get(&self.lane).map_or(0, |lane| lane.lowest());
-        let Self { lane, upto, time, withheld, .. } = *self;
-        (upto > lowest).then_some(Offer { lane, upto, time, needs, withheld })
+    pub fn offer(&mut self, cut: &Cut, is_brief: bool) -> Option<Offer> {
+        if is_brief {
+            self.wake_some(cut)
+        } else {
+            self.logs.append(&mut self.resting)
+        }
+        let mut only = is_brief.then(Vec::new);
+        let needs = self.open_needs(cut, &mut only);
+        let is_beyond =
+            |lane: &LaneCut| self.upto > lane.upto || lane.held.values().any(|&at| self.upto > at);
+        let Self { lane, upto, time, .. } = *self;
+        cut.lanes.get(&lane).map_or(upto > 0, is_beyond).then_some(Offer { lane, upto, time, needs, only })
     }
 
-    fn open_needs(&mut self, cut: &Cut) -> Vec<(LogId, Need)> {
-        let mut needs = Vec::new();
+    fn wake_some(&mut self, cut: &Cut) {
+        let mut turns = self.resting.range(self.turn..);
+        let is_free = |(_, queue): &(_, &Queue)| queue.needs.front().is_none_or(|it| cut.satisfies(&it.deps));
+        let free: Vec<_> = turns.by_ref().take(LOOKED_AT).filter(is_free).map(|(&log, _)| log).collect();
+        self.turn = turns.next().map_or(0, |(&log, _)| log);
+        free.into_iter().for_each(|log| _ = self.queue(log));
+    }
+
+    /// A brief offer notes the `only` logs that it speaks for.
+    fn open_needs(&mut self, cut: &Cut, only: &mut Option<Vec<LogId>>) -> Vec<(LogId, Need)> {
+        let (mut needs, upto) = (Vec::new(), cut.upto(self.lane));
         self.logs.retain(|&log, queue| {
-            queue.prune(cut, cut.reach(self.lane, log));
+            let reach = cut.reach(self.lane, log);
+            queue.prune(cut, reach);
+            match only {
+                Some(_) if queue.may_be_left_out(upto) => {
+                    // An unknown stretch is still to be read.
+                    let rests = queue.needs[0].kind != NeedKind::Unknown;
+                    self.resting.extend(rests.then(|| (log, std::mem::take(queue))));
+                    return !rests;
+                }
+                Some(only) => only.push(log),
+                None => {}
+            }
             let shown = if queue.is_stuck() { 1 } else { MOST_PER_LOG + 1 };
             let small = |need: &&Need| need.deps.entries() <= MOST_OFFERED;
             let shown = queue.needs.iter().take(shown).take_while(small).count();
             needs.extend(queue.needs.iter().take(shown).map(|need| (log, need.clone())));
             needs.extend(queue.needs.get(shown).map(|next| (log, unknown(next.from..self.upto))));
-            !queue.needs.is_empty()
+            // A brief offer must name a log to release it.
+            !queue.needs.is_empty() || (only.is_some() && reach < upto)
         });
         needs
     }

@@ -61,8 +61,13 @@ pub fn extend(
 ) -> Cut {
     let mut cut = base.clone();
     for &(offer, upto) in offers.iter().filter(|&&(_, upto)| upto > 0) {
-        if !offer.withheld {
-            cut.lanes.entry(offer.lane).or_default().join(&LaneCut::at(upto));
+        let lane = cut.lanes.entry(offer.lane).or_default();
+        match &offer.only {
+            None => lane.join(&LaneCut::at(upto)),
+            Some(logs) => {
+                lane.upto = upto.max(lane.upto);
+                logs.iter().for_each(|&log| lane.raise(log, upto));
+            }
         }
         cut.time = cut.time.max(offer.time);
     }

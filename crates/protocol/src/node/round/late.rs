@@ -113,7 +113,7 @@ fn is_gone_elsewhere(cx: &Context, ranges: &LaneRanges) -> bool {
 /// Whether `cut` takes chunks beyond `base` whose needs are not among `offers`.
 pub fn takes_unseen(base: &Cut, cut: &Cut, offers: &BTreeMap<LaneId, &Offer>) -> bool {
     cut.lanes.differing(&base.lanes).any(|(&lane, taken)| {
-        offers.get(&lane).filter(|offer| !offer.withheld).is_none_or(|offer| {
+        offers.get(&lane).filter(|offer| offer.only.is_none()).is_none_or(|offer| {
             let mut unknown = offer.needs.iter().filter(|(_, need)| need.kind == NeedKind::Unknown);
             unknown.any(|&(log, ref need)| taken.reach(log) > need.from.max(base.reach(lane, log)))
         })

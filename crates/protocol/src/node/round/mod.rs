@@ -2,6 +2,7 @@
 
 pub mod adoption;
 pub mod balance;
+pub mod brevity;
 pub mod briefings;
 pub mod catch_up;
 pub mod census;

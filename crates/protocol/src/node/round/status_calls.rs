@@ -20,6 +20,10 @@ impl StatusCalls {
         self.0.entry((from, id)).or_insert((round, now));
     }
 
+    pub fn are_waiting(&self) -> bool {
+        !self.0.is_empty()
+    }
+
     /// The calls that can be answered now.
     pub fn take_due(&mut self, cx: &Context, roster: &Roster) -> Vec<(NodeId, RequestId)> {
         let is_due = |_: &_, &mut (round, at): &mut (u64, Now)| {

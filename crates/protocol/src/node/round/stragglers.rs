@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use plait_model::{Cut, LaneId, LogId, Offset};
+use plait_model::{Cut, LaneCut, LaneId, LogId, Offset};
 
 use crate::Now;
 
@@ -14,14 +14,27 @@ pub fn holds(cut: &Cut) -> impl Iterator<Item = Hold> {
 }
 
 #[derive(Default)]
-pub struct Stragglers(BTreeMap<Hold, Now>);
+pub struct Stragglers {
+    since: BTreeMap<Hold, Now>,
+    last: Cut,
+}
 
 impl Stragglers {
     pub fn note(&mut self, now: Now, cut: &Cut) {
-        self.0 = holds(cut).map(|hold| (hold, self.since(now, hold))).collect();
+        only_in(&self.last, cut, |hold| _ = self.since.remove(&hold));
+        only_in(cut, &self.last, |hold| _ = self.since.insert(hold, now));
+        self.last = cut.clone();
     }
 
     pub fn since(&self, now: Now, hold: Hold) -> Now {
-        self.0.get(&hold).copied().unwrap_or(now)
+        self.since.get(&hold).copied().unwrap_or(now)
+    }
+}
+
+fn only_in(cut: &Cut, other: &Cut, mut visit: impl FnMut(Hold)) {
+    let nothing = LaneCut::default();
+    for (&lane, ours) in cut.lanes.differing(&other.lanes) {
+        let theirs = other.lanes.get(&lane).unwrap_or(&nothing);
+        ours.held.differing(&theirs.held).for_each(|(&log, &at)| visit((lane, log, at)));
     }
 }

@@ -57,7 +57,7 @@ mod tests {
                 (log, Need { from, end, deps, kind, unchecked, borrowed: None, container, is_unproven: true })
             };
         let needs = (1..).zip(chunks).map(need).collect();
-        let offer = Offer { lane, upto: 9, time: 0, needs, withheld: false };
+        let offer = Offer { lane, upto: 9, time: 0, needs, only: None };
         barred(&[(&offer, 9)], |_, _| false).iter().map(|at| at.log).collect()
     }
 

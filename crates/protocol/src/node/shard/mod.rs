@@ -63,9 +63,9 @@ impl Shards {
     pub fn indexed(&mut self, cx: &Context) -> Option<Vec<(LaneId, Offset)>> {
         self.has_news = false;
         let mut ready = self.replicas().filter(|replica| replica.ready);
-        let (sets, applied) = (Sets::at(cx), ready.next()?.applied.iter());
-        let reported = applied.filter(|&(&lane, _)| sets.of_lane(lane) == sets.of_node(cx.me));
-        let mut least: Vec<_> = reported.map(|(&lane, &upto)| (lane, upto)).collect();
+        let (sets, ahead) = (Sets::at(cx), ready.next()?.beyond(&cx.cuts.known));
+        let mut least: Vec<_> =
+            ahead.filter(|&(lane, _)| sets.of_lane(lane) == sets.of_node(cx.me)).collect();
         for replica in ready {
             least.iter_mut().for_each(|(lane, upto)| *upto = replica.has(*lane).min(*upto));
         }

@@ -51,7 +51,7 @@ struct Gap {
 pub struct Replica {
     pub shard: ShardId,
     pub ready: bool,
-    pub applied: Frontier,
+    applied: Frontier,
     /// Applied, or queued to be.
     accepted: Frontier,
     queue: Vec<(LaneId, Offset, Bytes)>,
@@ -65,6 +65,10 @@ pub struct Replica {
     paging: BTreeSet<(NodeId, RequestId)>,
     /// The last named cut found to be applied.
     covered: Option<CutName>,
+    /// The last goal that it reached. Only the lanes that have moved since need a look.
+    reached: Arc<Cut>,
+    /// The lanes of which it may have applied more than the node's cut has.
+    ahead: BTreeSet<LaneId>,
     /// The cut that it is catching up with, and since when.
     goal: (Option<Arc<Cut>>, Now),
     /// How many of the topology's losses it has been checked against.
@@ -76,6 +80,8 @@ impl Replica {
         Self {
             shard,
             ready: false,
+            reached: Arc::default(),
+            ahead: frontier.keys().copied().collect(),
             applied: frontier.clone(),
             accepted: frontier,
             queue: Vec::new(),
@@ -95,12 +101,18 @@ impl Replica {
         self.applied.get(&lane).copied().unwrap_or(0)
     }
 
+    /// How far it has the lanes of which it has more than `known`, which must not go back.
+    pub fn beyond(&mut self, known: &Cut) -> impl Iterator<Item = (LaneId, Offset)> {
+        self.ahead.retain(|lane| self.applied.get(lane).is_some_and(|&upto| upto > known.upto(*lane)));
+        self.ahead.iter().map(|&lane| (lane, self.has(lane)))
+    }
+
     fn next(&self, lane: LaneId) -> Offset {
         self.accepted.get(&lane).copied().unwrap_or(0)
     }
 
     fn covers(&self, cut: &Cut) -> bool {
-        cut.lanes.iter().all(|(&lane, cut)| self.has(lane) >= cut.upto)
+        cut.lanes.differing(&self.reached.lanes).all(|(&lane, cut)| self.has(lane) >= cut.upto)
     }
 
     /// How long a new entry would wait, unless the replica is rebuilding or stuck.
@@ -125,7 +137,8 @@ impl Replica {
     }
 
     fn want_cut(&mut self, cx: &Context, cut: &Cut) {
-        cut.lanes.iter().for_each(|(&lane, cut)| self.want(cx, lane, cut.upto));
+        let reached = self.reached.clone();
+        cut.lanes.differing(&reached.lanes).for_each(|(&lane, cut)| self.want(cx, lane, cut.upto));
     }
 
     pub fn feed(&mut self, cx: &mut Context, feed: Feed, scanned: bool) {
@@ -166,6 +179,7 @@ impl Replica {
 
     pub fn applied(&mut self, cx: &mut Context, reached: Vec<(LaneId, Offset)>) {
         self.applying.end(cx.now);
+        self.ahead.extend(reached.iter().map(|&(lane, _)| lane));
         self.applied.extend(reached);
         for query in std::mem::take(&mut self.parked) {
             let still_waiting = self.try_answer(cx, query);
@@ -251,9 +265,12 @@ impl Replica {
                 self.ready &= prompt;
                 self.want_cut(cx, &known);
             }
-            Some(goal) if Arc::ptr_eq(&goal, &known) => (self.ready, self.goal.1) = (true, cx.now),
+            Some(goal) if Arc::ptr_eq(&goal, &known) => {
+                (self.ready, self.goal.1, self.reached) = (true, cx.now, goal)
+            }
             reached => {
                 self.ready |= prompt && reached.is_some();
+                self.reached = reached.unwrap_or_default();
                 self.want_cut(cx, &known);
                 self.goal = (Some(known), cx.now);
             }
