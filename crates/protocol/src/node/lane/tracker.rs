@@ -100,7 +100,9 @@ impl Queue {
     /// Whether it stands still, and all of its needs lie within `upto`. Then a cut that goes so far either holds it
     /// back, or has them all.
     fn may_be_left_out(&self, upto: Offset) -> bool {
-        let waits = |first: &Need| first.kind == NeedKind::Unknown || !first.deps.is_empty();
+        let waits = |first: &Need| {
+            first.kind == NeedKind::Unknown || (first.kind == NeedKind::Plain && !first.deps.is_empty())
+        };
         self.offers_without_progress > LEFT_OUT_AFTER
             && self.needs.front().is_some_and(waits)
             && self.needs.iter().all(|need| need.end <= upto)
