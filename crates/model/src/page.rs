@@ -71,10 +71,14 @@ impl<T: Item> Pages<T> {
         self.0.iter().all(|page| page.items.is_empty())
     }
 
+    pub fn encoded_len(&self) -> usize {
+        self.0.iter().map(|page| page.items.len()).sum()
+    }
+
     /// The items up to [`Self::until`].
     pub fn merge(&self) -> Result<Page<T>, Damaged> {
         let until = self.until();
-        let mut found = Vec::with_capacity(self.0.iter().map(|page| page.items.len()).sum::<usize>() / 64);
+        let mut found = Vec::with_capacity(self.encoded_len() / 64);
         for page in &self.0 {
             let mut rest = &page.items[..];
             while !rest.is_empty() {

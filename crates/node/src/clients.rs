@@ -18,7 +18,7 @@ use crate::descriptors::Descriptors;
 use crate::gathering::Source;
 use crate::metrics::{COUNTERS, Meter};
 use crate::naps::Caller;
-use crate::shared::Shared;
+use crate::shared::{Outgoing, Shared};
 use crate::threads::Seat;
 use crate::{sides, version};
 
@@ -28,14 +28,15 @@ const BURST: usize = 64;
 const PAUSE: Duration = Duration::from_millis(2);
 /// A client gives up its seat after this many calls without a write.
 const ONLY_READS: u64 = 256;
+const STUCK: Duration = Duration::from_secs(1);
 const LINGER: Duration = Duration::from_secs(2);
 
-/// It reads no request while a reply is stuck, so a client that stops reading holds little memory.
+/// It reads no request while a reply is stuck.
 pub async fn serve(
     shared: &Arc<Shared>,
     conn: ConnId,
     stream: Stream,
-    (replier, mut replies): (UnboundedSender<Reply>, UnboundedReceiver<Reply>),
+    (replier, mut replies): (UnboundedSender<Outgoing>, UnboundedReceiver<Outgoing>),
     mut seat: Option<Seat>,
     descriptors: &Descriptors,
 ) -> io::Result<()> {
@@ -58,8 +59,9 @@ pub async fn serve(
             biased;
             Some(reply) = replies.recv() => {
                 place.wait_turn().await;
-                let mut next = Some(reply);
-                while let Some(reply) = next {
+                let (mut next, mut held) = (Some(reply), 0);
+                while let Some((reply, bytes)) = next {
+                    held += bytes;
                     source.reply(&reply);
                     match reply {
                         Reply::Rejected(error) => return dismiss(input, output, error).await,
@@ -67,7 +69,10 @@ pub async fn serve(
                     }
                     next = output.has_room().then(|| replies.try_recv().ok()).flatten();
                 }
-                output.flush().await?;
+                flush(shared, conn, &mut output).await?;
+                if held > 0 {
+                    shared.sent(conn, held);
+                }
                 caller.answered(Instant::now());
                 (paused, waits) = (paused && shared.handle_from(conn, []), 0);
             }
@@ -113,7 +118,7 @@ pub async fn serve(
                 source.review(now, shared.threads.is_on_main());
                 container = container.or_else(|| shared.container(conn));
                 if output.pending() > 0 {
-                    output.flush().await?;
+                    flush(shared, conn, &mut output).await?;
                     caller.answered(Instant::now());
                 }
             }
@@ -125,6 +130,20 @@ pub async fn serve(
                     return Err(io::ErrorKind::TimedOut.into());
                 }
             }
+        }
+    }
+}
+
+/// Gives up on a client that takes nothing while others wait for the memory of its replies. It asks again when it wakes.
+async fn flush(shared: &Shared, conn: ConnId, output: &mut Writer<Duplex>) -> io::Result<()> {
+    loop {
+        let before = output.pending();
+        match timeout(STUCK, output.flush()).await {
+            Ok(flushed) => return flushed,
+            Err(stuck) if output.pending() == before && shared.keeps_others_waiting(conn) => {
+                return Err(stuck.into());
+            }
+            Err(_) => {}
         }
     }
 }

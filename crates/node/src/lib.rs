@@ -9,6 +9,7 @@ mod gateway;
 mod gathering;
 mod inbound;
 mod keys;
+mod lookups;
 mod metrics;
 mod naps;
 mod outbound;
@@ -55,7 +56,7 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
     // Dials resolve names on the other runtimes' threads, and in a partition that can block them all.
     let mut lookups = tokio::runtime::Builder::new_current_thread();
     let lookups =
-        lookups.max_blocking_threads(cores.clamp(4, 16)).on_thread_start(plait_index::give_way).build()?;
+        lookups.max_blocking_threads(lookup_threads()).on_thread_start(plait_index::give_way).build()?;
     let result = main.block_on(serve(config, threads, lookups.handle().clone()));
     spare.into_iter().chain([main, lookups]).for_each(tokio::runtime::Runtime::shutdown_background);
     result
@@ -90,7 +91,8 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     let audit_limit = config.audit_limit.unwrap_or(audit::default_limit(config.space_limit));
     let audit = AuditLog::open(&config.audit, audit_limit, config.topology.node_name(config.id))?;
     keys::follow(config.key_file.clone(), config.identity.clone(), audit.clone())?;
-    let (shared, mut halted) = Shared::new(setup, store, index_dir, threads, lookups, audit, &config);
+    let (shared, mut halted) =
+        Shared::new(setup, store, index_dir, threads, (lookups, lookup_threads()), audit, &config);
     introduce.send(shared.clone())?;
     let listener = tls::listen(config.bind).with_context(|| format!("cannot listen on {}", config.bind))?;
     let (node, version) = (config.topology.node_name(config.id), env!("CARGO_PKG_VERSION"));
@@ -110,6 +112,10 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     shared.stop();
     shared.audit.drain();
     result
+}
+
+fn lookup_threads() -> usize {
+    cores().clamp(4, 16) + 1
 }
 
 fn cores() -> usize {

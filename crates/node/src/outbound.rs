@@ -25,6 +25,8 @@ use crate::threads::Threads;
 
 /// More than any stream's window.
 const MOST_QUEUED: usize = 80 << 20;
+/// Blocks for readers are dropped while this much waits on all links of their kind, unless their own is idle.
+const MOST_FETCHED: usize = 96 << 20;
 const REDIAL_AFTER: Duration = Duration::from_millis(50);
 
 /// What a connection was opened on the strength of. A change of any of it calls for a new one.
@@ -63,7 +65,19 @@ impl Peers {
         self.links.retain(|&(node, _), link| link.way == Way::to(node, &self.router));
     }
 
+    fn is_crowded(&self, to: NodeId) -> bool {
+        let bulk = self
+            .links
+            .iter()
+            .filter(|((node, channel), _)| node.site == to.site && *channel == Channel::Bulk);
+        self.links.get(&(to, Channel::Bulk)).is_some_and(|link| link.queued.load(Relaxed) > 0)
+            && bulk.map(|(_, link)| link.queued.load(Relaxed)).sum::<usize>() > MOST_FETCHED
+    }
+
     pub fn send(&mut self, threads: &Threads, to: NodeId, channel: Channel, message: Message) {
+        if channel == Channel::Bulk && matches!(message, Message::Fetched { .. }) && self.is_crowded(to) {
+            return;
+        }
         let link = self.links.entry((to, channel)).or_insert_with(|| {
             let ((messages, receiver), queued) = (mpsc::unbounded_channel(), Arc::new(AtomicUsize::new(0)));
             let (way, sent) = (

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use plait_index::{Error, Replica};
-use plait_model::ShardId;
+use plait_model::{Container, ShardId};
 use plait_protocol::node::{IndexJob, IndexOutcome, Input};
 
 use crate::shared::Shared;
@@ -114,6 +114,12 @@ impl Lookup {
         let IndexJob::Answer { asker, view, topology, asks, .. } = &self.job else { return None };
         let answers = self.slot.try_read()?.as_ref()?.answer_promptly(view, &topology.lost, asks).ok()?;
         Some(Input::Index(self.shard, IndexOutcome::Answered { asker: *asker, answers: Some(answers) }))
+    }
+
+    /// Whose turn it takes; `None` for a survey.
+    pub fn container(&self) -> Option<Container> {
+        let IndexJob::Answer { asks, .. } = &self.job else { return None };
+        asks.first().map(|ask| ask.container.clone())
     }
 
     pub fn run(self) -> Input {

@@ -19,17 +19,26 @@ use tokio::sync::{Notify, mpsc};
 
 use crate::audit::AuditLog;
 use crate::gathering::Gathering;
+use crate::lookups::Turns;
 use crate::outbound::Peers;
 use crate::replicas::{Lookup, Replicas, Submitted};
 use crate::router::Router;
 use crate::shortcut::{AtHand, Shortcuts};
 use crate::threads::Threads;
 
+/// A reply, and the bytes of the node's memory for reads that it holds until it is sent.
+pub type Outgoing = (Reply, usize);
+
+struct Client {
+    replies: mpsc::UnboundedSender<Outgoing>,
+    unsent: usize,
+}
+
 struct Core {
     node: Node,
     peers: Peers,
     replicas: Replicas,
-    clients: FxHashMap<ConnId, mpsc::UnboundedSender<Reply>>,
+    clients: FxHashMap<ConnId, Client>,
     last_conn: ConnId,
     /// When the timer task knows the node to be due.
     alarm: Now,
@@ -41,7 +50,7 @@ enum Errand {
     Read(Job),
     Lookup(Lookup),
     /// The end of a call, whose order does not matter. Waking its connection may take a system call.
-    Reply(mpsc::UnboundedSender<Reply>, Reply),
+    Reply(mpsc::UnboundedSender<Outgoing>, Outgoing),
 }
 
 /// What the timer task goes by, until it next advances the node.
@@ -62,6 +71,7 @@ pub struct Shared {
     pub threads: Threads,
     /// Runs the index look-ups that are not quick. Its threads give way to all others, so they never take the lock.
     lookups: Handle,
+    turns: Turns<Lookup>,
     pub gathering: Gathering,
     pub epoch: Instant,
     /// The node is due earlier than the timer task thinks.
@@ -81,7 +91,7 @@ impl Shared {
         store: Store,
         index_dir: PathBuf,
         threads: Threads,
-        lookups: Handle,
+        (lookups, lookup_threads): (Handle, usize),
         audit: AuditLog,
         config: &NodeConfig,
     ) -> (Arc<Self>, mpsc::UnboundedReceiver<String>) {
@@ -107,6 +117,7 @@ impl Shared {
                 shortcuts: Shortcuts::default(),
                 threads,
                 lookups,
+                turns: Turns::new(lookup_threads),
                 gathering: Gathering::default(),
                 epoch,
                 due,
@@ -157,18 +168,33 @@ impl Shared {
         self.shortcuts.at_hand(&self.store)
     }
 
-    pub fn connect(self: &Arc<Self>, principal: Principal, replies: mpsc::UnboundedSender<Reply>) -> ConnId {
+    pub fn connect(
+        self: &Arc<Self>,
+        principal: Principal,
+        replies: mpsc::UnboundedSender<Outgoing>,
+    ) -> ConnId {
         self.step(|core, clocks| {
             core.last_conn += 1;
-            core.clients.insert(core.last_conn, replies);
+            core.clients.insert(core.last_conn, Client { replies, unsent: 0 });
             core.node.handle(clocks, Input::Connected(core.last_conn, principal));
             core.last_conn
         })
     }
 
+    pub fn sent(self: &Arc<Self>, conn: ConnId, bytes: usize) {
+        self.step(|core, _| {
+            core.clients.entry(conn).and_modify(|client| client.unsent -= bytes);
+            core.node.sent(conn, bytes);
+        });
+    }
+
+    pub fn keeps_others_waiting(&self, conn: ConnId) -> bool {
+        self.core().node.keeps_others_waiting(conn)
+    }
+
     pub fn disconnect(self: &Arc<Self>, conn: ConnId) {
         self.step(|core, clocks| {
-            core.clients.remove(&conn);
+            core.node.sent(conn, core.clients.remove(&conn).map_or(0, |client| client.unsent));
             core.node.handle(clocks, Input::Disconnected(conn));
         });
     }
@@ -208,8 +234,7 @@ impl Shared {
         match errand {
             Errand::Read(job) => self.store.submit(job).map(Input::Disk),
             Errand::Lookup(lookup) => lookup.run_promptly().or_else(|| {
-                let (shared, answer) = (self.clone(), self.lookups.spawn_blocking(|| lookup.run()));
-                self.threads.spawn(async move { shared.handle(answer.await) });
+                self.look_up(self.turns.add(lookup.container(), lookup));
                 None
             }),
             Errand::Reply(replies, reply) => {
@@ -217,6 +242,16 @@ impl Shared {
                 None
             }
         }
+    }
+
+    fn look_up(self: &Arc<Self>, next: Option<(Option<Container>, Lookup)>) {
+        let Some((container, lookup)) = next else { return };
+        let (shared, answer) = (self.clone(), self.lookups.spawn_blocking(|| lookup.run()));
+        self.threads.spawn(async move {
+            let answer = answer.await;
+            shared.look_up(shared.turns.end(&container));
+            shared.handle(answer);
+        });
     }
 
     /// Outputs are queued while the lock is held, which keeps them in order.
@@ -242,16 +277,15 @@ impl Shared {
 
     /// Returns the outcomes of the jobs that were done on the spot.
     fn route(self: &Arc<Self>, core: &mut Core, errands: &mut Vec<Errand>) -> Vec<Input> {
-        let mut done = Vec::new();
+        let (mut done, mut ends) = (Vec::new(), Vec::new());
         for output in core.node.outputs() {
             match output {
                 _ if core.stopped => {}
                 Output::Send(to, channel, message) => core.peers.send(&self.threads, to, channel, message),
-                Output::Reply(conn, reply @ Reply::Done { .. }) => errands
-                    .extend(core.clients.get(&conn).map(|replies| Errand::Reply(replies.clone(), reply))),
+                Output::Reply(conn, reply @ Reply::Done { .. }) => ends.push((conn, reply)),
                 Output::Reply(conn, reply) => {
-                    if let Some(replies) = core.clients.get(&conn) {
-                        drop(replies.send(reply));
+                    if let Some(client) = core.clients.get(&conn) {
+                        drop(client.replies.send((reply, 0)));
                     }
                 }
                 Output::Disk(job @ Job::ReadBlocks { .. }) => errands.push(Errand::Read(job)),
@@ -269,6 +303,13 @@ impl Shared {
                     core.stopped = true;
                     drop(self.halt.send(reason));
                 }
+            }
+        }
+        for (conn, reply) in ends {
+            if let Some(client) = core.clients.get_mut(&conn) {
+                let bytes = core.node.sending(conn, &reply);
+                client.unsent += bytes;
+                errands.push(Errand::Reply(client.replies.clone(), (reply, bytes)));
             }
         }
         done

@@ -14,7 +14,6 @@ use plait_net::frame::{Reader, Writer};
 use plait_net::tls::Stream;
 use plait_protocol::node::{Input, Shortcut, Taken, Unfinished};
 use plait_protocol::wire::Opening;
-use plait_protocol::wire::client::Reply;
 use plait_protocol::wire::side::{Favour, Help};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::{self, UnboundedSender};
@@ -22,7 +21,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use crate::gateway;
 use crate::naps::Caller;
-use crate::shared::Shared;
+use crate::shared::{Outgoing, Shared};
 use crate::threads::let_others_run;
 
 /// A link opens when a thread could have used it this often in a [`PERIOD`], and closes at a quarter of that.
@@ -36,7 +35,7 @@ const WINDOW: usize = 128;
 
 struct Waiting {
     read: Unfinished,
-    replier: UnboundedSender<Reply>,
+    replier: UnboundedSender<Outgoing>,
 }
 
 type Queue = mpsc::Receiver<(Favour, Waiting)>;
@@ -58,7 +57,7 @@ pub fn offer(
     shared: &Arc<Shared>,
     shortcut: &Shortcut,
     input: Input,
-    replier: &UnboundedSender<Reply>,
+    replier: &UnboundedSender<Outgoing>,
 ) -> Option<Input> {
     let Input::Unfinished(read) = input else { return Some(input) };
     let Some((node, favour)) = shortcut.favour(&read) else { return Some(Input::Unfinished(read)) };
@@ -155,7 +154,7 @@ fn resume(shared: &Arc<Shared>, Waiting { read, replier }: Waiting, help: Help) 
     shared.threads.vigil.note_read();
     let Some(local) = shared.at_hand() else { return shared.handle([Input::Unfinished(read)]) };
     match local.shortcut().resume(&local, read, help) {
-        Taken::Answered(reply) => drop(replier.send(reply)),
+        Taken::Answered(reply) => drop(replier.send((reply, 0))),
         Taken::Passed(input) => {
             if let Some(input) = offer(shared, local.shortcut(), input, &replier) {
                 shared.handle([input]);

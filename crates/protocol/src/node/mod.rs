@@ -58,6 +58,7 @@ use self::round::voter::Voter;
 use self::shard::Shards;
 pub use self::stages::{Stages, Timing};
 pub use self::vitals::Vitals;
+use crate::wire::client::Reply;
 use crate::wire::peer::Message;
 use crate::{Now, ms};
 
@@ -128,12 +129,31 @@ impl Node {
 
     pub fn outputs(&mut self) -> impl Iterator<Item = Output> {
         self.guard.outgoing(&mut self.cx);
+        self.home.reads.hand_over(&mut self.cx);
         self.cx.outputs.drain(..)
     }
 
     /// While it is, the owner should read no more requests from this connection.
     pub fn is_congested(&self, conn: ConnId) -> bool {
         self.guard.is_congested(conn) || self.home.is_congested(conn)
+    }
+
+    /// An owner that queues a reply says so, and gets the bytes to give to [`Self::sent`]. Reads wait for them.
+    pub fn sending(&mut self, conn: ConnId, reply: &Reply) -> usize {
+        let bytes @ 1.. = home::cost_of_sending(reply) else { return 0 };
+        let Some(container) = self.home.container(conn).cloned() else { return 0 };
+        self.home.reads.sending(conn, &container, bytes);
+        bytes
+    }
+
+    /// The owner has sent or dropped replies.
+    pub fn sent(&mut self, conn: ConnId, bytes: usize) {
+        self.home.reads.sent(&mut self.cx, conn, bytes);
+    }
+
+    /// Whether others' reads wait for memory. The owner should then close the connection if it takes no replies.
+    pub fn keeps_others_waiting(&self, conn: ConnId) -> bool {
+        self.home.reads.keeps_others_waiting(conn)
     }
 
     /// The container of the connection's session, once it has one and if it may read that.

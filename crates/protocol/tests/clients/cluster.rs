@@ -165,6 +165,10 @@ impl Cluster {
         self.nodes[self.conns[conn as usize].0].0.is_congested(conn)
     }
 
+    pub fn queries_under_way(&self) -> usize {
+        self.nodes.iter().map(|(_, disk)| disk.answers.len()).sum()
+    }
+
     pub fn shows(&self, position: Position) -> bool {
         self.nodes.iter().any(|(node, _)| node.published().expect("it has caught up").contains(position))
     }

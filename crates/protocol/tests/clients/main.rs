@@ -145,10 +145,9 @@ fn a_node_with_an_empty_disk_learns_of_revocations_before_it_answers() {
     }
 }
 
-#[test]
-fn more_listings_than_the_index_can_serve_in_a_nodes_patience_are_all_answered() {
-    let mut cluster = Cluster::start();
-    let conns: Vec<_> = (0..1000).map(|_| greet(&mut cluster)).collect();
+/// A thousand connections, each with a listing that takes the index 20 ms.
+fn crowd_of_listings(cluster: &mut Cluster) -> Vec<ConnId> {
+    let conns: Vec<_> = (0..1000).map(|_| greet(cluster)).collect();
     cluster.run_for(10 * MOMENT);
     cluster.answer_time = Duration::from_millis(20);
     for &conn in &conns {
@@ -158,6 +157,27 @@ fn more_listings_than_the_index_can_serve_in_a_nodes_patience_are_all_answered()
         cluster.send(conn, Request::Call { id: 1, basis: Basis::default(), call });
         cluster.run_for(Duration::from_millis(1));
     }
+    conns
+}
+
+#[test]
+fn listings_that_nobody_waits_for_hold_up_no_other() {
+    let mut cluster = Cluster::start();
+    let mut conns = crowd_of_listings(&mut cluster);
+    let last = conns.pop().unwrap();
+    for conn in conns {
+        if conn % 2 == 0 { cluster.disconnect(conn) } else { cluster.send(conn, Request::Cancel(1)) }
+    }
+    cluster.run_for(Duration::from_secs(4));
+    let replies = cluster.replies(last);
+    assert!(matches!(replies.last(), Some(Reply::Done { result: Ok(_), .. })), "{replies:?}");
+    assert_eq!(cluster.queries_under_way(), 0);
+}
+
+#[test]
+fn more_listings_than_the_index_can_serve_in_a_nodes_patience_are_all_answered() {
+    let mut cluster = Cluster::start();
+    let conns = crowd_of_listings(&mut cluster);
     cluster.run_for(Duration::from_secs(60));
     for conn in conns {
         let replies = cluster.replies(conn);

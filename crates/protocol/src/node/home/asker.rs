@@ -37,6 +37,9 @@ struct Question {
     sharers: Vec<(Tag, usize)>,
     asks: Vec<Ask>,
     weight: usize,
+    has_pages: bool,
+    /// Its asks are about several containers.
+    is_mixed: bool,
     attempts: u32,
     /// The replica did not know a cut by its name.
     spell_out: bool,
@@ -52,6 +55,8 @@ impl Question {
                 self.weight += 1;
             }
             None => {
+                self.has_pages |= weight > 1;
+                self.is_mixed |= ask.container != self.asks[0].container;
                 self.tags.push(tag);
                 self.asks.push(ask);
                 self.weight += weight;
@@ -98,11 +103,15 @@ impl Asker {
         let weight = if ask.query.is_look_up() { 1 } else { 8 };
         let questions = self.unsent.entry(shard).or_default();
         let same = |other: &Arc<Frame>| Arc::ptr_eq(other, frame) || other.scope == frame.scope;
+        // Pages wait for their container's turn.
+        let may_join = |it: &Question| {
+            (it.asks[0].container == ask.container && !it.is_mixed) || (weight == 1 && !it.has_pages)
+        };
         match questions
             .iter_mut()
             .rev()
             .take(LOOK_BACK)
-            .find(|it| it.weight + weight <= MOST_WEIGHT && same(&it.frame))
+            .find(|it| it.weight + weight <= MOST_WEIGHT && may_join(it) && same(&it.frame))
         {
             Some(question) => question.add(tag, ask, weight),
             None => questions.push(Question {
@@ -112,6 +121,8 @@ impl Asker {
                 sharers: Vec::new(),
                 asks: vec![ask],
                 weight,
+                has_pages: weight > 1,
+                is_mixed: false,
                 attempts: 0,
                 spell_out: false,
                 retry_at: cx.now,

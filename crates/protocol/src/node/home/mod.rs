@@ -5,6 +5,7 @@ mod afar;
 mod asker;
 mod bereaved;
 mod borrowing;
+mod budget;
 mod clock;
 mod errands;
 mod fetcher;
@@ -33,6 +34,7 @@ use self::gathering::Gatherings;
 use self::newcomers::Newcomers;
 use self::opening::Openings;
 use self::reading::Reading;
+pub use self::reading::cost_of_sending;
 use self::reads::Reads;
 use self::referrals::Referrals;
 pub use self::shortcut::{Local, Shortcut, Taken, Unfinished};
@@ -63,7 +65,7 @@ pub struct Home {
     newcomers: Newcomers,
     pub leases: Leases,
     pub writes: Writes,
-    reads: Reads,
+    pub reads: Reads,
     errands: Errands,
     gatherings: Gatherings,
     locks: Locks,

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use plait_model::query::Answer;
-use plait_model::{CutName, NodeId, Retained};
+use plait_model::{Block, Container, CutName, NodeId, Retained, limits};
 use rustc_hash::FxHashMap;
 
 use super::abridger::Abridger;
 use super::asker::Asker;
-use super::fetcher::Fetcher;
-use super::reading::{LEAST_WEIGHT, Reading, Step};
+use super::budget::{Budget, Limits};
+use super::fetcher::{Blocks, Fetcher};
+use super::reading::{Cost, LEAST_WEIGHT, Reading, Step};
 use super::shortcut::Shortcut;
 use crate::node::caller::{self, Caller};
 use crate::node::context::Context;
@@ -42,8 +43,52 @@ const FEW: usize = 16 * LEAST_WEIGHT;
 /// What one connection's waiting reads may weigh.
 const MOST_WEIGHT: usize = 8192 * LEAST_WEIGHT;
 
+/// A connection may always read this much: a block, and a reply with its bytes.
+pub const ASSURED: usize = 2 * limits::BLOCK;
+/// For blocks, pages, and replies until they are sent.
+const BYTES: Limits = Limits { node: 96 << 20, container: 64 << 20, connection: 40 << 20, assured: ASSURED };
+/// For calls about many paths. They keep it while they wait for bytes, so it is a budget of its own.
+const LOOK_UPS: Limits = Limits { node: 24 << 20, container: 16 << 20, connection: 4 << 20, assured: 0 };
+
+/// A read, and the blocks that it wants if the index has answered.
+type Waiting = (Box<Reading>, Option<Vec<Block>>);
+
+struct Budgets {
+    look_ups: Budget<Waiting>,
+    bytes: Budget<Waiting>,
+    /// The charges of reads whose replies the owner has yet to take.
+    done: Vec<(ConnId, Cost)>,
+}
+
+impl Default for Budgets {
+    fn default() -> Self {
+        Self { look_ups: Budget::new(LOOK_UPS), bytes: Budget::new(BYTES), done: Vec::new() }
+    }
+}
+
+impl Budgets {
+    fn release(&mut self, reading: &mut Reading) {
+        let Cost { look_ups, bytes } = std::mem::take(&mut reading.charged);
+        self.look_ups.release(reading.caller.0, look_ups);
+        self.bytes.release(reading.caller.0, bytes);
+    }
+
+    fn waiting(&self) -> impl Iterator<Item = &Reading> {
+        self.look_ups.waiting().chain(self.bytes.waiting()).map(|(reading, _)| &**reading)
+    }
+
+    fn withdraw(&mut self, callers: &RangeInclusive<Caller>) {
+        for (mut reading, _) in
+            self.look_ups.withdraw(callers).into_iter().chain(self.bytes.withdraw(callers))
+        {
+            self.release(&mut reading);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Reads {
+    budgets: Budgets,
     /// Waiting for a view.
     parked: BTreeMap<Caller, Box<Reading>>,
     /// Watches and follows, waiting for their next turn.
@@ -100,17 +145,91 @@ impl Reads {
     /// False if it has to wait for a cut.
     fn try_start(&mut self, cx: &mut Context, voter: &Voter, mut reading: Box<Reading>) -> bool {
         if let Some(error) = reading.expiry(cx) {
+            self.budgets.release(&mut reading);
             cx.finish(reading.caller, Err(error));
             return true;
         } else if !reading.choose_view(cx, voter) {
+            self.budgets.release(&mut reading);
             cx.await_lanes(reading.awaited_positions());
             let waiting = if reading.is_subscription() { &mut self.subscribed } else { &mut self.parked };
             waiting.insert(reading.caller, reading);
             return false;
         }
+        let cost = reading.cost_of_asking();
+        if cost != reading.charged {
+            let budget = if cost.bytes > 0 { &mut self.budgets.bytes } else { &mut self.budgets.look_ups };
+            let (caller, container) = (reading.caller, reading.container.clone());
+            if !budget.try_charge(caller.0, &container, cost.look_ups + cost.bytes) {
+                budget.wait(caller, &container, cost.look_ups + cost.bytes, (reading, None));
+                cx.wake_now();
+                return true;
+            }
+            reading.charged = cost;
+        }
         let step = reading.start(self.shards(cx));
         self.run(cx, reading, step);
         true
+    }
+
+    /// Carries on with the reads for which there is memory now. One that has yet to ask takes a new view.
+    fn admit(&mut self, cx: &mut Context, voter: &Voter) {
+        while let Some(((mut reading, blocks), cost)) =
+            self.budgets.bytes.next().or_else(|| self.budgets.look_ups.next())
+        {
+            let Some(blocks) = blocks else {
+                reading.charged = reading.cost_of_asking();
+                self.try_start(cx, voter, reading);
+                continue;
+            };
+            reading.charged.bytes = cost;
+            let step = reading.expiry(cx).map_or(Step::Fetch(blocks), |error| Step::Done(Err(error)));
+            self.run(cx, reading, step);
+        }
+    }
+
+    fn fetch(&mut self, cx: &mut Context, id: u64, blocks: Vec<Block>) {
+        let Some(reading) = self.running.get_mut(&id) else { return };
+        if reading.charged.bytes == 0 {
+            let (caller, container, cost) =
+                (reading.caller, reading.container.clone(), reading.cost_of_fetching(&blocks));
+            if self.budgets.bytes.try_charge(caller.0, &container, cost) {
+                reading.charged.bytes = cost;
+            } else {
+                let Some(reading) = self.stop(id) else { return };
+                self.budgets.bytes.wait(caller, &container, cost, (reading, Some(blocks)));
+                return cx.wake_now();
+            }
+        }
+        if blocks.is_empty() {
+            let step = reading.take_blocks(&Blocks::default());
+            self.take_step(cx, id, step);
+        } else {
+            self.fetcher.fetch(cx, id, blocks);
+        }
+    }
+
+    /// The owner is taking the outputs.
+    pub fn hand_over(&mut self, cx: &mut Context) {
+        while let Some((conn, cost)) = self.budgets.done.pop() {
+            self.budgets.look_ups.release(conn, cost.look_ups);
+            self.sent(cx, conn, cost.bytes);
+        }
+    }
+
+    /// The owner holds this many bytes of a reply until [`Self::sent`].
+    pub fn sending(&mut self, conn: ConnId, container: &Container, bytes: usize) {
+        self.budgets.bytes.charge(conn, container, bytes);
+    }
+
+    pub fn sent(&mut self, cx: &mut Context, conn: ConnId, bytes: usize) {
+        self.budgets.bytes.release(conn, bytes);
+        if self.budgets.bytes.waiters() + self.budgets.look_ups.waiters() > 0 {
+            cx.wake_now();
+        }
+    }
+
+    pub fn keeps_others_waiting(&self, conn: ConnId) -> bool {
+        self.budgets.bytes.waiters() > self.budgets.bytes.waiters_on(conn)
     }
 
     fn shards(&mut self, cx: &Context) -> u16 {
@@ -143,7 +262,8 @@ impl Reads {
     pub fn is_congested(&self, conn: ConnId) -> bool {
         // Parked ones all start when their cut comes, and each may bring megabytes.
         let gets = self.parked.range(caller::all_on(conn)).filter(|(_, reading)| reading.is_get());
-        self.load.get(&conn).unwrap_or(&0) + gets.count() >= MOST_RUNNING
+        let queued = self.budgets.look_ups.waiters_on(conn) + self.budgets.bytes.waiters_on(conn);
+        self.load.get(&conn).unwrap_or(&0) + gets.count() + queued >= MOST_RUNNING
     }
 
     fn take_step(&mut self, cx: &mut Context, id: u64, step: Step) {
@@ -165,10 +285,11 @@ impl Reads {
                         Error::Lost(format!("the file has bytes in lane {} at {:?}", lost.lane, lost.range));
                     self.take_step(cx, id, Step::Done(Err(error)));
                 }
-                None => self.fetcher.fetch(cx, id, blocks),
+                None => self.fetch(cx, id, blocks),
             },
             Step::Done(result) => {
                 let Some(mut reading) = self.stop(id) else { return };
+                self.budgets.done.push((reading.caller.0, std::mem::take(&mut reading.charged)));
                 if result.as_ref().is_ok_and(|value| reading.waits_on(cx.now, value)) {
                     return self.subscribe(cx, reading);
                 }
@@ -213,13 +334,24 @@ impl Reads {
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Reading> {
-        self.parked.values().chain(self.subscribed.values()).chain(self.running.values()).map(Box::as_ref)
+        let others = self.parked.values().chain(self.subscribed.values()).chain(self.running.values());
+        others.map(Box::as_ref).chain(self.budgets.waiting())
     }
 
-    /// Reads under way run to their end, and nobody hears of it.
+    /// For some of one connection's calls. Only the questions and fetches that have been sent go on.
     pub fn cancel(&mut self, callers: RangeInclusive<Caller>) {
         for waiting in [&mut self.parked, &mut self.subscribed] {
             waiting.extract_if(callers.clone(), |_, _| true).for_each(drop);
+        }
+        self.budgets.withdraw(&callers);
+        if self.load.contains_key(&callers.start().0) {
+            let unwanted = self.running.iter().filter(|(_, reading)| callers.contains(&reading.caller));
+            for id in unwanted.map(|(&id, _)| id).collect::<Vec<_>>() {
+                self.fetcher.cancel(id);
+                if let Some(mut reading) = self.stop(id) {
+                    self.budgets.release(&mut reading);
+                }
+            }
         }
     }
 
@@ -268,6 +400,7 @@ impl Reads {
             }
         }
         self.take_turns(cx, voter);
+        self.admit(cx, voter);
         self.asker.send(cx, keepers);
     }
 
@@ -316,6 +449,13 @@ impl Reads {
         }
         for waiting in [&mut self.parked, &mut self.subscribed].into_iter().filter(|_| stale) {
             for (caller, _) in waiting.extract_if(.., |_, reading| now > reading.since + patience) {
+                cx.finish(caller, Err(voter.holdup(cx)));
+            }
+        }
+        if stale {
+            let overdue = self.budgets.waiting().filter(|reading| now > reading.since + patience);
+            for caller in overdue.map(|reading| reading.caller).collect::<Vec<_>>() {
+                self.budgets.withdraw(&(caller..=caller));
                 cx.finish(caller, Err(voter.holdup(cx)));
             }
         }

@@ -14,6 +14,7 @@ use plait_model::{Block, Container, Cut, CutName, NodeId, Piece, ShardId, Topolo
 use super::fetcher::Blocks;
 use super::neighbours::Neighbours;
 use super::reading::{Reading, Step};
+use super::reads::ASSURED;
 use crate::Now;
 use crate::node::context::Context;
 use crate::node::io::{ConnId, Input};
@@ -204,7 +205,9 @@ impl Shortcut {
                 let answer = local.answer(*shard, &reading.frame.as_ref()?.view, &self.topology.lost, ask)?;
                 reading.take_answer(0, answer)
             }
-            Step::Fetch(blocks) if blocks.len() <= MOST_BLOCKS => {
+            Step::Fetch(blocks)
+                if blocks.len() <= MOST_BLOCKS && reading.cost_of_fetching(blocks) <= ASSURED =>
+            {
                 let stored = |block: &Block| {
                     let lent = lent.iter().find(|(it, _)| it == block);
                     lent.map(|(_, bytes)| bytes.clone()).or_else(|| local.stored(block))
