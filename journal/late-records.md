@@ -70,5 +70,31 @@ Four of 110,000 seeds had flushes fail for good. A holder lacked named bytes and
 another holder had already asked everywhere, and its word is now taken. In the others a site was destroyed before anyone had, and flushes
 fail until it is retired. That is right if the cut shows those bytes, since the site could be alive with the only copy.
 
-In those two seeds the oracle found no shown byte lost, so probably only a superseded record above the floor names them. The flush
-need not wait for those, but a sweep does not tell them from the rest. This is not fixed.
+I guessed that a superseded record above the floor named them. Three later seeds of 120,000 (71407, 89304 and 95418 at `281536a`) showed another
+cause, which needs no fault of a disk. The index counted every block of a file as named once a rename of it lay above the floor, in case the
+rename carried off an overwrite and left the write under it. So renaming a partly overwritten file named its freed blocks again. Now a block
+counts only if one rename takes an overwrite and not the block's own record, which no rename that has seen the floor does.
+
+A probe in the oracle then looked for lacking bytes that no shown record needs, and found some for 3 s or more in 12 of about 3,600 seeds, all
+after disks or sites had been lost. Ten were superseded, and two named only by a log that was held back. For one way to get the first kind, a site
+whose copies were thinned by a floor that it never heard of, the site now takes its bar for the floor while another site is silent. That permits no freeing.
+
+| still open | why it was left |
+| --- | --- |
+| Bytes that only a held-back late record names, or that a full site never took and has since seen deleted | It needs a second survey, at the present cut, for each flush at both sites. The flush fails explicitly, and retiring the site ends that. |
+| Bytes that the cut shows | The writer may have read them from the silent site. Cuts do not keep whose past they are in. |
+
+## Acknowledged writes behind a loss
+Three of the same 120,000 seeds had an acknowledged write that never showed, though it was on disk.
+
+- **Behind a gap (35060).** A batch rotted on one disk and its other was emptied, before any cut had passed it. Every gap past the cut was taken for
+  one that a crash leaves, so the status said "caught up". Listing every gap would call an operator after one power loss, because a partner can miss a
+  message and take the next. So a gap is listed if a keeper has sealed what follows, or two machines have it. One copy behind a gap, whose
+  author has restarted, still looks like a crash. Only a word in each batch of how far its lane was sealed would tell them apart.
+- **Behind a commit whose staged data was freed (G+4020, G+11487).** A destroyed site's commit waited in a keeper's paced backlog, and a survey counts only
+  disks. A backlog that nobody can send again now goes to disk at once.
+- **Nothing could release such a log.** Taking the record whenever its log goes on would let an unacknowledged rename destroy its target, since sessions
+  pipeline. Voiding one chunk would be a new kind of loss in the index. But a lost range that leaves out a batch's last byte already means
+  "these bytes, and no records". So the status lists the bytes, and the operator chooses.
+
+A fourth (59793) was the oracle's mistake: it took bytes that a full site had never stored for freed ones.

@@ -4,7 +4,8 @@ use std::cell::Cell;
 
 use plait_client::Error;
 use plait_model::SiteId;
-use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::sweep::Sweep;
 use plait_sim::{Fullness, World, node, noise};
 
 use crate::floor::{delete, space_is_freed};
@@ -166,5 +167,24 @@ fn an_early_rename_of_bytes_that_never_left_a_full_site_holds_back_no_later_writ
         sim.world().heal([here]);
         sim.sleep(AGES).await;
         assert_eq!(read(sim, HOME, "behind").await.unwrap(), "is sound");
+    });
+}
+
+#[test]
+fn bytes_that_a_silent_site_freed_by_a_floor_that_no_other_remembers_hold_up_no_flush() {
+    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        publish(sim, node(2, 0), "f", "bytes").await;
+        delete(sim, node(2, 0), "f").await;
+        space_is_freed(sim, node(2, 0)).await;
+        let unheard =
+            sim.world().lose(|_, _, it| matches!(it, Message::Errand { errand: Errand::Floor(_), .. }));
+        let unanswered = sim.world().lose(|_, _, it| matches!(it, Message::Sweep(Sweep::Refill { .. })));
+        (0..2).for_each(|site| wipe(sim, site));
+        sim.sleep(AGES).await;
+        sim.world().destroy_site(SiteId(2));
+        sim.world().heal([unheard, unanswered]);
+        let writer = open(sim, HOME).await;
+        writer.put("later", "data").await.unwrap();
+        writer.flush(AGES * 2).await.unwrap();
     });
 }

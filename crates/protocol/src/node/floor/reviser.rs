@@ -12,7 +12,7 @@ use super::abandoned;
 use super::catalog::CatalogRead;
 use super::scene::Scene;
 use crate::node::context::Context;
-use crate::node::round::checks::Checks;
+use crate::node::round::checks::{Checks, has_hollow_copies};
 use crate::wire::floor::{Permit, Revision};
 
 struct Draft {
@@ -97,10 +97,12 @@ impl Reviser {
         let is_wanted = self.current.as_ref().map_or(0, |it| it.id) < checks.wanted();
         // A floor that the site has promised usually follows by agreement, and with a permit.
         let takes_word = checks.are_awaited(cx.now) || !promised.is_some_and(|bar| bar.covers(&self.heard));
-        let floors = [Some(&self.heard).filter(|_| takes_word), Some(&self.own)];
-        let Some(floor) = floors.into_iter().flatten().find(|floor| scene.base.covers(floor)).cloned() else {
-            return;
-        };
+        // A silent site may have thinned copies by a floor that nobody else remembers. The bar covers that.
+        let takes_bar = cx.other_sites().any(|site| !scene.sites.is_reachable(cx.now, site.id))
+            && has_hollow_copies(scene.roster);
+        let floors = [(&cx.floor.pledge.bar, takes_bar), (&self.heard, takes_word), (&self.own, true)];
+        let fits = |floor: &Cut| scene.base.covers(floor) && floor.covers(&self.own);
+        let Some(floor) = floors.iter().find(|it| it.1 && fits(it.0)).map(|it| it.0.clone()) else { return };
         let same = self.current.as_ref().filter(|it| it.retained.floor.covers(&floor));
         let has_abandoned = |it: &Arc<Revision>| {
             !abandoned::find(scene, &floor, &it.retained).into_iter().eq(it.retained.abandoned())
