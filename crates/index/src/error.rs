@@ -19,6 +19,9 @@ pub enum Error {
     /// Only from [`crate::Replica::answer_promptly`]: ask again where there is time to wait.
     #[error("the answer takes long to find")]
     Slow,
+    /// As when a question that waited meets the successor of the replica that it was for.
+    #[error("the index lacks some of the view")]
+    Behind,
     /// The replica is sound, but has dropped records that this needs.
     #[error("the view is older than what the index retains")]
     Expired,
@@ -32,6 +35,7 @@ impl Error {
         match self {
             Self::NoRoom => Self::NoRoom,
             Self::Slow => Self::Slow,
+            Self::Behind => Self::Behind,
             Self::Revived => Self::Revived,
             Self::Expired => Self::Expired,
             Self::Damaged(what) => Self::Damaged(what.clone()),

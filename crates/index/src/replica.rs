@@ -211,8 +211,8 @@ impl Replica {
         bytes <= PROMPT_BYTES && self.table.is_ready_for(bytes / 16, 2 * bytes)
     }
 
-    /// One answer for each ask, in order. The frontier must cover `view`, its own logs included, and
-    /// `view` must cover `since`. Records in a `lost` range count as absent. It gives
+    /// One answer for each ask, in order, or [`Error::Behind`] unless the replica [covers](Self::covers) `view`.
+    /// That must cover `since`. Records in a `lost` range count as absent. It gives
     /// [`Error::Expired`] for a view that needs records which [`Self::survey`] has removed.
     pub fn answer(
         &self,
@@ -221,6 +221,9 @@ impl Replica {
         lost: &[Lost],
         asks: &[Ask],
     ) -> Result<Vec<Answer>> {
+        if !self.covers(view) {
+            return Err(Error::Behind);
+        }
         let answers = query::answer(
             self.reader(view, lost),
             since,
@@ -243,6 +246,8 @@ impl Replica {
     pub fn answer_promptly(&self, view: &View, lost: &[Lost], asks: &[Ask]) -> Result<Vec<Answer>> {
         if asks.len() > PROMPT_ASKS || !asks.iter().all(|ask| ask.query.is_look_up()) {
             return Err(Error::Slow);
+        } else if !self.covers(view) {
+            return Err(Error::Behind);
         }
         let allowance = Cell::new(self.tuning.prompt_rows);
         let reader = Reader { allowance: Some(&allowance), ..self.reader(view, lost) };

@@ -145,7 +145,7 @@ impl Folder {
                 if !std::mem::take(&mut self.is_sound) {
                     drop(std::fs::remove_dir_all(&self.dir));
                 }
-                return None;
+                return Some(IndexOutcome::Closed);
             }
             job => run(slot, job),
         };
@@ -196,7 +196,8 @@ fn run(slot: &Slot, job: IndexJob) -> Result<Option<IndexOutcome>, Error> {
             let replica = replica.as_ref().and_then(|replica| replica.as_ref());
             let answers =
                 replica.map(|replica| replica.answer(&view, since.as_deref(), &topology.lost, &asks));
-            let answers = answers.filter(|answers| !matches!(answers, Err(Error::Expired | Error::NoRoom)));
+            let answers = answers
+                .filter(|answers| !matches!(answers, Err(Error::Behind | Error::Expired | Error::NoRoom)));
             IndexOutcome::Answered { asker, answers: answers.transpose()? }
         }
         IndexJob::Survey { id, retained, horizon, topology, listed } => {

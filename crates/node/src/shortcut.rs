@@ -46,8 +46,7 @@ impl Local for AtHand<'_> {
     /// An error is left for the node to meet again, and act on.
     fn answer(&self, shard: ShardId, view: &View, lost: &[Lost], ask: &Ask) -> Option<Answer> {
         let slot = self.latest.slots.iter().find(|(held, _)| *held == shard)?.1.try_read()?;
-        let replica = slot.as_ref().filter(|replica| replica.covers(view))?;
-        replica.answer_promptly(view, lost, std::slice::from_ref(ask)).ok()?.pop()
+        slot.as_ref()?.answer_promptly(view, lost, std::slice::from_ref(ask)).ok()?.pop()
     }
 
     fn stored(&self, block: &Block) -> Option<Bytes> {

@@ -169,4 +169,6 @@ pub enum IndexOutcome {
     Surveyed { id: u64, found: Option<(Survey, bool)> },
     /// The replica could not be opened or is damaged. It ignores jobs until it is opened again.
     Failed,
+    /// Answers `Close`. No outcome of an earlier `Open` or `Apply` comes after it.
+    Closed,
 }

@@ -97,7 +97,7 @@ impl Disk {
             }
             IndexJob::Survey { id, .. } => IndexOutcome::Surveyed { id, found: None },
             IndexJob::CheckLosses(_) => return None,
-            IndexJob::Close => return self.replicas.remove(&shard).and(None),
+            IndexJob::Close => self.replicas.remove(&shard).map(|_| IndexOutcome::Closed)?,
         })
     }
 }

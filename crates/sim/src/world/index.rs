@@ -30,8 +30,7 @@ impl Indexes {
     }
 
     pub fn answer(&self, shard: ShardId, view: &View, lost: &[Lost], ask: &Ask) -> Option<Answer> {
-        let replica = self.open.get(&shard).filter(|replica| replica.covers(view))?;
-        replica.answer_promptly(view, lost, std::slice::from_ref(ask)).ok()?.pop()
+        self.open.get(&shard)?.answer_promptly(view, lost, std::slice::from_ref(ask)).ok()?.pop()
     }
 
     pub fn run(&mut self, shard: ShardId, job: IndexJob, has_room: bool) -> Option<IndexOutcome> {
@@ -54,7 +53,7 @@ impl Indexes {
                     |replica: &Replica| replica.answer(&view, since.as_deref(), &topology.lost, &asks);
                 match self.open.get(&shard).map(answer).transpose() {
                     Err(Error::Revived) => IndexOutcome::Failed,
-                    Err(Error::Expired) => IndexOutcome::Answered { asker, answers: None },
+                    Err(Error::Behind | Error::Expired) => IndexOutcome::Answered { asker, answers: None },
                     answers => {
                         IndexOutcome::Answered { asker, answers: answers.expect("the replica is sound") }
                     }
@@ -75,7 +74,7 @@ impl Indexes {
             IndexJob::Close => {
                 self.open.remove(&shard);
                 self.checkpoints.remove(&shard);
-                return None;
+                IndexOutcome::Closed
             }
         })
     }

@@ -15,6 +15,7 @@ mod old_disks;
 mod operations;
 mod promises;
 mod regressions;
+mod replicas;
 mod restarts;
 mod seeds;
 mod silence;

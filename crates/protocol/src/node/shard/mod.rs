@@ -19,8 +19,10 @@ use crate::wire::peer::{CutRef, Feed, Message, RequestId, Scope, Unanswered};
 use crate::{Now, ms};
 
 enum Slot {
+    /// Outcomes are those of a replica that is going. With when to open the next, if one is wanted.
+    Closing(Option<Now>),
     /// To be opened again at this time.
-    Failed(Now),
+    Closed(Now),
     Opening,
     Open(Box<Replica>),
 }
@@ -138,8 +140,12 @@ impl Shards {
             }
             (IndexOutcome::Failed, Some(slot @ (Slot::Opening | Slot::Open(_)))) => {
                 tracing::warn!(%shard, "an index replica failed, and will be rebuilt");
-                *slot = Slot::Failed(cx.now + ms(1000));
+                *slot = Slot::Closing(Some(cx.now + ms(1000)));
                 cx.outputs.push(Output::Index(shard, IndexJob::Close));
+            }
+            (IndexOutcome::Closed, Some(&mut Slot::Closing(again))) => {
+                self.slots.remove(&shard);
+                self.slots.extend(again.map(|at| (shard, Slot::Closed(at))));
             }
             _ => {}
         }
@@ -155,8 +161,8 @@ impl Shards {
             self.revision = cx.directory.revision;
             self.rearrange(cx);
         }
-        let failed = self.slots.iter().filter(|(_, slot)| matches!(slot, Slot::Failed(at) if *at <= cx.now));
-        for shard in failed.map(|(&shard, _)| shard).collect::<Vec<_>>() {
+        let due = self.slots.iter().filter(|(_, slot)| matches!(slot, Slot::Closed(at) if *at <= cx.now));
+        for shard in due.map(|(&shard, _)| shard).collect::<Vec<_>>() {
             self.open(cx, shard);
         }
         self.replicas().for_each(|replica| replica.tick(cx));
@@ -170,7 +176,7 @@ impl Shards {
         for (&shard, slot) in self.slots.iter().filter(|_| cx.cuts.has_any()) {
             let lacking = match slot {
                 Slot::Open(replica) => (!replica.ready).then(|| replica.lacking(&cx.cuts.known)),
-                Slot::Opening | Slot::Failed(_) => Some(u64::MAX),
+                Slot::Opening | Slot::Closing(_) | Slot::Closed(_) => Some(u64::MAX),
             };
             self.lags.entry(shard).or_default().observe(cx.now, lacking, cx.repair_after);
         }
@@ -179,20 +185,23 @@ impl Shards {
     fn rearrange(&mut self, cx: &mut Context) {
         let layout = cx.site().shards;
         for shard in ShardId::all(layout) {
-            if !self.slots.contains_key(&shard) && cx.homes_of(shard).contains(&cx.me) {
-                self.open(cx, shard);
+            match self.slots.get_mut(&shard) {
+                None if cx.homes_of(shard).contains(&cx.me) => self.open(cx, shard),
+                Some(Slot::Closing(again @ None)) if cx.homes_of(shard).contains(&cx.me) => {
+                    *again = Some(cx.now)
+                }
+                _ => {}
             }
         }
-        self.slots.retain(|&shard, slot| {
+        for (&shard, slot) in &mut self.slots {
             let replaced = match shard.of == layout {
                 true => !cx.homes_of(shard).contains(&cx.me) && cx.is_settled(shard),
                 false => ShardId::all(layout).all(|shard| cx.is_settled(shard)),
             };
-            let close = replaced && matches!(slot, Slot::Open(_));
-            if close {
+            if replaced && matches!(slot, Slot::Open(_)) {
+                *slot = Slot::Closing(None);
                 cx.outputs.push(Output::Index(shard, IndexJob::Close));
             }
-            !close
-        });
+        }
     }
 }
