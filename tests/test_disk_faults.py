@@ -94,9 +94,11 @@ def test_syncs_without_room_acknowledge_nothing_and_stop_no_node(new_cluster, tm
     trigger.unlink()
     cluster.run("arden", "health", "--strict", "--wait", f"{PATIENCE:.0f}s")
     session.put("later", b"data")
+    # Only what was published is in a new session's first view.
+    token = session.token()
     cluster.dev("down")
     cluster.dev("up")
-    assert cluster.connect("arden").get_many(["kept", "later"]) == [b"data"] * 2
+    assert cluster.connect("arden", after=token).get_many(["kept", "later"]) == [b"data"] * 2
 
 
 def test_a_sync_that_fails_during_a_start_is_not_forgotten_by_the_next(new_cluster, tmp_path):
