@@ -86,6 +86,41 @@ def test_an_old_disks_rename_does_not_hide_a_file_behind_freed_bytes(new_cluster
         assert cluster.connect(site).get("g") in (b"good", DATA)
 
 
+def test_a_write_behind_such_a_rename_shows_once_the_freed_bytes_are_declared_lost(new_cluster):
+    cluster = new_cluster(*TWO_SITES, "--nodes=4", "--shards=1")
+    holders, others = cluster.nodes("arden")[:2], cluster.nodes("arden")[2:]
+    arden = cluster.connect("arden")
+    # The bytes and the rename get different disks.
+    cluster.kill(*holders)
+    arden.put_many({"f": DATA, "g": b"good"})
+    cluster.dev("up")
+    arden.flush(PATIENCE)
+    settle(cluster, "arden")
+    assert arden.get("g") == b"good"
+    cluster.kill(*others, *cluster.nodes("brisk"))
+    arden.rename("f", "g")
+    arden.put("behind", b"sound")
+    cluster.end_sessions()
+    back_up(cluster, holders)
+    cluster.destroy(*holders)
+    cluster.dev("up")
+    delete_and_free(cluster, "f", ["arden", "brisk"])
+    restore(cluster, holders[:1])
+    cluster.dev("up")
+
+    def lacks():
+        return [gap for log in cluster.status("arden")["held_back"] for gap in log["lacks"]]
+
+    eventually(lacks, "the status to list the freed bytes")
+    assert cluster.connect("arden").get_many(["g", "behind"]) == [b"good", None]
+    for lane in {gap["lane"] for gap in lacks()}:
+        cluster.admin("declare-lost", lane, "--yes")
+    for site in "arden", "brisk":
+        shows(cluster, site, {"behind": b"sound"})
+        with pytest.raises(plait.LostError):
+            cluster.connect(site).get("g")
+
+
 def restore_two_sites(cluster, clock):
     """Cuts off Corvel, which has freed `f`, and puts the others on disks that still have that file."""
     with cluster.connect("brisk") as brisk:
