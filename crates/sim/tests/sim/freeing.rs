@@ -287,3 +287,14 @@ fn the_last_part_of_an_abandoned_rename_shows_nothing_without_its_bytes() {
         }
     });
 }
+
+#[test]
+fn a_node_without_any_room_sends_a_delete_on_to_another() {
+    case(&[THREE], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        client.put("f", "bytes").await.unwrap();
+        sim.world().change(node(0, 0), |it| it.fullness = Fullness::Wholly);
+        sim.world().report_space(node(0, 0));
+        sim.within(ms(500), client.write("f", Effect::Delete)).await.expect("progress").unwrap();
+    });
+}

@@ -245,7 +245,9 @@ fn check_room(cx: &Context, site_was_full: bool, log: &Log, op: &Op) -> Result<(
     let adds = op.source.is_some() || op.edits.iter().any(|edit| edit.change != Change::Delete);
     let needs_room = op.payload.is_some() || (adds && !log.mid_change);
     // Looking at the whole site takes too long for every write, but none is refused on an old look.
-    if needs_room && (cx.disk.is_full() || (site_was_full && cx.site_is_full())) {
+    let lacks_room = needs_room && (cx.disk.is_full() || (site_was_full && cx.site_is_full()));
+    // Not even a delete would be stored here, and it would at another node.
+    if lacks_room || (cx.disk.is_full() && cx.disk.space().free == 0 && !cx.site_is_full()) {
         let reason = format!("site {} has no room for the write on two machines", cx.site().name);
         return Err(Refusal { error: Error::NoSpace(reason), elsewhere: !cx.site_is_full() });
     }
