@@ -114,6 +114,7 @@ impl Oracle {
         self.freshness.site(site).told.clear();
         self.forget_the_untold(site);
         self.credentials.vouched(site);
+        self.note_vouched(site);
     }
 
     /// Whether the site may have lost track of a write that it acknowledged from `since` on.

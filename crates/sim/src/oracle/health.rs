@@ -1,6 +1,6 @@
 //! Which calls may fail, worked out from the faults that were injected and from nothing else.
 //!
-//! A site must get by without any one machine. Its writes need no other site. Its reads need one only after
+//! A site's writes need any two machines, and its reads all but one. They need another site only after
 //! restarts that leave too few nodes to vouch for its disks, or for bytes that its sound disks lack.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,8 @@ pub struct Faults {
     /// Those last ones, whose machines' clients suffer with them.
     pub severed: BTreeSet<NodeId>,
     pub full: BTreeSet<NodeId>,
+    /// Those that ail only by being below their reserve. They refuse data, and must do all else.
+    pub cramped: BTreeSet<NodeId>,
     /// Sites with a fault between them, in both orders.
     pub apart: BTreeSet<(SiteId, SiteId)>,
     /// Data is held up between sites, and other messages pass.
@@ -33,12 +35,15 @@ pub struct Faults {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Excuse {
-    /// More is wrong inside the site than it must get by with.
+    /// Fewer than two of the site's machines are sound.
     Writes(SiteId),
-    /// That, or it needs another site and has none.
+    /// It lacks more than one machine, or has old disks and nobody who can tell it the bar that it has forgotten.
+    Leases(SiteId),
+    /// It lacks more than one machine, or it needs another site and has none.
     Reads(SiteId),
     /// Anything at all is wrong inside the site.
     Unsound(SiteId),
+    /// Fewer than two are sound and have room, and one has none.
     Full(SiteId),
     Severed(NodeId),
     /// Anything is wrong anywhere, but for a backlog.
@@ -47,14 +52,15 @@ pub enum Excuse {
 
 #[derive(Default)]
 struct Site {
-    active: BTreeSet<NodeId>,
-    /// Those, and the ones whose faults it need not have got over yet.
-    ailing: BTreeSet<NodeId>,
+    /// The nodes whose faults it need not have got over yet, and when each last had one.
+    ailing: BTreeMap<NodeId, Now>,
+    /// The same for a lack of room.
+    full: BTreeMap<NodeId, Now>,
     /// Nodes that need not have caught up since they started.
     started: BTreeSet<NodeId>,
-    changed: Now,
     has_ever_caught_up: bool,
     was_added: bool,
+    was_vouched_for: bool,
     /// Since when it has been in touch with each other site, without a break.
     in_touch: BTreeMap<SiteId, Now>,
 }
@@ -70,9 +76,7 @@ pub struct Health {
 impl Oracle {
     /// Something has befallen the node that takes no time.
     pub fn struck(&mut self, node: NodeId) {
-        let site = self.health.sites.entry(node.site).or_default();
-        site.ailing.insert(node);
-        site.changed = self.now;
+        self.health.sites.entry(node.site).or_default().ailing.insert(node, self.now);
     }
 
     pub fn started(&mut self, node: NodeId) {
@@ -80,14 +84,23 @@ impl Oracle {
         self.health.sites.entry(node.site).or_default().started.insert(node);
     }
 
+    pub(super) fn note_vouched(&mut self, site: SiteId) {
+        self.health.sites.entry(site).or_default().was_vouched_for = true;
+    }
+
+    fn machines(&self, nodes: &BTreeSet<NodeId>) -> usize {
+        nodes.iter().map(|&node| self.copies.machine(node)).collect::<BTreeSet<_>>().len()
+    }
+
+    fn can_write_without(&self, site: SiteId, nodes: &BTreeSet<NodeId>) -> bool {
+        self.machines(&(&self.members[&site] - nodes)) > 1
+    }
+
     /// Whether `nodes` share a machine, and leave their site a majority on two others.
     fn can_do_without(&self, site: SiteId, nodes: &BTreeSet<NodeId>) -> bool {
-        let machines = |nodes: &BTreeSet<NodeId>| {
-            nodes.iter().map(|&node| self.copies.machine(node)).collect::<BTreeSet<_>>().len()
-        };
         let members = &self.members[&site];
-        let left = members - nodes;
-        nodes.is_empty() || (machines(nodes) == 1 && 2 * left.len() > members.len() && machines(&left) > 1)
+        let has_majority = 2 * (members - nodes).len() > members.len();
+        nodes.is_empty() || (self.machines(nodes) == 1 && has_majority && self.can_write_without(site, nodes))
     }
 
     /// Follows every injected fault, and the passing of time.
@@ -99,7 +112,6 @@ impl Oracle {
         let is_up = |&site: &SiteId| self.can_do_without(site, &at(site, &faults.ailing));
         let up: Vec<_> = self.sites.iter().copied().filter(is_up).collect();
         let mut excuses: Vec<_> = faults.severed.iter().map(|&node| Excuse::Severed(node)).collect();
-        excuses.extend(faults.full.iter().map(|node| Excuse::Full(node.site)));
         if faults.backlog {
             self.health.backlog = Some(now);
         }
@@ -110,10 +122,8 @@ impl Oracle {
             let mut site = self.health.sites.remove(&id).unwrap_or_else(new);
 
             let active = at(id, &faults.ailing);
-            if active != site.active {
-                site.ailing.extend(&active);
-                (site.active, site.changed) = (active, now);
-            }
+            let ailing = lately(&mut site.ailing, &(&active - &faults.cramped), now);
+            let full = lately(&mut site.full, &at(id, &faults.full), now);
             let reaches =
                 |other: &SiteId| *other != id && up.contains(&id) && !faults.apart.contains(&(id, *other));
             let since = |other| (other, site.in_touch.get(&other).copied().unwrap_or(now));
@@ -121,11 +131,12 @@ impl Oracle {
             let heard = site.in_touch.iter().filter(|(_, since)| **since + ADAPTS_IN <= now);
             let told: Vec<_> = heard.map(|(&other, _)| other).collect();
             let heard = if has_had_a_backlog { Vec::new() } else { told.clone() };
-            if site.changed + ADAPTS_IN <= now && up.contains(&id) {
+            let have_had_time = site.started.is_disjoint(&(&ailing - &active));
+            if have_had_time && self.can_do_without(id, &(&ailing | &active)) {
                 // A new site is nothing without the past of the cluster.
                 let has_a_past = site.has_ever_caught_up || !site.was_added;
-                let is_helped = !heard.is_empty() || (self.is_alone && has_a_past && site.active.is_empty());
-                let helps_itself = self.can_do_without(id, &(&site.started | &site.active));
+                let is_helped = !heard.is_empty() || (self.is_alone && has_a_past && ailing.is_empty());
+                let helps_itself = self.can_do_without(id, &(&site.started | &ailing));
                 let has_its_data = || {
                     !self.disks.has_lost_one(id)
                         || !self
@@ -143,14 +154,13 @@ impl Oracle {
                     && (is_helped || helps_itself)
                     && has_its_data()
                     && !lacks_the_past();
-                site.ailing.clone_from(&site.active);
                 if is_done {
                     site.started.clear();
                     site.has_ever_caught_up = true;
                     self.caught_up(id);
                 }
             }
-            let unsound = &site.ailing | &site.started;
+            let unsound = &ailing | &site.started;
             let is_in_doubt = !self.can_do_without(id, &unsound);
             let lacks_bytes = || {
                 (!unsound.is_empty() || self.disks.has_lost_one(id))
@@ -158,11 +168,17 @@ impl Oracle {
                         !unsound.contains(&node) && !faults.ailing.contains(&node) && reach(id, &heard, node)
                     })
             };
-            excuses.extend((!self.can_do_without(id, &site.ailing)).then_some(Excuse::Writes(id)));
+            let is_full = !full.is_empty() && !self.can_write_without(id, &(&ailing | &full));
+            excuses.extend(is_full.then_some(Excuse::Full(id)));
+            excuses.extend((!self.can_write_without(id, &ailing)).then_some(Excuse::Writes(id)));
+            let knows_better = |&other: &SiteId| other == id || !self.disks.has_lost_one(other);
+            let is_told = !site.was_vouched_for && !self.is_alone && self.members.keys().all(knows_better);
+            let is_blind = is_in_doubt && (site.was_added || self.disks.has_lost_one(id)) && !is_told;
+            excuses.extend((is_blind || !self.can_do_without(id, &ailing)).then_some(Excuse::Leases(id)));
             excuses.extend((is_in_doubt || lacks_bytes()).then_some(Excuse::Reads(id)));
             excuses.extend((!unsound.is_empty()).then_some(Excuse::Unsound(id)));
-            is_quiet &= unsound.is_empty();
-            if site.ailing.is_empty() {
+            is_quiet &= unsound.is_empty() && full.is_empty();
+            if ailing.is_empty() {
                 self.note_told(id, &told, now.saturating_sub(ADAPTS_IN));
             }
             if is_in_doubt {
@@ -187,6 +203,13 @@ impl Oracle {
 
 /// The longest time between two reviews.
 pub const REVIEW_EVERY: Duration = ms(200);
+
+/// Adds the nodes that have a fault `now`, and gives those whose faults the site need not have got over.
+fn lately(times: &mut BTreeMap<NodeId, Now>, nodes: &BTreeSet<NodeId>, now: Now) -> BTreeSet<NodeId> {
+    times.extend(nodes.iter().map(|&node| (node, now)));
+    times.retain(|_, last| now < *last + ADAPTS_IN + REVIEW_EVERY);
+    times.keys().copied().collect()
+}
 
 fn reach(site: SiteId, heard: &[SiteId], node: NodeId) -> bool {
     node.site == site || heard.contains(&node.site)

@@ -17,6 +17,9 @@ pub struct Emphasis {
     pub long: bool,
     /// The faults are those of [`super::eras`], and renames are common. A fifth of all seeds have this.
     pub eras: bool,
+    /// Once the cluster has started, faults strike only one node of each site. So hardly any call may fail. A fifth
+    /// of all seeds have this.
+    pub lone: bool,
 }
 
 impl Emphasis {
@@ -24,6 +27,7 @@ impl Emphasis {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(32));
         let [large_renames, losses, retention, early, long] =
             [0.5, 0.7, 0.5, 0.3, 0.25].map(|share| seed >= EMPHATIC && rng.random_bool(share));
-        Self { large_renames, losses, retention, early, long, eras: rng.random_ratio(1, 5) }
+        let eras = rng.random_ratio(1, 5);
+        Self { large_renames, losses, retention, early, long, eras, lone: !eras && rng.random_ratio(1, 4) }
     }
 }

@@ -73,6 +73,9 @@ pub fn run(seed: u64, trace: Trace) -> Record {
         if seed % 7 == 3 {
             load_nodes(&sim);
         }
+        if emphasis.lone {
+            sim.sleep(ms(2500)).await;
+        }
         let stage = Rc::new(Stage::new(&sim, seed % 4 == 1, emphasis));
         let actors = (0..sim.random(3..=7)).map(|_| workload::act(stage.clone()));
         let faults =

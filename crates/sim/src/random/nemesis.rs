@@ -1,5 +1,7 @@
 //! Injects faults at random, several at once, within the fault model of docs/testing.md.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -89,12 +91,18 @@ fn is_local(fault: Fault) -> bool {
     (fault as u8) < Clock as u8
 }
 
+fn strikes_several(fault: Fault) -> bool {
+    matches!(fault, SitePowerLoss | FullSite | OlderDisks | Resets)
+}
+
 /// Each run draws from a few kinds of fault only, so that rare ones meet each other.
 pub async fn run(stage: &Stage) {
     let sim = &stage.sim;
     let (only_remote, odds) = (sim.one_in(8), sim.pick(&[2, 4, 8]));
     let chosen = |&(fault, _): &(Fault, _)| if only_remote { !is_local(fault) } else { sim.one_in(odds) };
-    let mix: Vec<_> = FAULTS.into_iter().filter(chosen).collect();
+    let mut mix: Vec<_> = FAULTS.into_iter().filter(chosen).collect();
+    mix.retain(|&(fault, _)| !(stage.emphasis.lone && strikes_several(fault)));
+    let victims = RefCell::new(BTreeMap::new());
     let nodes = sim.world().nodes();
     for node in nodes.into_iter().filter(|_| mix.iter().any(|&(fault, _)| fault == Clock) && sim.one_in(3)) {
         step_clock(stage, &[node]);
@@ -105,6 +113,8 @@ pub async fn run(stage: &Stage) {
             let writer = if sim.one_in(2) { stage.ambush().await } else { None };
             let ((fault, name), node) =
                 (sim.pick(&mix), stage.victim(writer.and_then(|writer| writer.home())));
+            let first = *victims.borrow_mut().entry(node.site).or_insert(node);
+            let node = if stage.emphasis.lone { first } else { node };
             sim.world().faults.count(name);
             sim.world().note(format_args!("fault at {node}: {name}"));
             strike(stage, fault, node).await;
@@ -249,7 +259,8 @@ async fn roll_back(stage: &Stage, node: NodeId, lasting: Duration) {
 
 fn break_network(stage: &Stage, fault: Fault, node: NodeId, site: &[NodeId]) -> Vec<u64> {
     let sim = &stage.sim;
-    let (some, others): (Vec<_>, Vec<_>) = site.iter().partition(|&&other| other == node || sim.one_in(4));
+    let (some, others): (Vec<_>, Vec<_>) =
+        site.iter().partition(|&&other| other == node || (!stage.emphasis.lone && sim.one_in(4)));
     let sites = sim.world().sites();
     let far = Some(sim.pick(&sites)).filter(|&far| far != node.site);
     let (peer, flipped, odds) = (sim.pick(site), sim.one_in(2), sim.pick(&[3, 10, 50]));

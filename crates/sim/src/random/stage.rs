@@ -59,7 +59,7 @@ impl Stage {
         Self {
             sim: sim.clone(),
             emphasis,
-            end,
+            end: sim.now() + end,
             longest_fault,
             think,
             heavy,

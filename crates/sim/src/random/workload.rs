@@ -91,10 +91,7 @@ impl Actor {
                 }
                 Err(Error::OverQuota(_)) if stage.guarded => {}
                 Err(error @ Error::NoSpace(_)) => {
-                    let was_full =
-                        sim.world().oracle.has_held(Excuse::Full(site), began.saturating_sub(ms(2000)));
-                    let is_full = was_full && has_held(Excuse::Writes(site));
-                    assert!(is_full, "available: a call at {site:?} failed: {error}");
+                    assert!(has_held(Excuse::Full(site)), "available: a call at {site:?} failed: {error}");
                 }
                 Err(error @ Error::Unavailable(_)) => {
                     assert!(
@@ -105,7 +102,7 @@ impl Actor {
                 }
                 // The calls that reach for an old view on purpose do not pass this on.
                 Err(error @ Error::Expired(_)) => {
-                    let is_cut_off = [Excuse::Writes(site), Excuse::Severed(client.beside)].map(has_held);
+                    let is_cut_off = [Excuse::Leases(site), Excuse::Severed(client.beside)].map(has_held);
                     let is_gone = sim.world().oracle.is_destroyed(site);
                     assert!(
                         client.was_stopped_since(began) || is_cut_off.contains(&true) || is_gone,

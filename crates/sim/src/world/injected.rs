@@ -59,6 +59,10 @@ impl World {
             if host.conditions.fullness != Fullness::Roomy {
                 faults.full.insert(node);
             }
+            let is_hindered = faults.ailing.contains(&node) || faults.severed.contains(&node);
+            faults
+                .cramped
+                .extend((host.conditions.fullness == Fullness::Nearly && !is_hindered).then_some(node));
         }
         faults.ailing.extend(faults.severed.iter().chain(&faults.full));
         self.reviewed = self.now();
