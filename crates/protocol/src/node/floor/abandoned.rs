@@ -21,8 +21,8 @@ pub fn find(scene: &Scene, floor: &Cut, before: &Retained) -> Vec<(LaneId, LogId
                 NeedKind::Unfinished if need.end <= floor.upto(offer.lane) => {
                     found.insert((offer.lane, *log), need.from);
                 }
-                NeedKind::Finished => _ = found.remove(&(offer.lane, *log)),
-                NeedKind::Unfinished | NeedKind::Plain | NeedKind::Unknown => {}
+                NeedKind::Finished | NeedKind::Plain => _ = found.remove(&(offer.lane, *log)),
+                NeedKind::Unfinished | NeedKind::Unknown => {}
             }
         }
     }
