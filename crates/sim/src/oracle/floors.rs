@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use plait_model::{Block, Cut, NodeId, Path, Retained, View};
+use plait_protocol::Error;
 use plait_protocol::node::ConnId;
 use plait_protocol::wire::client::{self as wire, At, Call, CallId, Read, Reply, Request};
 
-use super::Oracle;
 use super::history::{OpId, OpSet, Record};
+use super::{Excuse, Oracle};
 
 #[derive(Default)]
 pub struct Floors {
@@ -19,6 +20,8 @@ pub struct Floors {
     snapshots: BTreeMap<Path, (Arc<Cut>, OpId)>,
     /// Calls whose views their nodes had already given up.
     doomed: BTreeSet<(ConnId, CallId)>,
+    /// The node and the oldest view of each call that names one.
+    pinned: BTreeMap<(ConnId, CallId), (NodeId, View)>,
 }
 
 impl Oracle {
@@ -115,6 +118,7 @@ impl Oracle {
             (At::Pinned(view), _) => view,
             _ => return,
         };
+        self.floors.pinned.insert((conn, *id), (node, view.clone()));
         if self.floors.by_node.get(&node).is_some_and(|it| self.needs_the_dead(view, it)) {
             self.checks.count("reads below the floor");
             self.floors.doomed.insert((conn, *id));
@@ -123,6 +127,16 @@ impl Oracle {
 
     pub fn node_answered(&mut self, conn: ConnId, reply: &Reply) {
         if let Reply::Done { id, result } = reply {
+            if let Some((node, view)) = self.floors.pinned.remove(&(conn, *id))
+                && let Err(error @ Error::Expired(_)) = result
+                && !self.has_held(Excuse::Blind(node.site), self.now)
+            {
+                self.checks.count("expired views");
+                assert!(
+                    !self.is_recent(&self.unabridged(&view).cut),
+                    "lease: {node} says of {view:?}: {error}"
+                );
+            }
             let doomed = self.floors.doomed.remove(&(conn, *id));
             assert!(!doomed || result.is_err(), "freed: a view that needs dead records was read: {result:?}");
         }

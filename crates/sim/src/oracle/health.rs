@@ -37,8 +37,10 @@ pub struct Faults {
 pub enum Excuse {
     /// Fewer than two of the site's machines are sound.
     Writes(SiteId),
-    /// It lacks more than one machine, or has old disks and nobody who can tell it the bar that it has forgotten.
+    /// It lacks more than one machine.
     Leases(SiteId),
+    /// It has old disks, and perhaps nobody who can tell it the bar that it has forgotten.
+    Blind(SiteId),
     /// It lacks more than one machine, or it needs another site and has none.
     Reads(SiteId),
     /// Anything at all is wrong inside the site.
@@ -174,7 +176,8 @@ impl Oracle {
             let knows_better = |&other: &SiteId| other == id || !self.disks.has_lost_one(other);
             let is_told = !site.was_vouched_for && !self.is_alone && self.members.keys().all(knows_better);
             let is_blind = is_in_doubt && (site.was_added || self.disks.has_lost_one(id)) && !is_told;
-            excuses.extend((is_blind || !self.can_do_without(id, &ailing)).then_some(Excuse::Leases(id)));
+            excuses.extend(is_blind.then_some(Excuse::Blind(id)));
+            excuses.extend((!self.can_do_without(id, &ailing)).then_some(Excuse::Leases(id)));
             excuses.extend((is_in_doubt || lacks_bytes()).then_some(Excuse::Reads(id)));
             excuses.extend((!unsound.is_empty()).then_some(Excuse::Unsound(id)));
             is_quiet &= unsound.is_empty() && full.is_empty();

@@ -39,12 +39,27 @@ impl Oracle {
         self.space.data.insert(batch.header.lane, batch.header.data());
     }
 
-    pub(super) fn check_window(&self, node: NodeId, floor: &Cut) {
-        for (site, past) in &self.space.pasts {
+    /// What no floor or bar may have passed: each site's cut of a window ago.
+    fn old_cuts(&self) -> impl Iterator<Item = Arc<Cut>> {
+        self.space.pasts.values().map(|past| {
             let old = past.iter().rfind(|(at, _)| *at + self.space.window <= self.now);
-            let old = old.map(|(_, cut)| cut.clone()).unwrap_or_default();
-            assert!(old.covers(floor), "freed: {node} has {floor:?}, and a window ago {site:?} had {old:?}");
+            old.map(|(_, cut)| cut.clone()).unwrap_or_default()
+        })
+    }
+
+    pub(super) fn check_window(&self, node: NodeId, floor: &Cut) {
+        for old in self.old_cuts() {
+            assert!(old.covers(floor), "freed: {node} has {floor:?}, and a window ago a site had {old:?}");
         }
+    }
+
+    /// Whether the cut has all that every site had a window ago.
+    pub(super) fn is_recent(&self, cut: &Cut) -> bool {
+        let common = self.old_cuts().reduce(|mut all, old| {
+            Arc::make_mut(&mut all).meet(&old);
+            all
+        });
+        common.is_some_and(|common| cut.covers(&common))
     }
 
     /// Any view from the node's floor on can be read. So each copy stays of what a record names that is not

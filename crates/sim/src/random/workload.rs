@@ -102,7 +102,9 @@ impl Actor {
                 }
                 // The calls that reach for an old view on purpose do not pass this on.
                 Err(error @ Error::Expired(_)) => {
-                    let is_cut_off = [Excuse::Leases(site), Excuse::Severed(client.beside)].map(has_held);
+                    let is_cut_off =
+                        [Excuse::Leases(site), Excuse::Blind(site), Excuse::Severed(client.beside)]
+                            .map(has_held);
                     let is_gone = sim.world().oracle.is_destroyed(site);
                     assert!(
                         client.was_stopped_since(began) || is_cut_off.contains(&true) || is_gone,
