@@ -337,6 +337,11 @@ pub enum Event {
     /// After that, an operator is about to declare a range lost.
     Declared,
     Contest(Contest),
+    /// From `since` until now the site lacked at most one node, had all its data at hand, and no recorder was stopped.
+    Sound {
+        site: String,
+        since: Micros,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

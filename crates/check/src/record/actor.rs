@@ -248,7 +248,7 @@ impl Actor {
         let (session, since, is_wide) = (self.session.clone(), log::now(), self.rng.random_ratio(1, 4));
         let token =
             async { if is_wide { session.site_token(REMOTE_PATIENCE).await } else { session.token().await } };
-        if let Ok(token) = self.call("token", token).await? {
+        if let Ok(token) = self.call(if is_wide { "site_token" } else { "token" }, token).await? {
             if is_wide {
                 self.step(Step::Gathered { since })?;
             }

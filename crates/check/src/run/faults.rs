@@ -60,6 +60,22 @@ impl Fault {
         }
     }
 
+    /// Whether a site must serve every call all the same, if it is or is not the one at which it is aimed.
+    pub(super) fn leaves_sound(self, is_aimed_at: bool) -> bool {
+        match self {
+            Self::Storm | Self::Rotate => false,
+            // These stop recorders.
+            Self::PauseWriter | Self::KillWriter | Self::PauseHolder | Self::StaleSite | Self::WipeSite => {
+                false
+            }
+            // These may strike several nodes.
+            Self::KillSite | Self::FullDisk | Self::Clock | Self::Amnesia | Self::RestartAlone => {
+                !is_aimed_at
+            }
+            _ => true,
+        }
+    }
+
     /// Whether it may strike during a WAN partition.
     pub(super) fn mixes(self) -> bool {
         let needs_all_sites =

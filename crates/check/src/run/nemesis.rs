@@ -41,6 +41,8 @@ pub struct Nemesis<'a> {
     pub apart: Vec<String>,
     /// The site that is cut off from all others, and since when.
     isolated: Option<(String, Micros)>,
+    /// Since when each site has had to serve every call.
+    sound: HashMap<String, Micros>,
     log: Log,
 }
 
@@ -66,6 +68,7 @@ impl<'a> Nemesis<'a> {
             revoked,
             apart: Vec::new(),
             isolated: None,
+            sound: HashMap::new(),
             log: Log::create(&records.join("faults"))?,
         })
     }
@@ -137,6 +140,16 @@ impl<'a> Nemesis<'a> {
         eprintln!("    whole again within {:.1} s", (log::now() - since) as f64 / 1e6);
         for other in self.sites.iter().filter(|other| fault.spares_nodes(**other == site)) {
             self.record(Event::Steady { site: other.clone(), since: began })?;
+        }
+        for other in &self.sites {
+            // Damage that nothing has noticed, and a second fault, may leave the only copy at a site out of reach.
+            let is_stranded = *other == site && partition.is_some() && self.damaged.contains_key(other);
+            if fault.leaves_sound(*other == site) && !is_stranded {
+                let since = *self.sound.entry(other.clone()).or_insert(began);
+                self.record(Event::Sound { site: other.clone(), since })?;
+            } else {
+                self.sound.remove(other);
+            }
         }
         self.record(Event::Took { wait: Wait::Recovery, since })
     }

@@ -1,4 +1,6 @@
-//! Errors that only some faults explain: an expired view, an ended session and lost data.
+//! Errors that only some faults explain: a call that is not served, an expired view, an ended session and lost data.
+
+use rustix::io::Errno;
 
 use super::load::{Failure, History};
 use super::report::Report;
@@ -10,6 +12,9 @@ pub const LEAST_WINDOW: Micros = 1_000_000;
 /// A call that was under way when a silence ended has failed by then.
 const AFTERMATH: Micros = 10_000_000;
 
+/// A call that times out has waited 8 s, and a site has 2 s to adapt.
+const WAITED: Micros = 10_000_000;
+
 /// A lease lasts four windows, up to a minute, and the last renewal may precede the silence.
 pub fn lease(window: Micros) -> Micros {
     (3 * window).min(50_000_000)
@@ -20,10 +25,10 @@ pub fn check_failures(history: &History, report: &mut Report) {
         let Failure { writer, at, ref call, ref error, .. } = *failure;
         let session = &history.sessions[&writer];
         let restore = history.restore.as_ref();
-        // Its site may no longer have the views that it had, or their leases.
+        // Its site may no longer have the views that it had.
         let is_bereft = restore.is_some_and(|restore| restore.at < at && restore.endangers(session, None));
         let is_explained = match error.split('(').next() {
-            Some("Expired" | "Ended") if is_bereft => true,
+            Some("Ended") if is_bereft => true,
             Some("Expired") => may_expire(history, failure),
             Some("Ended") if error.contains("an earlier node may have stored it") => {
                 may_expire(history, failure)
@@ -32,7 +37,11 @@ pub fn check_failures(history: &History, report: &mut Report) {
                 let life = session.opened..at;
                 history.reversions.iter().any(|(place, at)| *place == session.place && life.contains(at))
             }
-            _ => restore.is_some_and(|restore| restore.is_declared(&session.place, at)),
+            Some("Lost") => restore.is_some_and(|restore| restore.is_declared(&session.place, at)),
+            Some("Unavailable") => may_go_unserved(history, failure),
+            _ if *error == std::io::Error::from(Errno::IO).to_string() => may_go_unserved(history, failure),
+            // The recorder has judged the rest.
+            _ => true,
         };
         if !is_explained {
             report.violate(Rule::Errors, || {
@@ -43,11 +52,25 @@ pub fn check_failures(history: &History, report: &mut Report) {
     }
 }
 
+/// An early session may need any site. A site's token and another site's cut get only a short time to arrive.
+fn may_go_unserved(history: &History, failure: &Failure) -> bool {
+    let (session, since) = (&history.sessions[&failure.writer], failure.at.saturating_sub(WAITED));
+    let was_sound = |(place, times): &(_, std::ops::Range<_>)| {
+        *place == session.place && times.start <= since && failure.at <= times.end
+    };
+    session.is_early
+        || ["site_token", "view_at"].contains(&&*failure.call)
+        || !history.sound.iter().any(was_sound)
+}
+
 fn may_expire(history: &History, failure: &Failure) -> bool {
     let (session, window) = (&history.sessions[&failure.writer], history.window.unwrap_or(LEAST_WINDOW));
+    // Such a site gives views that the others have passed, until it hears them.
+    let is_blind =
+        history.lapses.iter().any(|(at, times)| *at == session.place && times.contains(&failure.at))
+            || history.restore.as_ref().is_some_and(|restore| restore.blinds(&session.place, failure.at));
     match (failure.call.as_str(), failure.cut) {
-        // Other sites freed space without a site whose disks were old, and so without its leases.
-        _ if history.has_lapsed(&session.place, failure.at..failure.at) => true,
+        _ if is_blind => true,
         // The recorder knows which snapshots nobody deletes.
         ("read_snapshot", _) => true,
         // Nothing leases a cut's string. One that no session of this machine took has no known age.

@@ -47,7 +47,6 @@ pub struct Session {
     revisited: Option<u64>,
 }
 
-/// A call that failed in a way that only some faults explain.
 pub struct Failure {
     pub writer: Writer,
     pub at: Micros,
@@ -109,6 +108,8 @@ pub struct History {
     pub pins: FxHashMap<u64, (Place, Micros)>,
     /// When no fault struck a site's nodes.
     pub steadies: Vec<(Place, Range<Micros>)>,
+    /// When a site had to serve every call.
+    pub sound: Vec<(Place, Range<Micros>)>,
     /// When a site had restarted, and heard no other.
     pub solitudes: Vec<(Place, Range<Micros>)>,
     /// When all of a site's disks became old or empty.
@@ -137,6 +138,7 @@ impl History {
             all.failures.extend(part.history.failures);
             part.history.pins.into_iter().for_each(|(cut, (place, asked))| all.pin(cut, &place, asked));
             all.steadies.extend(part.history.steadies);
+            all.sound.extend(part.history.sound);
             all.solitudes.extend(part.history.solitudes);
             all.reversions.extend(part.history.reversions);
             all.restore = all.restore.or(part.history.restore);
@@ -243,6 +245,7 @@ impl Loader {
             (Event::Level { since }, _) => drop(self.history.levels.insert(self.machine.clone(), *since)),
             (Event::Window(window), _) => self.history.window = Some(*window),
             (Event::Steady { site, since }, _) => self.history.steadies.push((place(site), *since..at)),
+            (Event::Sound { site, since }, _) => self.history.sound.push((place(site), *since..at)),
             (Event::Alone { site, since }, _) => self.history.solitudes.push((place(site), *since..at)),
             (Event::Reverted { site }, _) => self.history.reversions.push((place(site), at)),
             (&Event::Restored { ref sites, backup, heard }, _) => {
@@ -266,7 +269,7 @@ impl Loader {
             }),
             (Event::Failed { call, error }, session) => {
                 let kind = error.split('(').next().unwrap_or(error);
-                if let ("Expired" | "Ended" | "Lost", Some(session)) = (kind, session) {
+                if let Some(session) = session {
                     let (writer, answered) = (entry.writer, session.answered);
                     let (cut, call) = (session.revisited.filter(|_| call == "view_at"), call.clone());
                     self.history.failures.push(Failure {

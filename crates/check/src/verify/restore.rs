@@ -29,6 +29,11 @@ impl Restore {
             && acked.is_none_or(|acked| acked > self.backup)
     }
 
+    /// Whether nobody could tell the site how far the others had freed: it was vouched for, or they had old disks too.
+    pub fn blinds(&self, place: &Place, at: Micros) -> bool {
+        self.hits(place) && self.at < at && self.heard <= self.backup
+    }
+
     /// From then on a read may lack causes that are lost.
     pub fn is_declared(&self, place: &Place, at: Micros) -> bool {
         place.machine == self.machine && self.declared.is_some_and(|declared| declared < at)

@@ -203,3 +203,22 @@ fn a_view_expires_early_at_a_site_that_was_not_restored() {
         fail(s, if bad { a } else { s.open("brisk") }, "watch", "Expired");
     });
 }
+
+#[test]
+fn a_view_expires_early_at_a_restored_site_that_another_could_tell() {
+    catches(Rule::Errors, |s, [a, ..], bad| {
+        restore(s, &["arden"], 0, bad.into());
+        fail(s, a, "watch", "Expired");
+    });
+}
+
+#[test]
+fn a_sound_site_leaves_one_call_unserved() {
+    let eio = std::io::Error::from_raw_os_error(5).to_string();
+    for error in ["Unavailable(\"\")", &eio] {
+        catches(Rule::Errors, |s, [a, ..], bad| {
+            s.event(a, Event::Failed { call: "read".into(), error: error.into() });
+            s.event(0, Event::Sound { site: "arden".into(), since: if bad { 0 } else { now() } });
+        });
+    }
+}
