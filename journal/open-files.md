@@ -39,8 +39,17 @@ covering older bytes would free live data. So a write through an open file cover
 are void whenever it is. The data of a void write at an offset is found by a second look at the path. The row that lists a void append
 prompts that look, so other appends need none.
 
-A truncation through an open file cannot free appends by path. A delete that is still on its way may sort between the file's beginning
-and those appends, and then the truncation is void and they are alive.
+At first a truncation through an open file could not free appends by path, so a log that Python wrote and `truncate -s 0` rotated grew for good.
+A put that is still on its way may sort between the file's beginning and those appends, and then the truncation is void and they are alive.
+
+| Design | Why not |
+| --- | --- |
+| Truncate by path, or name the last write seen as the beginning | Either empties the file of that late put. |
+| Mask the appends, as a rename does | The mask takes a replay of the whole history each time, and would end the file for all who have it open. |
+| **The truncation names the positions that a `stat` of the file rests on, and those appends lose their bytes even if it is void** | Chosen. |
+
+It costs the mount one round trip. The fold does nothing more unless the truncation is void. Writes at an offset were included at first:
+the model test showed that taking one away uncovers bytes that it had let be freed. So `write_at`'s bytes stay until the path is put, deleted or opened with `O_TRUNC`.
 
 ## Listing void writes
 The writer may be gone before its site hears, so the index finds them. Folding each path as records arrive would slow every put.

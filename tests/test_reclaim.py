@@ -9,6 +9,7 @@ import subprocess
 import plait
 import pytest
 from harness import PATIENCE, Cluster, eventually, noise, paths
+from mounts import mounted
 
 BRIEF = "--retention=1s"
 SIZE = 4096
@@ -148,6 +149,17 @@ def small_disks(tmp_path):
         stack.callback(cluster.down)
         cluster.dev("up")
         yield cluster
+
+
+def test_a_log_that_a_mount_truncates_frees_what_others_appended(new_cluster, tmp_path):
+    cluster, lines = new_cluster("--sites=arden", "--nodes=2", BRIEF), list(small_files(500).values())
+    session = cluster.connect("arden")
+    for line in lines:
+        session.append("log", line)
+    with mounted(cluster, "arden", "test", tmp_path / "m", "--after", session.token()) as top:
+        subprocess.run(["truncate", "-s", "0", top / "log"], check=True)
+    shrinks_to(cluster, 0, len(lines) * SIZE)
+    assert session.get("log") == b""
 
 
 def test_full_disks_take_deletes_and_free_them(small_disks):

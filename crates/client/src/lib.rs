@@ -21,6 +21,7 @@ mod arrival;
 mod checksums;
 mod direct;
 mod early;
+mod emptying;
 mod entry_times;
 mod find;
 mod gate;

@@ -156,6 +156,11 @@ impl Inode {
         Stat { path, kind, size, mtime, mode, meta, last: Some(last), lineage, dated }
     }
 
+    /// Counts an operation that may have changed the bytes.
+    pub fn note(&mut self, key: OrderKey) {
+        self.digest = digest(self.digest, key);
+    }
+
     fn date(&mut self, key: OrderKey) {
         self.dated = if self.kind == Kind::Directory { key.time } else { 0 };
     }
@@ -223,7 +228,7 @@ impl State {
             (inode.size, inode.mtime, inode.last) = (edit.size, mtime, key);
             inode.rewritten = self.shape.rewritten;
             inode.writes += 1;
-            inode.digest = digest(inode.digest, key);
+            inode.note(key);
         }
         edit
     }

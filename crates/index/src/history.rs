@@ -43,6 +43,7 @@ struct Descent {
     /// Whether it ended at the top of a summary, which it continues.
     resumes: bool,
     newest: Option<OrderKey>,
+    /// Or the last void truncation, which changes the records below it too.
     last_rename: Option<OrderKey>,
     /// The oldest records to apply, newest first.
     held: Vec<Record>,
@@ -52,19 +53,20 @@ struct Descent {
 }
 
 impl Descent {
-    /// Goes down to the floor, or to `summary` if no rename reaches into it. Returns `None` rather
+    /// Goes down to the floor, or to `summary` if no rename or void truncation reaches into it. Returns `None` rather
     /// than read more than `most_rows`.
     fn run(
         records: &mut Records,
-        summary: Option<OrderKey>,
+        summary: Option<&Summary>,
         most_rows: usize,
         tuning: &Tuning,
     ) -> Result<Option<Self>> {
-        let mut found = Self::default();
+        let (mut found, mut truncations) = (Self::default(), Vec::new());
+        let mut top = summary.map(|summary| summary.top);
         while let Some(row @ (key, _)) = records.peek()? {
             if Some(key) <= found.start.floor {
                 break;
-            } else if Some(key) <= summary && found.last_rename.is_none() {
+            } else if Some(key) <= top && found.last_rename.is_none() {
                 found.resumes = true;
                 break;
             } else if records.rows >= most_rows {
@@ -81,9 +83,16 @@ impl Descent {
                 if fold::resets(&record.change) {
                     found.start.floor = Some(key);
                 }
+                if let Some((born, seen)) = record.to_file.zip(record.seen.clone()) {
+                    top.take_if(|_| summary.is_some_and(|summary| summary.version.has_ended(born)));
+                    truncations.push((born, (key, seen)));
+                }
                 found.hold(record, tuning);
             }
         }
+        let void = truncations.into_iter().filter(|(born, _)| found.start.has_ended(*born));
+        found.start.emptied = void.map(|(_, truncation)| truncation).collect();
+        found.last_rename = found.last_rename.max(found.start.emptied.first().map(|(key, _)| *key));
         Ok(Some(found))
     }
 
@@ -156,9 +165,8 @@ impl Reader<'_> {
         let mut cursor = Cursor::name(self.table, name)?;
         let mut records = Records::new(&mut cursor, name, self.sight)?;
         let highest = records.peek()?.map(|(key, _)| key);
-        let top = summary.map(|summary| summary.top);
         let most_rows = self.allowance.map_or(usize::MAX, Cell::get);
-        let mut descent = Descent::run(&mut records, top, most_rows, self.tuning)?.ok_or(Error::Slow)?;
+        let mut descent = Descent::run(&mut records, summary, most_rows, self.tuning)?.ok_or(Error::Slow)?;
         self.spend(records.rows)?;
         let mut unfolded = Unfolded::default();
         if let Some(summary) = summary.filter(|_| descent.resumes) {
@@ -235,6 +243,7 @@ impl Reader<'_> {
     pub fn records_of(&self, name: &[u8], version: &Version, segment: &Segment) -> Result<Vec<Record>> {
         let mut records = self.stretch(name, &segment.keys, &version.mask)?;
         records.reverse();
+        records.iter_mut().for_each(|record| version.empty(record));
         Ok(records)
     }
 

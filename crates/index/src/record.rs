@@ -4,9 +4,11 @@
 //! run of zeros in their place and the pieces in *parts*, so that no read has to decode them all.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use plait_model::change::Verb;
 use plait_model::codec::{self, Damaged};
+use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::stencil::Stencil;
 use plait_model::topology::Lost;
 use plait_model::{Block, Change, Cut, OrderKey, Piece, Position, View};
@@ -67,6 +69,8 @@ pub struct Record {
     pub to_file: Option<OrderKey>,
     /// Which bytes of a write at an offset count, if not all do.
     pub stencil: Option<Box<Stencil>>,
+    /// What a truncation through an open file takes even if it is void: in order, the highest of each log.
+    pub seen: Option<Arc<Vec<Position>>>,
     position: Position,
     resent: Vec<Position>,
     pub in_parts: bool,
@@ -79,9 +83,22 @@ impl Record {
         let (&flag, change) = value.split_first().filter(|(flag, _)| **flag != NO_CHANGE)?;
         let change = codec::decode::<Change>(change, "change").ok()?;
         let stencil = change.stencil().cloned().map(Box::new);
+        let seen = change.seen().map(|seen| {
+            let mut seen = seen.to_vec();
+            keep_highest(&mut seen);
+            Arc::new(seen)
+        });
         let (change, to_file) = change.split_file();
-        let record =
-            Self { key, change, to_file, stencil, position, resent: Vec::new(), in_parts: flag == IN_PARTS };
+        let record = Self {
+            key,
+            change,
+            to_file,
+            stencil,
+            seen,
+            position,
+            resent: Vec::new(),
+            in_parts: flag == IN_PARTS,
+        };
         record.change.pieces().iter().all(is_sound).then_some(record)
     }
 
@@ -98,13 +115,25 @@ impl Record {
     /// Adds the operation to a digest. Its copies may name different blocks, so the one that was read counts.
     pub fn digest(&self, before: u64) -> u64 {
         let Position { lane, log, end } = self.position;
-        let words = [self.key.time, self.key.session, lane.0, log, end].map(u64::to_le_bytes);
+        let words = [self.key.time, self.key.session, lane.0, log, end, self.size()].map(u64::to_le_bytes);
         xxhash_rust::xxh3::xxh3_64_with_seed(words.as_flattened(), before)
     }
 
     /// Whether the operation is in `cut`, by any of its copies.
     pub fn is_in(&self, cut: &Cut) -> bool {
         self.positions().any(|position| cut.contains(position))
+    }
+
+    /// Whether it loses its bytes to a later truncation with this [`Self::seen`].
+    pub fn is_among(&self, seen: &[Position]) -> bool {
+        let reaches = |Position { lane, end, .. }, log| {
+            seen.binary_search_by_key(&(lane, log), |it| (it.lane, it.log))
+                .is_ok_and(|at| end <= seen[at].end)
+        };
+        matches!(self.change, Change::Append { .. })
+            && self
+                .positions()
+                .any(|position| reaches(position, position.log) || reaches(position, EVERY_LOG))
     }
 
     /// How many bytes the operation carries.

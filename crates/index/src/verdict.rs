@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use plait_model::cut::keep_highest;
 use plait_model::retained::Kept;
 use plait_model::stencil::Stencil;
 use plait_model::topology::Lost;
@@ -35,6 +36,8 @@ struct Descent {
     decided_in: BTreeMap<OrderKey, Ranges>,
     /// The files that one of those emptied. Only that covers an append, which outlasts a rewrite that voids the others.
     emptied: BTreeSet<OrderKey>,
+    /// What those have seen, which they cover even if they are void.
+    seen: Vec<Position>,
     /// Likewise the bytes in which patches stand for a block.
     patched: BTreeMap<(OrderKey, Block), Ranges>,
 }
@@ -47,12 +50,15 @@ struct Last {
     decides: Range<u64>,
     /// Where its file began, if it says so.
     born: Option<OrderKey>,
+    is_seen: bool,
 }
 
 impl Descent {
     fn applies(&mut self, record @ Record { key, change, .. }: &Record) -> bool {
         match self.last.take() {
-            Some(last) if last.key == *key => return self.last.insert(last).applies,
+            Some(last) if last.key == *key => {
+                return self.last.insert(Last { is_seen: record.is_among(&self.seen), ..last }).applies;
+            }
             Some(Last { decides, born, .. }) if !decides.is_empty() => match born {
                 Some(born) => {
                     self.emptied.extend((decides == (0..u64::MAX)).then_some(born));
@@ -84,8 +90,12 @@ impl Descent {
             _ => {}
         }
         let begins = matches!(change, Change::Put { attrs, .. } if attrs.kind == Kind::File);
-        self.last =
-            Some(Last { key: *key, applies, decides, born: record.to_file.or(begins.then_some(*key)) });
+        let (born, is_seen) = (record.to_file.or(begins.then_some(*key)), record.is_among(&self.seen));
+        self.last = Some(Last { key: *key, applies, decides, born, is_seen });
+        if let Some(seen) = record.seen.as_ref().filter(|_| applies) {
+            self.seen.extend(seen.iter());
+            keep_highest(&mut self.seen);
+        }
         applies
     }
 
@@ -106,7 +116,8 @@ impl Descent {
                 .flatten()
                 .any(|decided| decided.covers(bytes)),
         };
-        self.decided.covers(bytes) || self.last.as_ref().and_then(|last| last.born).is_some_and(covers_in)
+        self.decided.covers(bytes)
+            || self.last.as_ref().is_some_and(|last| last.is_seen || last.born.is_some_and(covers_in))
     }
 }
 

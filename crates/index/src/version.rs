@@ -84,6 +84,8 @@ pub struct Version {
     /// No record below this key matters: it is a put or a delete, or a rename took everything up to it.
     pub floor: Option<OrderKey>,
     pub mask: Mask,
+    /// The key and the [`Record::seen`] of each truncation that has one and is void.
+    pub emptied: Vec<(OrderKey, Arc<Vec<Position>>)>,
     /// The records that decided it. After [`Version::settle`], in order, the highest of each log, and condensed.
     pub positions: Vec<Position>,
     /// How many records were applied.
@@ -103,8 +105,13 @@ impl Version {
     pub fn push(&mut self, mut record: Record, tuning: &Tuning) {
         debug_assert!(!matches!(record.change, Change::MovedAway(_)));
         if self.is_void(&record, &self.state.shape) {
+            if record.seen.is_some() {
+                self.positions.extend(record.positions());
+                self.state.inode.iter_mut().for_each(|inode| inode.note(record.key));
+            }
             return;
         }
+        self.empty(&mut record);
         if self.tail.len() >= tuning.segment_records.max(self.records / SEGMENT_SHARE) {
             self.close_segment();
         }
@@ -116,6 +123,19 @@ impl Version {
         self.positions.extend(record.positions());
         self.records += 1;
         self.tail.push(record);
+    }
+
+    /// Takes the record's bytes, if a void truncation has seen them.
+    pub fn empty(&self, record: &mut Record) {
+        if self.emptied.iter().any(|(key, seen)| record.key < *key && record.is_among(seen)) {
+            record.change.pieces_mut().into_iter().for_each(Vec::clear);
+            record.in_parts = false;
+        }
+    }
+
+    /// Whether a truncation for the file that began at `born` is void, if it comes above the floor.
+    pub fn has_ended(&self, born: OrderKey) -> bool {
+        self.floor > Some(born) || self.mask.hides(born)
     }
 
     /// Whether the record came through an open file that is not the one in `shape`. It then counts for nothing.
@@ -182,6 +202,7 @@ impl Version {
         let tail = |record: &Record| {
             size_of::<Record>()
                 + size_of_val(record.change.pieces())
+                + record.seen.as_ref().map_or(0, |it| size_of_val(&it[..]))
                 + record.stencil.as_ref().map_or(0, |it| it.weight())
         };
         let own = size_of::<Self>()

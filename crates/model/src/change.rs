@@ -9,7 +9,7 @@ use crate::codec::checksum;
 use crate::compression::{self, Codec};
 use crate::stencil::Stencil;
 pub use crate::verb::{Amends, Verb};
-use crate::{LaneId, Offset, OrderKey, limits};
+use crate::{LaneId, Offset, OrderKey, Position, limits};
 
 pub type Meta = BTreeMap<String, String>;
 
@@ -147,11 +147,31 @@ pub enum Change {
 /// The changes that an open file can take.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Amendment {
-    Append { pieces: Vec<Piece> },
-    WriteAt { offset: u64, pieces: Vec<Piece> },
-    Truncate { size: u64 },
-    SetAttrs { mode: Option<u16>, mtime: Option<i64>, meta: BTreeMap<String, Option<String>> },
-    Patch { offset: u64, pieces: Vec<Piece>, stencil: Box<Stencil> },
+    Append {
+        pieces: Vec<Piece>,
+    },
+    WriteAt {
+        offset: u64,
+        pieces: Vec<Piece>,
+    },
+    Truncate {
+        size: u64,
+    },
+    SetAttrs {
+        mode: Option<u16>,
+        mtime: Option<i64>,
+        meta: BTreeMap<String, Option<String>>,
+    },
+    Patch {
+        offset: u64,
+        pieces: Vec<Piece>,
+        stencil: Box<Stencil>,
+    },
+    /// Truncates to nothing. The appends up to these positions, which its writer saw in the file, lose their
+    /// bytes even if it turns out void. So those can be freed, whatever is still on its way.
+    Empty {
+        seen: Vec<Position>,
+    },
 }
 
 impl From<Amendment> for Change {
@@ -163,6 +183,7 @@ impl From<Amendment> for Change {
             }
             Amendment::Truncate { size } => Change::Truncate { size },
             Amendment::SetAttrs { mode, mtime, meta } => Change::SetAttrs { mode, mtime, meta },
+            Amendment::Empty { .. } => Change::Truncate { size: 0 },
         }
     }
 }
@@ -174,6 +195,11 @@ impl Change {
         } else {
             None
         }
+    }
+
+    /// See [`Amendment::Empty`].
+    pub fn seen(&self) -> Option<&[Position]> {
+        if let Change::ToFile { amendment: Amendment::Empty { seen }, .. } = self { Some(seen) } else { None }
     }
 
     /// The same change, for only the file that began at `born`. One that only a path can take stays as it is.
@@ -245,6 +271,9 @@ impl Change {
             Change::Delete | Change::MovedAway(_) | Change::Rewrite => return Ok(()),
             _ if self.stencil().is_some_and(|stencil| !stencil.is_within_limits()) => {
                 return Err("a patch may cover one block".into());
+            }
+            _ if self.seen().is_some_and(|seen| seen.len() > limits::PIECES) => {
+                return Err(format!("a truncation may name {} logs", limits::PIECES));
             }
             Change::ToFile { amendment, .. } => return Change::from(amendment.clone()).check(),
         };

@@ -25,6 +25,7 @@ pub enum Amends {
     Truncate { size: u64 },
     SetAttrs,
     Patch,
+    Empty,
 }
 
 impl Verb {

@@ -41,6 +41,9 @@ pub fn growth(
 /// A place at or before the first new byte, or `None` if the file did more than grow.
 fn first_gain(now: Reader, before: Reader, name: &[u8], version: &Version) -> Result<Option<GrowthCursor>> {
     let old = before.version(name)?;
+    if old.emptied != version.emptied {
+        return Ok(None);
+    }
     let (Some(old), Some(new)) = (&old.state.inode, &version.state.inode) else { return Ok(None) };
     if old.put != new.put {
         return Ok(None);

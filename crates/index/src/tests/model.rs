@@ -118,6 +118,19 @@ impl World {
         Change::ToFile { born, amendment: Amendment::Patch { offset: offset as u64, pieces, stencil } }
     }
 
+    fn began_a_file(&self, born: OrderKey) -> bool {
+        let is_other =
+            |change: &Change| matches!(change, Change::Put { attrs, .. } if attrs.kind != Kind::File);
+        !self.written.iter().any(|record| record.key == born && is_other(&record.change))
+    }
+
+    /// By a writer who has seen some of the file's writes.
+    fn empty(&mut self, path: &str, born: OrderKey) -> Change {
+        let seen = self.written.iter().filter(|record| record.path == path && self.rng.random_bool(0.2));
+        let seen = seen.map(|record| record.position).collect();
+        Change::ToFile { born, amendment: Amendment::Empty { seen } }
+    }
+
     fn block(&self, id: u64) -> Piece {
         let mut pieces = self.written.iter().flat_map(|record| record.change.pieces());
         *pieces.find(|piece| piece.block().is_some_and(|block| block.offset == id)).unwrap()
@@ -152,6 +165,9 @@ impl World {
                 let change = self.change(path, key);
                 let change = match self.opened(path, key, position) {
                     Some(born) if self.rng.random_bool(0.2) => self.patch(path, born),
+                    Some(born) if self.rng.random_bool(0.05) && self.began_a_file(born) => {
+                        self.empty(path, born)
+                    }
                     Some(born) => change.to_file(born),
                     None => change,
                 };
@@ -375,6 +391,7 @@ impl Check<'_> {
                 && self.world.visible(&self.asker.view).any(|it| it.key == gain && in_since(it))
         };
         let grew = old.stat.is_some() == new.stat.is_some()
+            && (old.emptied == new.emptied || new.stat.is_none())
             && old.writes.keys().all(|key| new.writes.contains_key(key))
             && gains.iter().all(|(key, added)| added.is_some() && !is_overwritten(**key) && !was_void(**key));
         let expected =
@@ -430,6 +447,12 @@ proptest! {
     fn files_do_not_depend_on_the_order_of_arrival(seed: u64, tuning in tunings()) {
         let mut world = World::new(seed);
         (0..40).for_each(|_| world.write_batch());
+        // The records get new positions, so a truncation can only have seen all below it.
+        for record in &mut world.written {
+            if let Change::ToFile { amendment: Amendment::Empty { seen }, .. } = &mut record.change {
+                *seen = (0..9).map(|lane| Position { lane: LaneId(lane), log: EVERY_LOG, end: u64::MAX }).collect();
+            }
+        }
         let mut arrive = || {
             let mut script = Script::new(Replica::in_memory_tuned(tuning));
             world.written.shuffle(&mut world.rng);

@@ -22,7 +22,12 @@ fn retained(floor: &Cut, kept: &[&Cut]) -> Arc<Retained> {
     let kept =
         kept.iter().map(|&cut| Kept { container: CONTAINER.try_into().unwrap(), cut: cut.clone().into() });
     let floor = Arc::new(floor.clone());
-    Arc::new(Retained { horizon: floor.clone(), floor, kept: Arc::new(kept.collect()) })
+    let lanes = floor.lanes.iter().map(|(&lane, cut)| (lane, LaneCut::at(cut.upto))).collect();
+    Arc::new(Retained {
+        horizon: Cut { lanes, ..Cut::default() }.into(),
+        floor,
+        kept: Arc::new(kept.collect()),
+    })
 }
 
 /// The offsets that are named in the lane of [`data`]. Its ids are below 2^32.
@@ -125,6 +130,19 @@ fn a_write_through_an_open_file_frees_what_it_overwrites_unless_it_is_void() {
     assert_eq!(ids(&script, &retained(&script.cut, &[])), [100, 200, 300]);
     script.write(0, 5, "f", write_at(4, 400, 8).to_file(new));
     assert_eq!(ids(&script, &retained(&script.cut, &[])), [100, 400]);
+}
+
+#[test]
+fn emptying_an_open_file_frees_the_appends_that_it_saw_which_no_late_put_brings_back() {
+    let mut script = Script::new(Replica::in_memory());
+    script.write(0, 1, "f", append(100, 4));
+    let seen = vec![script.write(0, 3, "f", append(200, 4))];
+    script.write(0, 4, "f", append(300, 4));
+    let born = OrderKey { time: 1, session: 0 };
+    script.write(1, 5, "f", Change::ToFile { born, amendment: Amendment::Empty { seen } });
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [300]);
+    script.write(2, 2, "f", put(vec![data(400, 4)]));
+    assert_eq!(script.now().blocks("f"), Some(vec![400, 300]));
 }
 
 #[test]

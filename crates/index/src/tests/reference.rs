@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use plait_model::cut::EVERY_LOG;
 use plait_model::query::{Lineage, Stat};
-use plait_model::{Change, Kind, Moved, OrderKey};
+use plait_model::{Change, Kind, Moved, OrderKey, Position};
 
 use super::rig::{self, Byte, Written, bytes};
-use crate::fold::digest;
+use crate::fold::{digest, resets};
 
 #[derive(Default)]
 pub struct Folded {
@@ -16,6 +17,8 @@ pub struct Folded {
     pub writes: BTreeMap<OrderKey, Option<Vec<Byte>>>,
     /// The operations whose effect a reader can tell.
     pub evident: Vec<OrderKey>,
+    /// The void truncations since the last put or delete that may have taken bytes.
+    pub emptied: Vec<OrderKey>,
 }
 
 pub fn hides(moved: &Moved, key: OrderKey) -> bool {
@@ -23,14 +26,39 @@ pub fn hides(moved: &Moved, key: OrderKey) -> bool {
 }
 
 pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folded {
+    let records: Vec<_> = records.filter(|record| record.path == path).collect();
     let changes: BTreeMap<OrderKey, &Change> =
-        records.filter(|record| record.path == path).map(|record| (record.key, &record.change)).collect();
+        records.iter().map(|record| (record.key, &record.change)).collect();
     let is_moved =
         |key| changes.values().any(|change| matches!(change, Change::MovedAway(m) if hides(m, key)));
+    let is_ended = |born, by| {
+        let resets =
+            |(&key, change): (_, &&Change)| born < key && key < by && resets(change) && !is_moved(key);
+        is_moved(born) || changes.iter().any(resets)
+    };
+    let is_emptied = |key| {
+        let copies = || records.iter().filter(|record| record.key == key).map(|record| record.position);
+        let is_seen = |seen: &Position| {
+            copies().any(|at| {
+                at.lane == seen.lane && [at.log, EVERY_LOG].contains(&seen.log) && at.end <= seen.end
+            })
+        };
+        changes.range(key..).any(|(&by, change)| match (change, change.seen()) {
+            (Change::ToFile { born, .. }, Some(seen)) => {
+                !is_moved(by) && is_ended(*born, by) && seen.iter().any(is_seen)
+            }
+            _ => false,
+        })
+    };
     let mut file = Folded::default();
     for (&key, change) in changes.iter().filter(|(key, _)| !is_moved(**key)) {
-        let stencil = change.stencil();
-        let (change, to_file) = Change::clone(change).split_file();
+        let (stencil, has_seen) = (change.stencil(), change.seen().is_some());
+        let (mut change, to_file) = Change::clone(change).split_file();
+        if let Change::Append { pieces } = &mut change
+            && is_emptied(key)
+        {
+            pieces.clear();
+        }
         if let Some(born) = to_file {
             let is_it = |stat: &Stat| {
                 file.writes.keys().next() <= Some(&born)
@@ -39,6 +67,11 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                     && (stat.kind == Kind::File || matches!(change, Change::SetAttrs { .. }))
             };
             if is_moved(born) || !file.stat.as_ref().is_some_and(is_it) {
+                file.emptied.extend((has_seen && is_ended(born, key)).then_some(key));
+                if let Some(stat) = file.stat.as_mut().filter(|_| has_seen) {
+                    stat.lineage.digest = digest(stat.lineage.digest, key);
+                    file.evident.push(key);
+                }
                 continue;
             }
         }
@@ -76,8 +109,13 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                 let dated = if attrs.kind == Kind::Directory { key.time } else { 0 };
                 let lineage = Lineage { born: Some(key), rewritten: None, digest: digest(0, key) };
                 let stat = Some(Stat { size, mtime, mode, meta, last, lineage, dated, ..fresh(attrs.kind) });
-                file =
-                    Folded { stat, bytes: bytes(pieces), writes: [(key, None)].into(), evident: vec![key] };
+                file = Folded {
+                    stat,
+                    bytes: bytes(pieces),
+                    writes: [(key, None)].into(),
+                    evident: vec![key],
+                    emptied: Vec::new(),
+                };
                 continue;
             }
             Change::Append { pieces } => (None, bytes(pieces), None),
@@ -87,7 +125,8 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         };
         let replaced = file.stat.as_ref().is_some_and(|stat| stat.kind != Kind::File);
         if replaced || file.stat.is_none() {
-            file = Folded { stat: Some(fresh(Kind::File)), evident: file.evident, ..Folded::default() };
+            file =
+                Folded { stat: Some(fresh(Kind::File)), bytes: Vec::new(), writes: BTreeMap::new(), ..file };
         }
         let was = file.bytes.len();
         let at = offset.filter(|_| !new.is_empty()).unwrap_or(was);

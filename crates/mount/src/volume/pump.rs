@@ -222,6 +222,7 @@ impl Volume {
                 let born = born.ok_or_else(|| Error::NotFound(path.clone()))?;
                 session.start(path, Write::Patch { born, offset, stencil }, data).await
             }
+            Edit::Truncate(0) if let Some(born) = born => session.start_emptying(path, born).await,
             Edit::Truncate(size) => change(Change::Truncate { size }).await,
             Edit::SetAttrs { mode, mtime, meta } => change(Change::SetAttrs { mode, mtime, meta }).await,
             Edit::Rewrite => change(Change::Rewrite).await,
