@@ -1,6 +1,6 @@
 //! Room: a node frees only what has been superseded for a whole window, and in the end all that no file has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,8 +91,9 @@ impl Oracle {
             let is_gone = self.disks.damaged.is_some() && !self.exists(at.lane, &(at.end - 1..at.end));
             (withheld.has(*op) && is_unshown) || is_gone || self.follows_a_loss(*op)
         });
-        let kept: LaneRanges = kept.flat_map(|(_, it)| it.blocks()).map(|it| (it.lane, it.range())).collect();
-        self.space.data.clone().without(&kept).iter().find_map(|(lane, range)| {
+        // A holder goes by how much of a region is in use, so a little may stay beside those.
+        let kept: BTreeSet<_> = kept.flat_map(|(_, it)| it.blocks()).map(|block| block.lane).collect();
+        self.space.data.iter().filter(|(lane, _)| !kept.contains(lane)).find_map(|(lane, range)| {
             let (node, left) = self.disks.present.iter().find_map(|(node, disk)| {
                 disk.within(lane, range.clone()).find(|left| disk.has(lane, left)).map(|left| (node, left))
             })?;
