@@ -1,12 +1,15 @@
 //! Renames and copies: they read a view, then write records that name the same stored bytes.
 
+mod parts;
+
 use plait_model::change::{Moved, meta_bytes};
 use plait_model::query::{Detail, File, Stat};
-use plait_model::{Change, OrderKey, Path, limits};
+use plait_model::{Change, OrderKey, Path, Piece, limits};
 use plait_protocol::Error;
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::{Edit, Read};
 
+use crate::port::unexpected;
 use crate::{Reader, Result, Session, gate};
 
 /// A long change goes out in operations of about this size.
@@ -33,7 +36,8 @@ impl Plan {
     fn push(&mut self, path: Path, change: Change) -> Result<()> {
         change.check().map_err(Error::Invalid)?;
         let meta = if let Change::Put { attrs, .. } = &change { meta_bytes(&attrs.meta) } else { 0 };
-        let size = path.as_bytes().len() + meta + 32 * (1 + change.pieces().len());
+        let sessions = if let Change::MovedAway(moved) = &change { moved.seen.len() } else { 0 };
+        let size = path.as_bytes().len() + meta + 32 * (1 + change.pieces().len() + sessions);
         // It stays with the put before it, so that no loss of a batch takes a file from both of its paths.
         if size > self.room && !matches!(change, Change::MovedAway(_)) {
             self.drafts.push(Draft::default());
@@ -44,13 +48,32 @@ impl Plan {
         Ok(())
     }
 
-    fn add(&mut self, file: File, to: Path, keep_source: bool) -> Result<()> {
-        let File { stat, pieces, moved, vouchers } = file;
-        self.push(to, Change::Put { attrs: stat.attrs(), pieces })?;
+    async fn add(&mut self, view: &Reader, file: File, to: Path, keep_source: bool) -> Result<()> {
+        let File { stat, pieces, moved, vouchers } = view.whole_layout(file).await?;
+        let mut arrivals = parts::arrivals(stat.attrs(), pieces, vouchers).into_iter();
+        let mut departures = (!keep_source).then(|| parts::departures(moved)).into_iter().flatten();
+        let (put, vouchers) = arrivals.next().expect("a file begins with a put");
+        self.push(to.clone(), put)?;
         let number = self.drafts.len() - 1;
         self.drafts[number].vouchers.extend(vouchers);
         self.dirs.extend(stat.is_dir().then(|| (stat.clone(), number, self.drafts[number].edits.len() - 1)));
-        if keep_source { Ok(()) } else { self.push(stat.path, Change::MovedAway(moved)) }
+        departures.next().map_or(Ok(()), |change| self.push(stat.path.clone(), change))?;
+        for part in 1usize.. {
+            let ((arrival, vouchers), departure) = (arrivals.next().unzip(), departures.next());
+            let changes = [(&to, arrival), (&stat.path, departure)].into_iter();
+            let edits: Vec<_> = changes
+                .filter_map(|(path, change)| Some(Edit { path: path.clone(), change: change? }))
+                .collect();
+            if edits.is_empty() {
+                break;
+            }
+            let too_long =
+                |_| Error::Invalid(format!("{:?} has too many pieces to rename or copy", stat.path));
+            let (part, vouchers) = (part.try_into().map_err(too_long)?, vouchers.unwrap_or_default());
+            self.drafts.push(Draft { edits, vouchers, part, ..Draft::default() });
+            self.room = 0;
+        }
+        Ok(())
     }
 
     /// The entries' records are new at the target, so each directory takes its time along.
@@ -103,7 +126,7 @@ async fn plan(
     match top {
         Some(file) => {
             each(&file.stat)?;
-            plan.add(file, to.clone(), keep_source)?
+            plan.add(view, file, to.clone(), keep_source).await?
         }
         None if target.is_some() => plan.push(to.clone(), Change::Delete)?,
         None => {}
@@ -116,7 +139,7 @@ async fn plan(
         }
         let target = to.join(file.stat.path.below(from).unwrap_or_default())?;
         each(&file.stat)?;
-        plan.add(file, target, keep_source)?;
+        plan.add(view, file, target, keep_source).await?;
         child = children.next_file().await?;
     }
     if moves_implicit {
@@ -126,6 +149,26 @@ async fn plan(
         }
     }
     plan.keep_dir_times(view).await
+}
+
+impl Reader {
+    /// Adds the rest of a long file's layout to its start, which this fixed view gave.
+    async fn whole_layout(&self, mut file: File) -> Result<File> {
+        let (mut offset, mut has_more_sessions) =
+            (Piece::total_size(&file.pieces), file.moved.seen.len() >= limits::LAYOUT);
+        while offset < file.stat.size || has_more_sessions {
+            let after = file.moved.seen.last().map(|key| key.session).filter(|_| has_more_sessions);
+            let read = Read::MoreLayout { path: file.stat.path.clone(), offset, after };
+            let goes_on = |more: &File| !more.pieces.is_empty() || offset >= file.stat.size;
+            let more = self.file(read).await?.filter(goes_on).ok_or_else(unexpected)?;
+            offset += Piece::total_size(&more.pieces);
+            has_more_sessions = more.moved.seen.len() >= limits::MORE_LAYOUT;
+            file.pieces.extend(more.pieces);
+            file.vouchers.extend(more.vouchers);
+            file.moved.seen.extend(more.moved.seen);
+        }
+        Ok(file)
+    }
 }
 
 impl Session {
@@ -173,7 +216,10 @@ impl Session {
         let (mut below, mut queued) = (view.listing(top.clone(), true, Detail::Layout), Vec::new());
         let mut top = view.layout(top).await?;
         while let Some(file) = below.next_file().await?.or_else(|| top.take()) {
-            queued.push(self.start_change(file.stat.path, Change::MovedAway(file.moved)).await?);
+            let File { stat, moved, .. } = view.whole_layout(file).await?;
+            for change in parts::departures(moved) {
+                queued.push(self.start_change(stat.path.clone(), change).await?);
+            }
         }
         futures::future::try_join_all(queued).await.map(drop)
     }
@@ -202,7 +248,7 @@ impl Session {
             Some(file) if is_plain && !file.stat.is_dir() && from != to => {
                 let mut plan = Plan::default();
                 each(&file.stat)?;
-                plan.add(file, to, keep_source).map(|()| plan)?
+                plan.add(&view, file, to, keep_source).await.map(|()| plan)?
             }
             _ if kind == Relocation::RenameIfFile => return Ok(None),
             top => plan(&view, top, &from, &to, keep_source, each).await?,
@@ -211,7 +257,8 @@ impl Session {
         if drafts.is_empty() {
             return Ok(None);
         }
-        let timeout = self.0.timeout.saturating_mul(1 + drafts.len() as u32 / 256);
+        let parts = drafts.iter().filter(|draft| draft.part > 0).count();
+        let timeout = self.0.timeout.saturating_mul(1 + (drafts.len() / 256 + parts / 2) as u32);
         let shut = self.0.gate.shut().await;
         // A change in several parts may follow nothing that is unacknowledged.
         if drafts.len() > 1 {

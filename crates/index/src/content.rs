@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use plait_model::query::{Detail, File};
-use plait_model::{Moved, OrderKey, Piece, Position, Ranges};
+use plait_model::{Moved, OrderKey, Piece, Position, Ranges, SessionId, limits};
 
 use crate::error::Result;
 use crate::fold::{Edit, Inode, State, Window};
@@ -38,7 +38,13 @@ impl Reader<'_> {
         let Some(size) = version.state.inode.as_ref().map(|inode| inode.size) else { return Ok(None) };
         let (range, most) = self.wanted(detail, size);
         let pieces = self.pieces(name, &version, range, most)?;
-        let moved = if detail == Detail::Layout { self.moved(name, &version)? } else { Moved::default() };
+        let moved = match detail {
+            Detail::Layout => self.moved(name, &version, None, limits::LAYOUT)?,
+            Detail::MoreLayout { after: after @ Some(_), .. } => {
+                self.moved(name, &version, after, limits::MORE_LAYOUT)?
+            }
+            _ => Moved::default(),
+        };
         let path = key::checked_path(name)?;
         Ok(into_inode(version).map(|inode| File {
             stat: inode.into_stat(path),
@@ -74,7 +80,8 @@ impl Reader<'_> {
             Detail::Range { offset, len } => {
                 (offset..offset.saturating_add(len).min(size), self.tuning.answer_pieces)
             }
-            Detail::Layout => (0..size, usize::MAX),
+            Detail::Layout => (0..size, limits::LAYOUT),
+            Detail::MoreLayout { offset, .. } => (offset..size, limits::MORE_LAYOUT),
         }
     }
 
@@ -135,11 +142,14 @@ impl Reader<'_> {
 
     /// What earlier renames took needs no mention: they are never masked, and they are among the
     /// positions that the new one depends on.
-    fn moved(&self, name: &[u8], version: &Version) -> Result<Moved> {
+    fn moved(&self, name: &[u8], version: &Version, after: Option<SessionId>, most: usize) -> Result<Moved> {
         let mut seen = BTreeMap::new();
         self.replay(name, version, Wanted::KeysFrom(OrderKey::default()), |record, _, _| {
-            if Some(record.key) > version.floor {
+            if Some(record.key) > version.floor && Some(record.key.session) > after {
                 seen.insert(record.key.session, record.key);
+                if seen.len() > most {
+                    seen.pop_last();
+                }
             }
             Ok(ControlFlow::Continue(()))
         })?;

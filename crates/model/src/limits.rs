@@ -12,6 +12,9 @@ pub const SNAPSHOT: usize = 1 << 20;
 pub const BLOCK: usize = 256 << 10;
 /// Pieces in one record, which makes 256 GiB in one write.
 pub const PIECES: usize = 1 << 20;
+/// Pieces, and sessions that wrote, in the start of a file's layout, and in each answer with more of it.
+pub const LAYOUT: usize = 16 << 10;
+pub const MORE_LAYOUT: usize = 256 << 10;
 /// The largest size or offset that an operation may name.
 pub const FILE: u64 = 1 << 60;
 /// Files in one directory rename.

@@ -52,7 +52,10 @@ fn path_of(request: &Request) -> Option<&Path> {
         Request::Write(op) => op.edits.first().map(|edit| &edit.path),
         Request::Call { call: Call::Read { read, .. } | Call::ReadEarly { read, .. }, .. } => match read {
             Read::Stat(paths) | Read::EntryTimes(paths) | Read::Get { paths, .. } => paths.first(),
-            Read::Layout(path) | Read::Pieces { path, .. } | Read::Growth { path, .. } => Some(path),
+            Read::Layout(path)
+            | Read::MoreLayout { path, .. }
+            | Read::Pieces { path, .. }
+            | Read::Growth { path, .. } => Some(path),
             Read::List { dir, .. } | Read::Changes { dir, .. } => Some(dir),
             Read::View | Read::Nothing | Read::Snapshots { .. } | Read::Written | Read::Voided => None,
         },

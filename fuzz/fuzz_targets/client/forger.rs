@@ -197,6 +197,7 @@ impl<'a> Forger<'a> {
         let time = self.near(EPOCH + self.sent)?;
         self.keys.push(OrderKey { time, session: 1 });
         Ok(Op {
+            part: 0,
             follows_unchecked: self.pick(16)? == 15,
             vouchers: Vec::new(),
             seq: self.near(self.sent)?,

@@ -142,7 +142,8 @@ fn add_implicit(
 }
 
 fn add(pager: &mut Pager<File>, file: File) {
-    let bytes =
-        item_bytes(&file.stat.path, Some(&file.stat), &file.pieces) + size_of_val(&file.moved.seen[..]);
+    let bytes = item_bytes(&file.stat.path, Some(&file.stat), &file.pieces)
+        + size_of_val(&file.moved.seen[..])
+        + size_of_val(&file.moved.seen[..]);
     pager.push(file, bytes);
 }

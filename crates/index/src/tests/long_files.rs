@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use plait_model::query::{Ask, Detail, Query, Share};
-use plait_model::{Change, Cut, LaneId, Offset, OrderKey, Position};
+use plait_model::{Change, Cut, LaneId, Offset, OrderKey, Position, limits};
 
 use super::rig::{self, Asker, Script, append, blocks, bytes, data};
 use crate::Replica;
@@ -277,4 +277,20 @@ fn listings_pass_deleted_names_once() {
     s.write(0, 99_000, "scratch/1/2x", append(1, 4));
     assert_eq!(listed(Asker { view: before, ..s.now() }, "scratch", true), []);
     assert_eq!(listed(s.now(), "scratch", true), [rig::path("scratch/1/2x")]);
+}
+
+#[test]
+fn a_long_layout_comes_in_pages_that_miss_no_piece_and_no_session() {
+    let (mut s, _) = counted(Tuning::default());
+    let count = limits::LAYOUT as u64 + 100;
+    for number in 0..count {
+        let key = OrderKey { time: number + 1, session: count - number };
+        s.try_write(1, key, "f", &append(number, 4)).unwrap();
+    }
+    let start = s.now().file("f", Detail::Layout).0.unwrap();
+    assert_eq!((start.pieces.len(), start.moved.seen.len()), (limits::LAYOUT, limits::LAYOUT));
+    let (offset, after) = (4 * limits::LAYOUT as u64, start.moved.seen.last().map(|key| key.session));
+    let more = s.now().file("f", Detail::MoreLayout { offset, after }).0.unwrap();
+    assert!(blocks(&bytes(&[start.pieces, more.pieces].concat())).into_iter().eq(0..count));
+    assert!([start.moved.seen, more.moved.seen].concat().iter().map(|key| key.session).eq(1..=count));
 }

@@ -16,6 +16,8 @@ pub struct Draft {
     pub payload: Option<Payload>,
     /// Of the view that it read, or of the write for which it stages or commits data.
     pub lease: Option<Lease>,
+    /// See [`Op::part`].
+    pub part: u8,
     /// See [`Op::snapshot`].
     pub snapshot: bool,
     /// See [`Op::vouchers`].
@@ -62,7 +64,7 @@ impl<W> Session<W> {
         if idle {
             self.patience.progress(now);
         }
-        while let Some(Draft { vouchers, lease, snapshot, edits, payload }) = drafts.next() {
+        while let Some(Draft { vouchers, lease, snapshot, edits, payload, part }) = drafts.next() {
             let more = drafts.peek().is_some();
             assert!(idle || !more, "a change in several parts must wait for earlier operations");
             self.next_id += 1;
@@ -75,6 +77,7 @@ impl<W> Session<W> {
                     edits,
                     payload,
                     more,
+                    part,
                     vouchers,
                     source: lease.as_ref().and_then(Lease::cut),
                     snapshot,

@@ -67,6 +67,9 @@ pub struct Op {
     pub payload: Option<Payload>,
     /// The next operation belongs to the same atomic change.
     pub more: bool,
+    /// Added to the session's id in its order key. So one atomic change can have several records of a path, and no
+    /// other writer's sorts between them.
+    pub part: u8,
     /// The cut at which it read the pieces that it names. Without one, they are staged.
     pub source: Option<Arc<Cut>>,
     /// The edits are to the records of the container's snapshots: they name `source`, or else are deleted.
@@ -122,6 +125,12 @@ pub enum Read {
         len: u64,
     },
     Layout(Path),
+    /// See [`Detail::MoreLayout`].
+    MoreLayout {
+        path: Path,
+        offset: u64,
+        after: Option<plait_model::SessionId>,
+    },
     /// The first pieces of a range, as a layout without vouchers.
     Pieces {
         path: Path,

@@ -35,9 +35,9 @@ struct Charge {
 fn charge_of(op: &Op) -> Charge {
     let carried = op.payload.as_ref().map_or(0, |payload| payload.decoded_len());
     let mut charge = Charge { usage: Usage { bytes: carried as u64, files: 0 }, may_create: false };
-    // A rename only moves what it names. One of a long file has that file alone in its first part.
+    // A rename only moves what it names. A copy's put has the whole size of its later parts.
     let moves = op.edits.iter().any(|edit| matches!(edit.change, Change::MovedAway(_)));
-    if op.payload.is_none() && (moves || (op.more && op.edits.len() == 1)) {
+    if op.payload.is_none() && (moves || op.part > 0) {
         return charge;
     }
     for change in op.edits.iter().map(|edit| &edit.change) {

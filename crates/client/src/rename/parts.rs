@@ -1,0 +1,59 @@
+//! A file that is too much for one record moves in several, whose [keys](plait_protocol::wire::client::Op::part)
+//! leave no room for another writer's between them.
+
+use plait_model::access::Voucher;
+use plait_model::change::meta_bytes;
+use plait_model::{Attrs, Change, Meta, Moved, Piece, limits};
+
+/// Sessions that one record carries away from the old path.
+const MOST_SEEN: usize = limits::PIECES / 4;
+
+/// The changes that make the file at a new path, in order, each with the vouchers for its pieces.
+pub fn arrivals(attrs: Attrs, pieces: Vec<Piece>, vouchers: Vec<Voucher>) -> Vec<(Change, Vec<Voucher>)> {
+    if pieces.len() <= limits::PIECES && meta_bytes(&attrs.meta) <= limits::META {
+        return vec![(Change::Put { attrs, pieces }, vouchers)];
+    }
+    let mut vouchers = vouchers.into_iter();
+    let mut vouch =
+        |pieces: &[Piece]| vouchers.by_ref().take(pieces.iter().filter_map(Piece::block).count()).collect();
+    let (first, rest) = pieces.split_at(pieces.len().min(limits::PIECES - 1));
+    // A quota counts the put, so that has the whole size.
+    let blank = (!rest.is_empty()).then(|| Piece::Zeros(Piece::total_size(rest)));
+    let (mut metas, mtime) = (shares(attrs.meta).into_iter(), attrs.mtime.filter(|_| !rest.is_empty()));
+    let attrs = Attrs { meta: metas.next().unwrap_or_default(), ..attrs };
+    let mut changes =
+        vec![(Change::Put { attrs, pieces: first.iter().copied().chain(blank).collect() }, vouch(first))];
+    let mut offset = Piece::total_size(first);
+    for pieces in rest.chunks(limits::PIECES) {
+        changes.push((Change::WriteAt { offset, pieces: pieces.into() }, vouch(pieces)));
+        offset += Piece::total_size(pieces);
+    }
+    let set = |mtime, meta: Meta| {
+        let meta = meta.into_iter().map(|(name, value)| (name, Some(value))).collect();
+        (Change::SetAttrs { mode: None, mtime, meta }, Vec::new())
+    };
+    changes.extend(metas.map(|meta| set(None, meta)));
+    changes.extend(mtime.map(|mtime| set(Some(mtime), Meta::new())));
+    changes
+}
+
+/// Deals the metadata into as much as one operation carries.
+fn shares(meta: Meta) -> Vec<Meta> {
+    let (mut shares, mut bytes) = (vec![Meta::new()], 0);
+    for (name, value) in meta {
+        bytes += name.len() + value.len();
+        if bytes > limits::META {
+            bytes = name.len() + value.len();
+            shares.push(Meta::new());
+        }
+        shares.last_mut().expect("there is always one").insert(name, value);
+    }
+    shares
+}
+
+/// The changes that take the file from its old path.
+pub fn departures(Moved { through, mut seen }: Moved) -> Vec<Change> {
+    let rest = seen.split_off(seen.len().min(MOST_SEEN));
+    let rest = rest.chunks(MOST_SEEN).map(|seen| Moved { through: None, seen: seen.into() });
+    [Moved { through, seen }].into_iter().chain(rest).map(Change::MovedAway).collect()
+}
