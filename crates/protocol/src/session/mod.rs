@@ -300,7 +300,7 @@ impl<W> Session<W> {
             return;
         }
         let writing = self.link == Link::Up && !self.outbox.is_empty();
-        if writing && self.patience.is_late(now) {
+        if writing && self.patience.is_test_due(now) {
             self.test_node(now);
         }
         let urgent = writing || self.link == Link::Greeting || self.calls.values().any(Calling::is_prompt);

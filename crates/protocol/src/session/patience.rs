@@ -27,6 +27,7 @@ pub struct Patience {
     heard: Now,
     progress: Now,
     pinged: Option<Now>,
+    tested: Now,
     /// The longest recent wait for an acknowledgement. A node that is merely overloaded earns more time.
     slowest: Duration,
     doublings: u32,
@@ -59,9 +60,13 @@ impl Patience {
         self.progress = now;
     }
 
-    /// Whether an acknowledgement is later than a node that had earned no patience would be allowed.
-    pub fn is_late(&self, now: Now) -> bool {
-        now > self.progress + ACK_WITHIN
+    /// Whether to test the node now, since an acknowledgement is late for one that had earned no patience.
+    pub fn is_test_due(&mut self, now: Now) -> bool {
+        let is_due = now > self.progress + ACK_WITHIN && now > self.tested + PING_AFTER_IDLE;
+        if is_due {
+            self.tested = now;
+        }
+        is_due
     }
 
     pub fn judge(&mut self, now: Now, writing: bool, urgent: bool) -> Verdict {

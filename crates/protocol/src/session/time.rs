@@ -21,8 +21,8 @@ impl<W> Session<W> {
     /// A node that reaches no partner refuses to tell the time, which tells it from one that is only slow.
     pub(super) fn test_node(&mut self, now: Now) {
         let is_asking = self.calls.values().any(|calling| matches!(calling.call, Call::Time { .. }));
-        if let Some(call) = self.time_call(now).filter(|_| !is_asking) {
-            self.start_call(now, call, now + ms(10_000), None);
+        if !is_asking {
+            self.start_call(now, Call::Time { is_first: false }, now + ms(10_000), None);
         }
     }
 
