@@ -232,8 +232,8 @@ impl Cutter {
             }
             Errand::Lasting(message) if from.site != cx.me.site => self.lasting(cx, from, message),
             Errand::Lasting(_) => {}
-            Errand::Flush { id, position, losses } if from.site != cx.me.site => {
-                self.flushes.ask(cx.now, self.round.round, (from, position, id), losses);
+            Errand::Flush { id, position, losses, via } if from.site != cx.me.site => {
+                self.flushes.ask(cx, self.round.round, (from, position, id), losses, via);
                 self.wanted |= self.base.contains(position);
             }
             Errand::Flush { .. } => {}

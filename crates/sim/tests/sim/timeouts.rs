@@ -83,3 +83,17 @@ fn a_patient_session_leaves_a_node_that_reaches_no_partner() {
         });
     }
 }
+
+/// One of the second site's nodes is its cutter.
+#[test]
+fn a_flush_is_confirmed_though_the_other_cutter_cannot_reach_its_node() {
+    for far in 0..3 {
+        case(&[THREE, THREE], async move |sim| {
+            let client = open(sim, node(0, 0)).await;
+            client.put("f", "data").await.unwrap();
+            sees(sim, &open(sim, node(1, 0)).await, "f", "data").await;
+            sim.world().cut(&[node(0, 0)], &[node(1, far)]);
+            client.flush(ms(1500)).await.unwrap();
+        });
+    }
+}

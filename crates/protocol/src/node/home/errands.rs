@@ -64,12 +64,11 @@ fn ask(cx: &mut Context, voter: Option<&Voter>, task: &Task, retry: bool) {
             }
             for site in cx.topology.clone().sites.iter().filter(|site| site.id != position.lane.author().site)
             {
-                let members: Vec<_> = site.member_ids().collect();
                 let cutter = cx.directory.contacts().get(&site.id).map(|contact| contact.cutter);
-                let anyone =
-                    cx.pick(&members).filter(|&node| (retry || cutter.is_none()) && Some(node) != cutter);
+                let others: Vec<_> = site.member_ids().filter(|&node| Some(node) != cutter).collect();
+                let anyone = cx.pick(&others).filter(|_| retry || cutter.is_none());
                 for to in cutter.into_iter().chain(anyone) {
-                    cx.send_errand(to, Errand::Flush { id, position, losses });
+                    cx.send_errand(to, Errand::Flush { id, position, losses, via: to });
                 }
             }
         }

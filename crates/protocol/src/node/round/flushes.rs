@@ -28,6 +28,8 @@ struct Ask {
     /// The cut's last doubt when it first covered the flush.
     doubted: Option<Moment>,
     asked: Now,
+    /// The last neighbour that passed it on.
+    via: Option<NodeId>,
     /// By the cut of the round under way.
     is_done: bool,
 }
@@ -42,11 +44,10 @@ impl Ask {
 pub struct Flushes(BTreeMap<Flush, Ask>);
 
 impl Flushes {
-    pub fn ask(&mut self, now: Now, round: u64, flush: Flush, losses: u32) {
-        self.0
-            .entry(flush)
-            .or_insert(Ask { round, losses, doubted: None, asked: now, is_done: false })
-            .asked = now;
+    pub fn ask(&mut self, cx: &Context, round: u64, flush: Flush, losses: u32, via: NodeId) {
+        let new = Ask { round, losses, doubted: None, asked: cx.now, via: None, is_done: false };
+        let ask = self.0.entry(flush).or_insert(new);
+        (ask.asked, ask.via) = (cx.now, Some(via).filter(|&via| via != cx.me).or(ask.via));
     }
 
     pub fn expire(&mut self, now: Now) {
@@ -87,8 +88,11 @@ impl Flushes {
 
     /// Answers them, once a majority has stored that cut. A later cutter might not let the same logs in.
     pub fn confirm(&mut self, cx: &mut Context) {
-        for ((node, _, id), _) in self.0.extract_if(.., |_, ask| ask.is_done) {
+        for ((node, _, id), ask) in self.0.extract_if(.., |_, ask| ask.is_done) {
             cx.send(node, Message::Flushed(id));
+            if let Some(via) = ask.via {
+                cx.send(via, Message::PassOnFlushed(node, id));
+            }
         }
     }
 }
