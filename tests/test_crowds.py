@@ -135,3 +135,21 @@ def test_readers_that_are_stopped_hold_up_nobody_and_finish_later(site):
         assert a_large_file(neighbour, 0)
         for pid in running:
             os.kill(pid, signal.SIGCONT)
+
+
+def test_reads_end_when_their_processes_do(site):
+    def read_mib():
+        accounts = [Path(f"/proc/{site.pid(node)}/io").read_text() for node in site.nodes()]
+        return sum(int(re.search(r"rchar: (\d+)", account)[1]) for account in accounts) >> 20
+
+    fill(site)
+    calm = read_mib()
+    with pytest.raises(AssertionError, match="-9"), crowd(site, a_large_file, 100, calls=8) as processes:
+        eventually(lambda: read_mib() > calm + 500, "the crowd to be under way")
+        for process in processes:
+            process.kill()
+    left = read_mib()
+    # Its 32 parts are behind whatever the crowd has left waiting, which would be 3 GiB.
+    neighbour = site.connect("arden", "crowd")
+    assert all(a_large_file(neighbour, 0) for _ in range(8))
+    assert read_mib() - left < 1024

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use plait_model::query::Ask;
-use plait_model::{Cut, CutName, LaneId, NodeId, Offset, ShardId, View};
+use plait_model::{Container, Cut, CutName, LaneId, NodeId, Offset, ShardId, View};
 
 use crate::node::context::Context;
 use crate::node::io::{Frontier, IndexJob, Output};
@@ -24,6 +24,8 @@ const MOST_PARKED: usize = 16 << 10;
 /// Further questions for pages are refused. In a long queue they would hold up look-ups, and be answered
 /// only after their askers had given up.
 const MOST_PAGING: usize = 128;
+/// A container may have this many however many others have.
+const FEW_PAGING: usize = 8;
 const SCANS_AT_ONCE: usize = 8;
 /// A replica further behind the site's cut than this is not ready.
 const READY_LAG: Duration = ms(2000);
@@ -61,8 +63,8 @@ pub struct Replica {
     parked: Vec<Parked>,
     /// The queries being answered. One that takes long is sent again meanwhile.
     answering: BTreeSet<(NodeId, RequestId)>,
-    /// Those of them that want pages.
-    paging: BTreeSet<(NodeId, RequestId)>,
+    /// Those of them that want pages, and for which container.
+    paging: BTreeMap<(NodeId, RequestId), Container>,
     /// The last named cut found to be applied.
     covered: Option<CutName>,
     /// The last goal that it reached. Only the lanes that have moved since need a look.
@@ -90,7 +92,7 @@ impl Replica {
             gaps: BTreeMap::new(),
             parked: Vec::new(),
             answering: BTreeSet::new(),
-            paging: BTreeSet::new(),
+            paging: BTreeMap::new(),
             covered: None,
             goal: (None, now),
             losses: 0,
@@ -195,11 +197,12 @@ impl Replica {
         }
         let Parked { asker, name, view, since, asks, .. } = query;
         self.covered = name.or(self.covered);
-        let pages = !asks.iter().all(|ask| ask.query.is_look_up());
-        if pages && self.paging.len() >= MOST_PAGING {
+        let pages = asks.iter().find(|ask| !ask.query.is_look_up()).map(|ask| ask.container.clone());
+        let has_many = |container| self.paging.values().filter(|&it| it == container).count() >= FEW_PAGING;
+        if self.paging.len() >= MOST_PAGING && pages.as_ref().is_some_and(has_many) {
             cx.send(asker.0, Message::Answered { id: asker.1, answers: Err(Unanswered::Busy) });
         } else if self.answering.insert(asker) {
-            self.paging.extend(pages.then_some(asker));
+            self.paging.extend(pages.map(|container| (asker, container)));
             let job = IndexJob::Answer { asker, view, since, topology: cx.topology.clone(), asks };
             cx.outputs.push(Output::Index(self.shard, job));
         }
