@@ -27,3 +27,17 @@ each node has reported since the call, or counts as down. Calls have ids, so tha
 ## A dead name server
 Each look-up took 5 s inside a dial that was given 3 s, and was dropped with it. A longer limit would slow every recovery from a
 partition. The look-up now outlasts its dial, and the last answer serves while a new one is slow.
+
+## An index that never became complete
+Four seeds of 120,000 were the simulator's fault: it timed index jobs when they were queued, so a healed node stayed slow for 20 s.
+Two more were real. A declared loss dooms a replica that has pruned what the lost records superseded, but only its next query found
+that out, by when the node with the lane to rebuild from was down. The replica is now checked when the topology arrives.
+
+## A flush at a site below the bar
+A new site that lacked data below the floor served no reads, yet confirmed flushes. Calling the operator in that seed was rejected,
+since a flushed file would then need one after the loss of a single site. The site now confirms nothing until it can read.
+
+## A replica's successor
+Outcomes named only their shard, so a closed replica's last one could tell the next how far it had got, and a slow question could be
+answered by the empty successor. Both gave views without some files (`replicas.rs`). Numbering the replicas would have touched every
+job. A close is now answered, the next replica opens only after that, and the index itself refuses a view that it lacks.
