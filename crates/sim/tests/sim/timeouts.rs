@@ -1,7 +1,9 @@
 //! Calls that a site can serve end well within a session's time-out.
 
 use plait_model::SiteId;
-use plait_sim::{Crash, node};
+use plait_model::access::{Policy, Quota, QuotaSetting};
+use plait_protocol::wire::peer::Message;
+use plait_sim::{Crash, node, users};
 
 use crate::*;
 
@@ -96,4 +98,17 @@ fn a_flush_is_confirmed_though_the_other_cutter_cannot_reach_its_node() {
             client.flush(ms(1500)).await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_write_under_a_quota_does_not_wait_long_for_a_count_that_no_replica_gives() {
+    unsettled_case(&[THREE], async |sim| {
+        let setting = QuotaSetting { set: 1, quota: Quota { bytes: Some(1 << 20), files: None } };
+        let policy = Policy { quotas: [(users::container(), setting)].into(), ..Policy::default() };
+        assert!(sim.amend(node(0, 0), &policy).await);
+        sim.world().lose(|_, _, message| matches!(message, Message::Query { .. }));
+        let (client, began) = (open(sim, node(0, 0)).await, sim.now());
+        client.put("f", "data").await.unwrap();
+        assert!(sim.now() < began + SOON, "progress: it took {:?}", sim.now() - began);
+    });
 }

@@ -16,9 +16,8 @@ use crate::wire::access::{Count, Notice};
 use crate::wire::client::{Op, Seq};
 use crate::{Error, Now, ms};
 
-/// The longest that one write waits for counts, and the longest while the site seems to publish no cuts.
-const PATIENCE: Duration = ms(5000);
-const PATIENCE_IF_STALE: Duration = ms(2000);
+/// The longest that one write waits for counts.
+const PATIENCE: Duration = ms(2000);
 /// A container that is being written is counted this often, and a count holds for twice as long.
 const RECOUNT: Duration = ms(1000);
 const FORGET: Duration = ms(60_000);
@@ -146,9 +145,8 @@ impl Accounts {
         // The rest of a change that has begun cannot be left out.
         if (charge.usage.bytes > 0 || charge.may_create) && (!spender.mid_change || op.payload.is_some()) {
             let since = spender.waiting_since.unwrap_or(cx.now);
-            let patience = if voter.is_stale(cx) { PATIENCE_IF_STALE } else { PATIENCE };
             // A site that waits has no view to count at.
-            if !account.slow && !voter.site_is_waiting(cx) && cx.now < since + patience {
+            if !account.slow && !voter.site_is_waiting(cx) && cx.now < since + PATIENCE {
                 let doubtful =
                     spender.waiting_since.is_none() || account.unacknowledged + account.charges.len() > 0;
                 let answered = spender.ticket.is_some_and(|ticket| ticket <= account.answered.0);
@@ -162,7 +160,7 @@ impl Accounts {
                 }
             }
             // If no count came in all that time, later writes need not each find that out.
-            account.slow |= spender.waiting_since.take().is_some() && cx.now >= account.answered.1 + patience;
+            account.slow |= spender.waiting_since.take().is_some() && cx.now >= account.answered.1 + PATIENCE;
             if let Some((most, held, unit)) = excess {
                 spender.staged = 0;
                 let reason = format!("container {container} may hold {most} {unit}, and has about {held}");
