@@ -1,0 +1,123 @@
+//! Views, cuts and staged data, within the window and past it.
+
+use super::*;
+
+#[test]
+fn an_open_view_holds_the_floor_through_a_failover_and_then_expires() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, node(0, 0), "f", "v1").await;
+        let client = open(sim, node(0, 0)).await;
+        let view = client.session.view().await.unwrap();
+        publish(sim, node(1, 0), "f", "v2").await;
+        assert_eq!(floor_is_held(sim, node(1, 0)).await, [("s0-0".into(), HoldCause::Lease("sim".into()))]);
+        sim.world().end_process(node(0, 0), Crash::PowerLoss);
+        sim.world().start(node(0, 0));
+        floor_is_held(sim, node(1, 0)).await;
+        assert_eq!(text_at(&view, "f").await.unwrap(), "v1");
+
+        let cut = view.view().unwrap().clone();
+        drop(view);
+        floor_passes(sim, node(1, 0)).await;
+        assert!(is_expired(client.session.view_at(cut, SOON).await));
+    });
+}
+
+#[test]
+fn a_view_and_a_watch_whose_process_was_stopped_for_too_long_fail() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 0), "f", "v1").await;
+        let client = open(sim, node(0, 0)).await;
+        let (view, mut watcher) = (client.session.view().await.unwrap(), client.watch(""));
+        watcher.step(ms(10)).await.unwrap();
+        client.stop_for(ms(5000));
+        delete(sim, node(0, 1), "f").await;
+        floor_passes(sim, node(0, 1)).await;
+        assert!(is_expired(text_at(&view, "f").await));
+        assert!(is_expired(watcher.step(ms(10)).await));
+    });
+}
+
+#[test]
+fn a_watch_that_is_read_slowly_misses_no_delete() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 0), "f", "v1").await;
+        let mut watcher = open(sim, node(0, 0)).await.watch("");
+        watcher.step(ms(10)).await.unwrap();
+        delete(sim, node(0, 1), "f").await;
+        floor_is_held(sim, node(0, 1)).await;
+        assert_eq!(watcher.step(ms(10)).await, Ok(1));
+        assert!(watcher.known.is_empty());
+    });
+}
+
+#[test]
+fn a_cut_opens_anywhere_within_the_window() {
+    const SLOW: Shape = Shape { retention: ms(3000), ..THREE };
+    case(&[SLOW, SLOW], async |sim| {
+        publish(sim, node(0, 0), "f", "v1").await;
+        sim.sleep(ms(4000)).await;
+        let cut = present(sim, node(0, 0)).await;
+        publish(sim, node(0, 0), "f", "v2").await;
+        sim.sleep(ms(2800)).await;
+        let view = open(sim, node(1, 0)).await.session.view_at(cut, SOON).await.unwrap();
+        sim.sleep(AGES).await;
+        assert_eq!(text_at(&view, "f").await.unwrap(), "v1");
+    });
+}
+
+#[test]
+fn staged_data_waits_for_its_commit_and_holds_no_other_lane() {
+    case(&[BRIEF], async |sim| {
+        let (client, data) = (open(sim, node(0, 0)).await, Bytes::from(noise(1, 3 * limits::BLOCK)));
+        let other = async {
+            publish(sim, node(0, 1), "other", "file").await;
+            sim.sleep(AGES).await;
+            let floor = sim.world().node(node(0, 1)).unwrap().retained().floor.clone();
+            assert!(floor.lanes.keys().any(|lane| lane.author() == node(0, 1)));
+        };
+        client.put_slowly("f", data.clone(), other).await.unwrap();
+        client.session.close().await.unwrap();
+        floor_passes(sim, node(0, 1)).await;
+        assert_eq!(open(sim, node(0, 2)).await.get("f").await.unwrap(), Some(data));
+    });
+}
+
+#[test]
+fn a_commit_whose_staged_data_has_been_freed_is_refused() {
+    case(&[BRIEF], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        let stopped = async {
+            sim.sleep(ms(100)).await;
+            client.stop_for(ms(5000));
+            floor_passes(sim, node(0, 1)).await;
+        };
+        assert!(is_expired(client.put_slowly("f", noise(1, 3 * limits::BLOCK).into(), stopped).await));
+        assert_eq!(read(sim, node(0, 0), "f").await, None);
+    });
+}
+
+#[test]
+fn the_cuts_that_sessions_hold_stay_short_through_restarts() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        for restarted in (0..12).map(|turn| node(turn % 2, 2 - u16::from(turn) % 3)) {
+            sim.world().end_process(restarted, Crash::Kill);
+            sim.world().start(restarted);
+            publish(sim, restarted, &format!("{:?}", sim.now()), "data").await;
+        }
+        join(floor_passes(sim, node(0, 0)), floor_passes(sim, node(1, 0))).await;
+        publish(sim, node(0, 0), "last", "data").await;
+        let view = present(sim, node(0, 0)).await;
+        assert!(view.cut.entries() <= 2, "{view:?}");
+        let elsewhere = open(sim, node(1, 1)).await.session.view_at(view, SOON).await.unwrap();
+        assert_eq!(elsewhere.list("", true).unwrap().collect().await.unwrap().len(), 13);
+        drop(elsewhere);
+
+        // What a cut leaves out is never filled in from a later floor.
+        floor_passes(sim, node(0, 0)).await;
+        let old = present(sim, node(0, 0)).await;
+        assert!(old.cut.lanes.is_empty(), "{old:?}");
+        delete(sim, node(0, 0), "last").await;
+        floor_passes(sim, node(0, 0)).await;
+        assert!(is_expired(open(sim, node(1, 1)).await.session.view_at(old, SOON).await));
+    });
+}
