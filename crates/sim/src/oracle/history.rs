@@ -124,6 +124,15 @@ pub struct History {
     pub orphans: OpSet,
 }
 
+fn reaches(later: Position, at: Position) -> bool {
+    later.same_log(&at) && at.end <= later.end
+}
+
+fn names(deps: &Deps, at: Position) -> bool {
+    deps.whole.as_ref().is_some_and(|cut| cut.contains(at))
+        || deps.positions.iter().any(|&it| reaches(it, at))
+}
+
 impl History {
     /// Notes the operations in a batch that is written for the first time.
     pub fn stored(&mut self, batch: &Batch, causes_of: impl Fn(SessionId) -> Vec<OpId>) {
@@ -172,13 +181,17 @@ impl History {
                 attempt.lost |= record.lost;
             }
         }
-        let linked = self.links.iter().filter(|(at, ..)| is_lost(*at)).flat_map(|(_, deps, seen)| {
-            let is_named = |at: Position| {
-                deps.whole.as_ref().is_some_and(|cut| cut.contains(at))
-                    || deps.positions.iter().any(|named| named.same_log(&at) && at.end <= named.end)
-            };
+        // A lost chunk was also the only link to all that the chunks before it had named. Those were stored earlier.
+        let mut cut_off = Vec::<&(Position, Deps, Vec<OpId>)>::new();
+        for link @ &(at, ..) in self.links.iter().rev() {
+            let leads_here = |(later, deps, _): &&(Position, Deps, _)| reaches(*later, at) || names(deps, at);
+            if is_lost(at) || cut_off.iter().any(leads_here) {
+                cut_off.push(link);
+            }
+        }
+        let linked = cut_off.into_iter().flat_map(|(_, deps, seen)| {
             let ops = &self.ops;
-            let named = (0..ops.len()).filter(move |&op| ops[op].attempts.iter().any(|it| is_named(it.last)));
+            let named = (0..ops.len()).filter(|&op| ops[op].attempts.iter().any(|it| names(deps, it.last)));
             named.chain(seen.iter().copied())
         });
         // An operator who cannot know where a batch ends declares only its start lost.
