@@ -60,6 +60,8 @@ struct Site {
     full: BTreeMap<NodeId, Now>,
     /// Nodes that need not have caught up since they started.
     started: BTreeSet<NodeId>,
+    /// Nodes whose index has gone back, and that need not have rebuilt it.
+    reindexing: BTreeSet<NodeId>,
     has_ever_caught_up: bool,
     was_added: bool,
     was_vouched_for: bool,
@@ -78,7 +80,9 @@ pub struct Health {
 impl Oracle {
     /// Something has befallen the node that takes no time.
     pub fn struck(&mut self, node: NodeId) {
-        self.health.sites.entry(node.site).or_default().ailing.insert(node, self.now);
+        let site = self.health.sites.entry(node.site).or_default();
+        site.ailing.insert(node, self.now);
+        site.reindexing.extend((!self.now.is_zero()).then_some(node));
     }
 
     pub fn started(&mut self, node: NodeId) {
@@ -162,6 +166,13 @@ impl Oracle {
                     self.caught_up(id);
                 }
             }
+            // A rebuild needs every batch, so a rotten one stops it. Only on two machines can that hit both replicas.
+            let cannot_reindex = !site.reindexing.is_empty()
+                && self.disks.damaged.is_some()
+                && self.is_beyond(id, |node| !faults.ailing.contains(&node) && reach(id, &heard, node));
+            site.reindexing.retain(|node| cannot_reindex || ailing.contains(node));
+            excuses
+                .extend((cannot_reindex && self.machines(&site.reindexing) > 1).then_some(Excuse::Reads(id)));
             let unsound = &ailing | &site.started;
             let is_in_doubt = !self.can_do_without(id, &unsound);
             let lacks_bytes = || {

@@ -164,3 +164,23 @@ fn a_link_that_returns_for_part_of_the_call_leaves_no_excuse() {
         assert!(!join(is_excused(&client, "f", 0), flicker).await.0);
     });
 }
+
+#[test]
+fn a_rotten_batch_excuses_other_reads_only_while_both_replicas_must_be_rebuilt() {
+    case(&[Shape { shards: 1, ..THREE }, THREE], async |sim| {
+        let client = begin(sim).await;
+        let partition = sim.world().isolate(HERE);
+        rot_all_on(sim, &[0, 1]);
+        for (number, both) in [(0, false), (1, true)] {
+            sim.world().damage_index(node(0, number));
+            sim.sleep(SOON).await;
+            let began = sim.now();
+            assert_eq!(client.get("absent").await.is_err(), both);
+            assert_eq!(client.may_fail(began), both);
+        }
+        sim.world().heal(partition);
+        sim.sleep(SOON).await;
+        assert!(!client.may_fail(sim.now()));
+        assert_eq!(text(&client, "f").await.unwrap(), "early");
+    });
+}
