@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Times file system jobs on Plait's mount, SeaweedFS's mount and a pass-through FUSE file system.
 
-Each job gets a fresh mount. Everything listens on loopback only. docs/mount.md has the method.
+Each job gets a fresh mount. Everything listens on loopback only.
+journal/mount-measurements.md has the method.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import multiprocessing
 import os
 import random
 import socket
+import sqlite3
 import statistics
 import subprocess
 import sys
@@ -19,6 +21,7 @@ import tempfile
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
+from importlib.util import find_spec
 from pathlib import Path
 
 Command = list[str | Path]
@@ -55,10 +58,29 @@ def spawned(command: Command, work: Path) -> Iterator[subprocess.Popen[bytes]]:
             process.kill()
 
 
+def plait_of(program: str, work: Path, stack: contextlib.ExitStack) -> Callable[[Path], Command]:
+    stack.callback(run, program, "dev", "down", work / "cluster")
+    run(program, "dev", "up", work / "cluster", "--sites", "arden")
+    return lambda at: [program, "--config", work / "cluster/arden.toml", "mount", "bench", at]
+
+
 def plait(args: argparse.Namespace, work: Path, stack: contextlib.ExitStack) -> Callable[[Path], Command]:
-    stack.callback(run, args.plait, "dev", "down", work / "cluster")
-    run(args.plait, "dev", "up", work / "cluster", "--sites", "arden")
-    return lambda at: [args.plait, "--config", work / "cluster/arden.toml", "mount", "bench", at]
+    return plait_of(args.plait, work, stack)
+
+
+def no_close_to_open(
+    args: argparse.Namespace, work: Path, stack: contextlib.ExitStack
+) -> Callable[[Path], Command]:
+    mount = plait(args, work, stack)
+    return lambda at: [*mount(at), "--no-close-to-open"]
+
+
+def earlier(args: argparse.Namespace, work: Path, stack: contextlib.ExitStack) -> Callable[[Path], Command]:
+    return plait_of(args.earlier, work, stack)
+
+
+def local(args: argparse.Namespace, work: Path, _: contextlib.ExitStack) -> Callable[[Path], Command]:
+    return lambda at: []
 
 
 def seaweedfs(args: argparse.Namespace, work: Path, stack: contextlib.ExitStack) -> Callable[[Path], Command]:
@@ -92,7 +114,7 @@ def seaweedfs(args: argparse.Namespace, work: Path, stack: contextlib.ExitStack)
 
 def passthrough(args: argparse.Namespace, work: Path, _: contextlib.ExitStack) -> Callable[[Path], Command]:
     """libfuse's own example, over a local directory."""
-    source = Path("/usr/share/doc/libfuse3-dev/examples/passthrough_fh.c")
+    source = Path(args.examples, "passthrough_fh.c")
     flags = run("pkg-config", "fuse3", "--cflags", "--libs").decode().split()
     run("cc", "-O2", "-DHAVE_UTIMENSAT", source, *flags, "-o", work / "passthrough")
     (work / "files").mkdir()
@@ -101,6 +123,9 @@ def passthrough(args: argparse.Namespace, work: Path, _: contextlib.ExitStack) -
 
 @contextlib.contextmanager
 def mounted(command: Command, at: Path) -> Iterator[None]:
+    if not command:
+        yield
+        return
     with spawned(command, at.parent) as process:
         until(at.is_mount)
         try:
@@ -124,6 +149,59 @@ def make_archive(path: Path, files: int) -> None:
 
 def untar(args: argparse.Namespace, at: Path) -> None:
     run("tar", "-xf", args.archive, "--no-same-owner", "-C", at)
+
+
+def cp(args: argparse.Namespace, at: Path) -> None:
+    run("cp", "-a", args.inputs / "tree", at / "cp")
+
+
+def rsync(args: argparse.Namespace, at: Path) -> None:
+    run("rsync", "-a", args.inputs / "tree", at / "rsync")
+
+
+def make_references(folder: Path, size: int) -> None:
+    """A genome of so many bases and a database of so many bytes, with places to look up in each."""
+    pick, bases = random.Random(1), bytes.maketrans(bytes(range(256)), b"ACGT" * 64)
+    lines = (pick.randbytes(60).translate(bases) + b"\n" for _ in range(size // 60))
+    (folder / "ref.fa").write_bytes(b">1\n" + b"".join(lines))
+    run("samtools", "faidx", folder / "ref.fa")
+    starts = (pick.randrange(1, size - 200) for _ in range(size // 1000))
+    (folder / "regions").write_text("".join(f"1:{start}-{start + 99}\n" for start in starts))
+    with contextlib.closing(sqlite3.connect(folder / "ref.db")) as database, database:
+        database.execute("create table t (row blob)")
+        database.executemany(
+            "insert into t values (?)", ([pick.randbytes(1000)] for _ in range(size // 1000))
+        )
+
+
+def references(args: argparse.Namespace, at: Path) -> None:
+    packages = [Path(str(find_spec(name).origin)).parent for name in ("pandas", "numpy")]  # type: ignore[union-attr]
+    run("cp", "-a", *args.inputs.glob("ref.*"), *packages, *packages[1].parent.glob("numpy.libs"), at)
+
+
+def faidx(args: argparse.Namespace, at: Path) -> None:
+    run("samtools", "faidx", at / "ref.fa", "-r", args.inputs / "regions")
+
+
+def look_up_rows(args: argparse.Namespace, uri: str, first: str) -> None:
+    rows = random.Random(1).choices(range(1, args.reference // 1000), k=args.reference // 1000)
+    with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
+        database.execute(first)
+        assert all(database.execute("select row from t where rowid = ?", [row]).fetchone() for row in rows)
+
+
+def sqlite(args: argparse.Namespace, at: Path) -> None:
+    """Read-only, in one transaction."""
+    look_up_rows(args, f"file:{at}/ref.db?mode=ro", "begin")
+
+
+def sqlite_locking(args: argparse.Namespace, at: Path) -> None:
+    """As SQLite does by default: open for writing, and with a lock for each statement."""
+    look_up_rows(args, f"file:{at}/ref.db", "")
+
+
+def pandas(args: argparse.Namespace, at: Path) -> None:
+    run(sys.executable, "-c", f"import sys; sys.path.insert(0, {str(at)!r}); import pandas")
 
 
 def create_files(folder: Path, count: int) -> None:
@@ -165,8 +243,15 @@ def stream_in(args: argparse.Namespace, at: Path) -> None:
         assert sum(iter(lambda: file.readinto(block), 0)) == args.mib << 20
 
 
-SYSTEMS: dict[str, System] = {system.__name__: system for system in (plait, seaweedfs, passthrough)}
-JOBS = {job.__name__: job for job in (untar, find, stats, creators, stream_out, stream_in)}
+SYSTEMS: dict[str, System] = {
+    system.__name__: system for system in (plait, no_close_to_open, earlier, seaweedfs, passthrough, local)
+}
+# These are timed on their second run.
+REPEATED = (faidx, sqlite, sqlite_locking, pandas)
+JOBS = {
+    job.__name__: job
+    for job in (untar, cp, rsync, find, stats, creators, stream_out, stream_in, references, *REPEATED)
+}
 
 
 def measure(args: argparse.Namespace, work: Path) -> dict[tuple[str, str], float]:
@@ -180,6 +265,8 @@ def measure(args: argparse.Namespace, work: Path) -> dict[tuple[str, str], float
         for job in args.jobs:
             for system, (command, at) in mounts.items():
                 with mounted(command(at), at):
+                    if JOBS[job] in REPEATED:
+                        JOBS[job](args, at)
                     began = time.perf_counter()
                     JOBS[job](args, at)
                     seconds[job, system] = time.perf_counter() - began
@@ -193,13 +280,16 @@ def measure(args: argparse.Namespace, work: Path) -> dict[tuple[str, str], float
 def main() -> None:
     cli = argparse.ArgumentParser(description=__doc__)
     cli.add_argument("--plait", default="plait", help="an absolute path, or a name on PATH")
+    cli.add_argument("--earlier", help="likewise, an earlier release")
+    cli.add_argument("--examples", default="/usr/share/doc/libfuse3-dev/examples", help="libfuse's")
     cli.add_argument("--weed", default="weed", help="likewise, SeaweedFS's program")
     cli.add_argument("--dir", default="/dev/shm", help="where the servers keep their data")
     cli.add_argument("--port", type=int, default=19_300, help="the first of SeaweedFS's four ports")
     cli.add_argument("--files", type=int, default=100_000)
     cli.add_argument("--mib", type=int, default=4768, help="the stream's length")
+    cli.add_argument("--reference", type=int, default=100_000_000, help="each reference's bytes")
     cli.add_argument("--runs", type=int, default=3)
-    cli.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
+    cli.add_argument("--systems", nargs="+", choices=SYSTEMS, default=["plait", "seaweedfs", "passthrough"])
     cli.add_argument(
         "--jobs", nargs="+", choices=JOBS, default=list(JOBS), help="those that read need their writer"
     )
@@ -208,7 +298,11 @@ def main() -> None:
     runs = []
     with tempfile.TemporaryDirectory(dir=args.dir) as top:
         args.archive = Path(top, "files.tar").absolute()
+        args.inputs = args.archive.parent
         make_archive(args.archive, args.files)
+        untar(args, args.inputs)
+        if "references" in args.jobs:
+            make_references(args.inputs, args.reference)
         for _ in range(args.runs):
             with tempfile.TemporaryDirectory(dir=top) as work:
                 runs.append(measure(args, Path(work).absolute()))
