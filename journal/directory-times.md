@@ -36,6 +36,20 @@ One replica, a folder of a million files, on a shared machine, three runs each.
 
 The inserts differ by the machine's noise. They were made before the folder's time was first asked for.
 
+## Changes that arrive late
+A create from another site with a time below the folder's latest did not move the mtime. No record has its time of arrival.
+
+| Design | Outcome |
+| --- | --- |
+| Replicas note the arrival | On paper. Twins would differ, and a rebuilt one would date everything anew. |
+| Add the number of records, as nanoseconds | On paper. Pruning changes it. |
+| **Add a 16-bit sum of weights of the names that exist** | Chosen. It is the same at every site, and a mount can predict it for its own changes. |
+| **A mount that finds another sum than it predicted dates the change now** | Chosen too, since `make` needs a time above its target's. |
+
+Weights are from 1 to 255. So a late create moves the mtime forward, except for the one in 512 that wraps the sum; a late delete moves it
+back by under 256 ns; and one late rename in 255 leaves it. A large directory is read once, and each answer then looks up only the names that
+differ from the last answer's view. The comparison with the reference fold found that a rewrite, too, can make a name.
+
 ## What it leaves
-A create that arrives late from another site, with a time below the folder's latest, does not move the mtime. A count in the low digits
-would not help `make`, which compares it with a target built meanwhile. That needs the time of arrival, which no record has.
+A mount that starts after the arrival, or whose cache was cleared, shows only the nanoseconds. There `make` misses the change, as it misses
+a file's late write, and so does a git that compares whole seconds. An implicit directory that goes file by file still does not count.

@@ -306,7 +306,8 @@ def test_a_directorys_mtime_is_kept_by_a_copy_and_then_follows_its_entries(clust
     cluster.run("arden", "cp", "-r", tmp_path / "d", top := f"plait://{container}/d")
     assert mtimes() == {10**18}
     cluster.run("arden", "put", "-", f"{top}/new")
-    assert mtimes() == {cluster.connect("arden", container).stat("d/new").mtime_ns}
+    (mtime,) = mtimes()
+    assert 0 < mtime - cluster.connect("arden", container).stat("d/new").mtime_ns < 512
 
 
 def test_a_download_does_not_take_a_directorys_name_for_a_files(arden, tmp_path):

@@ -8,6 +8,7 @@ import os
 import pickle
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 
 import fsspec
 import numpy as np
@@ -260,7 +261,8 @@ def test_a_directorys_time_follows_its_entries(fs, container):
     fs.pipe(f"{container}/d/first", b"")
     before = fs.modified(f"{container}/d")
     fs.pipe(f"{container}/d/second", b"")
-    assert fs.modified(f"{container}/d") == fs.modified(f"{container}/d/second") > before
+    assert before < (created := fs.modified(f"{container}/d/second"))
+    assert timedelta(0) <= fs.modified(f"{container}/d") - created <= timedelta(microseconds=1)
     assert fs.ls(container) == [fs.info(f"{container}/d")]
 
 

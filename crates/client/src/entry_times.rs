@@ -1,14 +1,14 @@
 //! A directory's mtime, which no record holds: it is derived from its entries, by all shards.
 
-use plait_model::query::Stat;
-use plait_model::{Path, Time, limits};
+use plait_model::query::{Entries, Stat};
+use plait_model::{Path, limits};
 use plait_protocol::wire::client::{Read, Value};
 
 use crate::{Reader, Result};
 
 impl Reader {
-    /// When a name was last made, replaced or removed in each directory. Zero if never.
-    pub async fn entry_times(&self, dirs: Vec<Path>) -> Result<Vec<Time>> {
+    /// What each directory's mtime is made of.
+    pub async fn entry_times(&self, dirs: Vec<Path>) -> Result<Vec<Entries>> {
         let open = |value| if let Value::EntryTimes(times) = value { Some(times) } else { None };
         self.clone().each_page(dirs, limits::DIRS, Read::EntryTimes, open).await
     }

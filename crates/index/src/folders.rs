@@ -3,6 +3,8 @@
 //!
 //! A small directory is read for it. A large one is read once, and its latest changes are then kept in memory.
 
+mod checksum;
+
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -12,6 +14,7 @@ use plait_model::change::Verb;
 use plait_model::{Kind, Position, Time};
 use rustc_hash::FxHashMap;
 
+use self::checksum::Tally;
 use crate::error::Result;
 use crate::history::Reader;
 use crate::key;
@@ -61,6 +64,7 @@ impl Marks {
 #[derive(Default)]
 struct Folder {
     latest: Marks,
+    tally: Option<Tally>,
     /// How many rows were read for it. Until then it has only the marks that have arrived since it was added.
     rows: Option<usize>,
     /// Held while it is read, so that readers share the work.
@@ -95,18 +99,26 @@ impl Folders {
         if folders.is_empty() {
             return;
         }
-        let records = records.filter(|record| record.verb.is_some_and(Verb::may_change_names));
+        let records = records.filter(|record| record.verb.is_some_and(checksum::decides_name));
         for Arrival { name, key, position, verb } in records.chain(below) {
             let prefix = key::siblings(name);
             if let Some(folder) = folders.get_mut(&*known_by(prefix)) {
                 let below = verb.is_none().then(|| name[prefix.len()..].into());
-                folder.latest.marks.push(Mark { time: key.time, position, below });
+                if verb.is_none_or(Verb::may_change_names) {
+                    folder.latest.marks.push(Mark { time: key.time, position, below });
+                }
+                if let Some(tally) = &mut folder.tally {
+                    tally.changes.push((name[prefix.len()..].into(), position));
+                }
                 *added += 1;
             }
         }
         if *added > budget {
             let each = budget / folders.values().filter(|it| it.latest.marks.len() > FEW).count().max(1);
             folders.values_mut().for_each(|folder| folder.latest.keep_latest(each.max(FEW)));
+            let long = |folder: &Folder| folder.tally.as_ref().map_or(0, |tally| tally.changes.len());
+            let each = budget / folders.values().filter(|it| long(it) > FEW).count().max(1);
+            folders.values_mut().filter(|it| long(it) > each.max(FEW)).for_each(|folder| folder.tally = None);
             *added = 0;
         }
     }
@@ -181,17 +193,27 @@ fn counts(reader: Reader, prefix: &[u8], mark: &Mark) -> Result<bool> {
     if reader.version(&name)?.state.inode.as_ref().is_some_and(|inode| inode.kind == Kind::Directory) {
         return Ok(false);
     }
-    for name in key::short_name(&name).iter().chain([&name]) {
+    Ok(!has_write_below(reader, &name, mark.time)?)
+}
+
+fn has_write_below(reader: Reader, name: &[u8], before: Time) -> Result<bool> {
+    for name in key::short_name(name).as_deref().into_iter().chain([name]) {
         let mut cursor = Cursor::name(reader.table, &key::first_below(name))?;
         while let Some((row, _)) = cursor.row() {
             let (key, position) = key::parse_record(row)?;
-            if key.time < mark.time && reader.sight.has(position) {
-                return Ok(false);
+            if key.time < before && reader.sight.has(position) {
+                return Ok(true);
             }
             cursor.advance()?;
         }
     }
-    Ok(true)
+    Ok(false)
+}
+
+/// What the rows of a directory's children start with, and whether they are those of first writes below them.
+fn row_starts(prefix: &[u8]) -> impl Iterator<Item = (Vec<u8>, bool)> {
+    let deep = key::short_prefix(prefix).map(|short| (key::first_below(&short), true));
+    [(prefix.to_vec(), false), (key::first_below(prefix), true)].into_iter().chain(deep)
 }
 
 /// One pass over the rows of a directory's children.
@@ -207,10 +229,7 @@ impl Reading {
     /// `None` rather than read more than `most_rows`.
     fn of(reader: Reader, prefix: &[u8], most_rows: usize) -> Result<Option<Self>> {
         let (mut reading, kept) = (Self::default(), reader.tuning.older_marks);
-        let deep = key::short_prefix(prefix).map(|short| (key::first_below(&short), true));
-        for (start, is_below) in
-            [(prefix.to_vec(), false), (key::first_below(prefix), true)].into_iter().chain(deep)
-        {
+        for (start, is_below) in row_starts(prefix) {
             let mut cursor = Cursor::range(reader.table, &start, key::past(&start))?;
             while let Some((row, value)) = cursor.row() {
                 reading.rows += 1;

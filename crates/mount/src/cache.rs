@@ -9,11 +9,12 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::{Duration, Instant};
 
 use plait_client::{Event, Horizon, Path, Stat};
-use plait_model::query::Lineage;
+use plait_model::query::{Entries, Lineage};
 use plait_model::{OrderKey, SessionId, Time};
 use rustc_hash::FxHashMap;
 
 use crate::backlog::{Edit, Seq};
+use crate::dir_times::{DirTime, clock};
 use crate::predict::{Prediction, is_same_file, predict, stamp};
 
 /// How long an answer lasts while others write to the container.
@@ -80,8 +81,11 @@ struct Dir {
     settled: Seq,
     /// How often the site was asked about single names since the last listing.
     questions: u32,
-    /// The latest change to its entries that the mount knows of, and the answer by which there is no later one.
-    changed: (Time, Option<Asked>),
+    time: DirTime,
+    /// The answer by which nobody else has changed that.
+    timed: Option<Asked>,
+    /// It had all of the mount's operations here.
+    is_timed_whole: bool,
 }
 
 #[derive(Default)]
@@ -212,7 +216,12 @@ impl Cache {
         }
         entry.asked.take_if(|_| apply.is_unsure);
         entry.stat = apply.stat;
-        if was_absent && entry.stat.as_ref().is_some_and(Stat::is_dir) {
+        let (is_absent, is_dir) = (entry.stat.is_none(), entry.stat.as_ref().is_some_and(Stat::is_dir));
+        if was_absent != is_absent && !apply.is_unsure {
+            let (dir, name) = split(path);
+            self.dir(dir).time.count(name, was_absent);
+        }
+        if was_absent && is_dir {
             let dir = self.dir(path.as_bytes());
             dir.listed = asked;
         }
@@ -237,22 +246,35 @@ impl Cache {
         }
     }
 
-    /// The latest known change to a directory's entries, and whether the site need not be asked for a later one.
-    pub fn entry_time(&self, dir: &Path, now: Asked) -> (Time, bool) {
-        let (time, asked) = self.dirs.get(dir.as_bytes()).map(|dir| dir.changed).unwrap_or_default();
-        (time, self.trust.allows(asked, now))
+    /// Whether the site need not be asked for a directory's time.
+    pub fn knows_entry_time(&self, dir: &Path, now: Asked) -> bool {
+        self.dirs.get(dir.as_bytes()).is_some_and(|dir| {
+            let is_better_now = !dir.is_timed_whole && dir.written <= now.acknowledged;
+            self.trust.allows(dir.timed, now) && !is_better_now
+        })
     }
 
-    pub fn learn_entry_time(&mut self, dir: &Path, time: Time, asked: Asked) {
+    pub fn learn_entry_time(&mut self, stat: &Stat, entries: Entries, asked: Asked) {
         self.make_room(asked.acknowledged);
-        let changed = &mut self.dir(dir.as_bytes()).changed;
-        *changed = (time.max(changed.0), Some(asked));
+        let dir = self.dir(stat.path.as_bytes());
+        let is_whole = dir.written <= asked.acknowledged;
+        dir.time.learn(stat, entries, is_whole, clock());
+        (dir.timed, dir.is_timed_whole) = (Some(asked), is_whole);
+    }
+
+    pub fn follow_entries(&mut self, dir: &mut Stat) {
+        self.dir(dir.path.as_bytes()).time.show(dir, clock());
     }
 
     /// The mount has made or removed this name, by an operation with this time.
     pub fn name_changed(&mut self, path: &Path, time: Time) {
-        let (changed, _) = &mut self.dir(split(path).0).changed;
-        *changed = time.max(*changed);
+        self.dir(split(path).0).time.changed_at(time);
+    }
+
+    fn doubt_time_above(&mut self, path: &Path) {
+        let dir = self.dir(split(path).0);
+        dir.time.doubt();
+        dir.timed = None;
     }
 
     /// Whether the operation is the last by which the mount has begun a file at the path.
@@ -286,13 +308,13 @@ impl Cache {
     /// Likewise for a name that has been made or removed other than through the backlog.
     pub fn doubt_name(&mut self, path: &Path) {
         self.doubt(path);
-        self.dir(split(path).0).changed.1 = None;
+        self.doubt_time_above(path);
     }
 
     /// Records a file's rename, which is acknowledged.
     pub fn moved(&mut self, from: &Path, to: &Path) {
         self.doubt_name(to);
-        self.dir(split(from).0).changed.1 = None;
+        self.doubt_time_above(from);
         let entry = self.entry_mut(from);
         (entry.stat, entry.is_own) = (None, true);
     }
@@ -316,7 +338,10 @@ impl Cache {
     /// Forgets all but which operations are unacknowledged.
     pub fn clear(&mut self, acknowledged: Seq) {
         self.dirs.retain(|_, dir| dir.written > acknowledged);
-        self.dirs.values_mut().for_each(|dir| dir.entries.retain(|_, entry| entry.written > acknowledged));
+        for dir in self.dirs.values_mut() {
+            dir.entries.retain(|_, entry| entry.written > acknowledged);
+            dir.time.doubt();
+        }
         (self.taken, self.trust.cleared) = (0, Some(Instant::now()));
     }
 

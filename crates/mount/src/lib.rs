@@ -8,6 +8,7 @@ mod backlog;
 mod cache;
 mod caller;
 mod calls;
+mod dir_times;
 mod errors;
 mod freshness;
 mod handles;

@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use plait_model::access::Usage;
 use plait_model::activity::Folder;
 use plait_model::cut::keep_highest;
-use plait_model::query::{Answer, Ask, Detail, Found, Query};
+use plait_model::query::{Answer, Ask, Detail, Entries, Found, Query};
 use plait_model::{Cut, Path, Position, View};
 
 use self::changes::Watchers;
@@ -68,10 +68,12 @@ pub fn answer(
                 Found::Usage { usage: each.fold(Usage::default(), |sum, one| sum + one), until: page.until }
             }
             Query::EntryTimes(dirs) => {
-                let time = |dir: &Path| {
-                    folders.last_change(now, &key::below(container, dir.as_bytes()), &mut decided_by)
+                let entries = |dir: &Path| {
+                    let prefix = key::below(container, dir.as_bytes());
+                    let changed = folders.last_change(now, &prefix, &mut decided_by)?;
+                    Ok(Entries { changed, checksum: folders.checksum(now, &prefix)? })
                 };
-                Found::EntryTimes(dirs.iter().map(time).collect::<Result<_>>()?)
+                Found::EntryTimes(dirs.iter().map(entries).collect::<Result<_>>()?)
             }
             Query::Voided => Found::Voided(voided::list(now.table, now.sight.view.cut.time)?),
             Query::Written => {

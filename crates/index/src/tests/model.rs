@@ -352,6 +352,15 @@ impl Check<'_> {
                     .or_insert(record.key.time);
             }
         }
+        let named: BTreeSet<_> = visible()
+            .filter(|it| changes_names(it) || (is_child(it.path) && it.change == Change::Rewrite))
+            .map(|record| record.path)
+            .collect();
+        let live = named.iter().filter(|path| reference::fold(visible(), path).stat.is_some());
+        let weights = live
+            .chain(made.keys().filter(|child| !named.contains(*child)))
+            .map(|path| plait_model::query::Entries::weight(path.rsplit('/').next().unwrap().as_bytes()));
+        assert_eq!(self.asker.entries(dir).checksum, weights.sum::<u16>(), "{dir:?}");
         made.retain(|child, _| !reference::fold(visible(), child).stat.is_some_and(|stat| stat.is_dir()));
         let times = visible().filter(changes_names).map(|record| record.key.time).chain(made.into_values());
         assert_eq!(self.asker.entry_time(dir), times.max().unwrap_or(0), "{dir:?}");

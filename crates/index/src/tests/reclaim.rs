@@ -258,7 +258,7 @@ fn compare(seed: u64, pruned: Replica) {
             let found = [&pruned, &whole].map(|replica| {
                 let asker = Asker { replica, view: cut.clone().into(), since: since.cloned(), lost: &[] };
                 let files = PATHS.map(|path| (asker.file(path, Detail::Layout).0, asker.growth(path).0));
-                (files, asker.changes("", None, 5).0, ["", "a"].map(|dir| asker.entry_time(dir)))
+                (files, asker.changes("", None, 5).0, ["", "a"].map(|dir| asker.entries(dir)))
             });
             assert_eq!(found[0], found[1]);
             let files = found[0].0.iter().filter_map(|(file, _)| file.as_ref());

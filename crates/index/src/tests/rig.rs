@@ -169,6 +169,10 @@ impl Asker<'_> {
     }
 
     pub fn entry_time(&self, dir: &str) -> u64 {
+        self.entries(dir).changed
+    }
+
+    pub fn entries(&self, dir: &str) -> plait_model::query::Entries {
         match self.ask(Query::EntryTimes(vec![path(dir)])).found {
             Found::EntryTimes(times) => times[0],
             other => panic!("{other:?}"),

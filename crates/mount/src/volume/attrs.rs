@@ -82,16 +82,13 @@ impl Volume {
         let written = self.state.lock().cache.written_in(&dir.path);
         self.stamped(written).await;
         let now = self.now();
-        let (known, is_latest) = self.state.lock().cache.entry_time(&dir.path, now);
-        dir.follow_entries(known);
-        if !is_latest {
+        if !self.state.lock().cache.knows_entry_time(&dir.path, now) {
             let asked = self.ask_after(0).await;
-            let times = self.session.latest().entry_times(vec![dir.path.clone()]).await.map_err(errno)?;
-            for time in times {
-                self.state.lock().cache.learn_entry_time(&dir.path, time, asked);
-                dir.follow_entries(time);
+            for entries in self.session.latest().entry_times(vec![dir.path.clone()]).await.map_err(errno)? {
+                self.state.lock().cache.learn_entry_time(dir, entries, asked);
             }
         }
+        self.state.lock().cache.follow_entries(dir);
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use plait_model::access::{Allowance, Policy, Quota, SessionKey, Usage, Voucher};
 use plait_model::change::Payload;
 use plait_model::page::Pages;
-use plait_model::query::{Detail, Event, File, GrowthCursor, Share, Stat, Voided};
+use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat, Voided};
 use plait_model::retained::Claim;
 use plait_model::status::Status;
 use plait_model::{Change, Container, Cut, CutName, Deps, Path, Piece, Position, Time, Topology, View};
@@ -329,6 +329,6 @@ pub enum Value {
     Usage(Option<(Quota, Usage)>),
     Lock(Ruling),
     Written(bool),
-    EntryTimes(Vec<Time>),
+    EntryTimes(Vec<Entries>),
     Voided(Vec<Voided>),
 }

@@ -1,17 +1,17 @@
 //! Puts a reply together from the blocks that holders sent, or from the answers of all shards.
 
 use bytes::{Bytes, BytesMut};
-use plait_model::query::{Found, Voided};
-use plait_model::{Block, Piece, Time, limits};
+use plait_model::query::{Entries, Found, Voided};
+use plait_model::{Block, Piece, limits};
 use rustc_hash::FxHashSet;
 
 use super::fetcher::Blocks;
 
-pub fn latest_times(dirs: usize, shards: impl Iterator<Item = Found>) -> Vec<Time> {
-    let mut latest = vec![0; dirs];
+pub fn latest_times(dirs: usize, shards: impl Iterator<Item = Found>) -> Vec<Entries> {
+    let mut latest = vec![Entries::default(); dirs];
     for found in shards {
         let Found::EntryTimes(times) = found else { continue };
-        latest.iter_mut().zip(times).for_each(|(latest, time)| *latest = time.max(*latest));
+        latest.iter_mut().zip(times).for_each(|(latest, time)| latest.merge(time));
     }
     latest
 }
