@@ -123,3 +123,18 @@ fn a_forked_process_writes_though_the_site_has_forgotten_its_parents_time() {
         parent.fork().await.unwrap().put("g", "data").await.unwrap();
     });
 }
+
+#[test]
+fn an_allowance_counts_once_a_wiped_site_has_its_secret_again() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        let client = open_limited(sim, node(0, 0), false).await.unwrap();
+        let apart = sim.world().isolate(SiteId(0));
+        client.put("f", "unshipped").await.unwrap();
+        set_clocks(sim, 0, -2);
+        wipe(sim, 0);
+        client.status().await.unwrap();
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        client.put("g", "data").await.unwrap();
+    });
+}

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use plait_model::access::{ANY_CONTAINER, Policy, Subject};
+use plait_model::access::{ANY_CONTAINER, Allowance, Policy, Subject};
 use plait_model::status::{HoldCause, Status};
 use plait_model::{Change, Container, SessionId, Time};
 
@@ -36,8 +36,8 @@ pub struct Client {
     pub writes: u64,
     /// The time of the latest allowance that it has shown or been given.
     pub allowed: Time,
-    /// The same of one that it has shown, and whose secret this node lacks.
-    pub unproven: Time,
+    /// One that it has shown, until this node has its secret.
+    pub unproven: Option<Allowance>,
     denials: u32,
 }
 
@@ -52,7 +52,7 @@ impl Client {
             spender,
             writes,
             allowed: 0,
-            unproven: 0,
+            unproven: None,
             denials,
         }
     }
@@ -60,6 +60,14 @@ impl Client {
     /// Whether its credentials are for some containers only.
     pub fn is_limited(&self) -> bool {
         self.who.credential.terms.grants.is_some()
+    }
+
+    /// The latest time that its allowances cover. A node that catches up may get their secret only later.
+    pub fn allowed_by(&mut self, policy: &Policy) -> Time {
+        let is_sound =
+            |shown: &mut Allowance| policy.secrets.iter().any(|it| it.allow(shown.until) == *shown);
+        self.allowed = self.allowed.max(self.unproven.take_if(is_sound).map_or(0, |shown| shown.until));
+        self.allowed
     }
 
     pub fn may_read(&self, container: &str) -> bool {

@@ -94,8 +94,11 @@ impl Guard {
             Request::Write(op) => {
                 if let Err(reason) = client.check_op(policy, &op) {
                     return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason)));
-                } else if client.is_limited() && op.time > self.ceiling.height(cx).max(client.allowed) {
-                    if op.time <= client.unproven {
+                } else if client.is_limited()
+                    && op.time > self.ceiling.height(cx)
+                    && op.time > client.allowed_by(policy)
+                {
+                    if client.unproven.is_some_and(|shown| op.time <= shown.until) {
                         let reason = "the site has lost the secret that vouched for the operation's time; open a new session";
                         return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason.into())));
                     }
@@ -143,11 +146,7 @@ impl Guard {
             }
             Request::Lease(..) if client.check(Need::Read).is_err() => Verdict::Handled,
             Request::Allowance(allowance) => {
-                if policy.secrets.iter().any(|secret| secret.allow(allowance.until) == allowance) {
-                    client.allowed = client.allowed.max(allowance.until);
-                } else {
-                    client.unproven = allowance.until;
-                }
+                client.unproven = Some(allowance);
                 Verdict::Handled
             }
             Request::Hello(_) | Request::Lease(..) | Request::Ping => Verdict::Pass(request),
