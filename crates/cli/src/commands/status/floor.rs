@@ -21,7 +21,7 @@ pub fn describe(floor: &FloorStatus) -> String {
 fn cause(hold: &FloorHold) -> String {
     match &hold.cause {
         HoldCause::Silent => "it does not answer; bring it back, or remove it with `plait admin`".into(),
-        HoldCause::Starting => "it started recently".into(),
+        HoldCause::Starting => "it started recently, or a node has just been removed".into(),
         HoldCause::Behind => "it has yet to catch up".into(),
         HoldCause::LongerWindow => "its retention window is longer".into(),
         HoldCause::Lease(principal) => {

@@ -15,7 +15,9 @@ use crate::wire::floor::{Consent, Count, Revision, Survey};
 use crate::wire::round::{Poll, ToCutter};
 
 pub struct Member {
-    started: Now,
+    /// Until then, sessions may be on their way from this node's last process, or from one that has been removed.
+    leases_arrive: Now,
+    removed: usize,
     /// The term of the cutter that the node follows.
     term: u64,
     /// The first survey that this process has answered in the last term that surveyed it.
@@ -26,9 +28,15 @@ pub struct Member {
     asking: Every,
 }
 
+fn removed_nodes(cx: &Context) -> usize {
+    cx.site().nodes.len() - cx.members().count()
+}
+
 impl Member {
     pub fn new(cx: &Context) -> Self {
-        Self { started: cx.now, term: 0, first: None, count: None, open: None, asking: Every::default() }
+        let (leases_arrive, removed) = (cx.now + cx.floor.lease_term() / 4, removed_nodes(cx));
+        let (term, first, count, open, asking) = Default::default();
+        Self { leases_arrive, removed, term, first, count, open, asking }
     }
 
     /// Takes a poll of the cutter that the node follows. Another cutter's revisions say nothing of its cuts.
@@ -65,6 +73,9 @@ impl Member {
 
     pub fn surveyed(&mut self, cx: &mut Context, route: Route, survey: Arc<Survey>) {
         cx.raise_bar(Some(survey.bar.clone()));
+        if std::mem::replace(&mut self.removed, removed_nodes(cx)) < self.removed {
+            self.leases_arrive = cx.now + cx.floor.lease_term();
+        }
         if let Some((counted, count)) = &survey.counted
             && self.first.is_some_and(|(term, id)| term == survey.term && id <= *counted)
             && !count.silent.contains(&cx.me)
@@ -113,8 +124,7 @@ impl Member {
                 cause.get_or_insert(why);
             }
         };
-        // The sessions that held leases here need time to take them elsewhere.
-        if cx.now < self.started + cx.floor.lease_term() / 4 {
+        if cx.now < self.leases_arrive {
             lower_to(None, HoldCause::Starting);
         }
         lower_to(cx.cuts.published.as_ref().map(|(_, cut)| cut), HoldCause::Behind);

@@ -19,9 +19,17 @@ struct Surveying {
     survey: Arc<Survey>,
     since: Now,
     consents: BTreeMap<NodeId, Consent>,
+    /// See [`Consent::short`]. A node that counts as silent may have given one too.
+    shorts: BTreeMap<NodeId, (Arc<Cut>, FloorHold)>,
 }
 
 impl Surveying {
+    fn wish(&self) -> Arc<Cut> {
+        let mut wish = self.survey.goal.clone();
+        self.shorts.values().for_each(|(cut, _)| Arc::make_mut(&mut wish).meet(cut));
+        wish
+    }
+
     fn processes(&self) -> Processes {
         self.consents.iter().map(|(&node, consent)| (node, consent.incarnation)).collect()
     }
@@ -107,6 +115,7 @@ impl SiteSurvey {
         if let Some(open) = self.open.as_mut().filter(is_for)
             && consent.topology == cx.topology_stamp
         {
+            open.shorts.extend(consent.short.take().map(|short| (from, short)));
             open.consents.insert(from, consent);
         }
     }
@@ -176,15 +185,16 @@ impl SiteSurvey {
             bar: cx.floor.pledge.bar.clone(),
             counted: self.counted.clone(),
         });
-        self.open = Some(Surveying { survey: survey.clone(), since: cx.now, consents: BTreeMap::new() });
+        let (consents, shorts) = Default::default();
+        self.open = Some(Surveying { survey: survey.clone(), since: cx.now, consents, shorts });
         survey
     }
 
     fn conclude(&mut self, cx: &Context, scene: &Scene, done: Surveying) {
-        let (mut wish, processes) = (done.survey.goal.clone(), done.processes());
-        let short = done.consents.values().filter_map(|consent| consent.short.as_ref());
-        short.for_each(|(cut, _)| Arc::make_mut(&mut wish).meet(cut));
-        self.wish = Some(wish);
+        // One survey misses a lease that moves to a node which has answered it already.
+        self.wish = self.last.as_ref().map(Surveying::wish);
+        self.wish.iter_mut().for_each(|wish| Arc::make_mut(wish).meet(&done.wish()));
+        let processes = done.processes();
         let silent: BTreeSet<_> = done.silent(cx).collect();
         let spared = done.spared(&silent);
         // Each had the last survey's bar on disk before any gave this consent, so one that restarts will hear of it.
@@ -221,13 +231,9 @@ impl SiteSurvey {
         let silent = survey.into_iter().flat_map(|it| it.silent(cx));
         let silent =
             silent.map(|node| FloorHold { by: cx.topology.node_name(node), cause: HoldCause::Silent });
-        let consents = self.last.iter().flat_map(|last| last.consents.values());
+        let shorts = self.last.iter().flat_map(|last| last.shorts.values());
         let gap = self.has_gap.then(|| FloorHold { by: cx.site().name.clone(), cause: HoldCause::Behind });
-        silent
-            .chain(gap)
-            .chain(consents.filter_map(|consent| Some(consent.short.as_ref()?.1.clone())))
-            .take(16)
-            .collect()
+        silent.chain(gap).chain(shorts.map(|(_, hold)| hold.clone())).take(16).collect()
     }
 }
 

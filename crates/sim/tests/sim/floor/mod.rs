@@ -1,6 +1,7 @@
 //! The floor: what holds it back, what it refuses, and the schedules that broke drafts of reclaiming.
 
 mod borrowing;
+mod failover;
 mod leases;
 mod lost_sites;
 mod new_sites;
