@@ -119,6 +119,8 @@ impl Oracle {
             _ => return,
         };
         self.floors.pinned.insert((conn, *id), (node, view.clone()));
+        // A watch or follow can go on from any cut.
+        let At::Pinned(view) = at else { return };
         if self.floors.by_node.get(&node).is_some_and(|it| self.needs_the_dead(view, it)) {
             self.checks.count("reads below the floor");
             self.floors.doomed.insert((conn, *id));
