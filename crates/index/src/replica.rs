@@ -232,8 +232,7 @@ impl Replica {
             asks,
         );
         self.pruned.check_losses(lost)?;
-        self.pruned.check(view, asks)?;
-        since.map_or(Ok(()), |since| self.pruned.check_since(since, asks)).and(answers)
+        self.pruned.check(view, asks).and(answers)
     }
 
     /// Gives [`Error::Revived`], as every answer would, if the replica must be rebuilt because of `lost`.

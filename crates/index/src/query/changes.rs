@@ -162,5 +162,5 @@ fn has_changed(before: Reader, name: &[u8], version: &Version) -> Result<bool> {
     if version.state.inode.is_some() && version.tail.last().is_some_and(|newest| !newest.is_in(since)) {
         return Ok(true);
     }
-    Ok(before.version(name)?.state.inode != version.state.inode)
+    Ok(before.version(name)?.state.inode != version.state.inode || before.pruned.has_passed(since))
 }

@@ -9,6 +9,7 @@ use crate::error::Result;
 use crate::fold::{self, Edit};
 use crate::history::Reader;
 use crate::record::Record;
+use crate::table::Cursor;
 use crate::version::{Version, Wanted};
 
 /// An answer with pieces is decided by the appends that it carries: the follower has seen the rest.
@@ -27,15 +28,34 @@ pub fn growth(
         Some(before) if exists => first_gain(now, before, name, &version)?,
         _ => None,
     };
-    if let (Some(start), Some(before)) = (start, before) {
+    let mut replaced = match before {
+        Some(before) if !exists => before.version(name)?.state.inode.is_some(),
+        _ => exists && start.is_none(),
+    };
+    if let Some(before) = before.filter(|it| from.is_none() && it.pruned.has_passed(&it.sight.view.cut)) {
+        replaced |= was_ended(now, before, name)?;
+    }
+    if let (Some(start), Some(before), false) = (start, before, replaced) {
         return gains(now, before, name, &version, start, decided_by);
     }
     decided_by.extend(&version.positions);
-    let replaced = match before {
-        Some(before) if !exists => before.version(name)?.state.inode.is_some(),
-        _ => exists,
-    };
     Ok(if replaced { Growth::Replaced } else { Growth::Grew { pieces: Vec::new(), next: None } })
+}
+
+/// Whether a delete or a rename has come since `before`. What that took may have been pruned.
+fn was_ended(now: Reader, before: Reader, name: &[u8]) -> Result<bool> {
+    let mut cursor = Cursor::name(now.table, name)?;
+    while let Some((key, value)) = cursor.row() {
+        if let Some((record, position)) = Record::in_row(key, value)?
+            && matches!(record.change, Change::Delete | Change::MovedAway(_))
+            && now.sight.view.contains(position)
+            && !before.sight.view.contains(position)
+        {
+            return Ok(true);
+        }
+        cursor.advance()?;
+    }
+    Ok(false)
 }
 
 /// A place at or before the first new byte, or `None` if the file did more than grow.

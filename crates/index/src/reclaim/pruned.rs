@@ -69,11 +69,9 @@ impl Pruned {
         Ok(())
     }
 
-    pub fn check_since(&self, since: &Cut, asks: &[Ask]) -> Result<()> {
-        if since.covers(&self.by().floor) {
-            Ok(())
-        } else {
-            self.check(&Arc::new(since.clone()).into(), asks)
-        }
+    /// Whether records that an earlier cut showed may be gone. What superseded them is not, so a watch or follow can
+    /// still tell what may have changed. Must come after the rows are read.
+    pub fn has_passed(&self, since: &Cut) -> bool {
+        !since.covers(&self.by().floor)
     }
 }

@@ -66,6 +66,9 @@ impl<W> Session<W> {
 
     pub(super) fn answered(&mut self, now: Now, id: CallId, mut result: Result<Response, Error>) {
         let Some(calling) = self.calls.remove(&id) else { return };
+        if self.bookmarks.took_whole_cut(id, &result) {
+            return;
+        }
         if self.outbox.is_empty() {
             (self.trouble, self.excuse) = (None, None);
         }

@@ -3,6 +3,7 @@
 //! The owner opens a connection to any node of the site, says so, and passes messages both ways. `W` is
 //! whatever the owner needs to wake a caller: each one given comes back exactly once, in [`Event::Done`].
 
+mod bookmarks;
 mod calls;
 mod early;
 mod leases;
@@ -22,6 +23,8 @@ use plait_model::access::{SessionKey, Voucher};
 use plait_model::text::Token;
 use plait_model::{Container, OrderKey, Piece, SessionId, Time};
 
+pub use self::bookmarks::Bookmark;
+use self::bookmarks::Bookmarks;
 use self::calls::Calling;
 pub use self::leases::Lease;
 use self::leases::Leases;
@@ -68,6 +71,7 @@ pub struct Session<W> {
     past: Past,
     outbox: Outbox,
     leases: Leases,
+    bookmarks: Bookmarks,
     locks: Locks<W>,
     patience: Patience,
     /// The site's clock at a known moment.
@@ -115,6 +119,7 @@ impl<W> Session<W> {
             past,
             outbox: Outbox::default(),
             leases: Leases::default(),
+            bookmarks: Bookmarks::default(),
             locks: Locks::default(),
             patience: Patience::default(),
             clock: (0, Now::ZERO),
@@ -295,6 +300,7 @@ impl<W> Session<W> {
     pub fn tick(&mut self, now: Now) {
         self.expire(now);
         self.tend_locks(now);
+        self.tend_bookmarks(now);
         self.tend_leases(now);
         if self.link == Link::Down || !self.is_busy() {
             return;

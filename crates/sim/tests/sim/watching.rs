@@ -93,3 +93,67 @@ fn the_watchers_of_shares_ask_few_shards_each_and_see_every_path_once() {
         assert_eq!((seen.len(), BTreeSet::from_iter(&seen).len()), (40, 40));
     });
 }
+
+#[test]
+fn an_idle_watch_holds_no_floor_and_misses_no_delete() {
+    case(&[BRIEF], async |sim| {
+        for (home, path) in [(0, "deleted"), (0, "renamed"), (1, "unchanged")] {
+            publish(sim, node(0, home), path, "v1").await;
+        }
+        floor::floor_passes(sim, node(0, 0)).await;
+        let mut watcher = open(sim, node(0, 0)).await.watch("");
+        assert_eq!(watcher.step(ms(10)).await, Ok(3));
+        floor::delete(sim, node(0, 1), "deleted").await;
+        open(sim, node(0, 1)).await.rename("renamed", "new").await.unwrap();
+        sim.sleep(ms(500)).await;
+        floor::space_is_freed(sim, node(0, 1)).await;
+        assert_eq!(watcher.step(ms(10)).await, Ok(3));
+        assert_eq!(watcher.known.len(), 2);
+    });
+}
+
+#[test]
+fn nor_does_one_that_pauses_within_a_long_difference() {
+    case(&[Shape { shards: 1, ..BRIEF }], async |sim| {
+        let writer = open(sim, node(0, 1)).await;
+        for dir in 0..16 {
+            fill_large_dir(&writer, &format!("{dir:02}")).await;
+        }
+        writer.session.publish().await.unwrap();
+        let (mut watcher, mut events) = (open(sim, node(0, 0)).await.watch(""), 0);
+        for turn in 0..3 {
+            events += watcher.step(SOON).await.unwrap();
+            assert!(turn > 0 || events < 8 * 9, "the difference fits two pages");
+            for dir in ["00", "15"] {
+                writer.write(&format!("{dir}/{turn}"), Effect::Delete).await.unwrap();
+                writer.put(&format!("{dir}/new{turn}"), "new").await.unwrap();
+            }
+            writer.session.publish().await.unwrap();
+            floor::space_is_freed(sim, node(0, 1)).await;
+        }
+        while let more @ 1.. = watcher.step(ms(100)).await.unwrap() {
+            events += more;
+        }
+        assert_eq!(watcher.known.len(), 16 * 9);
+        assert!(events <= 16 * 9 + 12, "{events} events, so some unchanged path came twice");
+    });
+}
+
+#[test]
+fn an_idle_follow_holds_no_floor_and_gives_each_append_once() {
+    for is_replaced in [false, true] {
+        case(&[BRIEF], async move |sim| {
+            let writer = open(sim, node(0, 1)).await;
+            writer.write("log", append("one ")).await.unwrap();
+            floor::floor_passes(sim, node(0, 1)).await;
+            let mut follower = open(sim, node(0, 0)).await.follow("log");
+            follower.catch_up(ms(100)).await.unwrap();
+            let change = if is_replaced { Effect::Delete } else { append("two ") };
+            writer.write("log", change).await.unwrap();
+            writer.session.publish().await.unwrap();
+            floor::space_is_freed(sim, node(0, 1)).await;
+            follower.catch_up(ms(100)).await.unwrap();
+            assert_eq!(follower.given, if is_replaced { &b""[..] } else { b"one two " });
+        });
+    }
+}

@@ -26,27 +26,17 @@ fn an_open_view_holds_the_floor_through_a_failover_and_then_expires() {
 fn a_view_and_a_watch_whose_process_was_stopped_for_too_long_fail() {
     case(&[BRIEF], async |sim| {
         publish(sim, node(0, 0), "f", "v1").await;
+        // The session's cut leaves out this lane.
+        floor_passes(sim, node(0, 0)).await;
         let client = open(sim, node(0, 0)).await;
         let (view, mut watcher) = (client.session.view().await.unwrap(), client.watch(""));
         watcher.step(ms(10)).await.unwrap();
         client.stop_for(ms(5000));
         delete(sim, node(0, 1), "f").await;
-        floor_passes(sim, node(0, 1)).await;
+        // Its node could otherwise still tell which cut that is short for.
+        floor_passes(sim, node(0, 0)).await;
         assert!(is_expired(text_at(&view, "f").await));
         assert!(is_expired(watcher.step(ms(10)).await));
-    });
-}
-
-#[test]
-fn a_watch_that_is_read_slowly_misses_no_delete() {
-    case(&[BRIEF], async |sim| {
-        publish(sim, node(0, 0), "f", "v1").await;
-        let mut watcher = open(sim, node(0, 0)).await.watch("");
-        watcher.step(ms(10)).await.unwrap();
-        delete(sim, node(0, 1), "f").await;
-        floor_is_held(sim, node(0, 1)).await;
-        assert_eq!(watcher.step(ms(10)).await, Ok(1));
-        assert!(watcher.known.is_empty());
     });
 }
 

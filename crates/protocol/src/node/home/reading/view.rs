@@ -15,14 +15,11 @@ use crate::wire::client::{At, Read};
 use crate::wire::peer::{CutRef, Scope};
 
 impl Reading {
-    /// Why it cannot go on, if the floor has passed its view or its earlier cut.
+    /// Why it cannot go on, if the floor has passed its view. Any earlier cut will do.
     pub fn expiry(&self, cx: &Context) -> Option<Error> {
         let Pledge { bar, retained } = &cx.floor.pledge;
         let is_gone = |view| !retained.keeps(&self.container, view);
         match (&self.at, &self.read) {
-            _ if self.earlier_cut().is_some_and(|since| !since.covers(&retained.floor)) => {
-                Some(cx.floor.expired("the cut that the watch or follow had reached"))
-            }
             (At::Pinned(view), Read::Nothing) => (!view.cut.covers(bar)
                 && !retained.is_snapshot(&self.container, view))
             .then(|| cx.floor.expired("the view")),
