@@ -12,7 +12,7 @@ use crate::wire::round::{Presence, Witness};
 pub type Voters = BTreeMap<NodeId, Witness>;
 
 pub struct Quorum {
-    /// A majority, of which a majority must store the cut.
+    /// A majority of the site must store the cut, out of these. One that has not caught up does so by storing it.
     pub voters: Voters,
     /// Those that have caught up meet every majority, so one of them has each cut that was ever published.
     pub is_current: bool,
@@ -38,16 +38,11 @@ impl Quorum {
         if all < cx.majority() || (!is_current && all < up()) {
             return None;
         }
-        let voting = reports.clone().filter(|(_, it)| it.counts || current < cx.majority());
+        let voters = reports.clone().map(|(node, it)| (node, it.witness)).collect();
         let with_data = reports.clone().filter(|(_, it)| it.has_data).count();
         let ends = reports.filter(|_| with_data == 0).flat_map(|(_, it)| {
             it.offers.iter().map(|offer| offer.upto).chain(it.indexed.iter().flatten().map(|&(_, end)| end))
         });
-        Some(Self {
-            voters: voting.map(|(node, it)| (node, it.witness)).collect(),
-            is_current,
-            with_data,
-            filled: ends.sum(),
-        })
+        Some(Self { voters, is_current, with_data, filled: ends.sum() })
     }
 }
