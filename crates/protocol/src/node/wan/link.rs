@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use plait_model::NodeId;
+use plait_model::{LaneId, NodeId, Offset, ShardId};
 
 use crate::node::pace::Meter;
 use crate::wire::peer::Message;
@@ -56,6 +56,15 @@ impl Account {
     fn settle(&mut self, now: Now) {
         let elapsed = (now - std::mem::replace(&mut self.settled, now)).as_secs_f64();
         self.balance = self.rate.map_or(0.0, |rate| (self.balance + rate * elapsed).min(rate * SAVINGS));
+    }
+}
+
+/// What was asked for, if the message answers a scan.
+fn scan_of(message: &Message) -> Option<(LaneId, Offset, Option<ShardId>)> {
+    match message {
+        Message::ScannedEntries(feed) => Some((feed.lane, feed.range.start, Some(feed.shard))),
+        Message::ScannedNeeds { lane, range, .. } => Some((*lane, range.start, None)),
+        _ => None,
     }
 }
 
@@ -126,7 +135,11 @@ impl Link {
     }
 
     pub fn enqueue(&mut self, now: Now, to: NodeId, message: Message, bytes: u64) {
-        if self.urgent_bytes < URGENT_BYTES {
+        // A scan whose answer waits here is asked for again meanwhile.
+        let is_repeated = scan_of(&message).is_some_and(|scan| {
+            self.urgent.iter().any(|(_, other, queued, _)| *other == to && scan_of(queued) == Some(scan))
+        });
+        if self.urgent_bytes < URGENT_BYTES && !is_repeated {
             self.urgent_bytes += bytes;
             self.urgent.push_back((now, to, message, bytes));
         }
