@@ -1,7 +1,11 @@
 //! Calls that a site can serve end well within a session's time-out.
 
-use plait_model::SiteId;
+use std::cell::Cell;
+use std::rc::Rc;
+
+use plait_client::{Error, LockKey, LockKind, Path, Span};
 use plait_model::access::{Policy, Quota, QuotaSetting};
+use plait_model::{SiteId, codec};
 use plait_protocol::wire::peer::Message;
 use plait_sim::{Crash, node, users};
 
@@ -110,5 +114,63 @@ fn a_write_under_a_quota_does_not_wait_long_for_a_count_that_no_replica_gives() 
         let (client, began) = (open(sim, node(0, 0)).await, sim.now());
         client.put("f", "data").await.unwrap();
         assert!(sim.now() < began + SOON, "progress: it took {:?}", sim.now() - began);
+    });
+}
+
+#[test]
+fn a_restarted_node_is_let_in_though_anothers_disk_is_stuck() {
+    for stuck in [1, 2] {
+        unsettled_case(&[THREE], async move |sim| {
+            sim.world().change(node(0, stuck), |it| it.sync = ms(60_000));
+            sim.world().end_process(node(0, 0), Crash::Kill);
+            sim.world().start(node(0, 0));
+            let published = sim.within(SOON, publish(sim, node(0, 0), "f", "data")).await;
+            assert!(published.is_some(), "progress: two sound nodes of three published nothing");
+        });
+    }
+}
+
+#[test]
+fn a_site_token_or_a_lock_ends_a_session_that_read_what_is_gone() {
+    for locks in [false, true] {
+        unsettled_case(&[THREE, THREE], async move |sim| {
+            let (client, unshipped) = (open(sim, node(0, 0)).await, stop_pulling(sim, |_| true));
+            publish(sim, node(0, 1), "f", "unflushed").await;
+            sees(sim, &client, "f", "unflushed").await;
+            wipe(sim, 0);
+            sim.world().heal([unshipped]);
+            sim.sleep(SOON).await;
+            assert!(sim.vouch(SiteId(0)).await);
+            let key = LockKey::new(LockKind::File, &Path::file("f").unwrap());
+            let result = match locks {
+                true => client.session.try_lock(key, Span::whole(true)).await.map(drop),
+                false => client.site_token(AGES).await.map(drop),
+            };
+            assert!(matches!(result, Err(Error::Ended(_))), "{result:?}");
+        });
+    }
+}
+
+#[test]
+fn index_entries_for_early_views_keep_to_a_cap() {
+    case(&[Shape { cap_mbit: 8, ..THREE }, THREE], async |sim| {
+        let (writer, reader) = (open(sim, node(0, 0)).await, sim.open_early(node(1, 0)).await.unwrap());
+        let apart = sim.world().isolate(SiteId(1));
+        for dir in 0..12 {
+            fill_large_dir(&writer, &format!("{dir}")).await;
+        }
+        sim.world().heal(apart);
+        let (sent, end) = (Rc::new(Cell::new(0)), sim.now() + ms(4000));
+        let counted = sent.clone();
+        sim.world().lose(move |from, to, message| {
+            counted.update(|bytes| bytes + if from.site < to.site { codec::size(message) } else { 0 });
+            false
+        });
+        while sim.now() < end {
+            sim.within(ms(100), reader.get("absent")).await;
+            sim.sleep(ms(50)).await;
+        }
+        assert!(sent.get() < 5_000_000, "{} bytes in four seconds", sent.get());
+        sim.reconfigure(|topology| topology.wan.caps.clear()).await;
     });
 }

@@ -6,16 +6,15 @@ use std::time::Duration;
 
 use plait_model::{Cut, Position};
 
-use super::reading::Reading;
 use crate::node::context::Context;
 use crate::node::io::ConnId;
 use crate::node::pace::Every;
 use crate::node::round::voter::Voter;
 use crate::wire::client::{Basis, Reply};
 use crate::wire::round::Ticket;
-use crate::{Error, ms};
+use crate::{Error, Now, ms};
 
-/// Only reads that have waited this long are looked into.
+/// Only calls that have waited this long are looked into.
 const SUSPECT_AFTER: Duration = ms(1000);
 const REVIEW_EVERY: Duration = ms(250);
 
@@ -44,20 +43,21 @@ fn loss(cx: &Context, cut: &Cut, basis: &Basis) -> Option<&'static str> {
 }
 
 impl Bereaved {
-    /// Ends the sessions of those `reads` that can never have a view, and gives their connections.
+    /// Ends the sessions of those `calls` that can never have a view, and gives their connections.
+    /// Each comes with what its view must cover, and since when it has waited.
     pub fn review<'a>(
         &mut self,
         cx: &mut Context,
         voter: &mut Voter,
-        reads: impl Iterator<Item = &'a Reading>,
+        calls: impl Iterator<Item = (ConnId, &'a Basis, Now)>,
     ) -> Vec<ConnId> {
         if !self.reviewing.due(cx.now, REVIEW_EVERY) {
             return Vec::new();
         }
         let Some((_, cut)) = &cx.cuts.published else { return Vec::new() };
-        let mut losses: BTreeMap<_, _> = reads
-            .filter(|read| cx.now > read.since + SUSPECT_AFTER)
-            .filter_map(|read| Some((read.caller.0, loss(cx, cut, read.floor()?)?)))
+        let mut losses: BTreeMap<_, _> = calls
+            .filter(|&(.., since)| cx.now > since + SUSPECT_AFTER)
+            .filter_map(|(conn, basis, _)| Some((conn, loss(cx, cut, basis)?)))
             .collect();
         self.suspects.retain(|conn, _| losses.contains_key(conn));
         losses.retain(|&conn, _| {

@@ -32,6 +32,11 @@ impl Gatherings {
         self.0.insert(caller, (basis, Roundup::new(cx, Some(container)), cx.now));
     }
 
+    /// Each call's connection and basis, and when it began.
+    pub fn waiting(&self) -> impl Iterator<Item = (ConnId, &Basis, Now)> {
+        self.0.iter().map(|(&(conn, _), (basis, _, since))| (conn, basis, *since))
+    }
+
     pub fn cancel(&mut self, callers: RangeInclusive<Caller>) {
         self.0.extract_if(callers, |_, _| true).for_each(drop);
     }

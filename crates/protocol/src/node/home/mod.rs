@@ -258,7 +258,9 @@ impl Home {
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &mut Voter) {
-        for conn in self.bereaved.review(cx, voter, self.reads.all()) {
+        let reads = self.reads.all().filter_map(|read| Some((read.caller.0, read.floor()?, read.since)));
+        let calls = reads.chain(self.gatherings.waiting()).chain(self.locks.waiting());
+        for conn in self.bereaved.review(cx, voter, calls) {
             self.disconnected(conn);
         }
         self.openings.clock.tick(cx, voter);

@@ -52,6 +52,7 @@ enum Stage {
         ticket: Option<Ticket>,
         legacy: Legacy,
         floors: Vec<CutName>,
+        since: Now,
     },
     Pausing(Now),
 }
@@ -143,6 +144,14 @@ impl Locks {
         let panels = self.panels(cx);
         self.calls.insert(caller, Stage::Polling(wanting.map(|(ticket, basis)| (basis, ticket))));
         self.polls.begin(cx, &panels, Asker::Call(caller), lock_of(holder, key), question);
+    }
+
+    /// The connection and basis of each call that waits for a cut, and since when.
+    pub fn waiting(&self) -> impl Iterator<Item = (ConnId, &Basis, Now)> {
+        self.calls.iter().filter_map(|(&(conn, _), stage)| match stage {
+            Stage::Granted { basis, since, .. } => Some((conn, basis, *since)),
+            _ => None,
+        })
     }
 
     pub fn cancel(&mut self, callers: RangeInclusive<Caller>) {
@@ -277,7 +286,7 @@ impl Locks {
         match (decision, wanting) {
             (Decision::Yes(mut legacy, floors), Some((basis, ticket))) => {
                 keep_highest(&mut legacy.wrote);
-                self.calls.insert(caller, Stage::Granted { basis, ticket, legacy, floors });
+                self.calls.insert(caller, Stage::Granted { basis, ticket, legacy, floors, since: cx.now });
             }
             (Decision::Yes(..), None) => rule(cx, caller, Ruling::Yes { enough: Vec::new() }),
             (Decision::No(ruling), _) => rule(cx, caller, ruling),
@@ -303,7 +312,7 @@ fn finish(cx: &mut Context, voter: &Voter, caller: Caller, stage: &mut Stage) ->
             return false;
         }
         Stage::Pausing(_) => Ok(Value::Nothing.into()),
-        Stage::Granted { basis, ticket, legacy, floors } => {
+        Stage::Granted { basis, ticket, legacy, floors, .. } => {
             let suits = |(_, cut): &&(CutName, Arc<plait_model::Cut>)| {
                 ticket.is_none_or(|ticket| voter.is_served(ticket))
                     && floors.iter().all(|&floor| cut.covers_name(floor))
