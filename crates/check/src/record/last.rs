@@ -8,6 +8,7 @@ use plait_client::Error;
 use plait_model::status::Status;
 
 use super::actor::{Actor, PATIENCE, connect};
+use super::reads::{fetch, fetch_what_is_left};
 use super::{Process, Target, side_container};
 use crate::history::{Contest, Event, Round, Scope, SnapshotName, Via};
 use crate::{Rule, layout};
@@ -180,9 +181,12 @@ impl Actor {
         while let Some(&round) = unread.last() {
             self.round = round;
             let Ok(reader) = self.call("view", session.view()).await? else { return Ok(false) };
-            if !self.read_at(&reader, Via::Final, Scope::Round).await? {
-                return Ok(false);
-            }
+            let answer = match self.call("read", fetch(&reader, round, &Scope::Round)).await? {
+                Err(Error::Lost(_)) => self.call("read", fetch_what_is_left(&reader, round)).await?,
+                answer => answer,
+            };
+            let Ok(answer) = answer else { return Ok(false) };
+            self.log_answer(Via::Final, Scope::Round, answer)?;
             unread.pop();
         }
         Ok(true)

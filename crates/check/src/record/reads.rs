@@ -53,15 +53,28 @@ pub async fn fetch(reader: &Reader, round: Round, scope: &Scope) -> Result<Answe
     if *scope != Scope::Round {
         return Ok(decode_stats(round, stats.iter()));
     }
-    match stats
-        .iter()
-        .filter(|stat| !stat.is_dir())
-        .map(|stat| layout::parse_path(round, stat.path.as_bytes()))
-        .collect::<Result<Vec<_>, _>>()
-    {
+    match files_among(round, &stats) {
         Ok(files) => get(reader, round, &files).await,
         Err(reason) => Ok(Err(reason)),
     }
+}
+
+fn files_among(round: Round, stats: &[Stat]) -> Result<Vec<File>, String> {
+    let files = stats.iter().filter(|stat| !stat.is_dir());
+    files.map(|stat| layout::parse_path(round, stat.path.as_bytes())).collect()
+}
+
+/// A whole round, in which a file whose bytes are declared lost counts as absent. So it passes only if it might be.
+pub async fn fetch_what_is_left(reader: &Reader, round: Round) -> Result<Answer, Error> {
+    let stats = reader.list(layout::scope_dir(round, &Scope::Round), true)?.collect().await?;
+    let mut left = Vec::new();
+    for file in files_among(round, &stats).unwrap_or_default() {
+        match get(reader, round, &[file]).await {
+            Err(Error::Lost(_)) => {}
+            answer => left.push(answer?),
+        }
+    }
+    Ok(left.into_iter().collect::<Result<Vec<_>, _>>().map(|files| files.concat()))
 }
 
 /// Whether a range of a file is that part of the whole, at a fixed view.
