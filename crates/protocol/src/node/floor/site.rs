@@ -130,6 +130,11 @@ impl SiteSurvey {
         self.counting.as_ref().filter(|it| !it.silent.is_empty()).map(|it| it.id)
     }
 
+    /// Has the next survey begin at once.
+    pub fn hurry(&mut self) {
+        (self.open, self.asking) = Default::default();
+    }
+
     /// A survey that is due now, for all nodes.
     pub fn advance(
         &mut self,

@@ -36,6 +36,8 @@ pub struct Surveyor {
     agreement: Option<Agreement>,
     reviser: Reviser,
     stepping: Every,
+    /// The checksum of the bar at the last tick.
+    bar: u32,
 }
 
 fn meet_of<'a>(cuts: impl IntoIterator<Item = Option<&'a Arc<Cut>>>) -> Option<Arc<Cut>> {
@@ -46,8 +48,8 @@ fn meet_of<'a>(cuts: impl IntoIterator<Item = Option<&'a Arc<Cut>>>) -> Option<A
 
 impl Surveyor {
     pub fn new(cx: &Context) -> Self {
-        let (topology, site, accounts, sent, agreement, stepping) = Default::default();
-        Self { topology, site, accounts, sent, agreement, reviser: Reviser::new(cx), stepping }
+        let (topology, site, accounts, sent, agreement, stepping, bar) = Default::default();
+        Self { topology, site, accounts, sent, agreement, reviser: Reviser::new(cx), stepping, bar }
     }
 
     pub fn consented(&mut self, cx: &mut Context, from: NodeId, consent: Consent) {
@@ -76,6 +78,13 @@ impl Surveyor {
 
     /// What is due now, for all nodes.
     pub fn tick(&mut self, cx: &mut Context, scene: &Scene, checks: &mut Checks) -> Vec<ToVoter> {
+        // Until the nodes hear of a bar beyond their cut, they give views that are about to expire.
+        if std::mem::replace(&mut self.bar, cx.floor.bar_checksum) != self.bar
+            && !scene.cut.covers(&cx.floor.pledge.bar)
+        {
+            self.site.hurry();
+            self.stepping = Every::default();
+        }
         let is_due = self.stepping.due(cx.now, cx.survey_period() / 8);
         let survey = is_due.then(|| self.survey(cx, scene)).flatten();
         if !self.reviser.is_busy() {

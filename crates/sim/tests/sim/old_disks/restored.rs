@@ -160,3 +160,34 @@ fn a_majority_of_old_disks_keeps_what_it_renames_when_the_newer_one_returns() {
         assert_eq!(read(sim, newer, "g").await.unwrap(), "bytes");
     });
 }
+
+/// With this window the nodes are surveyed only every 5 s.
+#[test]
+fn a_site_that_was_wrongly_vouched_for_gives_no_more_views_once_it_hears_the_bar() {
+    for pause in [0, 1700, 3400] {
+        case(&[Shape { retention: ms(80_000), ..THREE }; 2], async move |sim| {
+            publish(sim, node(0, 0), "f", "v1").await;
+            sim.sleep(SOON).await;
+            let disks = back_up(sim, 1);
+            publish(sim, node(0, 0), "f", "v2").await;
+            sim.sleep(ms(110_000)).await;
+            let apart = sim.world().isolate(SiteId(1));
+            restore(sim, disks);
+            sim.sleep(SOON).await;
+            assert!(sim.vouch(SiteId(1)).await);
+            let mut readers = Vec::new();
+            for number in 0..3 {
+                readers.push(open(sim, node(1, number)).await);
+                assert_eq!(text(&readers[usize::from(number)], "f").await.unwrap(), "v1");
+            }
+            sim.sleep(ms(pause)).await;
+            let backlog = stop_pulling(sim, |_| true);
+            sim.world().heal(apart);
+            sim.sleep(ms(1500)).await;
+            for reader in &readers {
+                assert!(sim.within(ms(100), reader.session.view()).await.is_none(), "a view below the bar");
+            }
+            sim.world().heal([backlog]);
+        });
+    }
+}
