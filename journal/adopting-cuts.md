@@ -17,7 +17,7 @@ rounds come at the heartbeat, and each pays for every log that still waits: in o
 | offer every need in every round | Rejected on paper. Each round would carry the whole history while the data arrives. |
 | offer each lane only up to its first few waiting logs | Rejected on paper. Independent logs would wait in every partition, and abandoned changes would block a lane for good. |
 | **adopt a cut that another site has published, once all of it is sealed and indexed** | Chosen. Closure does not depend on the site, and digests already bring those cuts. |
-| **and keep crowded lanes out of rounds until then** | Chosen too: with adoption alone, cuts and offers still grow with the history while it arrives. |
+| **and keep crowded lanes out of rounds until then** | Chosen too at first, and [wrong](many-held-logs.md): it held up unrelated writes. |
 
 In the simulation, a new site fetches one chain of logs with four chunks each. All three columns prune only first needs.
 
@@ -41,8 +41,8 @@ and 32 in the last row. The nodes restarted 4 times in the first row, and 16 in 
 
 ## What it costs
 
-A lane that stays out delays its independent logs, against the rule that a slow stream holds back only its readers. So the limit is
-high, counts only logs that a reachable site's cut would release, and lapses when that cut stops arriving.
+A lane that stayed out delayed its independent logs, against the rule that a slow stream holds back only its readers. I took a limit
+of 8,192 logs for one that only a backlog reaches, and one slow upload passes it. The columns headed "both" are of that design.
 
 ## What failed
 

@@ -37,7 +37,7 @@ Dropping finished lanes from the nodes' own cuts needs every user of a cut to te
 a set of retired lanes that all sites agree on. Repair, the census and index rebuilds need the list of all lanes anyway.
 For the cuts that sessions hold there is a way with no new state: leave out the lanes that equal the floor. A valid view
 lies above every node's bar, and every bar above every floor, so the bar has the same offsets; a hash in `Cut::retired`
-tells when it no longer does. The nodes' own cuts still grow with restarts.
+tells when it no longer does. The nodes' own cuts keep every lane, and [share the finished ones](finished-lanes.md).
 
 ## Old disks
 **All from here on proved wrong, and is gone from the code.** Each option below guesses whether a disk is old, and a wrong guess

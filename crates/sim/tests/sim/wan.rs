@@ -1,15 +1,15 @@
 //! Caps, thin links and long ones: what crosses between two sites, and in which order.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use plait_model::{NodeId, SiteId, codec};
 use plait_protocol::wire::peer::{Channel, Message};
-use plait_sim::{Client, Effect, Shape, Sim, ms, node, noise};
+use plait_sim::{Client, Effect, Shape, Sim, Trace, ms, node, noise};
 
-use super::{THREE, case, open};
+use super::{AGES, BRIEF, THREE, case, open};
 
 const MB: usize = 1_000_000;
 /// Sends a megabyte a second.
@@ -198,4 +198,29 @@ fn a_bulk_lane_that_a_reader_watches_goes_first() {
         })
         .await
     });
+}
+
+#[test]
+fn traffic_does_not_grow_with_past_restarts() {
+    let traffic_after = |restarts| {
+        let bytes = Rc::new(Cell::new(0));
+        let counted = bytes.clone();
+        Sim::run(0, &[BRIEF; 3], Trace::Off, async move |sim| {
+            sim.world().age(restarts);
+            sim.sleep(AGES).await;
+            let writer = open(&sim, node(0, 0)).await;
+            sim.world().take_traffic();
+            for _ in 0..60 {
+                writer.put("f", "data").await.unwrap();
+                sim.sleep(ms(50)).await;
+            }
+            counted.set(sim.world().take_traffic());
+            let known = sim.world().node(node(1, 0)).unwrap().known().clone();
+            assert!(known.lanes.len() > 2 * restarts && known.lanes.unshared() <= 18);
+            sim.settle().await;
+        });
+        bytes.get()
+    };
+    let (few, many) = (traffic_after(3), traffic_after(300));
+    assert!(many < 2 * few, "{many} bytes against {few}");
 }

@@ -1,0 +1,39 @@
+# Logs that stand still are left out of rounds, not their lanes
+
+## The problem
+
+While one upload filled a link of 20 Mbit/s, 20,000 short steps looked at it and wrote. At the other site an unrelated write then did
+not show in 10 s, against 63 ms behind 2,000 steps. Past 8,192 held-back logs, [whole lanes stayed out](adopting-cuts.md) of rounds,
+because each round paid for every such log: in the offers, the closure, the proposal, the stored cut and each copy of it.
+
+## Options
+
+| design | verdict |
+| --- | --- |
+| raise the limit | It moves the cliff, and each round still costs all logs. |
+| hold back a range of logs with one entry | Cuts are stored in tokens, snapshots and batches, so their format would change. Independent logs break up the ranges. |
+| let the cutter remember needs, and send only changes | The cutter would hold what no other node has, and a lost report would matter. |
+| **brief rounds: keepers name the held logs that may move, and the rest stay** | Chosen. Each offer still stands alone. |
+
+A keeper leaves a log out only if all of its open needs lie within what its own cut has of the lane. The cutter's cut covers that one,
+so it either holds the log back or has those needs. Without that condition, a log that another cut had just released would go on past a
+chunk that nobody had checked.
+
+A brief round releases one generation of a chain, and never a cycle. Adoption does the rest, or a thorough round: one for each
+100 µs times the held logs, and one for each call for the status. The held logs of a lane are shared between copies of a cut, and
+patched on the wire and on disk.
+
+## Figures
+
+The unrelated write shows in 85 ms behind 20,000 steps, and in 82 ms behind 2,000 (medians of three; a debug build on a busy machine).
+
+In the simulation, a new site fetches a chain of 40,000 logs with two chunks each, and loses its cutter on the way:
+
+| a log is left out | needs sent after the first brief round |
+| --- | ---: |
+| after 8 offers without progress, unless its needs are unknown | 2,573,404 |
+| after 2, also while a new keeper reads its needs again | 173,337 |
+
+With lanes kept out it was under 80,000, and no cut held back 12,000 logs. Now a cut can hold back all of a backlog, at about six
+bytes for each log in the views that watches and leases carry.
+
