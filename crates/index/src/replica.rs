@@ -267,6 +267,17 @@ impl Replica {
         lost: &[Lost],
         listed: &BTreeSet<Region>,
     ) -> Result<Option<(Survey, bool)>> {
+        self.survey_twice((retained, None), horizon, lost, listed)
+    }
+
+    /// The same, with second lists by `without_late`, which retains no more.
+    pub fn survey_twice(
+        &self,
+        (retained, without_late): (&Arc<Retained>, Option<&Arc<Retained>>),
+        horizon: &Arc<Cut>,
+        lost: &[Lost],
+        listed: &BTreeSet<Region>,
+    ) -> Result<Option<(Survey, bool)>> {
         let mut census = self.census.lock();
         self.pruned.check_losses(lost)?;
         if retained.revives(&self.pruned.by()) {
@@ -278,7 +289,14 @@ impl Replica {
         let (table, dir, tuning) = (&*self.table, self.dir.as_deref(), &self.tuning);
         let inquiry = Inquiry { table, frontier: self.frontier(), retained, lost, listed, dir, tuning };
         let census = &mut *census;
-        let mut answer = || inquiry.answer(census, &self.pruned).map(Some);
+        let mut answer = || {
+            let (mut survey, had_dead) = inquiry.answer(census, &self.pruned)?;
+            if let Some(retained) = without_late {
+                Inquiry { retained, frontier: inquiry.frontier.clone(), ..inquiry }
+                    .list_again(&mut survey)?;
+            }
+            Ok(Some((survey, had_dead)))
+        };
         // A replica in memory has no threads.
         if dir.is_some() { priority::in_background("index-survey", answer)? } else { answer() }
     }

@@ -33,6 +33,9 @@ pub struct Status {
     pub short_of_copies_bytes: u64,
     /// Ranges that some site's cut includes and no live node at any site is known to hold.
     pub missing: Vec<Missing>,
+    /// Ranges that no live node holds, before batches that one machine has and no cut needs. A crash leaves those
+    /// among writes that were never acknowledged, but so can two damaged disks among ones that were.
+    pub gaps: Vec<Missing>,
     /// Bytes that this site's records name, and that it has sought at every holder in vain.
     pub gone_bytes: u64,
     /// Whether every shard of the topology's layout has two ready replicas on active nodes.

@@ -200,8 +200,10 @@ fn run(slot: &Slot, job: IndexJob) -> Result<Option<IndexOutcome>, Error> {
                 .filter(|answers| !matches!(answers, Err(Error::Behind | Error::Expired | Error::NoRoom)));
             IndexOutcome::Answered { asker, answers: answers.transpose()? }
         }
-        IndexJob::Survey { id, retained, horizon, topology, listed } => {
-            let survey = |replica: &Replica| replica.survey(&retained, &horizon, &topology.lost, &listed);
+        IndexJob::Survey { id, retained, horizon, topology, listed, without_late } => {
+            let survey = |replica: &Replica| {
+                replica.survey_twice((&retained, without_late.as_ref()), &horizon, &topology.lost, &listed)
+            };
             let found = slot.try_read().and_then(|replica| replica.as_ref().map(survey));
             let found = found.filter(|found| !matches!(found, Err(Error::NoRoom)));
             IndexOutcome::Surveyed { id, found: found.transpose()?.flatten() }

@@ -138,11 +138,11 @@ impl Sim {
         confirmed == Some(true)
     }
 
-    /// Declares lost what the status lists as missing, as far as no node really has it. So too the freed bytes that a
+    /// Declares lost what the status lists as missing or as gaps, as far as no node really has it. So too the freed bytes that a
     /// log lacks, if its session was told of a write there.
     pub async fn declare_lost(&self, status: &Status) {
         let mut lost = Vec::new();
-        for gap in &status.missing {
+        for gap in status.missing.iter().chain(&status.gaps) {
             let lane = gap.lane.parse().expect("the status names a lane");
             let gone: Ranges = self.world().held_anywhere(lane).gaps(gap.from..gap.to);
             lost.extend(gone.iter().map(|range| Lost { lane, range }));

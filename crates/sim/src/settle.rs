@@ -142,6 +142,7 @@ impl Sim {
         let sound = status.caught_up
             && status.index_complete
             && status.missing.is_empty()
+            && status.gaps.is_empty()
             && status.nodes.iter().all(|node| node.has_room);
         if sound && status.short_of_copies_bytes == 0 && short.is_none() {
             Ok(())

@@ -39,6 +39,14 @@ pub struct Inquiry<'a> {
 }
 
 impl Inquiry<'_> {
+    /// Gives `survey` its second lists. That takes a pass of its own, which leaves nothing behind.
+    pub fn list_again(&self, survey: &mut Survey) -> Result<()> {
+        for (region, found) in Pass::over(self, &mut Census::new(self))?.into_survey() {
+            survey.entry(region).and_modify(|usage| usage.without_late = found.ranges);
+        }
+        Ok(())
+    }
+
     /// Also says whether many records were dead.
     pub fn answer(&self, kept: &mut Option<Census>, pruned: &Pruned) -> Result<(Survey, bool)> {
         // A census that was left half way is of no use.

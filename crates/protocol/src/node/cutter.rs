@@ -20,7 +20,7 @@ use super::round::brevity::Brevity;
 use super::round::briefings::{self, Briefings};
 use super::round::catch_up::CatchUp;
 use super::round::census;
-use super::round::checks::{self, Checks};
+use super::round::checks::Checks;
 use super::round::elsewhere::Heard;
 use super::round::flushes::Flushes;
 use super::round::gate::{Gate, Sets};
@@ -280,6 +280,7 @@ impl Cutter {
         let scene = Scene {
             roster: &self.roster,
             sites: &self.sites,
+            late: &self.late,
             cut: &cut,
             base: &self.base,
             round: self.round,
@@ -306,6 +307,7 @@ impl Cutter {
         let scene = Scene {
             roster: &self.roster,
             sites: &self.sites,
+            late: &self.late,
             cut: &cut,
             base: &self.base,
             round: self.round,
@@ -449,7 +451,7 @@ impl Cutter {
         }
         self.extend(cx);
         self.sites.recall(&mut self.base);
-        self.hollow = checks::has_hollow_copies(&self.roster);
+        self.hollow = self.checks.has_hollow_copies(&self.roster);
         self.wanted |=
             is_sure && self.flushes.judge(cx, &self.roster, &mut self.checks, round.round, &self.base);
         self.progressed = self.proposed.as_ref().is_none_or(|(_, cut)| *cut != self.base);
@@ -503,7 +505,7 @@ impl Cutter {
             had_shown,
         );
         // A site that waits cannot sweep.
-        let has_late = |theirs: &Cut| !is_waiting && self.late.waiting.iter().any(|&it| theirs.contains(it));
+        let has_late = |theirs: &Cut| !is_waiting && self.late.waiting.keys().any(|&it| theirs.contains(it));
         adoption::adopt(cx, &self.sites, &mut base, ready, has_late);
         if late::takes_unseen(&self.base, &base, &by_lane) {
             self.checks.doubt(cx.next_id());
@@ -512,7 +514,8 @@ impl Cutter {
             let is_shown_elsewhere = || cx.cuts.elsewhere.0.values().any(|cut| cut.contains(position));
             self.catch_up.lets_pass(cx, bearer) || had_shown(position) || is_shown_elsewhere()
         });
-        let is_barred = |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
+        let is_barred =
+            |position| self.late.waiting.contains_key(&position) || self.barred.contains(&position);
         let cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, is_barred);
         self.late.note_taken(cx, &mut self.checks, &cut);
         self.base = Arc::new(cut);

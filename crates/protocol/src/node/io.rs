@@ -150,6 +150,8 @@ pub enum IndexJob {
         horizon: Arc<Cut>,
         topology: Arc<Topology>,
         listed: BTreeSet<Region>,
+        /// The blocks are listed by this too, which prunes nothing.
+        without_late: Option<Arc<Retained>>,
     },
     /// Fails the replica if these losses bring back records that it has pruned. Otherwise it has no outcome.
     CheckLosses(Arc<Topology>),

@@ -22,6 +22,8 @@ pub struct Thinning {
     pub checking: LaneRanges,
     /// Batches that lack bytes which another holder may have.
     pub sought: LaneRanges,
+    /// Those of them in which only late records name those bytes, by the last sweep.
+    pub sought_for_late: LaneRanges,
     /// Bytes that no holder has.
     pub gone: LaneRanges,
 }
@@ -59,6 +61,11 @@ impl Thinning {
     /// The ranges that count for no flush.
     pub fn in_doubt(&self) -> LaneRanges {
         self.unchecked.iter().chain(self.checking.iter()).chain(self.sought.iter()).collect()
+    }
+
+    /// Those that count all the same, until the cut takes a late record.
+    pub fn only_late(&self) -> LaneRanges {
+        self.sought_for_late.clone().without(&self.unchecked).without(&self.checking)
     }
 
     /// What to store. It names the copies that it speaks for, since others may reach the disk before the next does.

@@ -9,7 +9,7 @@ use std::{
 use plait_model::ranges::LaneRanges;
 use plait_model::retained::Claim;
 use plait_model::status::FloorHold;
-use plait_model::{Cut, LaneId, NodeId, Offset, Retained};
+use plait_model::{Cut, LaneId, LogId, NodeId, Offset, Retained};
 use serde::{Deserialize, Serialize};
 
 use super::TopologyStamp;
@@ -97,6 +97,29 @@ pub struct Revision {
     pub oldest: u64,
     pub retained: Arc<Retained>,
     pub permit: Arc<Permit>,
+    pub late: Latecomers,
+}
+
+/// The late records of a revision that wait for their bytes. No flush needs those.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Latecomers {
+    /// Where the first begins in each log.
+    pub logs: Vec<(LaneId, LogId, Offset)>,
+    /// The places of their snapshots among the kept cuts.
+    pub snapshots: Vec<usize>,
+}
+
+impl Revision {
+    /// What it would retain but for its late records.
+    pub fn without_late(&self) -> Retained {
+        let mut retained = Retained::clone(&self.retained);
+        for &(lane, log, from) in &self.late.logs {
+            Arc::make_mut(&mut retained.horizon).lanes.entry(lane).or_default().held.insert(log, from);
+        }
+        let shown =
+            retained.kept.iter().enumerate().filter(|(place, _)| !self.late.snapshots.contains(place));
+        Retained { kept: Arc::new(shown.map(|(_, kept)| kept.clone()).collect()), ..retained }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -253,6 +253,8 @@ pub struct Card {
     pub holdings: BTreeMap<LaneId, Ranges>,
     /// The thinned copies that may lack bytes which records name.
     pub in_doubt: LaneRanges,
+    /// Those of them that lack only what late records name, by the revision of its last sweep.
+    pub only_late: LaneRanges,
     /// Named bytes that it lacks, and has found at no holder.
     pub gone: LaneRanges,
 }

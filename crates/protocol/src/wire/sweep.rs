@@ -22,6 +22,8 @@ pub struct Question {
     pub lanes: BTreeSet<LaneId>,
     /// The regions whose blocks should be listed, and not only counted.
     pub listed: BTreeSet<Region>,
+    /// The holder lacks bytes, and wants those regions listed without the late records too.
+    pub sets_late_apart: bool,
     pub haste: Haste,
 }
 
@@ -68,7 +70,9 @@ pub enum Finding {
 impl Sweep {
     /// About how many bytes it holds in a queue.
     pub fn weight(&self) -> usize {
-        let bytes = |usage: &Usage| 16 + usage.ranges.as_ref().map_or(0, Listed::bytes);
+        let bytes = |usage: &Usage| {
+            16 + usage.ranges.iter().chain(&usage.without_late).map(Listed::bytes).sum::<usize>()
+        };
         match self {
             Sweep::Ask(_, question) => 16 * (question.lanes.len() + question.listed.len()),
             Sweep::Answer { finding: Finding::Found { survey, .. }, .. } => survey.values().map(bytes).sum(),

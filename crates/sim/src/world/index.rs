@@ -59,8 +59,15 @@ impl Indexes {
                     }
                 }
             }
-            IndexJob::Survey { id, retained, horizon, topology, listed } => {
-                let survey = |replica: &Replica| replica.survey(&retained, &horizon, &topology.lost, &listed);
+            IndexJob::Survey { id, retained, horizon, topology, listed, without_late } => {
+                let survey = |replica: &Replica| {
+                    replica.survey_twice(
+                        (&retained, without_late.as_ref()),
+                        &horizon,
+                        &topology.lost,
+                        &listed,
+                    )
+                };
                 match self.open.get(&shard).map(survey).transpose() {
                     Err(Error::Revived) => IndexOutcome::Failed,
                     found => {

@@ -1,10 +1,11 @@
 //! Acknowledged writes that lie behind something of which every copy is gone.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
 use plait_client::Error;
 use plait_model::SiteId;
-use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::peer::{Errand, Message, Run};
 use plait_protocol::wire::sweep::Sweep;
 use plait_sim::{Fullness, World, node, noise};
 
@@ -63,6 +64,21 @@ fn and_if_only_its_author_has_who_knows_that_it_was_sealed() {
             the_gap_is_listed(sim).await;
         });
     }
+}
+
+#[test]
+fn one_copy_behind_a_gap_calls_no_operator_but_can_be_brought_back() {
+    case(&[THREE], async |sim| {
+        let unpublished = write_behind_a_rotten_batch(sim, HOME).await;
+        restore(sim, back_up(sim, 0));
+        restart_with(sim, HOME, None);
+        sim.world().heal([unpublished]);
+        sim.sleep(AGES * 2).await;
+        let status = sim.status_of(HOME.site).await.unwrap();
+        assert!(status.caught_up && status.missing.is_empty() && status.gaps.len() == 1, "{status:?}");
+        sim.declare_lost(&status).await;
+        sees(sim, &open(sim, HOME).await, "behind", "is sound").await;
+    });
 }
 
 #[test]
@@ -186,5 +202,69 @@ fn bytes_that_a_silent_site_freed_by_a_floor_that_no_other_remembers_hold_up_no_
         let writer = open(sim, HOME).await;
         writer.put("later", "data").await.unwrap();
         writer.flush(AGES * 2).await.unwrap();
+    });
+}
+
+/// An old disk brings back a record that borrows "f", which is freed. The third site, which for all that the others
+/// know may have those bytes, is destroyed. Flushes must work both ways all the same.
+fn flushes_pass_a_late_record(borrow: impl AsyncFn(&Client) + Copy + 'static) {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async move |sim| {
+        publish(sim, node(0, 1), "f", "bytes").await;
+        publish(sim, node(0, 1), "g", "good").await;
+        let client = open(sim, HOME).await;
+        let disk = crate::old_disks::one_disk::stored_once(sim, &client, borrow(&client)).await;
+        delete(sim, node(0, 1), "f").await;
+        space_is_freed(sim, node(0, 1)).await;
+        sim.world().destroy_site(SiteId(2));
+        restart_with(sim, HOME, Some(disk));
+        sim.sleep(AGES).await;
+        for home in [node(0, 1), node(1, 0)] {
+            let writer = open(sim, home).await;
+            assert_eq!(writer.status().await.unwrap().held_back.len(), 1);
+            writer.put("later", "data").await.unwrap();
+            writer.flush(AGES).await.unwrap();
+            assert_eq!(text(&writer, "g").await.unwrap(), "good");
+        }
+    });
+}
+
+#[test]
+fn bytes_that_only_a_late_rename_names_hold_up_no_flush_while_a_site_is_silent() {
+    flushes_pass_a_late_record(async |client| _ = client.rename("f", "g").await);
+}
+
+#[test]
+fn nor_do_those_of_a_late_snapshot() {
+    flushes_pass_a_late_record(async |client| _ = client.session.create_snapshot("late").await);
+}
+
+#[test]
+fn data_that_a_slow_disk_writes_again_after_it_was_freed_is_freed_again() {
+    case(&[BRIEF], async |sim| {
+        let (copies, slow) = (Rc::new(RefCell::new(Vec::new())), node(0, 2));
+        let seen = copies.clone();
+        sim.world().lose(move |from, _, it| {
+            if let (HOME, Message::Copy { run, .. }) = (from, it) {
+                seen.borrow_mut().push(run.clone());
+            }
+            false
+        });
+        for path in ["f", "g"] {
+            publish(sim, HOME, path, "bytes").await;
+        }
+        for path in ["f", "g"] {
+            delete(sim, node(0, 1), path).await;
+        }
+        space_is_freed(sim, HOME).await;
+        let [f, g] = <[Run; 2]>::try_from(copies.take()).unwrap();
+        let both = Run { batches: [f.batches.clone(), g.batches.clone()].concat(), ..f.clone() };
+        sim.world().change(slow, |it| it.sync = ms(2000));
+        for run in [f, g, both] {
+            sim.world().deliver_late(HOME, slow, Message::Copy { run, hurried: false, bar_checksum: 0 });
+            sim.sleep(ms(900)).await;
+        }
+        sim.sleep(AGES * 2).await;
+        let status = sim.status_of(HOME.site).await.unwrap();
+        assert_eq!(status.nodes[2].freed_bytes, 2 * 2 * "bytes".len() as u64);
     });
 }

@@ -58,7 +58,7 @@ pub async fn declare_lost(
 ) -> Result<()> {
     let (mut topology, statuses, name) = (cluster.agreed()?, cluster.statuses().await?, lane.to_string());
     let freed = statuses.iter().flat_map(|status| &status.held_back).flat_map(|log| &log.lacks);
-    let missing = statuses.iter().flat_map(|status| &status.missing).chain(freed);
+    let missing = statuses.iter().flat_map(|status| status.missing.iter().chain(&status.gaps)).chain(freed);
     let missing = missing.filter(|gap| gap.lane == name && start.is_none_or(|start| start == gap.from));
     let ranges: Ranges = missing.map(|gap| gap.from..gap.to).collect();
     ensure!(!ranges.is_empty(), "no site reports such a range of lane {lane} as missing; see `plait status`");

@@ -34,10 +34,16 @@ pub fn describe(status: &Status, all: bool) -> String {
             table(["UNSHOWN, AS REVOKED", "HOME", "LANE", "LOG"], rows) + &rest(status.unshown.len(), most),
         );
     }
-    if !status.missing.is_empty() {
-        let gaps = status.missing.iter().take(most);
-        let rows = gaps.map(|gap| [gap.lane.clone(), gap.from.to_string(), gap.to.to_string()]);
-        parts.push(table(["MISSING FROM LANE", "START", "END"], rows) + &rest(status.missing.len(), most));
+    for (heading, gaps) in
+        [("MISSING FROM LANE", &status.missing), ("GAP NEAR THE END OF LANE", &status.gaps)]
+    {
+        if !gaps.is_empty() {
+            let rows = gaps
+                .iter()
+                .take(most)
+                .map(|gap| [gap.lane.clone(), gap.from.to_string(), gap.to.to_string()]);
+            parts.push(table([heading, "START", "END"], rows) + &rest(gaps.len(), most));
+        }
     }
     if let Some(files) = status.voided.as_ref().filter(|files| !files.is_empty()) {
         let heading = ["GONE WHILE OPEN", "VOID WRITES", "LAST"];

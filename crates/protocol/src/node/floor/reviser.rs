@@ -6,14 +6,14 @@
 use std::sync::Arc;
 
 use plait_model::retained::Kept;
-use plait_model::{Cut, LaneCut, Retained};
+use plait_model::{Cut, LaneCut, LaneId, LogId, Offset, Retained};
 
 use super::abandoned;
 use super::catalog::CatalogRead;
 use super::scene::Scene;
 use crate::node::context::Context;
-use crate::node::round::checks::{Checks, has_hollow_copies};
-use crate::wire::floor::{Permit, Revision};
+use crate::node::round::checks::Checks;
+use crate::wire::floor::{Latecomers, Permit, Revision};
 
 struct Draft {
     id: u64,
@@ -23,6 +23,7 @@ struct Draft {
     /// The snapshots are read at the floor, then at the site's cut with and without the logs that it holds back.
     unread: Vec<CatalogRead>,
     read: Vec<Vec<Kept>>,
+    late: Vec<(LaneId, LogId, Offset)>,
 }
 
 pub struct Reviser {
@@ -89,7 +90,15 @@ impl Reviser {
         let held = Some(scene.base).filter(|base| !base.covers(&horizon));
         let unread = held.into_iter().chain([&horizon, &floor]).cloned().map(CatalogRead::new).collect();
         let horizon = abandoned::held_back(horizon, abandoned::find(scene, &floor, self.before(cx)));
-        self.draft = Some(Draft { id: cx.next_id(), floor, horizon, permit, unread, read: Vec::new() });
+        self.draft = Some(Draft {
+            id: cx.next_id(),
+            floor,
+            horizon,
+            permit,
+            unread,
+            read: Vec::new(),
+            late: scene.late.logs(),
+        });
     }
 
     /// Begins a revision without an agreement, if the holders need one. `promised` is the site's last promise.
@@ -99,7 +108,7 @@ impl Reviser {
         let takes_word = checks.are_awaited(cx.now) || !promised.is_some_and(|bar| bar.covers(&self.heard));
         // A silent site may have thinned copies by a floor that nobody else remembers. The bar covers that.
         let takes_bar = cx.other_sites().any(|site| !scene.sites.is_reachable(cx.now, site.id))
-            && has_hollow_copies(scene.roster);
+            && checks.has_hollow_copies(scene.roster);
         let floors = [(&cx.floor.pledge.bar, takes_bar), (&self.heard, takes_word), (&self.own, true)];
         let fits = |floor: &Cut| scene.base.covers(floor) && floor.covers(&self.own);
         let Some(floor) = floors.iter().find(|it| it.1 && fits(it.0)).map(|it| it.0.clone()) else { return };
@@ -121,21 +130,24 @@ impl Reviser {
             draft.read.push(read.advance(cx)?);
             draft.unread.pop();
         }
-        let Draft { id, floor, horizon, permit, mut read, .. } = self.draft.take()?;
+        let Draft { id, floor, horizon, permit, mut read, late, .. } = self.draft.take()?;
         let before = self.before(cx);
         let mut kept = read.remove(0);
         // One that was deleted before any revision kept it stays gone.
         kept.retain(|it| before.has(it) || read.iter().flatten().any(|present| present == it));
-        for present in read.into_iter().flatten().filter(|it| !it.cut.covers(&floor)) {
-            if !kept.contains(&present) {
-                kept.push(present);
+        let at_floor = kept.len();
+        for present in read.iter().flatten().filter(|it| !it.cut.covers(&floor)) {
+            if !kept.contains(present) {
+                kept.push(present.clone());
             }
         }
+        let is_unshown = |&place: &usize| read.last().is_some_and(|shown| !shown.contains(&kept[place]));
+        let late = Latecomers { logs: late, snapshots: (at_floor..kept.len()).filter(is_unshown).collect() };
         let kept = if kept == *before.kept { before.kept.clone() } else { kept.into() };
         let retained = Arc::new(Retained { floor, horizon, kept });
         let follows = |it: &&Arc<Revision>| retained.follows(&it.retained) && !retained.resumes(&it.retained);
         let oldest = self.current.as_ref().filter(follows).map_or(id, |it| it.oldest);
         let permit = if !permit.processes.is_empty() && checks.permit(id) { permit } else { Arc::default() };
-        Some(self.current.insert(Arc::new(Revision { term, id, oldest, retained, permit })).clone())
+        Some(self.current.insert(Arc::new(Revision { term, id, oldest, retained, permit, late })).clone())
     }
 }

@@ -132,7 +132,9 @@ impl Surveyor {
         let horizon = furthest.unwrap_or(&basis).retained.horizon.clone();
         let (id, retained, topology) = (cx.next_id(), basis.retained.clone(), cx.topology.clone());
         let listed = questions.values().flat_map(|question| question.listed.iter().copied()).collect();
-        let job = IndexJob::Survey { id, retained, horizon, topology, listed };
+        let without_late =
+            questions.values().any(|it| it.sets_late_apart).then(|| basis.without_late().into());
+        let job = IndexJob::Survey { id, retained, horizon, topology, listed, without_late };
         cx.outputs.push(Output::Index(self.shard, job));
         self.running = Some(Pass { id, began: cx.now, revision: basis.id, questions });
         self.last = Some(basis);
@@ -158,9 +160,11 @@ impl Surveyor {
 fn part_for(question: &Question, survey: &Survey) -> Survey {
     let of_lane = |&lane| survey.range(Region { lane, number: 0 }..=Region { lane, number: u64::MAX });
     let usage = |(&region, usage): (&Region, &Usage)| {
-        let ranges = usage.ranges.as_ref().filter(|_| question.listed.contains(&region)).cloned();
-        (usage.bytes > 0)
-            .then(|| (region, Usage { bytes: usage.bytes, ranges, named_by: usage.named_by.clone() }))
+        let [ranges, without_late] = [&usage.ranges, &usage.without_late]
+            .map(|list| list.as_ref().filter(|_| question.listed.contains(&region)).cloned());
+        (usage.bytes > 0).then(|| {
+            (region, Usage { bytes: usage.bytes, ranges, without_late, named_by: usage.named_by.clone() })
+        })
     };
     question.lanes.iter().flat_map(of_lane).filter_map(usage).collect()
 }

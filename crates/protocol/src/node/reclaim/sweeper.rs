@@ -49,6 +49,7 @@ struct Tally {
     used: u64,
     /// `None` if a shard has blocks that it did not list.
     blocks: Option<Vec<Listed>>,
+    without_late: Option<Vec<Listed>>,
     /// A record that the last sweep had not met may name a block that has been freed here.
     is_named_anew: bool,
 }
@@ -77,6 +78,8 @@ struct Freeing {
     job: JobId,
     revision: Arc<Revision>,
     checked: LaneRanges,
+    /// What is in use but for the late records, where the shards have said.
+    without_late: BTreeMap<LaneId, Judged>,
 }
 
 #[derive(Default)]
@@ -195,7 +198,13 @@ impl Sweeper {
         for (&lane, held) in &cx.disk.held {
             let below_floor = held.within(0..retained.floor.upto(lane));
             for (region, part) in below_floor.flat_map(|range| Region::split(lane, range)) {
-                let empty = Tally { held: 0, used: 0, blocks: Some(Vec::new()), is_named_anew: false };
+                let empty = Tally {
+                    held: 0,
+                    used: 0,
+                    blocks: Some(Vec::new()),
+                    without_late: Some(Vec::new()),
+                    is_named_anew: false,
+                };
                 tallies.entry(region).or_insert(empty).held += part.end - part.start;
             }
         }
@@ -229,6 +238,7 @@ impl Sweeper {
             revisions: earliest..=revision.id,
             lanes: tallies.keys().map(|region| region.lane).collect(),
             listed: BTreeSet::from_iter(due),
+            sets_late_apart: !revision.late.logs.is_empty() && !cx.disk.thinning.sought.is_empty(),
             haste,
         });
         Some(Asking {
@@ -285,7 +295,8 @@ impl Sweeper {
             let spared = revision.permit.spared.upto(lane);
             Unnamed { lane, ranges, spared, young: floor.upto(lane), patience, checked, refills }
         };
-        for (region, Tally { held, used, blocks, .. }) in tallies {
+        let mut without_late = BTreeMap::<LaneId, Judged>::new();
+        for (region, Tally { held, used, blocks, without_late: shown, .. }) in tallies {
             let (lane, Range { start, end }) = (region.lane, region.range());
             let thinned = start..end.min(self.floor.upto(lane));
             let is_named_anew = self.named_anew.contains(&region);
@@ -313,6 +324,10 @@ impl Sweeper {
             if is_named_anew || is_doubted {
                 unnamed.checked.insert(stretch.clone());
             }
+            // An earlier revision's late records may be in the cut by now.
+            if let Some(shown) = shown.filter(|_| exact && question.sets_late_apart) {
+                without_late.entry(lane).or_default().0.push((stretch.clone(), shown));
+            }
             unnamed.ranges.0.push((stretch, blocks));
         }
         // Above the floor a copy should have all of its data.
@@ -338,7 +353,7 @@ impl Sweeper {
         }
         let job = cx.next_id();
         cx.submit(Job::Free { id: job, lanes: lanes.into_values().collect(), permitted });
-        self.freeing = Some(Freeing { job, revision, checked });
+        self.freeing = Some(Freeing { job, revision, checked, without_late });
     }
 
     /// `total` is how much the disk has freed of all that it holds.
@@ -349,7 +364,10 @@ impl Sweeper {
         put_off: Vec<(LaneId, Range<Offset>)>,
         (total, lacking): (u64, Vec<Lack>),
     ) {
-        let Some(Freeing { revision, checked, .. }) = self.freeing.take_if(|it| it.job == id) else { return };
+        let Some(Freeing { revision, checked, without_late, .. }) = self.freeing.take_if(|it| it.job == id)
+        else {
+            return;
+        };
         put_off.into_iter().for_each(|(lane, range)| self.unsettle(lane, range));
         let sought: LaneRanges = lacking
             .iter()
@@ -358,7 +376,15 @@ impl Sweeper {
             .collect();
         let absent: LaneRanges =
             lacking.iter().flat_map(|it| it.bytes.iter().map(|range| (it.lane, range))).collect();
+        let unshown: BTreeMap<_, _> = without_late.iter().map(|(&lane, it)| (lane, it.unused())).collect();
+        let is_needed = |lack: &&Lack| {
+            unshown.get(&lack.lane).is_none_or(|it| {
+                !lack.bytes.without(it).without(cx.disk.thinning.gone.of(lack.lane)).is_empty()
+            })
+        };
+        let needed = lacking.iter().filter(is_needed).map(|it| (it.lane, it.batches.clone())).collect();
         let thinning = &mut cx.disk.thinning;
+        thinning.sought_for_late = sought.clone().without(&sought.clone().without(&checked)).without(&needed);
         thinning.sought = std::mem::take(&mut thinning.sought).without(&checked);
         thinning.sought.extend(sought.iter());
         thinning.gone = std::mem::take(&mut thinning.gone).without(&checked.clone().without(&absent));
@@ -386,9 +412,11 @@ impl Asking {
             let Some(tally) = self.tallies.get_mut(&region) else { continue };
             tally.used += usage.bytes;
             tally.is_named_anew |= usage.named_by.iter().any(|(&lane, &end)| end > self.since.upto(lane));
-            match (&mut tally.blocks, usage.ranges) {
-                (Some(blocks), Some(ranges)) => blocks.push(ranges),
-                (blocks, _) => *blocks = None,
+            for lists in [(&mut tally.blocks, usage.ranges), (&mut tally.without_late, usage.without_late)] {
+                match lists {
+                    (Some(blocks), Some(ranges)) => blocks.push(ranges),
+                    (blocks, _) => *blocks = None,
+                }
             }
         }
     }

@@ -21,6 +21,16 @@ const AWAITED_FOR: Duration = ms(1000);
 /// Orders events and revisions within a term.
 pub type Moment = u64;
 
+/// Which named bytes a copy must have.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wanted {
+    All,
+    /// Not those that are gone from every site.
+    Extant,
+    /// Nor those that only late records name, which the cut holds back.
+    Shown,
+}
+
 pub struct Checks {
     /// When a record that may name freed bytes last entered the cut.
     pub doubted: Moment,
@@ -76,37 +86,53 @@ impl Checks {
         roster.reports().any(|(node, _)| !(self.is_checked(roster, node, since) && is_clear(node)))
     }
 
-    /// The `counted` nodes' copies that have what the cut named at `since`. Bytes that are gone from every site are
-    /// a gap in them only if `strict`.
+    /// The node's copies that may lack what the cut named at `since`.
+    fn in_doubt(&self, roster: &Roster, node: NodeId, since: Moment) -> LaneRanges {
+        match roster.listing(node).map(|it| &it.card) {
+            Some(card) if !card.only_late.is_empty() && self.is_checked(roster, node, since) => {
+                card.in_doubt.clone().without(&card.only_late)
+            }
+            card => card.map(|card| card.in_doubt.clone()).unwrap_or_default(),
+        }
+    }
+
+    /// The `counted` nodes' copies that have the `wanted` bytes of all that was named at `since`.
     pub fn copies(
         &self,
         roster: &Roster,
         since: Moment,
-        strict: bool,
+        wanted: Wanted,
         counted: impl Fn(NodeId) -> bool,
     ) -> Census {
         let mut census = Census::of(roster, |node| counted(node) && self.is_checked(roster, node, since));
         census.narrow(|node, lane, held: &mut Ranges| {
             let Some(card) = roster.listing(node).map(|it| &it.card) else { return };
-            let gone = card.gone.of(lane).iter().filter(|_| strict);
-            card.in_doubt.of(lane).iter().chain(gone).for_each(|range| held.remove(range));
+            let in_doubt = card.in_doubt.of(lane);
+            let lacking = match wanted {
+                Wanted::All => in_doubt.iter().chain(card.gone.of(lane).iter()).collect(),
+                Wanted::Extant => in_doubt.clone(),
+                Wanted::Shown => in_doubt.without(card.only_late.of(lane)),
+            };
+            lacking.iter().for_each(|range| held.remove(range));
         });
         census
     }
-}
 
-/// Whether the site may show records whose bytes only another site has. What its sessions write may depend on
-/// those, and so would not outlast that site.
-pub fn has_hollow_copies(roster: &Roster) -> bool {
-    let cards = || roster.attendees.keys().filter_map(|&node| Some((node, &roster.listing(node)?.card)));
-    let mut hollow: LaneRanges = cards().flat_map(|(_, card)| card.in_doubt.iter()).collect();
-    if hollow.is_empty() {
-        return false;
-    }
-    for (node, card) in cards() {
-        for (lane, held) in roster.holdings(node) {
-            held.without(card.in_doubt.of(lane)).iter().for_each(|sound| hollow.remove(lane, sound));
+    /// Whether the site may show records whose bytes only another site has. What its sessions write may depend on
+    /// those, and so would not outlast that site.
+    pub fn has_hollow_copies(&self, roster: &Roster) -> bool {
+        let in_doubt = |node| self.in_doubt(roster, node, self.doubted);
+        let mut hollow = LaneRanges::default();
+        roster.attendees.keys().for_each(|&node| hollow.extend(in_doubt(node).iter()));
+        if hollow.is_empty() {
+            return false;
         }
+        for &node in roster.attendees.keys() {
+            let in_doubt = in_doubt(node);
+            for (lane, held) in roster.holdings(node) {
+                held.without(in_doubt.of(lane)).iter().for_each(|sound| hollow.remove(lane, sound));
+            }
+        }
+        !hollow.is_empty()
     }
-    !hollow.is_empty()
 }

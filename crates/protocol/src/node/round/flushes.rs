@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use plait_model::{Cut, NodeId, Position};
 
-use super::checks::{Checks, Moment};
+use super::checks::{Checks, Moment, Wanted};
 use super::roster::Roster;
 use crate::node::context::Context;
 use crate::wire::peer::{Message, RequestId};
@@ -74,7 +74,7 @@ impl Flushes {
             }
             let since = *ask.doubted.get_or_insert(checks.doubted);
             ask.is_done = *verdicts.entry((ask.round, ask.losses, since)).or_insert_with(|| {
-                let copies = checks.copies(roster, since, false, |node| ask.counts(roster, node));
+                let copies = checks.copies(roster, since, Wanted::Shown, |node| ask.counts(roster, node));
                 let holds = copies.holds(cx, cut, ask.losses as usize);
                 if !holds && round > ask.round && checks.are_pending(roster, since) {
                     checks.await_sweeps(cx.now, since);

@@ -7,12 +7,12 @@
 //! taken without them if another site has published it, or another log depends on it: the sites would otherwise differ,
 //! or that log wait, for good.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use plait_model::ranges::LaneRanges;
 use plait_model::{Cut, LaneId, LogId, Offset, Position};
 
-use super::checks::{Checks, Moment};
+use super::checks::{Checks, Moment, Wanted};
 use super::roster::Roster;
 use crate::node::context::Context;
 use crate::wire::round::{NeedKind, Offer, Presence};
@@ -21,8 +21,8 @@ use crate::wire::round::{NeedKind, Offer, Presence};
 pub struct Late {
     /// The ends of the late needs. Each has the moment by which the cut had passed it, holding its log back.
     seen: BTreeMap<Position, Option<Moment>>,
-    /// Those that wait for their bytes.
-    pub waiting: BTreeSet<Position>,
+    /// Those that wait for their bytes, and where each begins.
+    pub waiting: BTreeMap<Position, Offset>,
     /// The bytes that they name and no holder at any site has, for each log.
     pub hopeless: BTreeMap<(LaneId, LogId), LaneRanges>,
 }
@@ -50,22 +50,22 @@ impl Late {
             let since = before.get(&position).copied().flatten().or_else(passed);
             self.seen.insert(position, since);
             let is_up = |node| roster.presence(node) == Presence::Up;
-            let mut gaps = |strict| {
+            let mut gaps = |wanted| {
                 let Some(since) = since else { return borrowed.ranges.clone() };
                 let copies = copies
-                    .entry((since, strict))
-                    .or_insert_with(|| checks.copies(roster, since, strict, is_up));
+                    .entry((since, wanted))
+                    .or_insert_with(|| checks.copies(roster, since, wanted, is_up));
                 let mut gaps = LaneRanges::default();
                 for (lane, range) in borrowed.ranges.iter() {
                     gaps.extend(copies.gaps(cx, lane, range, usize::MAX).iter().map(|gap| (lane, gap)));
                 }
                 gaps
             };
-            let lacking = gaps(true);
+            let lacking = gaps(Wanted::All);
             if lacking.is_empty() || had_shown(position) {
                 continue;
             }
-            let is_hopeless = gaps(false).is_empty();
+            let is_hopeless = gaps(Wanted::Extant).is_empty();
             let is_published = || {
                 let mut cuts = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
                 cuts.any(|cut| cut.contains(position))
@@ -76,20 +76,27 @@ impl Late {
             {
                 continue;
             }
-            self.waiting.insert(position);
+            self.waiting.insert(position, need.from);
             if is_hopeless {
                 self.hopeless.entry((lane, *log)).or_default().extend(lacking.iter());
             } else if let Some(since) = since.filter(|&since| checks.are_pending(roster, since)) {
-                checks.await_sweeps(cx.now, since);
+                checks.await_sweeps(cx.now, since.max(checks.doubted));
             }
         }
     }
 
     /// Tells `checks` of the late records that a round has taken on its way to `cut`.
     pub fn note_taken(&self, cx: &mut Context, checks: &mut Checks, cut: &Cut) {
-        for (_, since) in self.seen.iter().filter(|&(&position, _)| cut.contains(position)) {
-            checks.doubt(since.unwrap_or_else(|| cx.next_id()));
+        if self.seen.keys().any(|&position| cut.contains(position)) {
+            checks.doubt(cx.next_id());
         }
+    }
+
+    /// Where the first that waits begins in each log.
+    pub fn logs(&self) -> Vec<(LaneId, LogId, Offset)> {
+        let mut logs: Vec<_> = self.waiting.iter().map(|(at, &from)| (at.lane, at.log, from)).collect();
+        logs.dedup_by_key(|&mut (lane, log, _)| (lane, log));
+        logs
     }
 }
 

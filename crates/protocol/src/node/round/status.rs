@@ -51,10 +51,7 @@ pub fn beyond_gaps(
     roster: &Roster,
     written: &BTreeMap<LaneId, Offset>,
 ) -> Vec<(LaneId, Offset)> {
-    let is_beyond = |lane, end| end > written.get(&lane).copied().unwrap_or(0);
-    let held = roster.attendees.keys().flat_map(|&node| roster.holdings(node).map(move |it| (node, it)));
-    let held = held.map(|(node, (lane, ranges))| (node, lane, ranges.end()));
-    let held: Vec<_> = held.filter(|&(_, lane, end)| is_beyond(lane, end)).collect();
+    let held = held_beyond(roster, written);
     let was_sealed = |&&(node, lane, end): &&(NodeId, LaneId, Offset)| match lane.author().site == cx.me.site
     {
         true => held.iter().any(|it| it.1 == lane && it.2 >= end && cx.machine(it.0) != cx.machine(node)),
@@ -62,7 +59,14 @@ pub fn beyond_gaps(
     };
     let offered = roster.reports().flat_map(|(_, report)| &report.offers).map(|it| (it.lane, it.upto));
     let held_ends = held.iter().filter(was_sealed).map(|&(_, lane, end)| (lane, end));
-    held_ends.chain(offered.filter(|&(lane, end)| is_beyond(lane, end))).collect()
+    held_ends.chain(offered.filter(|&(lane, end)| end > written.get(&lane).copied().unwrap_or(0))).collect()
+}
+
+/// The copies that end beyond a gap, and where.
+fn held_beyond(roster: &Roster, written: &BTreeMap<LaneId, Offset>) -> Vec<(NodeId, LaneId, Offset)> {
+    let held = roster.attendees.keys().flat_map(|&node| roster.holdings(node).map(move |it| (node, it)));
+    let held = held.map(|(node, (lane, ranges))| (node, lane, ranges.end()));
+    held.filter(|&(_, lane, end)| end > written.get(&lane).copied().unwrap_or(0)).collect()
 }
 
 /// Whether `cut` has all that the site's disks are known to hold.
@@ -95,7 +99,12 @@ pub fn describe(
     let heard =
         |site: &Site| site.members().filter(|&(node, _)| roster.presence(node) != Presence::Up).count() < 2;
     let shortages = Census::of_active(cx, roster, Presence::Up).shortages(cx, roster, cut);
-    let missing = missing(cx, roster, sites, (&written, &catch_up.goal), &held_back, &needs);
+    let due = due(cx, roster, sites, (&written, &catch_up.goal), &held_back, &needs);
+    let missing = absent(cx, sites, &written, due.iter().map(|(&lane, &end)| (lane, 0..end)).collect());
+    let strays = held_beyond(roster, &written).into_iter().filter(|it| it.1.author().site == cx.me.site);
+    let before_strays =
+        strays.map(|(_, lane, end)| (lane, due.get(&lane).map_or(0, |&due| due.min(end))..end));
+    let gaps = absent(cx, sites, &written, before_strays.collect());
     Status {
         voided: None,
         site: cx.site().name.clone(),
@@ -119,6 +128,7 @@ pub fn describe(
             .map(|shortage| shortage.range.end - shortage.range.start)
             .sum(),
         missing,
+        gaps,
         gone_bytes: gone_bytes(roster),
         index_complete: ShardId::all(cx.site().shards).all(|shard| cx.is_safe(shard)),
         links,
@@ -247,15 +257,16 @@ fn held_back(
     held.into_iter().take(MOST_LISTED).map(describe).collect()
 }
 
-/// `written` says how far the site's disks have each lane, and `goal` is what it waits to catch up with.
-fn missing(
+/// How far each lane is known to go. `written` says how far the site's disks have it, and `goal` is what the site
+/// waits to catch up with.
+fn due(
     cx: &Context,
     roster: &Roster,
     sites: &Sites,
     (written, goal): (&BTreeMap<LaneId, Offset>, &Cut),
     held: &[HeldBack],
     needs: &Needs<'_>,
-) -> Vec<Missing> {
+) -> BTreeMap<LaneId, Offset> {
     let mut ends = written.clone();
     // The bar may come from a site that is gone, and reads wait for it.
     let cuts = sites.others.values().map(|other| &other.cut).chain([&cx.floor.pledge.bar]);
@@ -280,7 +291,17 @@ fn missing(
         let end = ends.entry(lane).or_default();
         *end = offset.max(*end);
     }
-    let gaps = ends.into_iter().flat_map(|(lane, end)| {
+    ends
+}
+
+/// The parts of `ranges` that no live node holds, and that are not declared lost.
+fn absent(
+    cx: &Context,
+    sites: &Sites,
+    written: &BTreeMap<LaneId, Offset>,
+    ranges: LaneRanges,
+) -> Vec<Missing> {
+    let gaps = ranges.iter().flat_map(|(lane, range)| {
         let holders = cx.directory.holders(lane).filter(|&(node, _)| cx.directory.is_up(node));
         let lost = cx.topology.lost.iter().filter(|lost| lost.lane == lane).map(|lost| lost.range.clone());
         // An open end says only what a node expects to get. Its site has no more than it has shown.
@@ -294,7 +315,7 @@ fn missing(
             ranges.iter().map(move |it| it.start..if it.end == OPEN { shown.max(it.start) } else { it.end })
         });
         let present: Ranges = held.chain(lost).collect();
-        let gaps: Vec<_> = present.gaps(0..end).iter().collect();
+        let gaps: Vec<_> = present.gaps(range).iter().collect();
         gaps.into_iter().map(move |gap| (lane, gap))
     });
     listed(gaps)

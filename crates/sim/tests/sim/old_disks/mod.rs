@@ -1,7 +1,7 @@
 //! Disks that come back after the floor has moved on without them.
 
 mod flushes;
-mod one_disk;
+pub mod one_disk;
 mod restored;
 mod wiped;
 

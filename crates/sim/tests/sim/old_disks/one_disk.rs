@@ -3,7 +3,7 @@
 use super::*;
 
 /// Lets `write` reach only the disk of [`HOME`], and gives that disk. The node goes on with an empty one.
-async fn stored_once<T>(sim: &Sim, client: &Client, write: impl Future<Output = T>) -> Disk {
+pub async fn stored_once<T>(sim: &Sim, client: &Client, write: impl Future<Output = T>) -> Disk {
     let unheard = sim.world().lose(|from, _, it| from == HOME && matches!(it, Message::Copy { .. }));
     let before = sim.world().stored_bytes(HOME);
     assert!(sim.within(ms(100), write).await.is_none() && sim.world().stored_bytes(HOME) > before);
