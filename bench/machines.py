@@ -37,6 +37,8 @@ class Step:
     rate: int
     seconds: int = 60
     size: str = "4k"
+    #: 1 for the hand-off's --workflow.
+    workflow: int = 0
     #: 1 for the build's bare acknowledgement path instead of Plait.
     bare: int = 0
     remote_copies: int = 0
@@ -132,6 +134,7 @@ class Turn:
             f"--rate={step.rate * machines}",
             f"--seconds={step.seconds}",
             f"--size={step.size}",
+            *["--workflow"] * step.workflow,
             f"--stopped={int(step.faults > 0)}",
             f"--patience={max(60, step.seconds)}",
             "--verify=1",

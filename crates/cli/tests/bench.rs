@@ -87,6 +87,15 @@ async fn a_planted_wrong_byte_is_counted() {
 }
 
 #[test]
+fn a_workflow_commits_by_rename_and_its_readers_find_every_write_in_their_folders() {
+    let dir = tempfile::tempdir().unwrap();
+    let _cluster = cluster(dir.path());
+    let run = report(start(dir.path(), &format!("bench handoff --dev . --workflow --json {LOAD}")));
+    assert_all_verified(&run);
+    assert_eq!(run.1["workflow"], true);
+}
+
+#[test]
 fn parts_in_separate_processes_merge_into_one_report() {
     let dir = tempfile::tempdir().unwrap();
     let cluster = cluster(dir.path());
@@ -122,7 +131,7 @@ fn parts_in_separate_processes_merge_into_one_report() {
 fn rows_of_the_table_run_and_leave_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let (code, text) =
-        finish(start(dir.path(), "bench table . --seconds 1 --shrink 1000 --json gets operations"));
+        finish(start(dir.path(), "bench table . --seconds 1 --shrink 1000 --json gets operations commit"));
     assert_eq!(code, Some(0));
     let figures: Vec<Value> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(figures.len() > 2 && figures.iter().all(|figure| figure["value"].as_f64() > Some(0.0)), "{text}");

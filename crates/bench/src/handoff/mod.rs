@@ -4,6 +4,7 @@
 
 mod bare;
 mod exchange;
+mod finder;
 mod machine;
 mod outcome;
 mod part;

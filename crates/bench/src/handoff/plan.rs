@@ -10,6 +10,8 @@ use plait_client::Share;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::workload;
+
 const READERS: u32 = 10;
 const PATIENCE: u32 = 180;
 
@@ -80,6 +82,10 @@ pub struct Load {
     /// Seconds to wait, after the window, for each site to show everything
     #[arg(long, value_name = "S", default_value_t = PATIENCE, value_parser = value_parser!(u32).range(1..=3600))]
     pub patience: u32,
+    /// Commit each create by a rename, give each reader a folder to watch or list, and have a tenth of the writers read
+    /// another site's file before each create
+    #[arg(long)]
+    pub workflow: bool,
 }
 
 impl Load {
@@ -97,6 +103,7 @@ impl Load {
             verify: 100.0,
             stopped: 0,
             patience,
+            workflow: false,
         }
     }
 }
@@ -201,16 +208,17 @@ impl Plan {
         let wanted = f64::from((8 * writers).max(2000));
         let fraction = sample.map_or((wanted / writes).clamp(0.01, 1.0), |percent| percent / 100.0);
         let of = (f64::from(readers) / fraction) as u32;
-        Sample { readers, of, salt: xxh3_64_with_seed(self.run.as_bytes(), 1) }
+        let folders = self.load.workflow.then(|| workload::folders_with(fraction, readers));
+        Sample { readers, of, salt: xxh3_64_with_seed(self.run.as_bytes(), 1), folders }
     }
 }
 
-/// One share of all paths for each reader. It is the same at every site.
-#[derive(Clone, Copy)]
+/// One share of all paths for each reader, or one folder. It is the same at every site.
 pub struct Sample {
     readers: u32,
     of: u32,
     salt: u64,
+    folders: Option<Range<u32>>,
 }
 
 impl Sample {
@@ -218,11 +226,18 @@ impl Sample {
         Share { number: reader, of: self.of, salt: self.salt }
     }
 
+    pub fn folder(&self, reader: u32) -> Option<String> {
+        self.folders.as_ref().map(|all| workload::folder(all.start + reader % all.len() as u32))
+    }
+
     pub fn includes(&self, container: &str, path: &[u8]) -> bool {
-        (0..self.readers).any(|reader| self.share(reader).includes(container, path))
+        (0..self.readers).any(|reader| match self.folder(reader) {
+            Some(folder) => path.strip_prefix(folder.as_bytes()).is_some_and(|rest| rest.starts_with(b"/")),
+            None => self.share(reader).includes(container, path),
+        })
     }
 
     pub fn percent(&self) -> f64 {
-        100.0 * f64::from(self.readers) / f64::from(self.of)
+        100.0 * self.folders.clone().map_or(f64::from(self.readers) / f64::from(self.of), workload::part_in)
     }
 }

@@ -1,22 +1,20 @@
-//! Readers, which learn of other sites' files only by watching, and note when they had the right bytes.
+//! Readers, which learn of other sites' files only by watching or listing, and note when they had the right bytes.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use plait_client::{Event, Followed, Path, Session, Share, Token, View, Watch};
+use plait_client::{Event, Followed, Path, Session, Share, Token, View};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
+use super::finder::{Finder, QUIET, has_reached};
 use super::run::Run;
-use super::workload::{DATA, File, SharedCheck, WriteId};
+use super::workload::{File, SharedCheck, TEMPORARY, WriteId};
 use crate::clock::Stamp;
 
 const DERIVED: &str = "derived";
-/// An idle reader looks this often whether the run has finished.
-const QUIET: Duration = Duration::from_secs(1);
 const FILES_PER_READ: usize = 64;
 const READS_AT_ONCE: usize = 16;
 
@@ -63,18 +61,12 @@ impl Reader {
         tokio::try_join!(self.discover(), self.check_derived()).map(drop)
     }
 
-    /// Whether `watch` has reported all up to the run's last write.
-    fn is_done(&self, watch: &Watch) -> bool {
-        let last = self.lookout.finish.get().zip(watch.reached());
-        last.is_some_and(|(token, cut)| token.position.is_none_or(|position| cut.contains(position)))
-    }
-
     async fn discover(&self) -> Result<()> {
-        let mut watch = self.session.watch(DATA)?.share(self.run.plan.sample().share(self.number));
+        let (plan, last) = (&self.run.plan, &self.lookout.finish);
+        let mut finder = Finder::new(&self.session, &plan.sample(), self.number)?;
         let (mut reads, mut follows, mut followed) = (JoinSet::new(), JoinSet::new(), Vec::new());
         let mut outputs = 0;
-        while !self.is_done(&watch) {
-            let events = watch.next_batch(Some(QUIET)).await?;
+        while let Some(events) = finder.next(last.get(), plan.patience()).await? {
             let (mut files, noticed) = (Vec::new(), self.run.clock.now().into());
             for Event { path, stat } in events {
                 match stat.and(self.run.workload.file_named(path.as_bytes())) {
@@ -85,6 +77,7 @@ impl Reader {
                         followed.push(number);
                         follows.spawn(self.clone().follow(path, number));
                     }
+                    None if plan.load.workflow && path.as_bytes().ends_with(TEMPORARY.as_bytes()) => {}
                     None => self.run.wrong(format_args!("a watch gave {path:?}, which no writer changed so")),
                 }
             }
@@ -154,7 +147,7 @@ impl Reader {
         let mut watch = self.session.watch(DERIVED)?.share(share);
         let own = format!("{DERIVED}/{}/", self.run.site_name());
         let (mut outputs, mut reached) = (Vec::new(), None);
-        while !self.is_done(&watch) {
+        while !has_reached(&watch, self.lookout.finish.get()) {
             let paths = watch.next_batch(Some(QUIET)).await?.into_iter().map(|event| event.path);
             outputs.extend(paths.filter(|path| !path.as_bytes().starts_with(own.as_bytes())));
             // A cut's changes may take several batches.

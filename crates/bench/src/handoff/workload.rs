@@ -21,6 +21,8 @@ use crate::noise;
 pub const DATA: &str = "data";
 pub const SHARED_DIR: &str = "data/shared";
 pub const SHARED_FILES: u32 = 200;
+/// Ends the name of a file that is not yet committed.
+pub const TEMPORARY: &str = ".tmp";
 const FOLDERS: u32 = 1000;
 const HEADER: usize = 8;
 
@@ -186,8 +188,25 @@ impl Workload {
     }
 }
 
-fn dir(folder: u32, lane: u32) -> String {
-    format!("{DATA}/batch-{}/sample-{folder}/lane-{lane}", folder % 25)
+pub fn folder(number: u32) -> String {
+    format!("{DATA}/batch-{}/sample-{number}", number % 25)
+}
+
+fn dir(number: u32, lane: u32) -> String {
+    format!("{}/lane-{lane}", folder(number))
+}
+
+/// The part of all private files that these folders get.
+pub fn part_in(folders: Range<u32>) -> f64 {
+    let weight = |folders: Range<u32>| folders.map(|folder| 1.0 / f64::from(folder + 1)).sum::<f64>();
+    weight(folders) / weight(0..FOLDERS)
+}
+
+/// The emptiest `count` neighbouring folders that get `part` of the files, or else the fullest.
+pub fn folders_with(part: f64, count: u32) -> Range<u32> {
+    let count = count.min(FOLDERS);
+    let runs = (0..=FOLDERS - count).map(|first| first..first + count);
+    runs.take_while(|run| part_in(run.clone()) >= part).last().unwrap_or(0..count)
 }
 
 /// Checks a shared file as its bytes arrive: whole appends, each once, and each writer's in order.

@@ -2,21 +2,28 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, Either, OptionFuture};
+use futures::{FutureExt, poll};
 use parking_lot::Mutex;
 use plait_client::{Attrs, Pending, Session, Write};
 
 use super::outcome::Tally;
 use super::run::Run;
-use super::workload::{Action, WriteId};
+use super::workload::{Action, File, TEMPORARY, WriteId};
 use crate::clock::Stamp;
 
 /// How long after the window a writer that is behind may still send.
 const GRACE: Duration = Duration::from_secs(1);
 /// Unacknowledged writes of all writers together, in an unpaced run.
 const UNPACED_DEPTH: f64 = 4096.0;
+/// A workflow's writer reads a file that was due this long ago.
+const INPUT_AGE: Duration = Duration::from_secs(1);
+
+/// A write, or a put and its rename.
+type Sent = Either<Pending, BoxFuture<'static, plait_client::Result<()>>>;
 
 pub struct Writer {
     run: Arc<Run>,
@@ -63,7 +70,7 @@ impl Writer {
     pub async fn write(&mut self, session: &Session) -> plait_client::Result<()> {
         let (clock, depth) = (self.run.clock, self.depth());
         let last_send = self.run.plan.window() + if self.is_timed() { GRACE } else { Duration::ZERO };
-        let mut pending = VecDeque::<(Duration, Pending)>::new();
+        let mut pending = VecDeque::<(Duration, Sent)>::new();
         let timer = tokio::time::sleep_until(clock.at(Duration::ZERO));
         tokio::pin!(timer);
         timer.as_mut().await;
@@ -93,14 +100,45 @@ impl Writer {
         }
     }
 
-    async fn send(&mut self, session: &Session) -> plait_client::Result<Pending> {
+    async fn send(&mut self, session: &Session) -> plait_client::Result<Sent> {
         let (workload, id) = (&self.run.workload, self.id(self.sent));
-        let write = match workload.op(id).action {
+        let (action, path) = (workload.op(id).action, workload.path(workload.file(id)));
+        let write = match action {
             Action::Create => Write::Put(Attrs { meta: workload.meta(id), ..Attrs::default() }),
             Action::AppendOwn | Action::AppendShared => Write::Append,
         };
         self.sent += 1;
-        session.start(workload.path(workload.file(id)), write, workload.record(id)).await
+        if !(self.run.plan.load.workflow && action == Action::Create) {
+            return session.start(path, write, workload.record(id)).await.map(Either::Left);
+        } else if self.number.is_multiple_of(10) {
+            self.read_input(session).await?;
+        }
+        let (session, temporary) = (session.clone(), format!("{path}{TEMPORARY}"));
+        let put = session.start(&temporary, write, workload.record(id)).await?;
+        let mut commit =
+            async move { futures::try_join!(put, session.mv(temporary, path)).map(drop) }.boxed();
+        // From its first poll, the rename keeps the writer's appends to the file behind it.
+        Ok(Either::Right(match poll!(&mut commit) {
+            Poll::Ready(result) => std::future::ready(result).boxed(),
+            Poll::Pending => {
+                tokio::spawn(commit).map(|ended| ended.expect("a rename does not panic")).boxed()
+            }
+        }))
+    }
+
+    /// Reads a recent file of a writer at the next site, so that the following writes depend on it if it has come.
+    async fn read_input(&self, session: &Session) -> plait_client::Result<()> {
+        let Run { plan, workload, clock, .. } = &*self.run;
+        let writer = (self.number + plan.load.writers / plan.sites.len() as u32) % plan.load.writers;
+        let due_by = |rate| (rate * clock.now().saturating_sub(INPUT_AGE).as_secs_f64()) as u32;
+        let file = workload.file(WriteId { writer, seq: plan.rate_of(writer).map_or(self.sent / 2, due_by) });
+        if let File::Private(id) = file
+            && let Some(data) = session.latest().get_many([workload.path(file)]).await?.pop().flatten()
+            && workload.check_private(id, &data).is_none()
+        {
+            self.run.wrong(format_args!("a writer got wrong bytes from {}", workload.path(file)));
+        }
+        Ok(())
     }
 
     fn note_ack(&mut self, due: Duration) {

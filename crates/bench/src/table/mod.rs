@@ -4,6 +4,7 @@ mod batching;
 mod burst;
 mod bystanders;
 mod churn;
+mod commits;
 mod compression;
 mod footprint;
 mod fresh;
@@ -36,6 +37,10 @@ pub enum Row {
     Fresh,
     /// Search for the fresh rate of 4 to 64 KiB writes
     FreshMixed,
+    /// Search for the fresh rate of the hand-off with --workflow
+    Workflow,
+    /// A put and a rename against a put
+    Commit,
     /// Visibility at a tenth of the fresh rate
     Visibility,
     /// Visibility with 1%, 10% and 50% of the writers stopped
@@ -119,6 +124,8 @@ async fn measure(rig: &Rig<'_>, row: Row) -> Result<()> {
         }
         Row::Fresh => fresh::search(rig, Size::Small).await.map(drop),
         Row::FreshMixed => fresh::search(rig, Size::Mixed).await.map(drop),
+        Row::Workflow => commits::workflow(rig).await,
+        Row::Commit => commits::against_puts(rig).await,
         Row::Visibility => fresh::visibility(rig).await,
         Row::Stopped => stragglers::stopped(rig).await,
         Row::Crawl => stragglers::crawl(rig).await,
