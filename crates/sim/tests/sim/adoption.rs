@@ -60,7 +60,7 @@ fn during_a_long_backlog(script: impl AsyncFn(&Sim, &RefCell<Rounds>, &[Position
     });
 }
 
-async fn position(client: &Client) -> Position {
+pub async fn position(client: &Client) -> Position {
     client.session.token().await.unwrap().position.unwrap()
 }
 

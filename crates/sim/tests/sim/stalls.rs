@@ -1,9 +1,11 @@
 //! One fault, or one message out of turn, stops nothing for good.
 
 use plait_model::SiteId;
+use plait_model::topology::Lost;
 use plait_protocol::wire::peer::Message;
 use plait_sim::{Crash, Fullness, Shape, ms, node, noise};
 
+use crate::adoption::position;
 use crate::freeing::{frees, put_all};
 use crate::*;
 
@@ -210,5 +212,29 @@ fn a_new_site_confirms_no_flush_until_it_has_all_below_the_floor() {
         writer.flush(AGES).await.unwrap();
         sim.world().destroy_site(SiteId(0));
         assert_eq!(read(sim, node(1, 0), "new").await.as_deref(), Some("data"));
+    });
+}
+
+/// The other site has all of the lane before that range, and still expects more.
+#[test]
+fn a_lost_range_at_the_end_of_a_lane_is_not_repaired() {
+    case(&[THREE, THREE], async |sim| {
+        let writer = open(sim, node(0, 0)).await;
+        let put = async |path| {
+            writer.put(path, "data").await.unwrap();
+            position(&writer).await
+        };
+        let kept = put("kept").await;
+        sees(sim, &open(sim, node(1, 0)).await, "kept", "data").await;
+        let unshipped = stop_shipping(sim, |_| true);
+        let lost = Lost { lane: kept.lane, range: kept.end..put("lost").await.end };
+        writer.session.close().await.unwrap();
+        (0..2).for_each(|number| restart_with(sim, node(0, number), None));
+        sim.world().heal([unshipped]);
+        sim.sleep(ms(1000)).await;
+        sim.reconfigure(|topology| topology.lost.push(lost)).await;
+        sim.sleep(SOON).await;
+        let status = sim.status_of(SiteId(0)).await.unwrap();
+        assert_eq!((status.missing.len(), status.short_of_copies_bytes), (0, 0));
     });
 }

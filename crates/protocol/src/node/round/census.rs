@@ -9,7 +9,7 @@ use plait_model::{Cut, LaneId, NodeId, Offset, Ranges};
 use super::roster::Roster;
 use crate::node::context::Context;
 use crate::wire::peer::Message;
-use crate::wire::round::{Presence, Standing};
+use crate::wire::round::{OPEN, Presence, Standing};
 
 const ORDERS_PER_NODE: usize = 16;
 
@@ -79,7 +79,10 @@ impl Census {
             let copies = if lane.author().site == cx.me.site { 2 } else { cx.site().remote_copies.into() };
             // Lost bytes may lie inside a batch that is still held, and that is only ever copied whole.
             let is_held = |range: &Range<Offset>| {
-                cx.directory.holders(lane).any(|(node, held)| held.covers(range) && cx.directory.is_up(node))
+                // An open end says only what a node expects to get.
+                let has_it = |held: &Ranges| (range.end..OPEN).contains(&held.run_from(range.start));
+                self.holders(lane).iter().any(|(_, held)| has_it(held))
+                    || cx.directory.holders(lane).any(|(node, held)| has_it(held) && cx.directory.is_up(node))
             };
             let lost = cx.topology.lost.iter().filter(|lost| lost.lane == lane && !is_held(&lost.range));
             let lost: Ranges = lost.map(|lost| lost.range.clone()).collect();
