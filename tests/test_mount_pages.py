@@ -7,6 +7,8 @@ import mmap
 import os
 import platform
 import struct
+import threading
+import time
 
 import pytest
 from harness import eventually, noise
@@ -165,3 +167,76 @@ def test_a_write_that_may_be_an_append_fills_the_hole_before_another_writers_sha
         eventually((top / "marker").exists)
         assert [write_unseen(file, b"1!", offset) for offset in (0, 2)] == [2, 2]
     eventually(lambda: arden.get("shared") == b"1!1!second")
+
+
+LARGE = 1 << 20
+
+
+@pytest.fixture
+def resting(mount, arden):
+    """A mount with two files that are large and old enough to be read through the kernel's pages."""
+    arden.put_many({"data": bytes(LARGE), "marker": bytes(LARGE)})
+    top = mount("arden", "--after", arden.token())
+    time.sleep(0.7)
+    return top
+
+
+def is_cached(file):
+    """Whether the kernel has the first page, as `mincore` tells."""
+    with mmap.mmap(file, 4096, mmap.MAP_PRIVATE) as mapping:
+        page, present = ctypes.c_char.from_buffer(mapping), ctypes.c_char()
+        assert ctypes.CDLL(None).mincore(ctypes.byref(page), 4096, ctypes.byref(present)) == 0
+        del page
+    return present.value == b"\1"
+
+
+def test_pages_outlast_a_close_but_not_a_change(resting, arden):
+    for number in range(3):
+        assert (resting / "data").read_bytes() == bytes([number]) * LARGE
+        with opened(resting / "data", os.O_RDONLY) as file:
+            assert is_cached(file)
+        mtime = (resting / "data").stat().st_mtime_ns
+        arden.write_at("data", 0, bytes([number + 1]) * LARGE)
+        arden.set_attrs("data", mtime_ns=mtime)
+        os.getxattr(resting, f"user.plait.after.{arden.token()}")
+        time.sleep(0.7)
+
+
+def test_cached_reads_never_go_behind_another_file_or_another_page(resting, arden):
+    def write():
+        for number in range(1, 200):
+            for name, offset in places:
+                arden.write_at(name, offset, bytes([number]))
+
+    places = [("data", 0), ("data", LARGE - 1), ("marker", LARGE // 2)]
+    with opened(resting / "data", os.O_RDONLY) as data, opened(resting / "marker", os.O_RDONLY) as marker:
+        files, writer = {"data": data, "marker": marker}, threading.Thread(target=write)
+        assert os.pread(data, 1, 0) == b"\0" and is_cached(data)
+        writer.start()
+
+        def has_ended():
+            seen = [os.pread(files[name], 1, offset)[0] for _ in range(100) for name, offset in places[::-1]]
+            rounds = [seen[at : at + 3] for at in range(0, len(seen), 3)]
+            assert all(round == sorted(round) for round in rounds) and rounds == sorted(rounds)
+            return seen[0] == 199
+
+        while not has_ended() and writer.is_alive():
+            pass
+        eventually(has_ended)
+
+
+@pytest.mark.parametrize("is_own", [True, False], ids=["own", "another's"])
+def test_a_cached_file_that_grows_shows_no_zeros(resting, arden, is_own):
+    def write():
+        with open(resting / "data", "ab", buffering=0) if is_own else contextlib.nullcontext() as file:
+            for _ in range(1000):
+                file.write(b"line\n") if is_own else arden.append("data", b"line\n")
+
+    with open(resting / "data", "rb", buffering=0) as file:
+        assert file.read() == bytes(LARGE) and is_cached(file.fileno())
+        (writer := threading.Thread(target=write)).start()
+        lines = bytearray()
+        while writer.is_alive():
+            lines += file.read(4096)
+        eventually(lambda: lines.extend(file.read()) or len(lines) == 5000)
+        assert lines == b"line\n" * 1000

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use plait_client::{Kind, Path, Stat};
+use plait_model::query::Lineage;
 use plait_model::{OrderKey, SessionId};
 use rustc_hash::FxHashMap;
 
@@ -44,6 +45,8 @@ pub struct Inode {
     pub link: Link,
     /// The size that the kernel has.
     pub kernel_size: u64,
+    /// While it is closed, the state of the file that all the kernel's pages are from.
+    pub paged: Option<(Lineage, u64)>,
     lookups: u64,
     pub handles: u32,
     pub writers: u32,
@@ -75,6 +78,7 @@ impl Inode {
             was_linked: false,
             former: None,
             link: Link::Named,
+            paged: None,
             lookups: 0,
             handles: 0,
             writers: 0,

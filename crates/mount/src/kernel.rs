@@ -124,7 +124,10 @@ impl Kernel {
 
 impl Filesystem for Kernel {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let mut needed = InitFlags::FUSE_ATOMIC_O_TRUNC | InitFlags::FUSE_PARALLEL_DIROPS;
+        // With the last, a `read` of the kernel's pages first asks for attributes that have no lease.
+        let mut needed = InitFlags::FUSE_ATOMIC_O_TRUNC
+            | InitFlags::FUSE_PARALLEL_DIROPS
+            | InitFlags::FUSE_AUTO_INVAL_DATA;
         // Nobody can change a snapshot, so its locks stay with the kernel.
         needed.set(
             InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS,
@@ -213,7 +216,21 @@ impl Filesystem for Kernel {
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        show!(self, request, reply, |volume| volume.attributes(ino.0).await);
+        let (volume, lease, owner) = (self.volume.clone(), self.lease.clone(), self.owner);
+        let news = volume.is_read_from_pages(ino.0).then(|| volume.session.horizon().news);
+        let (retries, thread) = (self.retries.clone(), request.pid());
+        self.calls.run(
+            request,
+            async move { volume.showing(volume.attributes(ino.0)).await },
+            move |found| {
+                if matches!(found, Err(Errno::ESTALE)) {
+                    retries.expect(thread);
+                }
+                lease.pass_on(None);
+                let keep = news.map_or(Duration::ZERO, |news| lease.for_reads(ino, news));
+                reply.answer(found.map(|node| (node, keep)), owner);
+            },
+        );
     }
 
     fn setattr(
@@ -348,8 +365,12 @@ impl Filesystem for Kernel {
         self.lease.revoke(ino);
         let (files, retry) = (self.files.clone(), self.retries.end(request.pid()));
         let kept = retry.and_then(|retry| retry.lock().take()).filter(|kept| kept.ino == ino.0);
+        let may_cache = self.can_revoke && !open_flags(flags).contains(OFlags::DIRECT);
         serve!(self, request, reply, |volume| {
-            let file = volume.open(ino.0, open_flags(flags), kept.is_some()).await?;
+            let mut file = volume.open(ino.0, open_flags(flags), kept.is_some()).await?;
+            if may_cache {
+                file.choose_caching().await?;
+            }
             Ok((replies::file_flags(&file), files.add(file)))
         });
     }
@@ -403,6 +424,7 @@ impl Filesystem for Kernel {
                 file.check_end(offset..offset + u64::from(len)).await?;
             }
             file.write(edits).await?;
+            file.drop_pages_at(offset, len).await;
             if is_synchronous {
                 file.sync().await?;
             }
@@ -438,6 +460,7 @@ impl Filesystem for Kernel {
         for kind in [LockKind::File, LockKind::Bytes] {
             drop(self.volume.unlock((kind, ino.0), move |it| it.handle == fh.0, Span::whole(false)));
         }
+        self.lease.end_reads(ino);
         self.files.remove(fh);
         reply.ok();
     }

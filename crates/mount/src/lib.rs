@@ -1,7 +1,7 @@
 //! A container as a FUSE file system. One mount is one session.
 //!
-//! The kernel caches which names are directories, and every use of those is checked here; and one file's
-//! attributes, until the next answer. Writes go through one queue, in the order in which they were made;
+//! The kernel caches which names are directories, and every use of those is checked here; one file's
+//! attributes, until the next answer; and pages, until an answer shows something newer. Writes go through one queue, in the order in which they were made;
 //! reads go through a cache that follows the session's horizon. docs/mount.md has the semantics.
 
 mod backlog;
@@ -123,7 +123,7 @@ impl Mount {
         }
         tasks.spawn(freshness::keep(volume.clone(), watcher));
 
-        let lease = Arc::new(Lease::default());
+        let lease = Arc::new(Lease::new(volume.session.clone()));
         let (kernel, config) =
             (Kernel::new(volume.clone(), lease.clone(), timeout), fuse_config(container, &options));
         let (fuse, root) = match place {

@@ -46,7 +46,8 @@ impl ReadAhead {
             self.run.start = start;
             self.chunks.clear();
         }
-        self.chunks.retain(|(range, _)| covered && range.end > start);
+        // The kernel's reads of pages overtake each other.
+        self.chunks.retain(|(range, _)| covered && range.end + SMALL > start);
         self.run.end = end;
 
         let ahead = (2 * start.saturating_sub(self.run.start)).min(AHEAD);
@@ -61,7 +62,8 @@ impl ReadAhead {
             chunk.clone().now_or_never();
             self.chunks.push_back((range, chunk));
         }
-        let wanted: Vec<_> = self.chunks.iter().take_while(|(range, _)| range.start < end).cloned().collect();
+        let wanted: Vec<_> =
+            self.chunks.iter().filter(|(range, _)| range.start < end && start < range.end).cloned().collect();
         let gather = async move {
             let mut parts = Vec::new();
             for (range, chunk) in wanted {

@@ -16,7 +16,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::errors::Result;
 use crate::times::system_time;
-use crate::volume::{NAME, Node, Obstacle, OpenDir, OpenFile, Space};
+use crate::volume::{Caching, NAME, Node, Obstacle, OpenDir, OpenFile, Space};
 
 const DIRECTORY_NAMES: Duration = Duration::from_secs(60);
 /// Programs size their buffers by this.
@@ -73,7 +73,11 @@ fn file_type(kind: Kind) -> FileType {
 }
 
 pub fn file_flags(file: &OpenFile) -> FopenFlags {
-    FopenFlags::FOPEN_DIRECT_IO | if file.writes { FopenFlags::empty() } else { FopenFlags::FOPEN_NOFLUSH }
+    let mut flags = FopenFlags::empty();
+    flags.set(FopenFlags::FOPEN_DIRECT_IO, file.caching == Caching::None);
+    flags.set(FopenFlags::FOPEN_KEEP_CACHE, file.caching == Caching::Kept);
+    flags.set(FopenFlags::FOPEN_NOFLUSH, !file.writes);
+    flags
 }
 
 pub trait Answer<T> {
@@ -100,6 +104,7 @@ answers! {
     reply: ReplyEmpty, () => (), _ => reply.ok();
     reply: ReplyWrite, len => u32, _ => reply.written(len);
     reply: ReplyAttr, node => Node, owner => reply.attr(&Duration::ZERO, &owner.attr(&node));
+    reply: ReplyAttr, (node, lease) => (Node, Duration), owner => reply.attr(&lease, &owner.attr(&node));
     reply: ReplyOpen, (flags, handle) => (FopenFlags, FileHandle), _ => reply.opened(handle, flags);
     reply: ReplyEntry, node => Node, owner => reply.answer(Ok((node, Duration::ZERO)), owner);
     reply: ReplyEntry, (node, attributes) => (Node, Duration), owner => {

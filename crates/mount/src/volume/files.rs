@@ -15,7 +15,7 @@ use plait_model::limits;
 use plait_model::query::Lineage;
 use rustix::fs::OFlags;
 
-use super::{Node, State, Volume};
+use super::{Caching, Node, State, Volume};
 use crate::backlog::{Edit, Witness};
 use crate::cache::Asked;
 use crate::errors::{Result, ensure, errno, warn};
@@ -29,6 +29,7 @@ pub struct OpenFile {
     pub(super) volume: Arc<Volume>,
     pub ino: u64,
     pub writes: bool,
+    pub caching: Caching,
     /// It was opened with `O_TRUNC`.
     truncates: bool,
     /// The inode's takeovers when it was opened. After another, its offsets mean nothing.
@@ -47,7 +48,7 @@ impl Drop for OpenFile {
         inode.handles -= 1;
         inode.writers -= u32::from(self.writes);
         if inode.handles == 0 {
-            pages.remove(&self.ino);
+            inode.paged = pages.remove(&self.ino).and_then(|pages| pages.only_state());
             let is_named = inode.is_named();
             inode.version.take_if(|_| is_named);
         }
@@ -87,6 +88,7 @@ impl Volume {
             volume: self.clone(),
             ino,
             writes,
+            caching: Caching::None,
             truncates,
             takeovers,
             has_placed: false.into(),

@@ -33,6 +33,7 @@ pub use self::files::OpenFile;
 pub use self::listing::OpenDir;
 use self::locks::Locks;
 pub use self::locks::{Obstacle, Target};
+pub use self::pages::Caching;
 use self::pages::Pages;
 use self::pump::Progress;
 pub use self::space::Space;

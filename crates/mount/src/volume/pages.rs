@@ -1,4 +1,4 @@
-//! The kernel's pages of open files. `read` and `write` pass them by, but `mmap` and `sendfile` do not.
+//! The kernel's pages of open files. `mmap` and `sendfile` use them, and so does `read` of a large file at rest.
 //!
 //! Pages that are out of date are dropped before the mount gives an answer that shows something newer.
 //! Dropping waits for the file's reads of pages, write-backs and truncations, so those never wait for their own
@@ -6,11 +6,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fuser::{INodeNo, Notifier};
 use futures::future::join_all;
-use plait_client::Stat;
+use plait_client::{Kind, Stat};
 use plait_model::limits;
 use plait_model::query::Lineage;
 
@@ -18,11 +19,24 @@ use super::{OpenFile, State, Volume};
 use crate::backlog::Edit;
 use crate::errors::{Result, errno};
 use crate::originals::Originals;
+use crate::times;
+use crate::version::SMALL;
 
 /// The kernel must give up a file's pages when their originals take this much memory.
 const ORIGINALS: usize = 512 << 20;
 /// More changes than this in a block's worth of pages go as one patch.
 const CHANGES: usize = 64;
+/// A file that has changed within this time is likely to change again, which would drop all its pages.
+const AT_REST: Duration = Duration::from_millis(500);
+
+/// Whether a handle's `read` goes through the kernel's pages.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Caching {
+    None,
+    Afresh,
+    /// Those that it has already are current.
+    Kept,
+}
 
 /// What the kernel has of one file.
 #[derive(Default)]
@@ -38,9 +52,16 @@ pub struct Pages {
     sure_size: Option<u64>,
     /// A mapping has changed it.
     is_changed: bool,
+    /// A handle's `read` uses them.
+    are_read: bool,
 }
 
 impl Pages {
+    /// The state of the file that they are from, if there is just one.
+    pub fn only_state(&self) -> Option<(Lineage, u64)> {
+        if let [state] = self.from[..] { Some(state).filter(|_| !self.is_changed) } else { None }
+    }
+
     fn are_of(&self, file: Option<(Lineage, u64)>) -> bool {
         self.reading == 0 && self.from.iter().all(|from| Some(*from) == file)
     }
@@ -58,6 +79,10 @@ impl Drop for Reading<'_> {
 impl Volume {
     fn with_pages<T>(&self, ino: u64, change: impl FnOnce(&mut Pages) -> T) -> Option<T> {
         self.state.lock().pages.get_mut(&ino).map(change)
+    }
+
+    pub fn is_read_from_pages(&self, ino: u64) -> bool {
+        self.with_pages(ino, |pages| pages.are_read) == Some(true)
     }
 
     /// Does `work`, whose result a program will be shown, and then drops the pages that are older.
@@ -119,7 +144,7 @@ impl Volume {
         };
         let now = match found {
             // Nobody else can change it any more.
-            Ok(node) if node.links == 0 => return,
+            Ok(node) if node.links == 0 && self.with_pages(ino, |pages| pages.from.len()) < Some(2) => return,
             found => found.ok().map(|node| (node.stat.lineage, node.stat.size)),
         };
         if self.with_pages(ino, |pages| pages.are_of(now)) == Some(false) {
@@ -198,6 +223,41 @@ impl Volume {
 }
 
 impl OpenFile {
+    /// Comes before the kernel gets the handle.
+    pub async fn choose_caching(&mut self) -> Result<()> {
+        let (volume, ino) = (&self.volume, self.ino);
+        if self.writes || volume.state.lock().inodes.get(ino)?.stat.size <= SMALL {
+            return Ok(());
+        }
+        // What the session sees after this look is checked against the pages.
+        let node = {
+            let _paths = volume.paths.read().await;
+            volume.node_or_last(ino).await?
+        };
+        let Stat { kind, lineage, size, last, .. } = node.stat;
+        let State { inodes, pages, .. } = &mut *volume.state.lock();
+        let (inode, pages) = (inodes.get(ino)?, pages.entry(ino).or_default());
+        let rests =
+            last.is_some_and(|last| (last.time as i64) < times::nanoseconds(SystemTime::now() - AT_REST));
+        if kind == Kind::File && rests && node.links > 0 && inode.writers == 0 {
+            let is_kept = inode.paged.take() == Some((lineage, size)) && inode.handles == 1;
+            pages.from.extend((is_kept && pages.from.is_empty()).then_some((lineage, size)));
+            let are_current = pages.only_state() == Some((lineage, size));
+            (pages.are_read, self.caching) =
+                (true, if are_current { Caching::Kept } else { Caching::Afresh });
+        }
+        Ok(())
+    }
+
+    /// The kernel has dropped these before the write, but a reader may have fetched them again since.
+    pub async fn drop_pages_at(&self, offset: u64, len: u32) {
+        let (volume, ino) = (&self.volume, INodeNo(self.ino));
+        let are_in_use = |pages: &mut Pages| pages.are_read && (pages.reading > 0 || !pages.from.is_empty());
+        if volume.with_pages(ino.0, are_in_use) == Some(true) {
+            volume.notify(move |_, kernel| _ = kernel.inval_inode(ino, offset as i64, len.into())).await;
+        }
+    }
+
     pub async fn read_pages(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
         let (volume, ino) = (&self.volume, self.ino);
         volume.state.lock().pages.entry(ino).or_default().reading += 1;
