@@ -28,12 +28,26 @@ pub struct Syscalls(Mutex<Option<(u32, File)>>);
 impl Syscalls {
     /// Whether its write has `RWF_APPEND`, if that can be seen.
     pub fn appends(&self, thread: u32) -> Option<bool> {
+        match self.of(thread)? {
+            (libc::SYS_pwritev2, [.., flags]) => Some(flags & libc::RWF_APPEND as u64 != 0),
+            (libc::SYS_write | libc::SYS_writev | libc::SYS_pwrite64 | libc::SYS_pwritev, _) => Some(false),
+            _ => None,
+        }
+    }
+
+    /// Whether it is seen to open a file with `O_EXCL`.
+    pub fn creates(&self, thread: u32) -> bool {
+        const FLAGS: u64 = (libc::O_CREAT | libc::O_EXCL) as u64;
+        matches!(self.of(thread), Some((libc::SYS_openat, [_, _, flags, ..])) if flags & FLAGS == FLAGS)
+    }
+
+    fn of(&self, thread: u32) -> Option<Syscall> {
         /// The call shows only once the thread sleeps, which it does as soon as it gets a processor.
         const FALLS_ASLEEP: Duration = Duration::from_secs(5);
         let (began, mut line) = (Instant::now(), [0; 256]);
         while let Some(call) = self.read(thread, &mut line) {
             if !call.starts_with("running") || began.elapsed() > FALLS_ASLEEP {
-                return is_append(call);
+                return parse(call);
             }
             std::thread::yield_now();
         }
@@ -50,14 +64,14 @@ impl Syscalls {
     }
 }
 
-/// `call` is a system call's number and its six arguments.
-fn is_append(call: &str) -> Option<bool> {
-    let mut words = call.split(' ');
-    let number: libc::c_long = words.next()?.parse().ok()?;
-    let flags = u64::from_str_radix(words.nth(5)?.strip_prefix("0x")?, 16).ok()?;
-    match number {
-        libc::SYS_pwritev2 => Some(flags & libc::RWF_APPEND as u64 != 0),
-        libc::SYS_write | libc::SYS_writev | libc::SYS_pwrite64 | libc::SYS_pwritev => Some(false),
-        _ => None,
+/// A number and its arguments.
+type Syscall = (libc::c_long, [u64; 6]);
+
+fn parse(call: &str) -> Option<Syscall> {
+    let (mut words, mut arguments) = (call.split(' '), [0; 6]);
+    let number = words.next()?.parse().ok()?;
+    for argument in &mut arguments {
+        *argument = u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
     }
+    Some((number, arguments))
 }

@@ -28,7 +28,7 @@ pub struct Kernel {
     interrupts: Arc<Interrupts>,
     lease: Arc<Lease>,
     retries: Arc<Retries>,
-    syscalls: Syscalls,
+    syscalls: Arc<Syscalls>,
     can_revoke: bool,
     owner: Ownership,
     files: Arc<Handles<OpenFile>>,
@@ -75,7 +75,7 @@ impl Kernel {
             interrupts: Arc::default(),
             lease,
             retries: Arc::default(),
-            syscalls: Syscalls::default(),
+            syscalls: Arc::default(),
             can_revoke: false,
             owner,
             files: Arc::default(),
@@ -197,9 +197,12 @@ impl Filesystem for Kernel {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (volume, lease, owner) = (self.volume.clone(), self.lease.clone(), self.owner);
         let (name, since, can_revoke) = (name.to_owned(), lease.answers(), self.can_revoke);
-        let retry = self.retries.of(request.pid());
+        let (retry, syscalls, thread) =
+            (self.retries.of(request.pid()), self.syscalls.clone(), request.pid());
         let find = async move {
-            let Some(retry) = retry else { return volume.showing(volume.lookup(parent.0, &name)).await };
+            let Some(retry) = retry else {
+                return volume.showing(volume.lookup(parent.0, &name, || syscalls.creates(thread))).await;
+            };
             let (node, kept) = volume.showing(volume.lookup_and_keep(parent.0, &name)).await?;
             *retry.lock() = kept;
             Ok((node, false))

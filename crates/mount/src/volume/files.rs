@@ -194,7 +194,7 @@ impl Volume {
         name: &OsStr,
     ) -> Result<(Node, Option<OpenFile>)> {
         loop {
-            let (node, _) = self.lookup(parent, name).await?;
+            let (node, _) = self.lookup(parent, name, || false).await?;
             if node.stat.is_dir() {
                 return Ok((node, None));
             }

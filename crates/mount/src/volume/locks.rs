@@ -19,6 +19,9 @@ use crate::turns::Turns;
 /// wait still tries for this long.
 const CLOSING: Duration = Duration::from_millis(30);
 
+/// How long a look-up's claim waits for its create.
+const UNUSED: Duration = Duration::from_millis(50);
+
 /// A kind of lock, and an inode.
 pub type Target = (LockKind, u64);
 
@@ -30,6 +33,8 @@ pub struct Locks {
     waits: Mutex<BTreeMap<u64, u64>>,
     /// By inode, a channel for each new file that closes when the claim of its name has ended.
     claims: Mutex<BTreeMap<u64, watch::Receiver<()>>>,
+    /// The names that look-ups have claimed for the creates that they expect.
+    pub(super) ahead: Mutex<BTreeMap<Path, (Instant, Claim)>>,
     turns: Turns,
     released: Notify,
 }
@@ -205,10 +210,28 @@ impl Volume {
 
     /// The sole right at the site to create `path`, or `EEXIST`.
     pub(super) async fn claim(&self, path: &Path) -> Result<Claim> {
+        if let Some((_, claim)) = self.locks.ahead.lock().remove(path) {
+            return Ok(claim);
+        }
         self.session.claim(path).await.map_err(|error| {
             self.state.lock().cache.doubt_name(path);
             errno(error)
         })
+    }
+
+    /// Whether it has claimed `path` for the next call of [`Self::claim`].
+    pub(super) async fn claim_ahead(self: &Arc<Self>, path: &Path) -> bool {
+        let Ok(claim) = self.session.claim(path).await else {
+            self.state.lock().cache.doubt_name(path);
+            return false;
+        };
+        self.locks.ahead.lock().insert(path.clone(), (Instant::now(), claim));
+        let volume = self.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(UNUSED).await;
+            volume.locks.ahead.lock().retain(|_, (since, _)| since.elapsed() < UNUSED);
+        });
+        true
     }
 
     /// Keeps the claim until the operations so far are in the session, without hurrying them.

@@ -14,17 +14,29 @@ use crate::errors::{Result, ensure, errno};
 use crate::inodes::{Inodes, Link};
 
 impl Volume {
-    /// Also says whether it is a file at rest: not open, and with no write under way.
-    pub async fn lookup(&self, parent: u64, name: &OsStr) -> Result<(Node, bool)> {
+    /// Also says whether it is a file at rest: not open, and with no write under way. `creates` guesses whether the
+    /// caller will make the name exclusively if it is free.
+    pub async fn lookup(
+        self: &Arc<Self>,
+        parent: u64,
+        name: &OsStr,
+        creates: impl FnOnce() -> bool,
+    ) -> Result<(Node, bool)> {
         let _paths = self.paths.read().await;
         let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
         // The site may yet refuse what is queued.
         let written = self.state.lock().cache.written(&path);
         self.acknowledged(written).await;
         let acknowledged = self.progress.borrow().acknowledged;
+        self.locks.ahead.lock().remove(&path);
         let missing = if name.len() > NAME { Errno::ENAMETOOLONG } else { Errno::ENOENT };
         if !matches!(self.cached(&path), Some(Some(_))) {
-            self.catch_up(&path, self.look(&path, |_, _| ())).await?;
+            let look = || self.look(&path, |_, _| ());
+            // A claim shows that the name is free as surely as its panel's word would, and saves the create that trip.
+            let is_claimed = creates() && futures::join!(self.claim_ahead(&path), look()).0;
+            if !is_claimed {
+                self.catch_up(&path, look()).await?;
+            }
         }
         let node = self.node_at(&path).await?.ok_or(missing)?;
         let state = &mut *self.state.lock();
