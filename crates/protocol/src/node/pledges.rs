@@ -9,6 +9,7 @@ use plait_model::retained::{Claim, Pledge};
 use plait_model::{Cut, LaneId, Retained, codec};
 
 use crate::node::refusal::Refusal;
+use crate::wire::client::lease_term;
 use crate::wire::floor::Revision;
 use crate::{Error, Now, ms};
 
@@ -70,7 +71,7 @@ impl Floor {
 
     /// How long a lease outlasts its last renewal.
     pub(super) fn lease_term(&self) -> Duration {
-        (self.retention * 4).clamp(ms(2000), ms(60_000))
+        lease_term(self.renewal())
     }
 
     pub(super) fn is_saved(&self) -> bool {

@@ -10,7 +10,7 @@ use plait_model::{Cut, Piece};
 
 use super::{Link, Session};
 use crate::Now;
-use crate::wire::client::{Request, Seq};
+use crate::wire::client::{Request, Seq, lease_term};
 
 /// Lasts until its last clone is dropped.
 #[derive(Clone, Debug)]
@@ -94,6 +94,8 @@ impl<W> Session<W> {
     pub(super) fn tend_leases(&mut self, now: Now) {
         self.leases.settle(self.outbox.first().unwrap_or(Seq::MAX), &[]);
         self.leases.all.retain(|lease| lease.strong_count() > 0);
+        self.patience.most_for_leases =
+            (!self.leases.all.is_empty()).then(|| lease_term(self.leases.renewal) / 2);
         if self.link == Link::Up {
             self.requests.extend(self.leases.renew(now));
         }

@@ -32,6 +32,8 @@ pub struct Patience {
     slowest: Duration,
     doublings: u32,
     changed: Now,
+    /// While the session has leases: the longest silence that leaves it time to take them to another node.
+    pub most_for_leases: Option<Duration>,
 }
 
 impl Patience {
@@ -71,8 +73,9 @@ impl Patience {
 
     pub fn judge(&mut self, now: Now, writing: bool, urgent: bool) -> Verdict {
         let limit = |base: Duration| base * (1 << self.doublings) + self.slowest * 4;
+        let longest_silence = self.most_for_leases.map_or(LONGEST_SILENCE, |it| it.min(LONGEST_SILENCE));
         let reason = match self.pinged {
-            Some(at) if now > at + limit(PONG_WITHIN).min(LONGEST_SILENCE) => "its node stopped answering",
+            Some(at) if now > at + limit(PONG_WITHIN).min(longest_silence) => "its node stopped answering",
             _ if writing && now > self.progress + limit(ACK_WITHIN) => {
                 "no node could store it on two machines"
             }

@@ -249,6 +249,11 @@ pub enum Reply {
     Allowance(Allowance),
 }
 
+/// How long a lease outlasts its last renewal, given [`Welcome::renewal`].
+pub fn lease_term(renewal: Duration) -> Duration {
+    renewal.saturating_mul(16).clamp(Duration::from_secs(2), Duration::from_secs(60))
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Welcome {
     /// The site's median clock.

@@ -28,3 +28,17 @@ fn or_is_removed_at_once() {
         sim.set_state(node(0, 0), MemberState::Removed).await;
     });
 }
+
+#[test]
+fn or_dies_when_earlier_faults_have_made_the_session_patient() {
+    a_view_outlasts(async |sim, client| {
+        for _ in 0..4 {
+            let home = client.home().unwrap();
+            sim.world().set_paused(home, true);
+            assert!(sim.comes_true(AGES, |_| client.home().is_some_and(|it| it != home)).await);
+            sim.world().set_paused(home, false);
+            sim.sleep(ms(500)).await;
+        }
+        sim.world().end_process(client.home().unwrap(), Crash::PowerLoss);
+    });
+}
