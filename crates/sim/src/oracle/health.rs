@@ -65,6 +65,8 @@ struct Site {
     has_ever_caught_up: bool,
     was_added: bool,
     was_vouched_for: bool,
+    /// See [`Excuse::Blind`]. That bar may lie on any disk that it has not heard since.
+    is_blind: bool,
     /// Since when it has been in touch with each other site, without a break.
     in_touch: BTreeMap<SiteId, Now>,
 }
@@ -186,8 +188,12 @@ impl Oracle {
             excuses.extend((!self.can_write_without(id, &ailing)).then_some(Excuse::Writes(id)));
             let knows_better = |&other: &SiteId| other == id || !self.disks.has_lost_one(other);
             let is_told = !site.was_vouched_for && !self.is_alone && self.members.keys().all(knows_better);
-            let is_blind = is_in_doubt && (site.was_added || self.disks.has_lost_one(id)) && !is_told;
-            excuses.extend(is_blind.then_some(Excuse::Blind(id)));
+            let hears_every_disk = told.len() + 1 == self.sites.len()
+                && self.health.sites.iter().all(|(id, it)| it.ailing.is_empty() || !self.sites.contains(id))
+                && ailing.is_empty();
+            site.is_blind &= !hears_every_disk;
+            site.is_blind |= is_in_doubt && (site.was_added || self.disks.has_lost_one(id)) && !is_told;
+            excuses.extend(site.is_blind.then_some(Excuse::Blind(id)));
             excuses.extend((!self.can_do_without(id, &ailing)).then_some(Excuse::Leases(id)));
             excuses.extend((is_in_doubt || lacks_bytes()).then_some(Excuse::Reads(id)));
             excuses.extend((!unsound.is_empty()).then_some(Excuse::Unsound(id)));
