@@ -68,16 +68,10 @@ impl Oracle {
         self.disks.holders(lane, range).next().is_some()
     }
 
-    /// Tells the operations of which the disks have a whole copy, between them. One that has never left its site
-    /// needs all before it in its lane too: nothing tells it from a write that was cut short by a crash.
+    /// Tells the operations of which the disks have a whole copy, between them.
     pub(super) fn survivors(&self) -> impl Fn(OpId) -> bool {
         let (shown, exists) = (self.reached(|_| true), |lane, range: &_| self.exists(lane, range));
-        let is_in_reach = move |lane: LaneId, range: &Range<Offset>| {
-            let is_there = |end: Offset| exists(lane, &(end - 1..end)) || self.is_declared(lane, end - 1);
-            self.disks.holders(lane, range).any(|node| node.site != lane.author().site)
-                || (exists(lane, range) && self.copies.ends_before(lane, range.end).all(is_there))
-        };
-        move |op| self.is_whole(op, &shown, is_in_reach, exists)
+        move |op| self.is_whole(op, &shown, exists, exists)
     }
 
     fn safe_ones(&self) -> impl Fn(OpId) -> bool {
