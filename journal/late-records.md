@@ -79,9 +79,14 @@ A probe in the oracle then looked for lacking bytes that no shown record needs, 
 after disks or sites had been lost. Ten were superseded, and two named only by a log that was held back. For one way to get the first kind, a site
 whose copies were thinned by a floor that it never heard of, the site now takes its bar for the floor while another site is silent. That permits no freeing.
 
+The second kind then failed a seed (39880 at `9536ccd`). One way out was to have the cutter hold such a log out of the horizon, as for an abandoned
+change. That needs a signal that the search was in vain, another to try again, and a stored revision that a later cutter could free by. Instead, while a
+holder lacks bytes and late records wait, replicas make a second pass without those records. Only flushes go by its list, nothing is stored, and
+the search goes on.
+
 | still open | why it was left |
 | --- | --- |
-| Bytes that only a held-back late record names, or that a full site never took and has since seen deleted | It needs a second survey, at the present cut, for each flush at both sites. The flush fails explicitly, and retiring the site ends that. |
+| Bytes that a full site never took and has since seen deleted, or that only a log names which waits for a late one | It needs a survey at the present cut, for each flush at both sites. The flush fails explicitly, and retiring the site ends that. |
 | Bytes that the cut shows | The writer may have read them from the silent site. Cuts do not keep whose past they are in. |
 
 ## Acknowledged writes behind a loss
@@ -90,7 +95,8 @@ Three of the same 120,000 seeds had an acknowledged write that never showed, tho
 - **Behind a gap (35060).** A batch rotted on one disk and its other was emptied, before any cut had passed it. Every gap past the cut was taken for
   one that a crash leaves, so the status said "caught up". Listing every gap would call an operator after one power loss, because a partner can miss a
   message and take the next. So a gap is listed if a keeper has sealed what follows, or two machines have it. One copy behind a gap, whose
-  author has restarted, still looks like a crash. Only a word in each batch of how far its lane was sealed would tell them apart.
+  author has restarted, still looks like a crash, and no word in the batch could prove that it was never acknowledged. So it cannot be freed either, as
+  four seeds of the room check showed. Its gap is listed apart, without an alarm, and the operator can declare it lost.
 - **Behind a commit whose staged data was freed (G+4020, G+11487).** A destroyed site's commit waited in a keeper's paced backlog, and a survey counts only
   disks. A backlog that nobody can send again now goes to disk at once.
 - **Nothing could release such a log.** Taking the record whenever its log goes on would let an unacknowledged rename destroy its target, since sessions

@@ -60,6 +60,16 @@ def shows(cluster, site, files):
     eventually(is_shown, f"{site} to show {list(files)}")
 
 
+def bring_one_back_after_freeing(cluster, holders):
+    cluster.end_sessions()
+    back_up(cluster, holders)
+    cluster.destroy(*holders)
+    cluster.dev("up")
+    delete_and_free(cluster, "f", ["arden", "brisk"])
+    restore(cluster, holders[:1])
+    cluster.dev("up")
+
+
 def test_an_old_disks_rename_does_not_hide_a_file_behind_freed_bytes(new_cluster):
     cluster = new_cluster(*TWO_SITES, "--nodes=4", "--shards=1")
     with cluster.connect("brisk") as brisk:
@@ -72,14 +82,7 @@ def test_an_old_disks_rename_does_not_hide_a_file_behind_freed_bytes(new_cluster
     # The rename reaches no cut, since the site has no majority, and no other site.
     cluster.kill(*others, *cluster.nodes("brisk"))
     arden.rename("f", "g")
-    cluster.end_sessions()
-    back_up(cluster, holders)
-    cluster.destroy(*holders)
-    cluster.dev("up")
-    delete_and_free(cluster, "f", ["arden", "brisk"])
-
-    restore(cluster, holders[:1])
-    cluster.dev("up")
+    bring_one_back_after_freeing(cluster, holders)
     for site in "arden", "brisk":
         settle(cluster, site)
         # The rename was lost with both its disks. It comes back only if this one has its bytes too.
@@ -100,13 +103,7 @@ def test_a_write_behind_such_a_rename_shows_once_the_freed_bytes_are_declared_lo
     cluster.kill(*others, *cluster.nodes("brisk"))
     arden.rename("f", "g")
     arden.put("behind", b"sound")
-    cluster.end_sessions()
-    back_up(cluster, holders)
-    cluster.destroy(*holders)
-    cluster.dev("up")
-    delete_and_free(cluster, "f", ["arden", "brisk"])
-    restore(cluster, holders[:1])
-    cluster.dev("up")
+    bring_one_back_after_freeing(cluster, holders)
 
     def lacks():
         return [gap for log in cluster.status("arden")["held_back"] for gap in log["lacks"]]
