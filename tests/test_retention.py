@@ -92,3 +92,33 @@ def test_a_node_that_is_down_holds_the_floor_and_is_named(brief):
     eventually(lambda: floor(brief)["overdue_bytes"] >= len(OLD), "the window to pass")
     brief.dev("start", "arden-0")
     settle(brief, arden)
+
+
+def test_a_watch_that_nobody_reads_holds_no_floor_and_misses_nothing(brief):
+    arden, names = brief.connect("arden"), [f"d/{number:05}" for number in range(20_000)]
+    arden.put_many((name, b"") for name in names)
+    settle(brief, arden)
+    events = brief.connect("arden").watch("d", timeout=1)
+    known = {next(events).path}
+    arden.delete(names[0])
+    arden.delete(names[-1])
+    arden.put("d/new", b"")
+    settle(brief, arden)
+    for event in events:
+        assert event.kind == "delete" or event.path not in known
+        (known.add if event.kind == "write" else known.discard)(event.path)
+    assert known == {*names[1:-1], "d/new"}
+
+
+def test_new_data_is_freed_beside_a_dead_node_after_the_others_have_restarted(brief):
+    dead, *others = brief.nodes("arden")
+    brief.kill(dead, *others)
+    for node in others:
+        brief.dev("start", node)
+    arden = brief.connect("arden")
+
+    def frees_a_new_file():
+        arden.put("f", NEW)
+        return any(node["freed_bytes"] for node in arden.status()["nodes"])
+
+    eventually(frees_a_new_file, "overwritten data to be freed")

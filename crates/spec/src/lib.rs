@@ -21,7 +21,7 @@ pub enum Rule {
     OwnSurvey,
     /// A record is acknowledged only if the partner's bar allows it too.
     PartnersBar,
-    /// A survey leaves out a silent machine only if no other has restarted since it last took part.
+    /// A survey without a silent machine frees the block only if no other has restarted since it last took part.
     NoRestartMeanwhile,
     /// A record that names bytes below the floor waits for them.
     WaitForBytes,
