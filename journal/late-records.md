@@ -27,7 +27,7 @@ log back is what cuts already do for a missing cause. Five rules remain:
 
 1. A process frees only by a survey that it took part in.
 2. A borrowing record is acknowledged only if the partner's bar allows it too.
-3. A survey leaves out a silent machine only if no other has restarted since the last complete one.
+3. A survey leaves out a silent machine only if no other has restarted since the last complete one, or else [spares](what-stops-freeing.md) all older data.
 4. A record whose claim does not allow the floor waits for its bytes.
 5. A flush counts a thinned copy only after a sweep by a later revision of the present cutter.
 
@@ -61,7 +61,7 @@ allowed two faults in every layout, and was stopped at 41 GB. So three nodes wit
 
 ## What it costs
 A new cutter cannot know what earlier ones let in, so its first flush over thinned copies waits for a sweep. A silent machine together
-with another's restart stops freeing, since rule 3 puts safety first. A late snapshot whose bytes are partly gone pins the rest.
+with another's restart keeps the data from before that, since rule 3 puts safety first. A late snapshot whose bytes are partly gone pins the rest.
 A crowded lane that is taken by adoption shows no needs, so its late records show unchecked, as at the site that published them; flushes
 still wait for the check.
 
