@@ -7,7 +7,7 @@ use std::sync::Arc;
 use plait_model::query::{Detail, File};
 use plait_model::{Moved, OrderKey, Piece, Position, Ranges, SessionId, limits};
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::fold::{Edit, Inode, State, Window};
 use crate::history::Reader;
 use crate::key;
@@ -29,6 +29,27 @@ impl Reader<'_> {
         detail: Detail,
         decided_by: &mut Vec<Position>,
     ) -> Result<Option<File>> {
+        let file = self.find_file(name, cursor, detail, decided_by)?;
+        match &file {
+            Some(file) if self.hurries(detail) && file.pieces.len() >= self.tuning.hot_rows => {
+                Err(Error::Slow)
+            }
+            _ => Ok(file),
+        }
+    }
+
+    /// Whether it is a layout for a caller that cannot wait, who gets only a short one.
+    fn hurries(&self, detail: Detail) -> bool {
+        detail == Detail::Layout && self.allowance.is_some()
+    }
+
+    fn find_file(
+        &self,
+        name: &[u8],
+        cursor: &mut Cursor,
+        detail: Detail,
+        decided_by: &mut Vec<Position>,
+    ) -> Result<Option<File>> {
         if let Some(put) = Records::new(cursor, name, self.sight)?.peek_put()? {
             decided_by.extend(put.positions());
             return self.file_of_put(name, put, detail);
@@ -36,6 +57,9 @@ impl Reader<'_> {
         let version = self.version_at(name, cursor)?;
         decided_by.extend(&version.positions);
         let Some(size) = version.state.inode.as_ref().map(|inode| inode.size) else { return Ok(None) };
+        if self.hurries(detail) && version.segment(0).is_some() {
+            return Err(Error::Slow);
+        }
         let (range, most) = self.wanted(detail, size);
         let pieces = self.pieces(name, &version, range, most)?;
         let moved = match detail {
@@ -80,6 +104,7 @@ impl Reader<'_> {
             Detail::Range { offset, len } => {
                 (offset..offset.saturating_add(len).min(size), self.tuning.answer_pieces)
             }
+            Detail::Layout if self.hurries(detail) => (0..size, self.tuning.hot_rows),
             Detail::Layout => (0..size, limits::LAYOUT),
             Detail::MoreLayout { offset, .. } => (offset..size, limits::MORE_LAYOUT),
         }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::{Mutex, RwLock};
 use plait_model::activity::Notes;
 use plait_model::change::Verb;
-use plait_model::query::{Answer, Ask};
+use plait_model::query::{Answer, Ask, Detail, Query};
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
 use plait_model::{Cut, LaneId, Offset, Path, Position, Retained, View, deep, entry, limits};
@@ -241,9 +241,10 @@ impl Replica {
     }
 
     /// Like [`Self::answer`], for a thread that others wait for. It gives [`Error::Slow`] for anything
-    /// but a few look-ups, and rather than fold a long history or wait for a reader who does.
+    /// but a few look-ups and short layouts, and rather than fold a long history or wait for a reader who does.
     pub fn answer_promptly(&self, view: &View, lost: &[Lost], asks: &[Ask]) -> Result<Vec<Answer>> {
-        if asks.len() > PROMPT_ASKS || !asks.iter().all(|ask| ask.query.is_look_up()) {
+        let is_layout = |ask: &Ask| matches!(ask.query, Query::File { detail: Detail::Layout, .. });
+        if asks.len() > PROMPT_ASKS || !asks.iter().all(|ask| ask.query.is_look_up() || is_layout(ask)) {
             return Err(Error::Slow);
         } else if !self.covers(view) {
             return Err(Error::Behind);

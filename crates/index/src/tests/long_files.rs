@@ -294,3 +294,19 @@ fn a_long_layout_comes_in_pages_that_miss_no_piece_and_no_session() {
     assert!(blocks(&bytes(&[start.pieces, more.pieces].concat())).into_iter().eq(0..count));
     assert!([start.moved.seen, more.moved.seen].concat().iter().map(|key| key.session).eq(1..=count));
 }
+
+#[test]
+fn only_a_short_layout_is_given_promptly() {
+    let mut s = Script::new(Replica::in_memory());
+    let pieces = |count| (0..count).map(|id| data(10 * id, 4)).collect();
+    s.write(0, 1, "short", rig::put(pieces(3)));
+    s.write(0, 2, "short", rig::append(900, 4));
+    s.write(0, 3, "long", rig::put(pieces(100)));
+    let (asker, query) = (s.now(), |name| Query::File { path: rig::path(name), detail: Detail::Layout });
+    let promptly = |name| {
+        let ask = Ask { container: rig::CONTAINER.try_into().unwrap(), query: query(name) };
+        s.replica.answer_promptly(&asker.view, &[], &[ask])
+    };
+    assert_eq!(promptly("short").unwrap(), [asker.ask(query("short"))]);
+    assert!(matches!(promptly("long"), Err(Error::Slow)));
+}
