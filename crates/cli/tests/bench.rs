@@ -138,6 +138,16 @@ fn rows_of_the_table_run_and_leave_nothing() {
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
 
+/// Each checks the bytes or names that it reads.
+#[test]
+fn the_rows_of_long_files_and_long_pasts_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let rows = "deleted-names filled patched shared-log long-rename copy-again backlog";
+    let (code, text) = finish(start(dir.path(), &format!("bench table . --seconds 1 --shrink 1000 {rows}")));
+    assert_eq!(code, Some(0), "{text}");
+    assert_eq!(text.lines().filter(|line| !line.starts_with(' ')).count(), 7, "{text}");
+}
+
 #[test]
 fn steady_writes_add_up_to_the_offer_and_leave_nothing() {
     let dir = tempfile::tempdir().unwrap();

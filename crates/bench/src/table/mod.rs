@@ -9,7 +9,9 @@ mod compression;
 mod footprint;
 mod fresh;
 mod growth;
+mod long_files;
 mod operations;
+mod pasts;
 mod reclaim;
 mod rig;
 mod site;
@@ -89,6 +91,24 @@ pub enum Row {
     ShortSessions,
     /// A step that lists a million one-shot writers' files and then writes
     Gather,
+    /// Listing and stat after 10 million names were deleted
+    DeletedNames,
+    /// Reading 1.9 GB that 64 writers wrote at offsets
+    Filled,
+    /// Reading a file of 300,000 patches
+    Patched,
+    /// A log that 100,000 sessions appended to
+    SharedLog,
+    /// Copying and renaming a log of 1.1 million appends
+    LongRename,
+    /// `plait cp -r` of what is there already
+    CopyAgain,
+    /// An unrelated write behind 20,000 steps that wait for an upload
+    HeldBack,
+    /// A site catches up with 128,000 sessions that read from one another
+    Backlog,
+    /// Traffic and CPU time at ease after 120 restarts
+    Restarts,
     /// How soon deleted bytes are free
     Reclaim,
     /// The servers' CPU time for each write, with and without reclaiming
@@ -150,6 +170,15 @@ async fn measure(rig: &Rig<'_>, row: Row) -> Result<()> {
         Row::Watchers => uneven::watchers(rig).await,
         Row::ShortSessions => uneven::short_sessions(rig).await,
         Row::Gather => uneven::gather(rig).await,
+        Row::DeletedNames => pasts::deleted_names(rig).await,
+        Row::Filled => long_files::filled(rig).await,
+        Row::Patched => long_files::patched(rig).await,
+        Row::SharedLog => long_files::shared(rig).await,
+        Row::LongRename => long_files::renamed(rig).await,
+        Row::CopyAgain => pasts::copy_again(rig).await,
+        Row::HeldBack => pasts::held_back(rig).await,
+        Row::Backlog => pasts::backlog(rig).await,
+        Row::Restarts => pasts::restarts(rig).await,
         Row::Reclaim => reclaim::delay(rig).await,
         Row::ReclaimCost => reclaim::cost(rig).await,
         Row::ReclaimChurn => reclaim::churn_cost(rig).await,

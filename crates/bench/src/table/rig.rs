@@ -45,7 +45,7 @@ pub struct Rig<'a> {
     pub pool: Pool,
     pub print: &'a dyn Fn(Figure) -> Result<()>,
     pub fresh_rate: Cell<Option<u32>>,
-    program: Program,
+    pub program: Program,
 }
 
 impl<'a> Rig<'a> {

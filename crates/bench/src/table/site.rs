@@ -94,6 +94,27 @@ impl Site {
         self.pool.each(sessions.len(), |slot| task(sessions[slot].clone(), slot as u64)).await
     }
 
+    /// Runs `step` for each number in a short session of its own, 256 at a time.
+    pub async fn steps<F: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        numbers: Range<u64>,
+        step: impl Fn(Session, u64) -> F + Copy + Send + 'static,
+    ) -> Result<()> {
+        const AT_ONCE: usize = 256;
+        let visit = |first| {
+            let (site, mine) = (self.clone(), numbers.clone().skip(first).step_by(AT_ONCE));
+            async move {
+                for number in mine {
+                    let session = site.connect().await?;
+                    step(session.clone(), number).await?;
+                    session.close().await?;
+                }
+                Ok(())
+            }
+        };
+        self.pool.each(AT_ONCE, visit).await.map(drop)
+    }
+
     /// Has `writers` sessions take turns at the files, and returns when all are published.
     pub async fn fill(&self, files: Files, numbers: Range<u64>, writers: u64) -> Result<()> {
         let write = |session: Session, index| {

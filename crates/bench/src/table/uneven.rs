@@ -81,19 +81,8 @@ pub async fn watchers(rig: &Rig<'_>) -> Result<()> {
 
 /// Writes each file from a session of its own, and returns how many sessions that was a second.
 async fn one_shot_writers(site: &Site, sessions: u64) -> Result<f64> {
-    let at_once = sessions.min(256) as usize;
-    let visit = |first: usize| {
-        let site = site.clone();
-        async move {
-            for number in (first as u64..sessions).step_by(at_once) {
-                let session = site.connect().await?;
-                Files::TINY.put(&session, number..number + 1).await?;
-                session.close().await?;
-            }
-            Ok(())
-        }
-    };
-    Ok(sessions as f64 / timed(site.pool.each(at_once, visit)).await?.1)
+    let put = |session, number| async move { Files::TINY.put(&session, number..number + 1).await };
+    Ok(sessions as f64 / timed(site.steps(0..sessions, put)).await?.1)
 }
 
 pub async fn short_sessions(rig: &Rig<'_>) -> Result<()> {
