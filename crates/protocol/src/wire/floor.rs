@@ -54,7 +54,8 @@ pub struct Consent {
     pub incarnation: u64,
     pub topology: TopologyStamp,
     /// The node's own lanes. Every record there that the bar does not allow is sealed, and lies below these.
-    pub ends: [(LaneId, Offset); 2],
+    /// A node that is late gives none, and so no consent: it only tells of its leases.
+    pub ends: Option<[(LaneId, Offset); 2]>,
     /// How far the node would have the bar go and why, if that is short of the goal.
     pub short: Option<(Arc<Cut>, FloorHold)>,
     /// Its bar, if that goes beyond the survey's.

@@ -25,6 +25,8 @@ pub struct Member {
     count: Option<Arc<Count>>,
     /// The survey that it has yet to answer, and since when.
     open: Option<(Route, Arc<Survey>, Now)>,
+    /// It has been asked again before it could answer. The site may go on without it, but not without its leases.
+    is_late: bool,
     asking: Every,
 }
 
@@ -35,8 +37,8 @@ fn removed_nodes(cx: &Context) -> usize {
 impl Member {
     pub fn new(cx: &Context) -> Self {
         let (leases_arrive, removed) = (cx.now + cx.floor.lease_term() / 4, removed_nodes(cx));
-        let (term, first, count, open, asking) = Default::default();
-        Self { leases_arrive, removed, term, first, count, open, asking }
+        let (term, first, count, open, is_late, asking) = Default::default();
+        Self { leases_arrive, removed, term, first, count, open, is_late, asking }
     }
 
     /// Takes a poll of the cutter that the node follows. Another cutter's revisions say nothing of its cuts.
@@ -83,6 +85,7 @@ impl Member {
         {
             self.count = Some(count.clone());
         }
+        self.is_late = self.open.is_some();
         let since = self.open.as_ref().filter(|(_, open, _)| open.id == survey.id).map(|&(.., since)| since);
         self.open = Some((route, survey, since.unwrap_or(cx.now)));
     }
@@ -95,31 +98,43 @@ impl Member {
         ends: impl FnOnce(&Cut) -> Option<[(LaneId, Offset); 2]>,
     ) {
         leases.expire(cx.now);
-        let Some((_, published)) = &cx.cuts.published else { return };
-        cx.floor.remember(cx.now, published);
+        cx.cuts.published.iter().for_each(|(_, published)| cx.floor.remember(cx.now, published));
+        let Some((route, survey, since)) = self.open.clone() else { return };
         // The cutter counts what the disk holds of other nodes' lanes, so nothing older may be on its way there.
-        let is_settled = |(.., since): &&(_, _, Now)| cx.floor.is_saved() && !cx.disk.has_writes_from(*since);
-        let Some((route, survey, _)) = self.open.as_ref().filter(is_settled).cloned() else { return };
-        let Some(ends) = ends(&survey.bar) else { return };
+        let is_settled = cx.is_caught_up() && cx.floor.is_saved() && !cx.disk.has_writes_from(since);
+        let (ends, is_late) =
+            (is_settled.then(|| ends(&survey.bar)).flatten(), std::mem::take(&mut self.is_late));
+        if ends.is_none() && !is_late {
+            return;
+        }
         let consent = Consent {
             id: survey.id,
             incarnation: cx.incarnation,
             topology: cx.topology_stamp,
             ends,
-            short: self.short_of(cx, leases, &survey),
+            short: self.short_of(cx, leases, &survey, ends.is_some()),
             bar: Some(cx.floor.pledge.bar.clone()).filter(|own| !survey.bar.covers(own)),
             count: self.count.clone(),
         };
-        self.first = self.first.filter(|&(term, _)| term == survey.term).or(Some((survey.term, survey.id)));
-        self.open = None;
+        if ends.is_some() {
+            self.first =
+                self.first.filter(|&(term, _)| term == survey.term).or(Some((survey.term, survey.id)));
+            self.open = None;
+        }
         route.send(cx, ToCutter::Consent(Box::new(consent)));
     }
 
-    fn short_of(&self, cx: &Context, leases: &Leases, survey: &Survey) -> Option<(Arc<Cut>, FloorHold)> {
+    fn short_of(
+        &self,
+        cx: &Context,
+        leases: &Leases,
+        survey: &Survey,
+        consents: bool,
+    ) -> Option<(Arc<Cut>, FloorHold)> {
         let (mut wish, mut cause, nothing) = (survey.goal.clone(), None, Arc::<Cut>::default());
         let mut lower_to = |cut: Option<&Arc<Cut>>, why| {
             let cut = cut.unwrap_or(&nothing);
-            if !cut.covers(&wish) {
+            if consents && !cut.covers(&wish) {
                 Arc::make_mut(&mut wish).meet(cut);
                 cause.get_or_insert(why);
             }

@@ -116,7 +116,7 @@ impl SiteSurvey {
             && consent.topology == cx.topology_stamp
         {
             open.shorts.extend(consent.short.take().map(|short| (from, short)));
-            open.consents.insert(from, consent);
+            open.consents.extend(consent.ends.map(|_| (from, consent)));
         }
     }
 
@@ -206,7 +206,7 @@ impl SiteSurvey {
         match self.last.as_ref().filter(|last| last.processes() == processes) {
             None => (self.draft, self.counting) = (None, None),
             Some(last) if self.draft.is_none() && (spared.is_some() || silent.is_empty()) => {
-                let ends = done.consents.values().flat_map(|consent| consent.ends);
+                let ends = done.consents.values().filter_map(|consent| consent.ends).flatten();
                 let ends = Cut {
                     lanes: ends.map(|(lane, end)| (lane, LaneCut::at(end))).collect(),
                     ..Cut::default()

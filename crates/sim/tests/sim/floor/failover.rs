@@ -42,3 +42,11 @@ fn or_dies_when_earlier_faults_have_made_the_session_patient() {
         sim.world().end_process(client.home().unwrap(), Crash::PowerLoss);
     });
 }
+
+#[test]
+fn or_has_a_disk_too_slow_to_answer_a_survey() {
+    a_view_outlasts(async |sim, _| {
+        sim.world().change(node(0, 0), |it| it.sync = AGES);
+        publish(sim, node(0, 4), "g", "data").await;
+    });
+}
