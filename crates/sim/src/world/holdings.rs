@@ -41,7 +41,7 @@ impl World {
         held.flat_map(|ranges| ranges.iter().collect::<Vec<_>>()).collect()
     }
 
-    pub(crate) fn has_anywhere(&self, lane: LaneId, bytes: &Range<Offset>) -> bool {
+    pub fn has_anywhere(&self, lane: LaneId, bytes: &Range<Offset>) -> bool {
         self.nodes().iter().any(|node| self.hosts[node].disk.contents().has(lane, bytes))
     }
 

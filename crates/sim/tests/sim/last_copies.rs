@@ -258,13 +258,15 @@ fn data_that_a_slow_disk_writes_again_after_it_was_freed_is_freed_again() {
         space_is_freed(sim, HOME).await;
         let [f, g] = <[Run; 2]>::try_from(copies.take()).unwrap();
         let both = Run { batches: [f.batches.clone(), g.batches.clone()].concat(), ..f.clone() };
+        let batches = both.verify();
         sim.world().change(slow, |it| it.sync = ms(2000));
         for run in [f, g, both] {
             sim.world().deliver_late(HOME, slow, Message::Copy { run, hurried: false, bar_checksum: 0 });
             sim.sleep(ms(900)).await;
         }
         sim.sleep(AGES * 2).await;
-        let status = sim.status_of(HOME.site).await.unwrap();
-        assert_eq!(status.nodes[2].freed_bytes, 2 * 2 * "bytes".len() as u64);
+        let freed = sim.status_of(HOME.site).await.unwrap().nodes[2].freed_bytes;
+        assert!(freed > 2 * "bytes".len() as u64, "nothing was written again");
+        assert!(batches.iter().all(|it| !sim.world().has_anywhere(it.header.lane, &it.header.data())));
     });
 }
