@@ -19,7 +19,7 @@ const DRAFT_BYTES: usize = 256 << 10;
 pub(crate) enum Relocation {
     Copy,
     Rename,
-    /// It does nothing unless the source exists, and neither path is a directory's.
+    /// It does nothing unless the source exists, and neither path is or was a directory's.
     RenameIfFile,
 }
 
@@ -91,7 +91,6 @@ impl Plan {
 
 async fn plan(
     view: &Reader,
-    top: Option<File>,
     from: &Path,
     to: &Path,
     keep_source: bool,
@@ -99,7 +98,8 @@ async fn plan(
 ) -> Result<Plan> {
     let mut children = view.listing(from.clone(), true, Detail::Layout);
     let mut occupants = view.listing(to.clone(), true, Detail::Stat);
-    let (target, mut child, occupant) = futures::try_join!(
+    let (top, target, mut child, occupant) = futures::try_join!(
+        view.layout(from.clone()),
         view.file(Read::Pieces { path: to.clone(), offset: 0, len: 0 }),
         children.next_file(),
         occupants.next()
@@ -239,19 +239,17 @@ impl Session {
         if self.port().inspect(|machine| machine.paths_under_way().any(|path| gate::touches(&ends, path))) {
             self.port().drain(self.0.timeout).await?;
         }
-        let (mut view, latest) = (self.latest(), self.latest());
-        let layout = view.request_file(Read::Layout(from.clone()));
-        let (top, stats, ()) = futures::try_join!(layout, latest.stat_many(ends), self.learn_time())?;
-        let (is_plain, keep_source) = (!stats.iter().flatten().any(Stat::is_dir), kind == Relocation::Copy);
-        let Plan { mut drafts, .. } = match top {
+        let (mut view, keep_source) = (self.latest(), kind == Relocation::Copy);
+        let layout = view.request_file(Read::PlainLayout { from: from.clone(), to: to.clone() });
+        let Plan { mut drafts, .. } = match futures::try_join!(layout, self.learn_time())?.0 {
             // Only the shards that own the two paths have been asked.
-            Some(file) if is_plain && !file.stat.is_dir() && from != to => {
+            Some(file) if from != to => {
                 let mut plan = Plan::default();
                 each(&file.stat)?;
                 plan.add(&view, file, to, keep_source).await.map(|()| plan)?
             }
             _ if kind == Relocation::RenameIfFile => return Ok(None),
-            top => plan(&view, top, &from, &to, keep_source, each).await?,
+            _ => plan(&view, &from, &to, keep_source, each).await?,
         };
         drafts.iter_mut().for_each(|draft| draft.lease.clone_from(&view.lease));
         if drafts.is_empty() {

@@ -78,6 +78,7 @@ async fn no_request_reaches_a_container_without_a_right_to_it() {
         get("f"),
         Read::Stat(vec![path("f")]),
         Read::Layout(path("f")),
+        Read::PlainLayout { from: path("f"), to: path("g") },
         Read::Written,
         Read::EntryTimes(vec![dir.clone()]),
         Read::List { dir: dir.clone(), recursive: true, after: None, limit: 9, detail: Detail::Layout },

@@ -169,6 +169,11 @@ pub enum Read {
     EntryTimes(Vec<Path>),
     /// The files that lost writes lately, in all containers that the credentials can read.
     Voided,
+    /// The layout of `from`, unless either path may be a directory's. That is all that a file's rename needs.
+    PlainLayout {
+        from: Path,
+        to: Path,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -55,6 +55,7 @@ fn of_read(read: &Read) -> Need {
         Read::Stat(_)
         | Read::Get { .. }
         | Read::Layout(_)
+        | Read::PlainLayout { .. }
         | Read::MoreLayout { .. }
         | Read::Pieces { .. }
         | Read::List { .. }
@@ -78,5 +79,11 @@ pub fn of_op(op: &Op) -> Need {
 /// Whether the answer has pieces for the session to name in a rename or a copy.
 pub fn gives_layout(call: &Call) -> bool {
     let (Call::Read { read, .. } | Call::ReadEarly { read, .. }) = call else { return false };
-    matches!(read, Read::Layout(_) | Read::MoreLayout { .. } | Read::List { detail: Detail::Layout, .. })
+    matches!(
+        read,
+        Read::Layout(_)
+            | Read::PlainLayout { .. }
+            | Read::MoreLayout { .. }
+            | Read::List { detail: Detail::Layout, .. }
+    )
 }
