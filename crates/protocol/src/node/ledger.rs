@@ -59,6 +59,11 @@ impl Ledger {
         self.has_less_than(4)
     }
 
+    /// What is left then is for the site's own deletes.
+    pub fn is_at_its_last(&self) -> bool {
+        self.has_less_than(32)
+    }
+
     fn has_less_than(&self, parts_of_reserve: u64) -> bool {
         self.space.is_some_and(|space| space.free < RESERVE.min(space.total / 8) / parts_of_reserve)
     }

@@ -27,6 +27,8 @@ pub struct Floor {
     pub(super) is_current: bool,
     /// A flush or a log waits for the site's holders to sweep.
     pub is_awaited: bool,
+    /// The floor waits for the records up to here, even at a site that has no room for their data.
+    pub awaited_ends: Arc<Cut>,
     pub(super) saving: VecDeque<(JobId, Option<Arc<Revision>>)>,
     /// The last bar that the published cut was found to cover.
     reached: Arc<Cut>,
@@ -57,6 +59,7 @@ impl Floor {
             revision: None,
             is_current: false,
             is_awaited: false,
+            awaited_ends: Arc::default(),
             saving: VecDeque::new(),
             reached: Arc::default(),
             readable: true,

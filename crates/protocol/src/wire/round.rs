@@ -22,6 +22,8 @@ pub type Ticket = u64;
 pub enum ToVoter {
     Poll(Arc<Poll>),
     Survey(Arc<Survey>),
+    /// The site is full, and its deletes free nothing until it has the records up to here.
+    Await(Arc<Cut>),
     /// The revision's kept cuts are left out if their checksum is given.
     Revise {
         revision: Arc<Revision>,

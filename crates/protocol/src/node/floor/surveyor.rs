@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use plait_model::retained::Pledge;
 use plait_model::status::{FloorHold, FloorStatus, HoldCause};
 use plait_model::topology::Site;
 use plait_model::{Cut, NodeId, Retained, SiteId};
@@ -109,7 +110,17 @@ impl Surveyor {
             }
             ToVoter::Revise { revision, kept }
         });
-        survey.into_iter().chain(revision).collect()
+        let awaited = survey.as_ref().and_then(|_| self.awaited_ends(cx, scene)).map(ToVoter::Await);
+        survey.into_iter().chain(revision).chain(awaited).collect()
+    }
+
+    /// What a full site lacks for the next floor, if it has written anything since the last. That is mostly deletes.
+    fn awaited_ends(&self, cx: &Context, scene: &Scene) -> Option<Arc<Cut>> {
+        let Pledge { bar, retained } = &cx.floor.pledge;
+        let has_deletes =
+            bar.lanes.differing(&retained.floor.lanes).any(|(lane, _)| lane.author().site == cx.me.site);
+        let agreement = self.agreement.as_ref().filter(|it| has_deletes && !scene.cut.reaches(&it.ends))?;
+        cx.is_full(cx.me.site).then(|| agreement.ends.clone().into())
     }
 
     fn survey(&mut self, cx: &mut Context, scene: &Scene) -> Option<ToVoter> {

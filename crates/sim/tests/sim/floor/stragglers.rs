@@ -72,3 +72,23 @@ fn the_floor_passes_the_deletes_of_a_full_site_that_receives_nothing() {
         floor_passes(sim, node(0, 0)).await;
     });
 }
+
+#[test]
+fn it_takes_the_records_of_another_sites_renames_for_that_and_no_more() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, node(0, 0), "f", "v1").await;
+        fill(sim, 0, Fullness::Nearly);
+        let brisk = open(sim, node(1, 0)).await;
+        brisk.put("draft", "bytes").await.unwrap();
+        brisk.rename("draft", "g").await.unwrap();
+        delete(sim, node(0, 0), "f").await;
+        floor_passes(sim, node(0, 0)).await;
+        assert_eq!(read(sim, node(0, 0), "g").await.unwrap(), "bytes");
+
+        sim.sleep(SOON).await;
+        brisk.put("draft", "more").await.unwrap();
+        brisk.rename("draft", "h").await.unwrap();
+        sim.sleep(AGES).await;
+        assert_eq!(read(sim, node(0, 0), "h").await, None);
+    });
+}
