@@ -13,7 +13,7 @@ use plait_model::{Cut, CutName, LaneId, NodeId, Position};
 use super::context::Context;
 use super::cuts::descends;
 use super::floor::{Scene, Surveyor};
-use super::pace::{Every, Pacer, backoff};
+use super::pace::{Every, Pacer};
 use super::pressure::Pressure;
 use super::round::balance::Balancer;
 use super::round::brevity::Brevity;
@@ -25,11 +25,12 @@ use super::round::elsewhere::Heard;
 use super::round::flushes::Flushes;
 use super::round::gate::{Gate, Sets};
 use super::round::late::{self, Late};
-use super::round::quorum::{Quorum, Voters};
+use super::round::quorum::Quorum;
 use super::round::rationing;
 use super::round::roster::{Attendee, Roster};
 use super::round::sites::Sites;
 use super::round::status_calls::StatusCalls;
+use super::round::storing::Storing;
 use super::round::stragglers::Stragglers;
 use super::round::tickets::Tickets;
 use super::round::{adoption, closure, outlook, relay, status, unchecked};
@@ -42,12 +43,7 @@ use crate::{Now, ms};
 enum Phase {
     Idle,
     Polling,
-    /// Each voter is struck off when it has the cut on disk; `lacking` more are needed.
-    Storing {
-        voters: Voters,
-        lacking: usize,
-        since: Now,
-    },
+    Storing(Storing),
 }
 
 pub struct Cutter {
@@ -155,11 +151,10 @@ impl Cutter {
             ToCutter::Report(_) => {}
             ToCutter::Consent(consent) => self.surveyor.consented(cx, from, *consent),
             ToCutter::Stored { name, witness } => {
-                if let Phase::Storing { voters, lacking, .. } = &mut self.phase
+                if let Phase::Storing(storing) = &mut self.phase
                     && name == self.round
-                    && voters.remove(&from) == Some(witness)
                 {
-                    *lacking = lacking.saturating_sub(1);
+                    storing.stored(from, witness);
                 }
             }
             ToCutter::Nudge(want) => {
@@ -347,12 +342,14 @@ impl Cutter {
         if matches!(self.phase, Phase::Polling) {
             self.try_to_cut(cx);
         }
-        if let Phase::Storing { lacking, since, .. } = self.phase {
-            if lacking == 0 {
+        if let Phase::Storing(storing) = &mut self.phase {
+            if storing.is_done() {
                 self.failures = 0;
                 self.publish(cx);
-            } else if cx.now > since + backoff(cx.pace.suspicion / 2, self.failures) {
+            } else if storing.has_failed(cx, self.failures) {
                 (self.failures, self.phase, self.wanted) = (self.failures + 1, Phase::Idle, true);
+            } else {
+                storing.remind(cx, self.round, self.hollow);
             }
         }
         for (to, id) in self.status_calls.take_due(cx, &self.roster) {
@@ -364,7 +361,7 @@ impl Cutter {
             heartbeat_due || self.wanted || (self.tickets.want_round() && self.catch_up.waiting.is_none());
         match self.phase {
             Phase::Idle if due && cx.paced(&mut self.pacer, cx.pace.round) => self.begin(cx),
-            Phase::Polling | Phase::Storing { .. } if heartbeat_due => self.poll(cx),
+            Phase::Polling | Phase::Storing(_) if heartbeat_due => self.poll(cx),
             _ => {}
         }
     }
@@ -473,7 +470,7 @@ impl Cutter {
             .filter(|bar| self.tickets.are_admitting() || !self.base.covers(bar))
             .cloned();
         self.spread(cx, &ToVoter::Propose { name: round, base, change, elsewhere, bar, hollow: self.hollow });
-        self.phase = Phase::Storing { voters: quorum.voters, lacking: cx.majority(), since: cx.now };
+        self.phase = Phase::Storing(Storing::new(cx, quorum.voters));
     }
 
     /// Takes every lane as far as it is sealed and indexed, and holds back what lacks a dependency.

@@ -3,6 +3,7 @@
 use plait_model::SiteId;
 use plait_model::topology::Lost;
 use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::round::{ToCutter, ToVoter};
 use plait_sim::{Crash, Fullness, Shape, ms, node, noise};
 
 use crate::adoption::position;
@@ -237,4 +238,23 @@ fn a_lost_range_at_the_end_of_a_lane_is_not_repaired() {
         let status = sim.status_of(SiteId(0)).await.unwrap();
         assert_eq!((status.missing.len(), status.short_of_copies_bytes), (0, 0));
     });
+}
+
+/// Each round that fails gives the next twice as long, as if the disks were slow.
+#[test]
+fn cuts_resume_soon_after_many_rounds_have_lost_a_message() {
+    let kinds: [fn(&Message) -> bool; 2] = [
+        |it| matches!(it, Message::ToVoter(ToVoter::Propose { .. })),
+        |it| matches!(it, Message::ToCutter(ToCutter::Stored { .. })),
+    ];
+    for is_lost in kinds {
+        case(&[THREE], async move |sim| {
+            let writer = open(sim, node(0, 0)).await;
+            let lost = sim.world().lose(move |_, _, message| is_lost(message));
+            writer.put("f", "data").await.unwrap();
+            sim.sleep(ms(7000)).await;
+            sim.world().heal([lost]);
+            assert_eq!(sim.within(ms(1000), writer.session.close()).await, Some(Ok(())));
+        });
+    }
 }

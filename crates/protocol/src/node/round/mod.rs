@@ -20,6 +20,7 @@ pub mod roster;
 pub mod sites;
 pub mod status;
 pub mod status_calls;
+pub mod storing;
 pub mod stragglers;
 pub mod tickets;
 pub mod unchecked;

@@ -330,6 +330,10 @@ impl Voter {
         change: Arc<Cut>,
         elsewhere: Option<Arc<Elsewhere>>,
     ) {
+        // A reminder must not lengthen a slow disk's queue.
+        if base == Some(name) && self.saving.iter().any(|&(.., saving)| saving == name) {
+            return;
+        }
         let cut = match base.map(|base| cx.cuts.get(base)) {
             None => change,
             Some(None) => return route.direct().send(cx, ToCutter::LacksCut),
