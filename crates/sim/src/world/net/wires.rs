@@ -7,18 +7,15 @@ use plait_protocol::wire::patcher::Patcher;
 use plait_protocol::wire::peer::{Channel, Message};
 use rustc_hash::FxHashMap;
 
+type Way = (NodeId, NodeId, Channel);
+
 /// The ends of each connection, and the lives of the two processes that it joins.
 #[derive(Default)]
-pub struct Wires(FxHashMap<(NodeId, NodeId, Channel), ([u32; 2], [Patcher; 2])>);
+pub struct Wires(FxHashMap<Way, ([u32; 2], [Patcher; 2])>);
 
 impl Wires {
     /// The message as a receiver with the cut `own` gets it, and its bytes on the wire.
-    pub fn pass(
-        &mut self,
-        (way, lives): ((NodeId, NodeId, Channel), [u32; 2]),
-        message: Message,
-        own: &Cut,
-    ) -> (Message, usize) {
+    pub fn pass(&mut self, (way, lives): (Way, [u32; 2]), message: Message, own: &Cut) -> (Message, usize) {
         let (joined, ends) = self.0.entry(way).or_default();
         if *joined != lives || way.2 == Channel::Lasting {
             (*joined, *ends) = (lives, Default::default());
