@@ -186,7 +186,9 @@ impl Oracle {
             let is_full = !full.is_empty() && !self.can_write_without(id, &(&ailing | &full));
             excuses.extend(is_full.then_some(Excuse::Full(id)));
             excuses.extend((!self.can_write_without(id, &ailing)).then_some(Excuse::Writes(id)));
-            let knows_better = |&other: &SiteId| other == id || !self.disks.has_lost_one(other);
+            let is_old = |other| self.health.sites.get(&other).is_some_and(|it| !it.was_added);
+            let knows_better =
+                |&other: &SiteId| other == id || (is_old(other) && !self.disks.has_lost_one(other));
             let is_told = !site.was_vouched_for && !self.is_alone && self.members.keys().all(knows_better);
             let hears_every_disk = told.len() + 1 == self.sites.len()
                 && self.health.sites.iter().all(|(id, it)| it.ailing.is_empty() || !self.sites.contains(id))
