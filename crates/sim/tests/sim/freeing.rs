@@ -298,3 +298,21 @@ fn a_node_without_any_room_sends_a_delete_on_to_another() {
         sim.within(ms(500), client.write("f", Effect::Delete)).await.expect("progress").unwrap();
     });
 }
+
+#[test]
+fn one_full_node_and_one_that_is_silent_for_a_moment_refuse_no_write() {
+    for pause in [500, 700, 900] {
+        case(&[THREE], async move |sim| {
+            let client = open(sim, node(0, 0)).await;
+            sim.world().change(node(0, 2), |it| it.fullness = Fullness::Nearly);
+            sim.sleep(SOON).await;
+            sim.world().set_paused(node(0, 1), true);
+            sim.sleep(ms(pause)).await;
+            let resume = async {
+                sim.sleep(ms(50)).await;
+                sim.world().set_paused(node(0, 1), false);
+            };
+            futures::future::join(client.put("f", "bytes"), resume).await.0.unwrap();
+        });
+    }
+}

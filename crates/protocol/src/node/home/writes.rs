@@ -37,7 +37,7 @@ pub struct Writes {
     borrowers: [Borrowers; 2],
     writers: BTreeMap<ConnId, Writer>,
     /// As of the last tick that looked.
-    site_is_full: bool,
+    full_since: Option<Now>,
     /// Since when the site has given no views.
     waiting_since: Option<Now>,
     reassuring: Every,
@@ -56,7 +56,7 @@ impl Writes {
             authors,
             borrowers: Default::default(),
             writers: BTreeMap::new(),
-            site_is_full: false,
+            full_since: None,
             waiting_since: None,
             reassuring: Every::default(),
             holding_back: false,
@@ -161,7 +161,7 @@ impl Writes {
         let barred = writer.barred.take_if(|(barred, _)| *barred == seq);
         let appended = barred
             .map_or(Ok(()), |(_, refusal)| Err(refusal))
-            .and_then(|()| check_room(cx, self.site_is_full, &writer.log, &op))
+            .and_then(|()| check_room(cx, self.full_since, &writer.log, &op))
             .and_then(|()| check_time(cx, self.clock, &op))
             .and_then(|()| append(cx, &own_lanes, author, borrowers, &mut writer.log, op));
         match appended {
@@ -227,7 +227,7 @@ impl Writes {
             return;
         }
         self.share = self.share.renewed(cx, self.writers.values().map(|writer| (&writer.usage, writer.bulk)));
-        self.site_is_full = cx.site_is_full();
+        self.full_since = cx.site_is_full().then(|| self.full_since.unwrap_or(cx.now));
         let busy = self
             .authors
             .each_ref()
@@ -240,16 +240,19 @@ impl Writes {
     }
 }
 
-fn check_room(cx: &Context, site_was_full: bool, log: &Log, op: &Op) -> Result<(), Refusal> {
+fn check_room(cx: &Context, full_since: Option<Now>, log: &Log, op: &Op) -> Result<(), Refusal> {
     // Deletes make room, and the rest of a change that has begun cannot be left out.
     let adds = op.source.is_some() || op.edits.iter().any(|edit| edit.change != Change::Delete);
     let needs_room = op.payload.is_some() || (adds && !log.mid_change);
+    // A node that seems silent may have room, and be heard again in a moment.
+    let has_lasted = full_since.is_some_and(|since| cx.now > since + cx.pace.suspicion * 3);
+    let site_is_full = || cx.site_is_full() && (has_lasted || cx.members().all(|it| cx.directory.is_up(it)));
     // Looking at the whole site takes too long for every write, but none is refused on an old look.
-    let lacks_room = needs_room && (cx.disk.is_full() || (site_was_full && cx.site_is_full()));
+    let lacks_room = needs_room && (cx.disk.is_full() || (full_since.is_some() && site_is_full()));
     // Not even a delete would be stored here, and it would at another node.
     if lacks_room || (cx.disk.is_full() && cx.disk.space().free == 0 && !cx.site_is_full()) {
         let reason = format!("site {} has no room for the write on two machines", cx.site().name);
-        return Err(Refusal { error: Error::NoSpace(reason), elsewhere: !cx.site_is_full() });
+        return Err(Refusal { error: Error::NoSpace(reason), elsewhere: !site_is_full() });
     }
     Ok(())
 }
