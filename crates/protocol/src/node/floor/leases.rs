@@ -25,12 +25,16 @@ struct Lease {
 }
 
 #[derive(Default)]
-pub struct Leases(BTreeMap<ConnId, Lease>);
+pub struct Leases {
+    sessions: BTreeMap<ConnId, Lease>,
+    /// The views of slow reads, oldest first. Their sessions can lease them only once they have the answers.
+    reads: Vec<Lease>,
+}
 
 impl Leases {
     pub fn renew(&mut self, cx: &Context, conn: ConnId, principal: String, mut claim: Claim, age: Duration) {
         if claim.is_empty() {
-            self.0.remove(&conn);
+            self.sessions.remove(&conn);
             return;
         }
         // Lanes that the node does not know are beyond its wish anyway, and a client could invent any number.
@@ -42,7 +46,7 @@ impl Leases {
         // The lanes that a session's cut leaves out are at the bar, and so is all that it has lost.
         claim.cut.iter_mut().for_each(|cut| Arc::make_mut(cut).join(&cx.floor.pledge.bar));
         let ends = cx.now + cx.floor.lease_term();
-        self.0.insert(
+        self.sessions.insert(
             conn,
             Lease {
                 claim,
@@ -55,14 +59,23 @@ impl Leases {
         );
     }
 
+    /// The node's oldest read is slow. Its view stays for a while after the last such call.
+    pub fn cover_read(&mut self, cx: &Context, principal: &str, cut: &Arc<Cut>) {
+        let (renewed, ends) = (cx.now, cx.now + cx.floor.lease_term() / 4);
+        self.reads.pop_if(|last| last.claim.cut.as_ref().is_some_and(|it| Arc::ptr_eq(it, cut)));
+        let (claim, principal) = (Claim { cut: Some(cut.clone()), ..Claim::default() }, principal.into());
+        self.reads.push(Lease { claim, principal, renewed, age: Duration::ZERO, ends, is_orphan: false });
+    }
+
     pub fn orphan(&mut self, conn: ConnId) {
-        if let Some(lease) = self.0.get_mut(&conn) {
+        if let Some(lease) = self.sessions.get_mut(&conn) {
             lease.is_orphan = true;
         }
     }
 
     pub fn expire(&mut self, now: Now) {
-        self.0.retain(|_, lease| {
+        self.reads.retain(|lease| now < lease.ends);
+        self.sessions.retain(|_, lease| {
             if std::mem::take(&mut lease.is_orphan) {
                 lease.ends = lease.ends.min(now + (now - lease.renewed) + lease.age);
             }
@@ -72,13 +85,13 @@ impl Leases {
 
     /// Time in which the node did not run says nothing about its sessions.
     pub fn overslept(&mut self, by: Duration) {
-        self.0.values_mut().for_each(|lease| lease.ends += by);
+        self.sessions.values_mut().chain(&mut self.reads).for_each(|lease| lease.ends += by);
     }
 
     /// Lowers `wish` to what is leased, and names the last holder for whom it had to.
     pub fn lower(&self, wish: &mut Arc<Cut>) -> Option<&str> {
         let mut holder = None;
-        for lease in self.0.values() {
+        for lease in self.sessions.values().chain(&self.reads) {
             if !lease.claim.allows(wish) {
                 lease.claim.lower(Arc::make_mut(wish));
                 holder = Some(lease.principal.as_str());

@@ -267,6 +267,11 @@ impl Home {
         self.writes.tick(cx, voter);
         self.locks.tick(cx);
         self.reads.tick(cx, voter);
+        if let Some((conn, cut)) = self.reads.slow_view(cx)
+            && let Some(client) = self.clients.get(&conn)
+        {
+            self.leases.cover_read(cx, &client.principal.name, cut);
+        }
         self.errands.tick(cx, voter);
         let joined = self.newcomers.arrived(cx);
         if !joined.is_empty() {

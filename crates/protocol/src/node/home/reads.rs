@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use plait_model::query::Answer;
-use plait_model::{Block, Container, CutName, NodeId, Retained, limits};
+use plait_model::{Block, Container, Cut, CutName, NodeId, Retained, limits};
 use rustc_hash::FxHashMap;
 
 use super::abridger::Abridger;
@@ -402,6 +402,17 @@ impl Reads {
         self.take_turns(cx, voter);
         self.admit(cx, voter);
         self.asker.send(cx, keepers);
+    }
+
+    /// The oldest view that this node has chosen for a read, if the window may not last until that is answered.
+    pub fn slow_view(&self, cx: &Context) -> Option<(ConnId, &Arc<Cut>)> {
+        let slow = self.running.values().take_while(|it| cx.now > it.since + cx.floor.renewal());
+        let views = slow.filter_map(|it| it.floor().and(Some((it.caller.0, &it.frame.as_ref()?.view.cut))));
+        views.reduce(
+            |oldest, other| {
+                if Arc::ptr_eq(other.1, oldest.1) || other.1.covers(oldest.1) { oldest } else { other }
+            },
+        )
     }
 
     /// Ends the reads that the floor has overtaken.

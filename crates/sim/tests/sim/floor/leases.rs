@@ -111,3 +111,20 @@ fn the_cuts_that_sessions_hold_stay_short_through_restarts() {
         assert!(is_expired(open(sim, node(1, 1)).await.session.view_at(old, SOON).await));
     });
 }
+
+#[test]
+fn a_rename_whose_look_up_outlasts_the_window_goes_through() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 0), "dir/f", "v1").await;
+        floor_passes(sim, node(0, 0)).await;
+        let (renamer, writer) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        let nodes = sim.world().nodes();
+        nodes.iter().for_each(|&node| sim.world().change(node, |it| it.index = ms(1000)));
+        let meanwhile = async {
+            sim.sleep(ms(20)).await;
+            sim.heal_everything();
+            writer.put("other", "bytes").await.unwrap();
+        };
+        join(renamer.rename("dir", "new"), meanwhile).await.0.unwrap();
+    });
+}
