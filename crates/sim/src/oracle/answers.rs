@@ -63,7 +63,7 @@ impl Oracle {
         session.causes.dedup();
         session.answers.push(shown.clone());
         match read {
-            Read::Layout(_) if let Some(relocation) = session.renaming.take() => {
+            Read::PlainLayout { .. } if let Some(relocation) = session.renaming.take() => {
                 session.planned = Some((relocation, shown))
             }
             Read::Growth { .. } => session.followed = Some(sight),
@@ -113,6 +113,12 @@ impl Oracle {
                 }
             }
             (Read::Layout(path), Value::Layout(file)) => compare(path, file.as_ref().map(|file| &file.stat)),
+            // It gives nothing unless both ends are plain, and the rename then asks again.
+            (Read::PlainLayout { from, to }, Value::Layout(Some(file))) => {
+                compare(from, Some(&file.stat));
+                let is_plain = |end| self.files_at(end, shown).keys().all(|path| path == end);
+                assert!(is_plain(from) && is_plain(to), "same bytes: {from:?} or {to:?} is a directory");
+            }
             (Read::List { dir, recursive, after, .. }, Value::List(pages)) => {
                 let page = pages.merge().expect("same bytes: a page decodes");
                 let listed: BTreeMap<_, _> =
