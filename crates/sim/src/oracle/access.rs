@@ -22,6 +22,8 @@ pub struct Credentials {
     taken_back: BTreeSet<(NodeId, Subject)>,
     /// Where such nodes have acknowledged writes of those holders.
     unshown: Vec<(Position, (NodeId, Subject))>,
+    /// The sites with a disk that lacked one of those revocations, after the last fault.
+    unaware: BTreeSet<(SiteId, Subject)>,
     /// Writes that a node may have acknowledged before it had caught up.
     pub(super) unchecked: OpSet,
     /// The holders that an operator has begun to revoke.
@@ -39,7 +41,8 @@ impl Credentials {
 
     pub(super) fn vouched(&mut self, site: SiteId) {
         self.confirmed.retain(|ban| ban.0.site != site || !self.taken_back.contains(ban));
-        self.unshown.retain(|(_, ban)| self.confirmed.contains(ban));
+        let is_aware = |subject: &Subject| !self.unaware.contains(&(site, subject.clone()));
+        self.unshown.retain(|(_, ban)| self.confirmed.contains(ban) && is_aware(&ban.1));
     }
 
     pub fn node_gets(&mut self, input: &Input) {
@@ -125,20 +128,30 @@ impl Oracle {
     /// A node with another disk must learn its revocations again from the rest of its site or from any other site.
     /// So it is held to those that all other `disks` have, or all at other sites.
     pub fn policies_changed(&mut self, disks: &BTreeMap<NodeId, &Policy>) {
-        let Credentials { confirmed, taken_back, unshown, .. } = &mut self.credentials;
-        taken_back.retain(|(node, subject)| {
-            disks.get(node).is_some_and(|it| !it.revoked_before.contains_key(subject))
-        });
-        confirmed.retain(|ban @ (node, subject)| {
+        let Credentials { confirmed, taken_back, unshown, unaware, .. } = &mut self.credentials;
+        let lacking = |subject: &Subject| -> Vec<NodeId> {
             let lacking = disks.iter().filter(|(_, policy)| !policy.revoked_before.contains_key(subject));
-            let lacking: Vec<_> = lacking.map(|(node, _)| node).collect();
-            if !lacking.contains(&node) {
+            lacking.map(|(&node, _)| node).collect()
+        };
+        let is_sure_to_spread = |lacking: &[NodeId]| {
+            lacking.len() <= 1
+                || (self.sites.len() > 1 && lacking.iter().all(|it| it.site == lacking[0].site))
+        };
+        // A node that has been removed runs on with the disk that it has.
+        taken_back.retain(|(node, subject)| !disks.contains_key(node) || lacking(subject).contains(node));
+        confirmed.retain(|ban @ (node, subject)| {
+            let lacking = lacking(subject);
+            if !lacking.contains(node) {
                 return true;
             }
             taken_back.insert(ban.clone());
-            lacking.len() == 1
-                || (self.sites.len() > 1 && lacking.iter().all(|other| other.site == node.site))
+            is_sure_to_spread(&lacking)
         });
-        unshown.retain(|(_, ban)| confirmed.contains(ban));
+        // Any site may be the one that shows the write.
+        unshown.retain(|(_, ban)| confirmed.contains(ban) && is_sure_to_spread(&lacking(&ban.1)));
+        let sites = |(_, subject): &(_, Subject)| {
+            lacking(subject).into_iter().map(|node| (node.site, subject.clone())).collect::<Vec<_>>()
+        };
+        *unaware = confirmed.iter().flat_map(sites).collect();
     }
 }
