@@ -133,10 +133,11 @@ impl Reviser {
         let Draft { id, floor, horizon, permit, mut read, late, .. } = self.draft.take()?;
         let before = self.before(cx);
         let mut kept = read.remove(0);
-        // One that was deleted before any revision kept it stays gone.
-        kept.retain(|it| before.has(it) || read.iter().flatten().any(|present| present == it));
+        // One that was deleted before any revision kept it stays gone, even while its deletion is held back.
+        let is_left = |it: &Kept| before.has(it) || read[0].contains(it);
+        kept.retain(is_left);
         let at_floor = kept.len();
-        for present in read.iter().flatten().filter(|it| !it.cut.covers(&floor)) {
+        for present in read.iter().flatten().filter(|it| !it.cut.covers(&floor) && is_left(it)) {
             if !kept.contains(present) {
                 kept.push(present.clone());
             }
