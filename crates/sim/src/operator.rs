@@ -8,7 +8,7 @@ use plait_client::Error;
 use plait_model::access::{Policy, SessionKey};
 use plait_model::status::Status;
 use plait_model::topology::{Lost, MemberState, Site};
-use plait_model::{NodeId, Position, Ranges, SiteId, Topology};
+use plait_model::{NodeId, Ranges, SiteId, Topology};
 use plait_protocol::wire::client::{Basis, Call, Hello, Reply, Request};
 
 use crate::{Shape, Sim, ms, shape, users};
@@ -138,8 +138,7 @@ impl Sim {
         confirmed == Some(true)
     }
 
-    /// Declares lost what the status lists as missing or as gaps, as far as no node really has it. So too the freed bytes that a
-    /// log lacks, if its session was told of a write there.
+    /// Declares lost what the status lists as missing, as gaps or as freed, as far as no node really has it.
     pub async fn declare_lost(&self, status: &Status) {
         let mut lost = Vec::new();
         for gap in status.missing.iter().chain(&status.gaps) {
@@ -147,14 +146,10 @@ impl Sim {
             let gone: Ranges = self.world().held_anywhere(lane).gaps(gap.from..gap.to);
             lost.extend(gone.iter().map(|range| Lost { lane, range }));
         }
-        for log in &status.held_back {
-            let lane = log.lane.parse().expect("the status names a lane");
-            let world = self.world();
-            if world.oracle.has_returned_beyond(Position { lane, log: log.log, end: log.at }) {
-                let gaps =
-                    log.lacks.iter().map(|gap| (gap.lane.parse().expect("it is a lane"), gap.from..gap.to));
-                let gone = gaps.filter(|(lane, range)| !world.has_anywhere(*lane, range));
-                lost.extend(gone.map(|(lane, range)| Lost { lane, range }));
+        for gap in status.held_back.iter().flat_map(|log| &log.lacks) {
+            let (lane, range) = (gap.lane.parse().expect("the status names a lane"), gap.from..gap.to);
+            if !self.world().has_anywhere(lane, &range) {
+                lost.push(Lost { lane, range });
             }
         }
         if !lost.is_empty() {

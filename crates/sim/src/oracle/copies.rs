@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use plait_model::batch::Batch;
-use plait_model::{Cut, LaneId, NodeId, Offset, Position, Ranges, SiteId, Topology};
+use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, SiteId, Topology};
 
 use plait_protocol::wire::client::{Reply, Response};
 use plait_protocol::wire::peer::Message;
@@ -93,13 +93,6 @@ impl Oracle {
 
     pub fn is_declared(&self, lane: LaneId, at: Offset) -> bool {
         self.lost_until(lane, at).is_some()
-    }
-
-    /// Whether a write that returned to its caller lies further on in this log.
-    pub fn has_returned_beyond(&self, at: Position) -> bool {
-        let mut attempts =
-            self.history.ops.iter().filter(|op| op.returned.is_some()).flat_map(|op| &op.attempts);
-        attempts.any(|it| it.last.same_log(&at) && it.last.end > at.end)
     }
 
     /// Whether all batches before `upto` are stored at the site, or declared lost.

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use plait_model::{Cut, Position, SiteId, View};
+use plait_protocol::Now;
 use plait_protocol::early::EarlyCut;
 
 use super::history::OpId;
@@ -78,5 +79,18 @@ impl Oracle {
         self.sessions[self.history.ops[op].session].early
             && !self.destroyed.is_empty()
             && self.lost.is_empty()
+    }
+
+    /// Whether a destroyed site has shown such a write, and its own site has not but may have forgotten that.
+    /// That site must wait for the write's causes, which it may have had and flushed.
+    pub fn awaits_a_stranded_write(&self) -> bool {
+        let shows = |site, op| self.passed(&self.newest_cut(site)).has(op);
+        (0..self.history.ops.len()).filter(|&op| self.may_be_stranded(op)).any(|op| {
+            let home = self.sessions[self.history.ops[op].session].site;
+            self.sites.contains(&home)
+                && self.may_have_forgotten(home, Now::ZERO)
+                && !shows(home, op)
+                && self.destroyed.iter().any(|&site| shows(site, op))
+        })
     }
 }

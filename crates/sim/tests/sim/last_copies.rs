@@ -270,3 +270,53 @@ fn data_that_a_slow_disk_writes_again_after_it_was_freed_is_freed_again() {
         assert!(batches.iter().all(|it| !sim.world().has_anywhere(it.header.lane, &it.header.data())));
     });
 }
+
+#[test]
+fn a_deleted_snapshot_that_a_held_back_log_shows_on_its_way_names_no_freed_bytes() {
+    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let (client, far) = (open(sim, HOME).await, node(1, 0));
+        publish(sim, far, "f", "old").await;
+        sees(sim, &client, "f", "old").await;
+        // The second site gets the log that makes and deletes the snapshot, and not what each step has read.
+        let unshipped = [0, 1].map(|number| {
+            sim.world().lose(move |_, to, it| {
+                matches!(it, Message::Shipped { run, .. } if to.site == far.site && run.lane.author() == node(2, number))
+            })
+        });
+        publish(sim, node(2, 0), "first", "cause").await;
+        sees(sim, &client, "first", "cause").await;
+        client.session.create_snapshot("brief").await.unwrap();
+        publish(sim, node(2, 1), "second", "cause").await;
+        sees(sim, &client, "second", "cause").await;
+        client.session.delete_snapshot("brief").await.unwrap();
+        client.session.close().await.unwrap();
+        publish(sim, far, "f", "new").await;
+        space_is_freed(sim, far).await;
+        sim.world().heal([unshipped[0]]);
+        for _ in 0..30 {
+            publish(sim, far, "later", "data").await;
+            assert_eq!(sim.status_of(far.site).await.unwrap().gone_bytes, 0);
+            sim.sleep(ms(100)).await;
+        }
+    });
+}
+
+#[test]
+fn a_restored_site_lists_what_an_early_write_read_from_the_destroyed_site_that_showed_it() {
+    case(&[THREE, THREE, THREE], async |sim| {
+        let (early, far) = (sim.open_early(HOME).await.unwrap(), node(1, 0));
+        stop_pulling(sim, move |lane| lane.author().site == far.site);
+        publish(sim, far, "f", "cause").await;
+        sees(sim, &early, "f", "cause").await;
+        early.put("g", "effect").await.unwrap();
+        sees(sim, &open(sim, far).await, "g", "effect").await;
+        // For all that the site knows, it had the cause and flushed the write.
+        restore(sim, back_up(sim, 0));
+        sim.world().cut(&[HOME, node(0, 1), node(0, 2)], &[node(2, 0), node(2, 1), node(2, 2)]);
+        sim.sleep(SOON).await;
+        sim.world().destroy_site(far.site);
+        sim.sleep(SOON).await;
+        let status = sim.status_of(HOME.site).await.unwrap();
+        assert!(status.waiting.is_some() && !status.missing.is_empty(), "{status:?}");
+    });
+}
