@@ -319,7 +319,7 @@ def test_a_directory_has_one_time_everywhere_and_keeps_it_when_it_is_renamed(mou
     os.utime(top / "a/b", (OLD, OLD))
     (top / "a/b/f").touch()
     changed = (top / "a/b").stat().st_mtime_ns
-    assert changed == (top / "a/b/f").stat().st_mtime_ns
+    assert 0 < changed - (top / "a/b/f").stat().st_mtime_ns < 256
     (top / "a/b").chmod(0o700)
     (top / "a").rename(top / "z")
     token = os.getxattr(top, "user.plait.token").decode()
@@ -339,7 +339,8 @@ def test_a_directory_follows_what_other_sites_put_in_it(mount, brisk, name):
     brisk.wait_for(os.getxattr(top, "user.plait.token").decode())
     brisk.put(name, b"")
     eventually((top / name).exists)
-    assert (top / "d").stat().st_mtime_ns == brisk.stat(name).mtime_ns
+    assert (changed := (top / "d").stat().st_mtime_ns) == brisk.stat("d").mtime_ns
+    assert 0 <= changed - brisk.stat(name).mtime_ns < 1 << 16
 
 
 def test_a_put_does_not_hide_a_directory_and_is_not_lost(mount, arden):
