@@ -226,14 +226,14 @@ fn a_disk_that_fills_up_waits_for_no_replica_that_was_slow_once() {
 }
 
 #[test]
-fn a_full_node_that_hears_no_other_does_not_say_that_its_site_is_full() {
-    case(&[THREE], async |sim| {
+fn a_minority_with_a_full_node_does_not_say_that_its_site_is_full() {
+    case(&[Shape::of(5)], async |sim| {
         let client = open(sim, node(0, 0)).await;
-        sim.world().change(node(0, 0), |it| it.fullness = Fullness::Nearly);
-        sim.world().cut_one_way(&[node(0, 1), node(0, 2)], &[node(0, 0)]);
+        sim.world().change(node(0, 1), |it| it.fullness = Fullness::Nearly);
         sim.sleep(SOON).await;
-        let result = client.put("f", "bytes").await;
-        assert!(!result.as_ref().is_err_and(|error| error.is_no_space()), "{result:?}");
+        sim.world().lose(|from, to, _| (from.number < 2) != (to.number < 2));
+        sim.sleep(SOON).await;
+        client.put("f", "bytes").await.unwrap();
     });
 }
 

@@ -114,17 +114,22 @@ fn the_cuts_that_sessions_hold_stay_short_through_restarts() {
 
 #[test]
 fn a_rename_whose_look_up_outlasts_the_window_goes_through() {
-    case(&[BRIEF], async |sim| {
-        publish(sim, node(0, 0), "dir/f", "v1").await;
-        floor_passes(sim, node(0, 0)).await;
-        let (renamer, writer) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
-        let nodes = sim.world().nodes();
-        nodes.iter().for_each(|&node| sim.world().change(node, |it| it.index = ms(1000)));
-        let meanwhile = async {
-            sim.sleep(ms(20)).await;
-            sim.heal_everything();
-            writer.put("other", "bytes").await.unwrap();
-        };
-        join(renamer.rename("dir", "new"), meanwhile).await.0.unwrap();
-    });
+    for home in 0..5 {
+        case(&[Shape { nodes: 5, shards: 1, ..BRIEF }], async move |sim| {
+            publish(sim, node(0, 0), "dir/f", "v1").await;
+            floor_passes(sim, node(0, 0)).await;
+            let (renamer, writer) = (open(sim, node(0, home)).await, open(sim, node(0, 1)).await);
+            // A floor would end the read, and have it begin again.
+            let slow = sim.world().lose(|_, _, it| {
+                matches!(it, Message::Answered { .. } | Message::ToVoter(ToVoter::Revise { .. }))
+            });
+            let meanwhile = async {
+                sim.sleep(ms(20)).await;
+                writer.put("other", "bytes").await.unwrap();
+                sim.sleep(ms(900)).await;
+                sim.world().heal([slow]);
+            };
+            join(renamer.rename("dir/f", "g"), meanwhile).await.0.unwrap();
+        });
+    }
 }
