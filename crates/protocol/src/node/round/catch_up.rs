@@ -119,8 +119,12 @@ impl CatchUp {
         } else if quorum.with_data == 0 {
             // The goal would do, but a new or wiped site is of little use before it has what the others show.
             let bytes = question.answers.values().map(|theirs| lead(theirs, cut)).max().unwrap_or(0);
-            self.filling.take_if(|&mut (before, _)| (bytes, quorum.filled) != before);
-            let (_, since) = *self.filling.get_or_insert(((bytes, quorum.filled), cx.now));
+            // Later writes, here or there, bring none of that.
+            let wanted = |lane| question.answers.values().map(|theirs| theirs.upto(lane)).max().unwrap_or(0);
+            let ends = quorum.ends.iter().filter(|&&(lane, _)| wanted(lane) > cut.upto(lane));
+            let filled = ends.map(|&(lane, end)| end.min(wanted(lane))).sum();
+            self.filling.take_if(|&mut (before, _)| (bytes, filled) != before);
+            let (_, since) = *self.filling.get_or_insert(((bytes, filled), cx.now));
             let is_full = question.answers.values().all(|theirs| has_reached(cx, cut, theirs));
             (!is_full && cx.now < since + STALLED_AFTER).then_some(Waiting::ForData { bytes })
         } else {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use plait_model::{CutName, NodeId};
+use plait_model::{CutName, LaneId, NodeId, Offset};
 
 use super::roster::Roster;
 use crate::node::context::Context;
@@ -18,8 +18,8 @@ pub struct Quorum {
     pub is_current: bool,
     /// How many have ever stored a cut.
     pub with_data: usize,
-    /// While none has: a sum of how far the lanes are sealed and indexed, which moves as long as data comes.
-    pub filled: u64,
+    /// While none has: how far each has sealed and indexed the lanes, beyond the cut.
+    pub ends: Vec<(LaneId, Offset)>,
 }
 
 /// Whether any majority of the site has one of so many nodes.
@@ -41,8 +41,8 @@ impl Quorum {
         let voters = reports.clone().map(|(node, it)| (node, it.witness)).collect();
         let with_data = reports.clone().filter(|(_, it)| it.has_data).count();
         let ends = reports.filter(|_| with_data == 0).flat_map(|(_, it)| {
-            it.offers.iter().map(|offer| offer.upto).chain(it.indexed.iter().flatten().map(|&(_, end)| end))
+            it.offers.iter().map(|offer| (offer.lane, offer.upto)).chain(it.indexed.iter().flatten().copied())
         });
-        Some(Self { voters, is_current, with_data, filled: ends.sum() })
+        Some(Self { voters, is_current, with_data, ends: ends.collect() })
     }
 }
