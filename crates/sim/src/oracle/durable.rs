@@ -64,7 +64,7 @@ impl Oracle {
         self.passed(&cut)
     }
 
-    pub(super) fn exists(&self, lane: LaneId, range: &Range<Offset>) -> bool {
+    pub(crate) fn exists(&self, lane: LaneId, range: &Range<Offset>) -> bool {
         self.disks.holders(lane, range).next().is_some()
     }
 

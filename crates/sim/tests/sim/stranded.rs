@@ -184,3 +184,16 @@ fn a_rotten_batch_excuses_other_reads_only_while_both_replicas_must_be_rebuilt()
         assert_eq!(text(&client, "f").await.unwrap(), "early");
     });
 }
+
+#[test]
+fn a_link_is_no_help_once_the_last_sound_copy_is_gone() {
+    case(SITES, async |sim| {
+        let client = begin(sim).await;
+        lose_all_stored_bytes(sim);
+        rot_all_on(sim, &[0, 1]);
+        wipe(sim, 1);
+        assert!(!is_excused(&client, "f", 0).await);
+        wipe(sim, 2);
+        assert!(is_excused(&client, "f", 0).await);
+    });
+}
