@@ -1,6 +1,7 @@
 //! Everything outside the product's code: time, machines, disks and the network.
 
 mod agenda;
+mod caps;
 mod disk;
 mod faults;
 mod history;
