@@ -146,7 +146,7 @@ async fn strike(stage: &Stage, fault: Fault, node: NodeId) {
     let suffer = async |nodes: &[NodeId], set: &dyn Fn(&mut Conditions, Conditions), to| {
         nodes.iter().for_each(|&node| sim.world().change(node, |conditions| set(conditions, to)));
         sim.sleep(lasting).await;
-        nodes.iter().for_each(|&node| sim.world().change(node, |conditions| set(conditions, stage.usual)));
+        nodes.iter().for_each(|&node| sim.world().relieve(node, |conditions| set(conditions, stage.usual)));
     };
     let bad = Conditions {
         step: sim.a_while(ms(400)),

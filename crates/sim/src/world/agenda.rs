@@ -78,6 +78,17 @@ impl Agenda {
         self.events = std::mem::take(&mut self.events).into_iter().map(moved).collect();
     }
 
+    /// Has what the node's disk and index are doing end now, in the order in which it would have.
+    pub fn finish_jobs(&mut self, of: NodeId) {
+        let is_job = |_: &_, event: &mut Box<Event>| match &**event {
+            Event::Host { node, chore, .. } => *node == of && !matches!(chore, Chore::Wake | Chore::Upkeep),
+            _ => false,
+        };
+        for (_, event) in self.events.extract_if(.., is_job).collect::<Vec<_>>() {
+            self.at(self.now, *event);
+        }
+    }
+
     pub fn next(&mut self) -> Option<Event> {
         let ((nanos, _), event) = self.events.pop_first()?;
         self.now = Duration::from_nanos(nanos);

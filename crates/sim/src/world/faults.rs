@@ -56,6 +56,15 @@ impl World {
         self.review_faults();
     }
 
+    /// Like [`Self::change`], to end a fault. The jobs that it has slowed end with it, or it would last seconds more.
+    pub fn relieve(&mut self, node: NodeId, change: impl FnOnce(&mut Conditions)) {
+        let was_slow = self.host(node).conditions.is_slow();
+        self.change(node, change);
+        if was_slow && !self.host(node).conditions.is_slow() {
+            self.agenda.finish_jobs(node);
+        }
+    }
+
     /// Tells the node of its disk's space now, rather than within a second.
     pub fn report_space(&mut self, node: NodeId) {
         let report = self.host(node).conditions.fullness.report();
