@@ -6,8 +6,8 @@ use std::rc::Rc;
 use plait_client::{Error, LockKey, LockKind, Path, Span};
 use plait_model::access::{Policy, Quota, QuotaSetting};
 use plait_model::{SiteId, codec};
-use plait_protocol::wire::peer::Message;
-use plait_sim::{Crash, node, users};
+use plait_protocol::wire::peer::{Channel, Message};
+use plait_sim::{Crash, Fullness, node, users};
 
 use crate::*;
 
@@ -64,23 +64,27 @@ fn a_restarted_site_lists_as_missing_what_an_early_session_read_before_it_wrote(
     });
 }
 
-/// One slow acknowledgement makes a session patient with its node for a long time.
+/// Slow acknowledgements make a session patient with its node for a long time.
+async fn patient(sim: &Sim) -> Client {
+    let client = open(sim, node(0, 0)).await;
+    for sync in [900, 1900] {
+        let nodes = sim.world().nodes();
+        nodes.iter().for_each(|&node| sim.world().change(node, |it| it.sync = ms(sync)));
+        let put = client.start("f", append("slow")).await.unwrap();
+        sim.sleep(ms(100)).await;
+        nodes.iter().for_each(|&node| sim.world().change(node, |it| it.sync = ms(1)));
+        put.acknowledged().await.unwrap();
+    }
+    sim.sleep(SOON).await;
+    client.put("g", "quick").await.unwrap();
+    client
+}
+
 #[test]
 fn a_patient_session_leaves_a_node_that_reaches_no_partner() {
-    let split = node(0, 0);
     for (hears, is_heard) in [(true, false), (false, true), (false, false)] {
         case(&[THREE], async move |sim| {
-            let client = open(sim, split).await;
-            for sync in [900, 1900] {
-                let nodes = sim.world().nodes();
-                nodes.iter().for_each(|&node| sim.world().change(node, |it| it.sync = ms(sync)));
-                let put = client.start("f", append("slow")).await.unwrap();
-                sim.sleep(ms(100)).await;
-                nodes.iter().for_each(|&node| sim.world().change(node, |it| it.sync = ms(1)));
-                put.acknowledged().await.unwrap();
-            }
-            sim.sleep(SOON).await;
-            client.put("g", "quick").await.unwrap();
+            let client = patient(sim).await;
             let split = client.home().unwrap();
             sim.world().lose(move |from, to, _| (to == split && !hears) || (from == split && !is_heard));
             let began = sim.now();
@@ -173,4 +177,38 @@ fn index_entries_for_early_views_keep_to_a_cap() {
         assert!(sent.get() < 5_000_000, "{} bytes in four seconds", sent.get());
         sim.reconfigure(|topology| topology.wan.caps.clear()).await;
     });
+}
+
+#[test]
+fn a_patient_session_leaves_a_node_whose_disk_is_full_or_stuck() {
+    // A disk counts as stuck after 3 s.
+    for (is_full, limit) in [(true, ms(2000)), (false, ms(4000))] {
+        unsettled_case(&[THREE], async move |sim| {
+            let (client, began) = (patient(sim).await, sim.now());
+            sim.world().change(client.home().unwrap(), |it| match is_full {
+                true => it.fullness = Fullness::Wholly,
+                false => it.sync = ms(60_000),
+            });
+            client.put("g", plait_sim::noise(0, 200_000)).await.unwrap();
+            assert!(sim.now() < began + limit, "progress: it took {:?}", sim.now() - began);
+        });
+    }
+}
+
+/// The oracle checks the order. The late node's clock, which it sets by its polls, is as far behind as they are.
+#[test]
+fn a_write_wins_over_older_ones_though_its_nodes_polls_come_late() {
+    for gap in [100, 700] {
+        case(&[THREE], async move |sim| {
+            sim.sleep(SOON).await;
+            let late = open(sim, node(0, 0)).await;
+            sim.world().crawl(node(0, 2), node(0, 0), Channel::Control, ms(2000));
+            for _ in 0..8000 / gap {
+                publish(sim, node(0, 1), "f", "other").await;
+                late.put("f", "late").await.unwrap();
+                sim.sleep(ms(gap)).await;
+            }
+            sim.world().crawl(node(0, 2), node(0, 0), Channel::Control, ms(0));
+        });
+    }
 }
