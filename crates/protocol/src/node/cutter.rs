@@ -21,6 +21,7 @@ use super::round::briefings::{self, Briefings};
 use super::round::catch_up::CatchUp;
 use super::round::census;
 use super::round::checks::Checks;
+use super::round::echoes;
 use super::round::elsewhere::Heard;
 use super::round::flushes::Flushes;
 use super::round::gate::{Gate, Sets};
@@ -381,6 +382,7 @@ impl Cutter {
     }
 
     fn poll(&mut self, cx: &mut Context) {
+        let echo = echoes::echo(&self.roster, self.polled, cx.now);
         (self.polled, self.quorate) = (cx.now, self.roster.reports().count() >= cx.majority());
         if self.polled > self.began && matches!(self.phase, Phase::Polling) {
             // The heads of groups may be what is failing.
@@ -394,6 +396,7 @@ impl Cutter {
             quorate: self.quorate,
             waiting,
             unheard: cx.members().filter(is_unheard).collect(),
+            echo,
             policy: (admitting || !cx.is_caught_up()).then_some(cx.policy_digest),
             admitting,
             busy: self.progressed && self.roster.attendees.len() > relay::DIRECT_UP_TO,

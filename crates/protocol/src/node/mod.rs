@@ -201,7 +201,6 @@ impl Node {
         }
         if gap > self.cx.pace.suspicion {
             self.cx.disk.note_pause(clocks.now);
-            self.voter.paused(&mut self.cx);
         }
         (self.cx.now, self.cx.wall) = (self.cx.now + gap, clocks.wall);
     }

@@ -247,12 +247,14 @@ impl<W> Session<W> {
         self.patience.heard(now);
         match reply {
             Reply::Welcome(welcome) => self.welcomed(now, welcome),
-            Reply::Acked { seq, position, staged, vouchers, clock, time } => {
+            Reply::Acked { seq, position, staged, vouchers, clock, time, is_guess } => {
                 self.clock = (clock, now);
                 self.patience.acknowledged(now);
                 if let Some(queued) = self.outbox.acknowledge(seq) {
                     if let Some(time) = time {
                         self.past.observe(time);
+                    }
+                    if !is_guess {
                         self.heard_time(queued);
                     }
                     (self.overdue, self.trouble, self.excuse) = (false, None, None);

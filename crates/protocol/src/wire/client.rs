@@ -230,6 +230,8 @@ pub enum Reply {
         clock: Time,
         /// The highest time in the site's cut, once the node has caught up.
         time: Option<Time>,
+        /// The node may have missed later cuts.
+        is_guess: bool,
     },
     /// This operation and those after it were not stored. If `elsewhere`, another node may take them.
     Refused {

@@ -14,6 +14,7 @@ use super::TopologyStamp;
 use super::wan::{Demands, Ration};
 
 use super::floor::{Borrowed, Checked, Consent, Revision, Survey};
+use crate::Now;
 
 /// A node's request for a round that begins later. The numbers of one process rise from a random start.
 pub type Ticket = u64;
@@ -89,6 +90,7 @@ pub struct Poll {
     pub waiting: bool,
     /// The nodes that the cutter does not hear.
     pub unheard: Vec<NodeId>,
+    pub echo: Echo,
     /// The digest of the cutter's policy, while it or another node is catching up.
     pub policy: Option<u64>,
     /// The round may let a restarted node count again.
@@ -148,6 +150,8 @@ pub struct Witness {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
+    /// When the poll that it answers was sent.
+    pub polled: Now,
     pub round: CutName,
     pub witness: Witness,
     /// The node has caught up: a round that began after this process did has been published.
@@ -336,4 +340,13 @@ pub struct Digest {
     /// The receiver's digests reach it.
     pub hears: bool,
     pub topology: TopologyStamp,
+}
+
+/// Lets a node tell a poll that is new from one that was long on its way. The times are the cutter's own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    pub sent: Now,
+    /// The cutter has each node's answer to a poll from this time on, but for those that are unheard or `behind`.
+    pub since: Now,
+    pub behind: Vec<NodeId>,
 }

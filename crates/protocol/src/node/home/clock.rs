@@ -21,7 +21,7 @@ use crate::{Now, ms};
 /// How long a session that has never heard the time waits for a majority's.
 const GUESS_AFTER: Duration = ms(4000);
 /// With the half second for which a session relies on an answer, this makes the second of the guarantees.
-const RECENT: Duration = ms(500);
+pub const RECENT: Duration = ms(500);
 
 /// A call, or else the connection's greeting.
 pub type Asker = (ConnId, Option<CallId>);

@@ -208,6 +208,9 @@ impl Home {
             Call::Lock(call) => {
                 self.locks.call(cx, voter, &(*session, container.clone()), caller, basis, call)
             }
+            Call::Time { .. } if self.writes.is_stuck(cx, caller.0) => {
+                cx.finish(caller, Err(Error::Unavailable("its node's disk is full or stuck".into())))
+            }
             Call::Time { is_first } => self.openings.ask_time(cx, voter, caller, is_first),
             Call::Vouch => self.errands.vouch(cx, voter, caller),
             Call::Status => self.errands.status(cx, voter, caller),
@@ -240,7 +243,7 @@ impl Home {
         for (conn, turn) in self.locks.advance(cx, voter) {
             self.take_turn(cx, conn, turn);
         }
-        self.writes.advance(cx, keepers, voter.clock(cx));
+        self.writes.advance(cx, keepers, voter);
         self.locks.settle(cx, voter, self.writes.sealed(), |conn| self.writes.appended(conn));
         if let Some((id, container, at, read)) = cx.own_reads.asked.take() {
             let reading =

@@ -9,6 +9,7 @@ use plait_model::ids::DAY;
 use plait_model::{Change, Container, Cut, Deps, LaneId, Offset, SessionId, Time};
 
 use super::borrowing;
+use super::clock::RECENT;
 use super::share::Share;
 use super::writer::Writer;
 use crate::node::context::Context;
@@ -20,6 +21,7 @@ use crate::node::pace::Every;
 use crate::node::refusal::Refusal;
 use crate::node::round::voter::Voter;
 use crate::wire::client::{Op, Reply};
+use crate::wire::round::Standing;
 use crate::{Error, Now, ms};
 
 /// How far an operation's time may be beyond both the site's clock and its cuts. Every later write
@@ -30,6 +32,7 @@ const ACTIVE: f64 = 1000.0;
 /// A site that waits for longer refuses for good what only a node that has caught up can take, so that the
 /// session's later writes go on.
 const WAITS_FOR_LONG: Duration = ms(3000);
+const STUCK_AFTER: Duration = ms(1000);
 
 pub struct Writes {
     /// The shared lane and the bulk lane.
@@ -97,6 +100,18 @@ impl Writes {
     pub fn light_writers(&self, now: Now) -> impl Iterator<Item = ConnId> {
         let is_light = move |writer: &Writer| !writer.bulk && writer.usage.rate(now) > ACTIVE;
         self.writers.iter().filter(move |(_, writer)| is_light(writer)).map(|(&conn, _)| conn)
+    }
+
+    /// Whether the connection's writes wait for this node's own disk, and another node could take them.
+    pub fn is_stuck(&self, cx: &Context, conn: ConnId) -> bool {
+        let is_waiting = |writer: &Writer| {
+            !writer.is_settled()
+                && cx.now > self.authors[usize::from(writer.bulk)].last_sealed_at + STUCK_AFTER
+        };
+        self.writers.get(&conn).is_some_and(is_waiting)
+            && cx.disk.standing(cx.now) != Standing::Fit
+            && !cx.site_is_full()
+            && cx.partners(self.authors[0].lane).into_iter().any(|node| cx.directory.welcomes_writers(node))
     }
 
     pub fn open_log(
@@ -186,7 +201,8 @@ impl Writes {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, keepers: &mut Keepers, clock: Time) {
+    pub fn advance(&mut self, cx: &mut Context, keepers: &mut Keepers, voter: &Voter) {
+        let (clock, is_guess) = (voter.clock(cx), !voter.is_in_touch(cx, RECENT));
         self.clock = clock;
         let time = cx.is_caught_up().then_some(cx.cuts.known.time);
         for which in 0..self.authors.len() {
@@ -202,7 +218,8 @@ impl Writes {
                         continue;
                     }
                     writer.acknowledge(cx.now, seq, position);
-                    cx.reply(conn, Reply::Acked { seq, position, staged, vouchers: Vec::new(), clock, time });
+                    let vouchers = Vec::new();
+                    cx.reply(conn, Reply::Acked { seq, position, staged, vouchers, clock, time, is_guess });
                     if writer.refusal.is_some() || !writer.moving.is_empty() {
                         self.settle(cx, conn);
                     }

@@ -8,6 +8,7 @@ pub mod catch_up;
 pub mod census;
 pub mod checks;
 pub mod closure;
+pub mod echoes;
 pub mod elsewhere;
 pub mod flushes;
 pub mod gate;

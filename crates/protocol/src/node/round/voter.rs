@@ -9,6 +9,7 @@ use plait_model::disk::{Job, JobId};
 use plait_model::ids::later;
 use plait_model::{Cut, CutName, LaneId, NodeId, Offset, Time};
 
+use super::echoes::Echoes;
 use crate::node::context::Context;
 use crate::wire::TopologyStamp;
 use crate::wire::floor::Checked;
@@ -47,6 +48,7 @@ struct Followed {
     recalled_all: bool,
     heard: Now,
     card_sent: Option<Arc<Card>>,
+    echoes: Echoes,
 }
 
 /// What the node's other roles have to report.
@@ -78,8 +80,8 @@ pub struct Voter {
     clock: Option<(Time, Now)>,
     /// When the published cut was last known to be the newest.
     current_at: Now,
-    /// Drawn at the end of the last pause, after which old polls arrive.
-    resumed: Ticket,
+    /// It is sure to have all that was published before this.
+    informed_at: Option<Now>,
     pub site_topology: TopologyStamp,
     /// The last round in which the site had hollow copies, until a later one has none.
     hollow_in: Option<CutName>,
@@ -102,7 +104,7 @@ impl Voter {
             saving: VecDeque::new(),
             clock: None,
             current_at: cx.now,
-            resumed: first_ticket,
+            informed_at: None,
             site_topology: (0, 0),
             hollow_in: None,
         }
@@ -156,7 +158,7 @@ impl Voter {
 
     /// Whether it has all that was published `within` this time.
     pub fn is_in_touch(&self, cx: &Context, within: Duration) -> bool {
-        self.is_served(self.resumed) && cx.now < self.current_at + within
+        self.informed_at.is_some_and(|at| cx.now < at + within)
     }
 
     /// Whether the site may lack bytes that the records of this node's cuts name.
@@ -169,10 +171,6 @@ impl Voter {
         if is_news && (hollow || self.follows(round.term)) {
             self.hollow_in = hollow.then_some(round);
         }
-    }
-
-    pub fn paused(&mut self, cx: &mut Context) {
-        self.resumed = self.draw_ticket(cx);
     }
 
     pub fn clock(&self, cx: &Context) -> Time {
@@ -238,6 +236,7 @@ impl Voter {
                 recalled_all: false,
                 heard: cx.now,
                 card_sent: None,
+                echoes: Echoes::default(),
             });
         }
         let Some(followed) = self.followed.as_mut().filter(|followed| followed.term == poll.round.term)
@@ -251,8 +250,9 @@ impl Voter {
             && !poll.waiting
             && !poll.unheard.contains(&cx.me)
             && poll.published.is_some_and(|name| cx.is_caught_up() && cx.cuts.publish(name));
+        let confirmed = followed.echoes.answer(cx.now, poll).filter(|_| !poll.echo.behind.contains(&cx.me));
         if current {
-            self.current_at = cx.now;
+            (self.current_at, self.informed_at) = (cx.now, self.informed_at.max(confirmed));
         }
         followed.recalled_all = current && poll.recalled_all;
         if poll.quorate {
@@ -292,6 +292,7 @@ impl Voter {
         };
         let cutter_has_it = cx.cuts.known_name.is_some_and(|name| name.term == round.term);
         let report = Report {
+            polled: poll.echo.sent,
             round,
             witness: self.witness,
             counts: self.counts(),
