@@ -65,10 +65,19 @@ impl Oracle {
             .any(|op| is_foreign(op) && !shown.has(op))
     }
 
-    /// Whether any early session of the site has such a write, which the site cannot publish on its own.
+    /// Whether any early session of the site has a write that the site cannot publish on its own. `causes` is only the
+    /// least that a write must wait for: it may wait for anything that was in its session's views.
     pub fn has_written_ahead(&self, site: SiteId) -> bool {
+        let shown = self.within(&self.newest_cut(site).into());
+        let is_foreign = |op: OpId| self.sessions[self.history.ops[op].session].site != site;
+        let has_read_ahead = |session: &Session| {
+            session.own.iter().any(|op| !shown.has(op))
+                && session.viewed.iter().any(|op| is_foreign(op) && !shown.has(op))
+        };
         let is_ahead = |(number, session): (_, &Session)| {
-            session.site == site && session.early && self.lacks_a_cause(number, false, &self.newest_cut(site))
+            session.site == site
+                && session.early
+                && (has_read_ahead(session) || self.lacks_a_cause(number, false, &self.newest_cut(site)))
         };
         self.sessions.iter().enumerate().any(is_ahead)
     }
