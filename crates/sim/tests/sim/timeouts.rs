@@ -180,19 +180,13 @@ fn index_entries_for_early_views_keep_to_a_cap() {
 }
 
 #[test]
-fn a_patient_session_leaves_a_node_whose_disk_is_full_or_stuck() {
-    // A disk counts as stuck after 3 s.
-    for (is_full, limit) in [(true, ms(2000)), (false, ms(4000))] {
-        unsettled_case(&[THREE], async move |sim| {
-            let (client, began) = (patient(sim).await, sim.now());
-            sim.world().change(client.home().unwrap(), |it| match is_full {
-                true => it.fullness = Fullness::Wholly,
-                false => it.sync = ms(60_000),
-            });
-            client.put("g", plait_sim::noise(0, 200_000)).await.unwrap();
-            assert!(sim.now() < began + limit, "progress: it took {:?}", sim.now() - began);
-        });
-    }
+fn a_patient_session_leaves_a_node_whose_disk_is_full() {
+    unsettled_case(&[THREE], async |sim| {
+        let (client, began) = (patient(sim).await, sim.now());
+        sim.world().change(client.home().unwrap(), |it| it.fullness = Fullness::Wholly);
+        client.put("g", plait_sim::noise(0, 200_000)).await.unwrap();
+        assert!(sim.now() < began + ms(2000), "progress: it took {:?}", sim.now() - began);
+    });
 }
 
 /// The oracle checks the order. The late node's clock, which it sets by its polls, is as far behind as they are.

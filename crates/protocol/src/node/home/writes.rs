@@ -21,7 +21,6 @@ use crate::node::pace::Every;
 use crate::node::refusal::Refusal;
 use crate::node::round::voter::Voter;
 use crate::wire::client::{Op, Reply};
-use crate::wire::round::Standing;
 use crate::{Error, Now, ms};
 
 /// How far an operation's time may be beyond both the site's clock and its cuts. Every later write
@@ -102,14 +101,14 @@ impl Writes {
         self.writers.iter().filter(move |(_, writer)| is_light(writer)).map(|(&conn, _)| conn)
     }
 
-    /// Whether the connection's writes wait for this node's own disk, and another node could take them.
+    /// Whether the connection's writes wait for room on this node's disk, and another node could take them.
     pub fn is_stuck(&self, cx: &Context, conn: ConnId) -> bool {
         let is_waiting = |writer: &Writer| {
             !writer.is_settled()
                 && cx.now > self.authors[usize::from(writer.bulk)].last_sealed_at + STUCK_AFTER
         };
         self.writers.get(&conn).is_some_and(is_waiting)
-            && cx.disk.standing(cx.now) != Standing::Fit
+            && cx.disk.is_full()
             && !cx.site_is_full()
             && cx.partners(self.authors[0].lane).into_iter().any(|node| cx.directory.welcomes_writers(node))
     }
