@@ -120,9 +120,8 @@ fn a_rename_whose_look_up_outlasts_the_window_goes_through() {
             floor_passes(sim, node(0, 0)).await;
             let (renamer, writer) = (open(sim, node(0, home)).await, open(sim, node(0, 1)).await);
             // A floor would end the read, and have it begin again.
-            let slow = sim.world().lose(|_, _, it| {
-                matches!(it, Message::Answered { .. } | Message::ToVoter(ToVoter::Revise { .. }))
-            });
+            sim.world().lose(|_, _, it| matches!(it, Message::ToVoter(ToVoter::Revise { .. })));
+            let slow = sim.world().lose(|_, _, it| matches!(it, Message::Answered { .. }));
             let meanwhile = async {
                 sim.sleep(ms(20)).await;
                 writer.put("other", "bytes").await.unwrap();
