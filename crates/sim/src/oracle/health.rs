@@ -125,6 +125,10 @@ impl Oracle {
         }
         let has_had_a_backlog = self.health.backlog.is_some_and(|last| now < last + ADAPTS_IN);
         let mut is_quiet = faults.apart.is_empty() && self.destroyed.is_empty();
+        let is_new = |id| self.health.sites.get(id).is_none_or(|it| it.was_added && !it.has_ever_caught_up);
+        // The floor that they have heard of may lie above data that none of them ever had.
+        let are_orphans =
+            self.sites.iter().all(is_new) && self.destroyed.iter().any(|&old| self.is_beyond(old, |_| true));
         for id in self.sites.clone() {
             let new = || Site { was_added: !now.is_zero(), ..Site::default() };
             let mut site = self.health.sites.remove(&id).unwrap_or_else(new);
@@ -159,6 +163,7 @@ impl Oracle {
                 };
 
                 let is_done = !site.started.is_empty()
+                    && !are_orphans
                     && (is_helped || helps_itself)
                     && has_its_data()
                     && !lacks_the_past();
