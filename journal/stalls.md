@@ -41,3 +41,13 @@ since a flushed file would then need one after the loss of a single site. The si
 Outcomes named only their shard, so a closed replica's last one could tell the next how far it had got, and a slow question could be
 answered by the empty successor. Both gave views without some files (`replicas.rs`). Numbering the replicas would have touched every
 job. A close is now answered, the next replica opens only after that, and the index itself refuses a view that it lacks.
+
+## Waits that fed themselves
+A round that fails doubles the next one's time, for slow disks, and a lost proposal was never sent again: 6 s without a cut after a
+spell of lost messages. Capping the wait would starve a site whose disks are all slow, so the cutter now reminds its voters.
+
+An empty site waits for what the others showed while that keeps coming, and took any write anywhere for progress. It now counts only
+the lanes and offsets that it waits for.
+
+A restored site on a capped link also pulls what lies beyond its goal, which in one seed was over half of the bytes. Pulling the goal
+first was not built: the goal need not be closed, so a lane held at it could block the rest.
