@@ -71,7 +71,8 @@ impl Oracle {
         let shown = self.within(&self.newest_cut(site).into());
         let is_foreign = |op: OpId| self.sessions[self.history.ops[op].session].site != site;
         let has_read_ahead = |session: &Session| {
-            session.own.iter().any(|op| !shown.has(op))
+            (session.own.iter().any(|op| !shown.has(op))
+                || session.end.is_some_and(|end| !self.newest_cut(site).contains(end)))
                 && session.viewed.iter().any(|op| is_foreign(op) && !shown.has(op))
         };
         let is_ahead = |(number, session): (_, &Session)| {

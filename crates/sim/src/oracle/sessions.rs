@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plait_model::status::Status;
-use plait_model::{Attrs, OrderKey, Path, Piece, SessionId, SiteId, Time, View};
+use plait_model::{Attrs, OrderKey, Path, Piece, Position, SessionId, SiteId, Time, View};
 use plait_protocol::wire::client::{self as wire, Call, CallId, Reply, Request};
 use plait_protocol::{Error, Now};
 
@@ -53,6 +53,10 @@ pub struct Session {
     pub planned: Option<(Relocation, OpSet)>,
     last_time: Time,
     acknowledged: wire::Seq,
+    /// Where its acknowledged chunks end. One that only names its reads has no operation.
+    pub end: Option<Position>,
+    /// When a node last refused a rename or the like of it for good.
+    refused_a_rename: Option<Now>,
     /// The view of the last answer to a follower.
     pub followed: Option<Sight>,
 }
@@ -93,6 +97,8 @@ impl Oracle {
             planned,
             last_time: 0,
             acknowledged: 0,
+            end: None,
+            refused_a_rename: None,
             followed,
         });
         self.sessions.len() - 1
@@ -113,6 +119,10 @@ impl Oracle {
     pub fn is_behind_a_rename(&self, session: SessionNumber) -> bool {
         let mut own = self.history.ops.iter().filter(|op| op.session == session && op.returned.is_none());
         own.any(|op| op.leans && op.seq > self.sessions[session].acknowledged && !op.is_dropped())
+    }
+
+    pub fn was_refused_a_rename(&self, session: SessionNumber, since: Now) -> bool {
+        self.sessions[session].refused_a_rename >= Some(since)
     }
 
     pub fn predates_a_restore(&self, session: SessionNumber) -> bool {
@@ -213,9 +223,16 @@ impl Oracle {
         match reply {
             Reply::Refused { seq, elsewhere: false, .. } => {
                 let later = self.history.ops.iter_mut().filter(|op| op.session == session && op.seq >= *seq);
-                later.for_each(|op| op.refused = true);
+                for op in later {
+                    op.refused = true;
+                    if op.leans && op.seq == *seq {
+                        self.sessions[session].refused_a_rename = Some(self.now);
+                    }
+                }
             }
-            Reply::Acked { seq, .. } => self.sessions[session].acknowledged = *seq,
+            Reply::Acked { seq, position, .. } => {
+                (self.sessions[session].acknowledged, self.sessions[session].end) = (*seq, Some(*position))
+            }
             Reply::Done { id, result: Ok(response) } => self.answered(session, *id, response),
             Reply::Rejected(error @ Error::Ended(_)) => {
                 self.checks.count("sessions ended by a loss");
