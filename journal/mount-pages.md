@@ -64,3 +64,19 @@ write of a program that a standing mount without root did not start.
 
 A write into a hole goes through, since that is the first rank's share. The mount asks the site at most every 5 ms for each handle, and not at all in a quiet
 container. Bytes that the site does not show yet can still be covered, since no write may wait for another site.
+
+## Pages for `read`
+With direct I/O each read was a request to the mount, and a random one in a large file also fetched a block from the site. A
+FUSE round trip alone takes tens of times as long as a local read of cached bytes, so the kernel has to answer.
+
+| Option | Verdict |
+| --- | --- |
+| A cache of blocks in the mount | Still a FUSE round trip for each read. Not built. |
+| The kernel's pages, dropped before an answer shows something newer | Not enough alone: a new page of a file comes before its old ones are gone, and dropping waits for that very read. |
+| The same, and `read` first asks for attributes unless it has a lease on them | Chosen. Taking the lease back never waits, so it comes before every answer that follows a new write, also one with pages. |
+
+The lease lasts 10 ms, which also tells a reader of changes without any watch. Pages outlast a close if all are from the file's present state.
+One `read` can now have pages from before and after an overwrite, so small files and those that have just changed stay direct.
+
+Files that are open for writing stay direct too. The kernel would split their writes at pages, and hold a page locked while the mount
+tells it a size. So SQLite gains only with `mode=ro`, and within a transaction: otherwise each statement takes a lock from its panel.
