@@ -10,6 +10,7 @@ mod footprint;
 mod fresh;
 mod growth;
 mod long_files;
+mod mount;
 mod operations;
 mod pasts;
 mod reclaim;
@@ -77,6 +78,8 @@ pub enum Row {
     Folder,
     /// Each operation on its own
     Operations,
+    /// Copying into a mount and reading again; needs FUSE, rsync, samtools, sqlite3 and pandas
+    Mount,
     /// What compression costs and saves, on VCF, FASTQ and random data
     Compression,
     /// Syncs and WAN messages for each write against load; needs root, perf and ss
@@ -159,6 +162,7 @@ async fn measure(rig: &Rig<'_>, row: Row) -> Result<()> {
         Row::Gets => operations::gets(rig).await,
         Row::Lone => operations::lone(rig).await,
         Row::Operations => operations::each(rig).await,
+        Row::Mount => mount::each(rig),
         Row::Compression => compression::each(rig).await,
         Row::Batching => batching::each(rig).await,
         Row::Writers => growth::writers(rig).await,
