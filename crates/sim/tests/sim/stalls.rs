@@ -278,3 +278,22 @@ fn later_writes_do_not_keep_a_new_site_waiting_for_data_that_does_not_come() {
         });
     }
 }
+
+/// Of any three reads, one takes the node's last shortcut but one.
+#[test]
+fn a_read_that_an_old_shortcut_began_below_the_floor_takes_a_newer_view() {
+    case(&[Shape { shards: 1, ..BRIEF }], async |sim| {
+        publish(sim, node(0, 0), "f", "old").await;
+        sim.sleep(SOON).await;
+        let mut readers = Vec::new();
+        for _ in 0..3 {
+            readers.push(open(sim, node(0, 0)).await);
+            sees(sim, &readers[readers.len() - 1], "f", "old").await;
+        }
+        publish(sim, node(0, 0), "f", "new").await;
+        sim.sleep(SOON).await;
+        for reader in &readers {
+            assert_eq!(sim.within(ms(500), text(reader, "f")).await, Some(Some("new".into())));
+        }
+    });
+}

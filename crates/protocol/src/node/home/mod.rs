@@ -108,7 +108,11 @@ impl Home {
     }
 
     pub fn take_over(&mut self, cx: &mut Context, voter: &Voter, read: Unfinished) {
-        let Unfinished { reading, step, .. } = read;
+        let Unfinished { mut reading, mut step, .. } = read;
+        // The shortcut's cut may be below the floor, where no replica answers.
+        if reading.expiry(cx).is_some() {
+            (reading.frame, step) = (None, None);
+        }
         match step {
             _ if !self.clients.contains_key(&reading.caller.0) => {}
             Some(step) => self.reads.run(cx, reading, step),
