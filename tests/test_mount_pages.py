@@ -202,7 +202,13 @@ def test_pages_outlast_a_close_but_not_a_change(resting, arden):
         time.sleep(0.7)
 
 
-def test_cached_reads_never_go_behind_another_file_or_another_page(resting, arden):
+@pytest.mark.parametrize("evicts", [False, True])
+def test_cached_reads_never_go_behind_another_file_or_another_page(resting, arden, evicts):
+    def read(name, offset):
+        if evicts and offset == LARGE - 1:
+            os.posix_fadvise(files[name], LARGE // 2, 0, os.POSIX_FADV_DONTNEED)
+        return os.pread(files[name], 1, offset)[0]
+
     def write():
         for number in range(1, 200):
             for name, offset in places:
@@ -215,7 +221,7 @@ def test_cached_reads_never_go_behind_another_file_or_another_page(resting, arde
         writer.start()
 
         def has_ended():
-            seen = [os.pread(files[name], 1, offset)[0] for _ in range(100) for name, offset in places[::-1]]
+            seen = [read(*place) for _ in range(100) for place in places[::-1]]
             rounds = [seen[at : at + 3] for at in range(0, len(seen), 3)]
             assert all(round == sorted(round) for round in rounds) and rounds == sorted(rounds)
             return seen[0] == 199

@@ -44,6 +44,8 @@ pub struct Pages {
     /// The states of the file that it has read pages from.
     from: Vec<(Lineage, u64)>,
     reading: u32,
+    /// While they are being dropped, it may still have pages from states that are no longer listed.
+    dropping: u32,
     /// The session's news when a read of them last checked the other files.
     news: u64,
     originals: Originals,
@@ -59,11 +61,15 @@ pub struct Pages {
 impl Pages {
     /// The state of the file that they are from, if there is just one.
     pub fn only_state(&self) -> Option<(Lineage, u64)> {
-        if let [state] = self.from[..] { Some(state).filter(|_| !self.is_changed) } else { None }
+        if let [state] = self.from[..] {
+            Some(state).filter(|_| !self.is_changed && self.dropping == 0)
+        } else {
+            None
+        }
     }
 
     fn are_of(&self, file: Option<(Lineage, u64)>) -> bool {
-        self.reading == 0 && self.from.iter().all(|from| Some(*from) == file)
+        self.reading + self.dropping == 0 && self.from.iter().all(|from| Some(*from) == file)
     }
 }
 
@@ -167,12 +173,14 @@ impl Volume {
         let dropping = move |volume: &Volume, kernel: &Notifier| {
             let noted = volume.with_pages(ino, |pages| {
                 pages.from.clear();
+                pages.dropping += 1;
                 pages.originals.noted
             });
             let _ = kernel.inval_inode(INodeNo(ino), 0, 0);
             volume.with_pages(ino, |pages| {
                 pages.originals.forget_up_to(noted.unwrap_or(0));
-                pages.is_shrinking = false;
+                // The file may have been closed and opened again meanwhile.
+                (pages.is_shrinking, pages.dropping) = (false, pages.dropping.saturating_sub(1));
             });
         };
         self.notify(dropping).await;
