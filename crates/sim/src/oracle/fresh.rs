@@ -86,8 +86,9 @@ impl Oracle {
 
     /// The site has too few sound nodes to know what it had published, and may go by any one other site's word.
     pub(super) fn forget_the_untold(&mut self, id: SiteId) {
-        let Site { published, told, taken_back, .. } = self.freshness.site(id);
-        if taken_back.iter().next().is_none() {
+        let Site { published, told, taken_back, has_caught_up } = self.freshness.site(id);
+        // Cuts without any write have names too, by which sessions know their views.
+        if taken_back.iter().next().is_none() && (*has_caught_up || !self.disks.has_lost_one(id)) {
             return;
         }
         let others = self.sites.iter().filter(|&&other| other != id);
