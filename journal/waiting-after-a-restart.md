@@ -42,7 +42,22 @@ it before, even if its user has since been revoked.
 That was not enough. In 5 of 110,000 seeds a site showed such a log before the revocation came, and was then destroyed or went back.
 Its readers' writes waited for good. Now word that another site has published the log releases it, and so does a log of the same
 container that depends on it. Any dependency would be too much: clients state their own, so a writer of one container could let a
-revoked user's writes into another. A reader in another container still waits if the word was lost too.
+revoked user's writes into another.
+
+A reader in another container then still waited, if the word was lost too.
+
+| Option | Verdict |
+| --- | --- |
+| Let it show without the revoked log | A token leads from one container to the other, so that is a wrong answer. |
+| List each dependency that the node's cut lacked | Exact, but an early session's would be stored twice. |
+| One mark for a chunk of limited credentials with any such dependency; all unmarked ones count | Chosen. It costs other batches nothing. A marked chunk in another container still waits. |
+
+Seed 43793 was first put down to the bar itself. That was wrong: the log had been let in, and waited for a lost cause. The status
+called it unshown because its user was revoked, so the lost range was never listed. Looking for siblings found a real one: a flush was
+confirmed from a cut that no disk had yet, and after a power cut the next cutter barred the log. Flushes now wait for that sync.
+
+One case cannot be mended. If every disk that let the log in is destroyed or restored, the remaining ones are exactly those of a restored
+site at which a revoked user has just written. The write is kept and listed, and does not show, even if it had been flushed.
 
 ## A session's time
 
