@@ -15,11 +15,27 @@ One site of three nodes and a development build, on a busy machine; one run each
 
 The three parts of the first row were not timed apart. The load was three times as high for it as for the second.
 
-**The aim of 3 is missed.** A commit is two writes, a layout and two stats, and the first read after a put waits for the index to be
-fed. With 96 sessions the processor is the limit, and a put is the cheapest of those requests. The whole cut also goes to the client and
-back as the rename's claim. Doing the rename in the home node would save those trips. It was not tried, since a rename that is sent again
-after a failover must name the same bytes.
+Two more changes, by `plait bench table DIR --seconds 9 commit`, which uses the Rust client. A development build with its data in memory, at a
+load average of 60 on 32 cores; three runs of each, in turn.
+
+| | one writer | 96 sessions | 16 threads |
+| --- | --- | --- | --- |
+| Before | 4.4 · 3.8 · 4.1 | 4.3 · 3.9 · 4.1 | 2.3 · 2.0 · 2.3 |
+| A short layout is read on the spot, not by a slow thread | 3.1 · 3.6 · 3.6 | 4.4 · 4.3 · 3.6 | 2.6 · 2.3 · 2.7 |
+| Also one call with two questions, not two calls with three | 2.9 · 3.2 · 3.2 | 3.7 · 3.6 · 3.5 | 1.8 · 2.3 · 2.4 |
+
+**The aim of 3 is missed.** A commit is two writes and a read, so it is met only where that read costs no more than a put. The read waits
+for two shards to be fed, and unlike puts, different sessions' reads share no message, since each has its own view. The whole cut also goes
+to the client and back as the rename's claim. These were not tried:
+
+| Design | Why not |
+| --- | --- |
+| The home node renames | A rename that is sent again after a failover must name the same bytes. |
+| The session remembers where its put went, and reads nothing | It could put a file over a directory, or miss another's append. |
+| Ask about the target without the session's unpublished writes, where its lane has none for that path | Under load every shard is fed for each batch anyway. |
 
 ## What went wrong
 A change in several parts may follow nothing that is unacknowledged, which the old wait had ensured by the way. Without it a large
 rename beside any other write panicked, and the history checker found that. Such a rename now shuts the gate and waits, after it has read.
+
+The simulation's oracle knew a rename by its first read, so the new call failed it at every rename. It had not been run before that change went in.
