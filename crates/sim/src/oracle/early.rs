@@ -53,32 +53,23 @@ impl Oracle {
         }
     }
 
-    /// Whether the session's acknowledged writes, or with `reads` also what it has seen since, follow from
-    /// another site's write that `cut` does not show.
+    /// Whether the session's acknowledged writes, or with `reads` also what it has seen since, may follow from
+    /// another site's write that `cut` does not show. `causes` is only the least that a write must wait for: it may
+    /// wait for anything that was in its session's views.
     pub fn lacks_a_cause(&self, session: SessionNumber, reads: bool, cut: &Arc<Cut>) -> bool {
         let (session, shown) = (&self.sessions[session], self.within(&cut.clone().into()));
         let is_foreign = |op: OpId| self.sessions[self.history.ops[op].session].site != session.site;
         let seen = session.causes.iter().copied().filter(|_| reads);
-        self.history
-            .causal_past(session.own.iter().chain(seen))
-            .into_iter()
-            .any(|op| is_foreign(op) && !shown.has(op))
+        let is_waiting = session.own.iter().any(|op| !shown.has(op));
+        let viewed = session.viewed.iter().filter(|_| is_waiting);
+        let past = self.history.causal_past(session.own.iter().chain(seen));
+        past.into_iter().chain(viewed).any(|op| is_foreign(op) && !shown.has(op))
     }
 
-    /// Whether any early session of the site has a write that the site cannot publish on its own. `causes` is only the
-    /// least that a write must wait for: it may wait for anything that was in its session's views.
+    /// Whether any early session of the site has a write that the site cannot publish on its own.
     pub fn has_written_ahead(&self, site: SiteId) -> bool {
-        let shown = self.within(&self.newest_cut(site).into());
-        let is_foreign = |op: OpId| self.sessions[self.history.ops[op].session].site != site;
-        let has_read_ahead = |session: &Session| {
-            (session.own.iter().any(|op| !shown.has(op))
-                || session.end.is_some_and(|end| !self.newest_cut(site).contains(end)))
-                && session.viewed.iter().any(|op| is_foreign(op) && !shown.has(op))
-        };
         let is_ahead = |(number, session): (_, &Session)| {
-            session.site == site
-                && session.early
-                && (has_read_ahead(session) || self.lacks_a_cause(number, false, &self.newest_cut(site)))
+            session.site == site && session.early && self.lacks_a_cause(number, false, &self.newest_cut(site))
         };
         self.sessions.iter().enumerate().any(is_ahead)
     }
