@@ -68,10 +68,15 @@ impl Context {
         partners
     }
 
-    /// A node that hears no majority cannot tell: the rest may well have room.
+    /// A node that hears no majority cannot tell, since the rest may well have room. It says so only if it hears another
+    /// machine, and no node with room: its sessions would otherwise go round them until their time is up.
     pub fn site_is_full(&self) -> bool {
-        self.is_full(self.me.site)
-            && self.members().filter(|&node| self.directory.is_up(node)).count() >= self.majority()
+        let up = || self.members().filter(|&node| self.directory.is_up(node));
+        let are_all_full = || {
+            up().all(|node| self.directory.standing(node) == Standing::Full)
+                && up().any(|node| self.machine(node) != self.machine(self.me))
+        };
+        self.is_full(self.me.site) && (up().count() >= self.majority() || are_all_full())
     }
 
     /// Whether new data would find no room on two of the site's machines, as far as the directory knows.

@@ -316,3 +316,15 @@ fn one_full_node_and_one_that_is_silent_for_a_moment_refuse_no_write() {
         });
     }
 }
+
+#[test]
+fn a_full_site_that_has_lost_its_majority_still_says_that_it_is_full() {
+    case(&[Shape::of(4)], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        fill(sim, 0, Fullness::Nearly);
+        (2..4).for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
+        sim.sleep(SOON).await;
+        let result = client.put("f", "bytes").await;
+        assert!(matches!(result, Err(plait_client::Error::NoSpace(_))), "{result:?}");
+    });
+}

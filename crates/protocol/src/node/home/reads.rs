@@ -407,7 +407,7 @@ impl Reads {
     /// The oldest view that this node has chosen for a read, if the window may not last until that is answered.
     pub fn slow_view(&self, cx: &Context) -> Option<(ConnId, &Arc<Cut>)> {
         let slow = self.running.values().take_while(|it| cx.now > it.since + cx.floor.renewal());
-        let views = slow.filter_map(|it| it.floor().and(Some((it.caller.0, &it.frame.as_ref()?.view.cut))));
+        let views = slow.filter_map(|it| Some((it.caller.0, it.chosen_cut()?)));
         views.reduce(
             |oldest, other| {
                 if Arc::ptr_eq(other.1, oldest.1) || other.1.covers(oldest.1) { oldest } else { other }

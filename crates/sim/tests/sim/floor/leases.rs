@@ -132,3 +132,26 @@ fn a_rename_whose_look_up_outlasts_the_window_goes_through() {
         });
     }
 }
+
+#[test]
+fn so_does_an_early_one_whose_view_is_ahead_of_its_site() {
+    for home in 2..5 {
+        case(&[Shape { nodes: 5, shards: 1, ..BRIEF }, BRIEF], async move |sim| {
+            let renamer = sim.open_early(node(0, home)).await.unwrap();
+            publish(sim, node(1, 0), "f", "v1").await;
+            floor_passes(sim, node(1, 0)).await;
+            let backlog = stop_pulling(sim, |_| true);
+            publish(sim, node(1, 0), "ahead", "bytes").await;
+            sees(sim, &renamer, "ahead", "bytes").await;
+            sim.world().lose(|_, _, it| matches!(it, Message::ToVoter(ToVoter::Revise { .. })));
+            let slow = sim.world().lose(|_, _, it| matches!(it, Message::Answered { .. }));
+            let meanwhile = async {
+                sim.sleep(ms(20)).await;
+                sim.world().heal([backlog]);
+                sim.sleep(ms(1800)).await;
+                sim.world().heal([slow]);
+            };
+            join(renamer.rename("f", "g"), meanwhile).await.0.unwrap();
+        });
+    }
+}

@@ -85,6 +85,12 @@ impl Reading {
         suits
     }
 
+    /// The published cut that the node has chosen for it, which is what its session would lease.
+    pub fn chosen_cut(&self) -> Option<&Arc<Cut>> {
+        let frame = self.floor().and(self.frame.as_ref())?;
+        Some(&self.early.as_ref().map_or(&frame.view, |sighting| &sighting.beneath).cut)
+    }
+
     fn fix_early_view(&mut self, beneath: View, view: View) {
         let refer = |cut: &Arc<Cut>| CutRef::Early(EarlyCut::of(cut.clone()));
         self.fix_view(refer(&view.cut), view, self.earlier_cut().map(refer));
