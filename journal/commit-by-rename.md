@@ -34,6 +34,18 @@ to the client and back as the rename's claim. These were not tried:
 | The session remembers where its put went, and reads nothing | It could put a file over a directory, or miss another's append. |
 | Ask about the target without the session's unpublished writes, where its lane has none for that path | Under load every shard is fed for each batch anyway. |
 
+## The hand-off with `--workflow`
+Nine nodes and 600 writers for 8 s, with the same build and a load average of 60 to 85. No run had an error or a wrong byte.
+
+| Load | Acknowledgement p50; p99, ms | Visibility p99, ms | Writes per server CPU-second |
+| --- | --- | --- | --- |
+| Plain, 6,000/s | 5.6 · 6.5; 28 · 24 | 144 · 295 | 1,000 · 1,014 |
+| Workflow, 3,000/s | 20 · 25; 54 · 69 | 350 · 344 | 459 · 496 |
+| Workflow, 6,000/s | 45; 135 | 412 | 918 |
+
+At half the plain rate it is not fresh. The put and the rename are timed together against the 25 ms of one acknowledgement, and each
+waits for its own batch. It has run neither on a quiet machine nor on many.
+
 ## What went wrong
 A change in several parts may follow nothing that is unacknowledged, which the old wait had ensured by the way. Without it a large
 rename beside any other write panicked, and the history checker found that. Such a rename now shuts the gate and waits, after it has read.
