@@ -84,7 +84,40 @@ Visibility p99 comes from the first seconds. A stream's window starts at 1 MiB, 
 bulk lanes were rationed to nothing, while most writers were moved into them. A window that is only opening no longer counts.
 In two quiet runs p99 went from 2,736 · 2,884 ms to 578 · 590, and from the third second on it was 140 to 170.
 
-**This is not solved:** three [later runs](runs-on-one-machine.md#on-a-ram-disk-at-60000-writes-a-second) gave 598 · 999 · 2,310 ms, where
-0.3.0 gave 655 · 692 · 602. Once one run is overdue, the link counts as thin for 10 s, and the lag can again last for seconds. That
-seems to be what happened with a first window of 3 MiB (3.9 · 3.3 s), and in a third run while the host held the machine back
-(6.7 s). Counting only a stream's own overdue bytes as late may end it, and needs the thin-link rows beside it.
+That was not enough: once one run was overdue, the whole link counted as thin for 10 s, and every full window as late.
+Now a stream is late only while its own runs are overdue.
+
+At 60,000 a second on a quiet machine, the WAN's relay was stopped for 0.5 s. Each cell is the worst second's visibility p99
+after the stop, and then the next second's, in ms. About 720 is the least possible.
+
+| Variant | Three runs | Kept |
+| --- | --- | --- |
+| as before | 1,310, 1,114 · 1,015, 344 · 950, 278 | |
+| no rationing at all | 753, 180 · 688, 172 · 688, 172 | no: it is what protects light writers on a thin link |
+| only a stream's own overdue runs count | 884, 245 · 753, 155 · 884, 196 | **yes** |
+| that, and rationing only if half of the busy nodes are late | 688, 155 · 720, 155 · 851, 172 | no: within the noise |
+| those, and a window that triples each round trip | 655, 139 · 622, 163 · 655, 172 | no: not tried on thin links. It also takes a step's first second from about 390 to 345 |
+
+In the simulation, a first window of 4 MiB made some runs worse, and a bolder intake changed nothing.
+
+**Two guesses were wrong.**
+
+- We took p99s of 0.6 to 4.4 s in runs of 12 s for a fault of steady shipping. Those runs began 0.2 s after a new cluster first served.
+  A second later, the same build gave 261 · 260 · 266 ms at 18,000 a second and 366 · 331 · 339 at 60,000. Why its lanes are slow to
+  start is not known; 0.3.0's are not.
+- We took rationing for the cause of the long tail on 300 machines. On 150 two-core machines at 1,500 a second each, for 20 s,
+  visibility p99 was 3.3 · 3.1 s as before, 3.9 · 2.3 with the kept change, and 3.7 · 1.8 with the rule about half of the nodes.
+  Acknowledgement p99 was 125 to 202 ms in all. The busiest machines lost half a core or more to their hosts. The bare path was not run beside them.
+
+## The price of not waiting
+
+CPU of nodes and generator for a write, in µs, on one quiet 32-core machine with a RAM disk: three runs of 12 s each, in turn, at `b056710`.
+
+| Writes a second | 0.3.0 | Now | Acknowledgement p50, ms: 0.3.0 | Now |
+| --- | --- | --- | --- | --- |
+| 5,000 | 1,011 · 937 · 952 | 1,157 · 1,245 · 1,019 | 2.9 · 2.8 · 2.7 | 1.9 · 2.1 · 1.8 |
+| 18,000 | 267 · 266 · 250 | 302 · 248 · 234 | 8.3 · 8.3 · 8.3 | 7.4 · 7.0 · 7.0 |
+| 60,000 | 211 · 243 · 202 | 313 · 310 · 309 | 10.0 · 10.4 · 9.8 | 4.3 · 3.9 · 4.3 |
+
+At 18,000 both builds have the same gaps, and cost the same. At the other rates a node with spare cores no longer naps or waits, and
+pays 22% and 47% for it.

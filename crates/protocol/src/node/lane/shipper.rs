@@ -110,13 +110,13 @@ impl Stream {
             let run = rate.reduce(f64::min).map_or(RUN_BYTES, |rate| (rate * RUN_TIME) as usize);
             return Some(run.clamp(LEAST_RUN, RUN_BYTES));
         }
-        if blocked_until.is_none() && !link.is_thin(now) {
-            // All that was sent is on time, so the window is only opening.
+        if blocked_until.is_none() && flight.overdue == 0 {
+            // All that this stream has sent is on time, so the window is only opening.
             return None;
         }
         let need = &mut link.needs[class as usize];
         need.rationed += unsent.min(room);
-        need.late += if room == 0 { unsent } else { 0 };
+        need.late += if room == 0 && flight.overdue > 0 { unsent } else { 0 };
         need.backlog += if is_own { available - self.at } else { 0 };
         if let Some(at) = blocked_until {
             cx.wake_at(at);
