@@ -21,6 +21,8 @@ pub struct Election {
     heard_any: Now,
     heard_quorate: Now,
     last_cutter: Option<NodeId>,
+    /// The last that polled with a majority.
+    last_quorate: Option<NodeId>,
     /// How long this node has failed to run since it last looked.
     dozed: Duration,
     /// It stood still for so long that others have taken it for dead, and until then it gives way to any.
@@ -35,6 +37,7 @@ impl Election {
             heard_any: now,
             heard_quorate: now,
             last_cutter: None,
+            last_quorate: None,
             dozed: Duration::ZERO,
             humble_until: now,
             unrest: (0.0, now),
@@ -62,7 +65,7 @@ impl Election {
         let changed = self.last_cutter.replace(from).is_some_and(|last| last != from);
         (self.heard_any, self.unrest) = (cx.now, (self.unrest(cx.now) + f64::from(changed), cx.now));
         if poll.quorate {
-            self.heard_quorate = cx.now;
+            (self.heard_quorate, self.last_quorate) = (cx.now, Some(from));
         }
         self.note_doze(cx);
         let gives_way = |mine: &mut Cutter| match (mine.is_quorate(), poll.quorate) {
@@ -90,7 +93,14 @@ impl Election {
         let stretch = (self.unrest(cx.now) / UNREST.0).min(most as f64).max(1.0);
         let silent =
             cx.now > self.heard_any + (cx.pace.suspicion + cx.pace.heartbeat * rank).mul_f64(stretch);
-        if silent || cx.now > self.heard_quorate + (TRIAL * (2 + rank)).mul_f64(stretch) {
+        // A node that has yet to catch up serves nothing, so at a small site it gives no trial to a cutter
+        // that has lost its majority.
+        let is_pressed = !cx.is_caught_up()
+            && most == 0
+            && self.last_quorate.is_some_and(|it| self.last_cutter == Some(it));
+        let trial =
+            if is_pressed { cx.pace.suspicion + cx.pace.heartbeat * rank } else { TRIAL * (2 + rank) };
+        if silent || cx.now > self.heard_quorate + trial.mul_f64(stretch) {
             tracing::info!("now the cutter");
             *cutter = Some(Cutter::new(cx, self.last_cutter.filter(|_| silent)));
         }

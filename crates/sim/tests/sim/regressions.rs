@@ -5,6 +5,7 @@ use std::{cell::Cell, rc::Rc};
 use futures::future::join;
 use plait_model::{SiteId, codec::encode, topology::MemberState};
 use plait_protocol::wire::peer::{Channel, Message};
+use plait_protocol::wire::round::ToCutter;
 use plait_protocol::wire::round::ToVoter;
 use plait_sim::{Crash, Effect, Fullness, Shape, ms, node};
 
@@ -388,4 +389,22 @@ fn a_keeper_that_cannot_reach_the_only_other_machine_leaves_its_lanes_to_one_tha
             client.flush(AGES).await.unwrap();
         }
     });
+}
+
+#[test]
+fn a_site_whose_cutter_goes_deaf_as_it_starts_has_heard_another_within_two_seconds() {
+    for seed in 0..3 {
+        Sim::run(seed, &[THREE, Shape::of(4)], Trace::Off, async |sim| {
+            let cutter = node(1, 3);
+            // Its first round is answered, and nothing after that.
+            sim.world().lose(move |from, to, it| {
+                let is_first =
+                    matches!(it, Message::ToCutter(ToCutter::Report(report)) if report.round.round == 1);
+                to == cutter && from.site == to.site && !is_first
+            });
+            sim.sleep(ms(2200)).await;
+            sim.world().destroy_site(SiteId(0));
+            assert_eq!(read(&sim, node(1, 0), "f").await, None);
+        });
+    }
 }
