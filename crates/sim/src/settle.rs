@@ -80,6 +80,7 @@ impl Sim {
             let is_in_doubt = matches!(world.sites()[..], [site] if world.oracle.has_held(Excuse::Reads(site), world.now()));
             world.oracle.has_lost_data()
                 || world.oracle.awaits_a_stranded_write()
+                || world.oracle.has_acknowledged_freed_bytes()
                 || is_in_doubt
                 || (world.has_only_added_sites() && !world.oracle.has_flushed_data())
         };

@@ -270,6 +270,22 @@ impl Oracle {
         self.disks.damaged.is_some() && self.sites.iter().any(|&site| self.is_beyond(site, |_| true))
     }
 
+    /// Whether a site whose disks went back has acknowledged a record whose bytes were freed everywhere, and that no
+    /// site has shown. Nothing tells it from one that was never acknowledged, so only an operator can let it in.
+    pub fn has_acknowledged_freed_bytes(&self) -> bool {
+        let is_freed = |block: Block| {
+            self.disks.freed.of(block.lane).bytes_within(block.range()) > 0
+                && !self.exists(block.lane, &block.range())
+                && !self.is_declared(block.lane, block.offset)
+        };
+        self.history.records().any(|(op, record)| {
+            self.history.ops[op].returned.is_some()
+                && self.disks.has_lost_one(record.at.lane.author().site)
+                && !self.newest.values().any(|cut| cut.contains(record.at))
+                && record.blocks().any(is_freed)
+        })
+    }
+
     pub fn has_been_damaged_since(&self, time: Now) -> bool {
         self.disks.damaged >= Some(time)
     }
