@@ -104,3 +104,8 @@ Three of the same 120,000 seeds had an acknowledged write that never showed, tho
   "these bytes, and no records". So the status lists the bytes, and the operator chooses.
 
 A fourth (59793) was the oracle's mistake: it took bytes that a full site had never stored for freed ones.
+
+Later rounds added two lessons. The status said "caught up" beside a log that lacks bytes, since nothing could be done about it. But a restored site can
+have acknowledged that log (31840 at `ed13168`), so it no longer does. And a snapshot whose making and deletion were both held back was freed, and then kept again
+when the first showed (3820 at `69e0e43`). It now stays gone. The price is that a revoked user's deletion, which never shows, can expire a snapshot at a site
+that was holding back its making just then.

@@ -35,7 +35,9 @@ def start(cluster, nodes, clock="+0"):
 def settle(cluster, site):
     def is_settled():
         status = cluster.status(site)
-        return status["caught_up"] and status["index_complete"] and all(it["up"] for it in status["nodes"])
+        held = status["held_back"]
+        is_level = all(it["lacks"] for it in held) if held else status["caught_up"]
+        return is_level and status["index_complete"] and all(it["up"] for it in status["nodes"])
 
     eventually(is_settled, f"{site} to settle")
 

@@ -31,10 +31,15 @@ impl Final {
     /// How long a site must say that it has caught up. It covers the age of what it last heard.
     pub const STEADY: Duration = Duration::from_secs(2);
 
-    fn is_settled(&self, status: &Status) -> bool {
-        let mut living = status.links.iter().filter(|link| !self.destroyed.contains(&link.site));
+    /// Whether a site has all that it can get without an operator. A paused node can store a rename that was never
+    /// acknowledged after its bytes are freed, and that log then stays held back.
+    pub fn is_settled(status: &Status, destroyed: &[String]) -> bool {
+        let mut living = status.links.iter().filter(|link| !destroyed.contains(&link.site));
         let is_level = living.all(|link| link.reachable && link.lag_bytes == 0 && link.lead_bytes == 0);
-        status.caught_up || (!self.destroyed.is_empty() && status.publishing && is_level)
+        let only_lacks = !status.held_back.is_empty()
+            && status.held_back.iter().all(|log| !log.lacks.is_empty())
+            && status.missing.is_empty();
+        status.caught_up || ((!destroyed.is_empty() || only_lacks) && status.publishing && is_level)
     }
 
     fn deadline(&self) -> Instant {
@@ -113,7 +118,7 @@ impl Actor {
         let (session, mut since) = (self.session.clone(), None);
         loop {
             let status = self.call("status", session.status()).await?;
-            if !status.as_ref().is_ok_and(|status| options.is_settled(status)) {
+            if !status.as_ref().is_ok_and(|status| Final::is_settled(status, &options.destroyed)) {
                 since = None;
                 if Instant::now() >= deadline {
                     return Ok(Err(serde_json::to_string(&status)?));

@@ -59,7 +59,7 @@ impl Nemesis<'_> {
         self.signal_recorders(Signal::STOP)?;
         // The nodes still take what was sent, and what the sites last heard of one another has an age.
         sleep(Final::STEADY).await;
-        self.await_sites(|status| status.caught_up).await?;
+        self.await_sites(|status| Final::is_settled(status, &[])).await?;
         self.record(Event::Level { since })
     }
 

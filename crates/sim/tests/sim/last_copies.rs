@@ -320,3 +320,30 @@ fn a_restored_site_lists_what_an_early_write_read_from_the_destroyed_site_that_s
         assert!(status.waiting.is_some() && !status.missing.is_empty(), "{status:?}");
     });
 }
+
+#[test]
+fn an_acknowledged_rename_of_bytes_that_a_restored_site_never_had_again_is_listed() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let disks = back_up(sim, 1);
+        publish(sim, HOME, "f", "bytes").await;
+        let renamer = open(sim, node(1, 0)).await;
+        sees(sim, &renamer, "f", "bytes").await;
+        renamer.stop_before_writing(ms(5500));
+        let restoring = async {
+            sim.sleep(ms(100)).await;
+            // The rename is superseded from the start.
+            publish(sim, HOME, "g", "later").await;
+            delete(sim, HOME, "f").await;
+            crate::floor::floor_passes(sim, HOME).await;
+            sim.sleep(ms(500)).await;
+            sim.world().isolate(SiteId(1));
+            restore(sim, disks);
+            while !sim.vouch(SiteId(1)).await {}
+        };
+        futures::join!(renamer.rename("f", "g"), restoring).0.unwrap();
+        sim.world().heal_all();
+        sim.sleep(AGES).await;
+        let held_back = sim.status_of(HOME.site).await.unwrap().held_back;
+        assert!(matches!(&held_back[..], [log] if !log.lacks.is_empty()), "{held_back:?}");
+    });
+}

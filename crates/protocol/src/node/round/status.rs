@@ -114,7 +114,7 @@ pub fn describe(
         waiting: catch_up.waiting,
         unshown: unshown.into_values().take(MOST_LISTED).collect(),
         caught_up: publishing
-            && held_back.iter().all(|log| !log.lacks.is_empty())
+            && held_back.is_empty()
             && links.iter().all(level)
             && sites.others.values().all(|other| other.complete && other.cut.covers(cut))
             && is_complete(cx, roster, cut)
