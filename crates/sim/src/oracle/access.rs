@@ -22,7 +22,7 @@ pub struct Credentials {
     taken_back: BTreeSet<(NodeId, Subject)>,
     /// Where such nodes have acknowledged writes of those holders.
     unshown: Vec<(Position, (NodeId, Subject))>,
-    /// The sites with a disk that lacked one of those revocations, after the last fault.
+    /// The sites whose majority lacked one of those revocations, after the last fault.
     unaware: BTreeSet<(SiteId, Subject)>,
     /// Writes that a node may have acknowledged before it had caught up.
     pub(super) unchecked: OpSet,
@@ -147,11 +147,17 @@ impl Oracle {
             taken_back.insert(ban.clone());
             is_sure_to_spread(&lacking)
         });
-        // Any site may be the one that shows the write.
-        unshown.retain(|(_, ban)| confirmed.contains(ban) && is_sure_to_spread(&lacking(&ban.1)));
-        let sites = |(_, subject): &(_, Subject)| {
-            lacking(subject).into_iter().map(|node| (node.site, subject.clone())).collect::<Vec<_>>()
+        // Any site may be the one that shows the write, if a majority of it lacks the revocation.
+        let unaware_of = |subject: &Subject| -> Vec<SiteId> {
+            let lacking = lacking(subject);
+            let count = |site: SiteId| lacking.iter().filter(|node| node.site == site).count();
+            self.sites.iter().copied().filter(|&site| 2 * count(site) > self.members[&site].len()).collect()
         };
-        *unaware = confirmed.iter().flat_map(sites).collect();
+        let has_a_sound_witness = |unaware: usize| unaware == 0 || (unaware == 1 && self.sites.len() > 1);
+        unshown.retain(|(_, ban)| confirmed.contains(ban) && has_a_sound_witness(unaware_of(&ban.1).len()));
+        unaware.clear();
+        for (_, subject) in confirmed.iter() {
+            unaware.extend(unaware_of(subject).into_iter().map(|site| (site, subject.clone())));
+        }
     }
 }

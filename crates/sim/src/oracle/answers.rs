@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use plait_model::query::Stat;
-use plait_model::{Path, View};
+use plait_model::{Path, SiteId, View};
 use plait_protocol::Now;
 use plait_protocol::early::EarlyCut;
 use plait_protocol::wire::client::{At, Call, CallId, Read, Response, Value};
@@ -184,8 +184,13 @@ impl Oracle {
             repaired && is_confirmed && !withheld.has(op) && survives(op)
         };
         // Nothing tells such a one from a write that a revoked user has made at a restored site.
-        let is_barred = |op: OpId| withheld.has(op) && self.is_forgotten(op);
-        let mut due = (self.confirmed.flushed.iter().map(|&(op, _)| op).filter(|&op| !is_barred(op)))
+        let is_barred = |&(op, flusher): &(OpId, SiteId)| {
+            let mut others = self.members.keys().filter(|&&site| site != flusher);
+            let harms_two =
+                self.disks.has_lost_one(flusher) && others.any(|&site| self.disks.has_lost_one(site));
+            harms_two && withheld.has(op) && self.is_forgotten(op)
+        };
+        let mut due = (self.confirmed.flushed.iter().filter(|it| !is_barred(it)).map(|&(op, _)| op))
             .chain(self.acknowledged_before(Now::MAX))
             .chain((0..self.history.ops.len()).filter(is_left))
             .chain(shown.iter().flat_map(OpSet::iter));

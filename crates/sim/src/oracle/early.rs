@@ -60,7 +60,8 @@ impl Oracle {
         let (session, shown) = (&self.sessions[session], self.within(&cut.clone().into()));
         let is_foreign = |op: OpId| self.sessions[self.history.ops[op].session].site != session.site;
         let seen = session.causes.iter().copied().filter(|_| reads);
-        let is_waiting = session.own.iter().any(|op| !shown.has(op));
+        let is_waiting =
+            session.own.iter().any(|op| !shown.has(op)) || session.end.is_some_and(|end| !cut.contains(end));
         let viewed = session.viewed.iter().filter(|_| is_waiting);
         let past = self.history.causal_past(session.own.iter().chain(seen));
         past.into_iter().chain(viewed).any(|op| is_foreign(op) && !shown.has(op))

@@ -55,7 +55,7 @@ pub struct Session {
     acknowledged: wire::Seq,
     /// Where its acknowledged chunks end. One that only names its reads has no operation.
     pub end: Option<Position>,
-    /// When a node last refused a rename or the like of it for good.
+    /// When a site that gives no views last refused a rename or the like of it.
     refused_a_rename: Option<Now>,
     /// The view of the last answer to a follower.
     pub followed: Option<Sight>,
@@ -221,11 +221,11 @@ impl Oracle {
 
     pub fn received(&mut self, session: SessionNumber, reply: &Reply) {
         match reply {
-            Reply::Refused { seq, elsewhere: false, .. } => {
+            Reply::Refused { seq, elsewhere: false, error } => {
                 let later = self.history.ops.iter_mut().filter(|op| op.session == session && op.seq >= *seq);
                 for op in later {
                     op.refused = true;
-                    if op.leans && op.seq == *seq {
+                    if op.leans && op.seq == *seq && matches!(error, Error::Unavailable(_)) {
                         self.sessions[session].refused_a_rename = Some(self.now);
                     }
                 }
