@@ -39,7 +39,10 @@ pub async fn deleted_names(rig: &Rig<'_>) -> Result<()> {
     rig.say(format!("{files} deleted names: first ls of their parent"), timed(list(0)).await?.1 * 1e3, "ms")?;
     rig.say("  later ones, p50", repeat(rig.time() / 10, list).await?.ms(0.5), "ms")?;
     rig.say("    before they were made", before[0], "ms")?;
-    rig.say("  stat of their folder, p50", repeat(rig.time() / 10, stat).await?.ms(0.5), "ms")?;
+    for what in ["  first stat of their folder", "  second", "  third"] {
+        rig.say(what, timed(stat(0)).await?.1 * 1e3, "ms")?;
+    }
+    rig.say("  later ones, p50", repeat(rig.time() / 10, stat).await?.ms(0.5), "ms")?;
     rig.say("    before they were made", before[1], "ms")?;
     let step = |session: Session, index| async move {
         session.put(format!("results/{index}"), "x").await?;
