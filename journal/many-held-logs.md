@@ -37,3 +37,7 @@ In the simulation, a new site fetches a chain of 40,000 logs with two chunks eac
 With lanes kept out it was under 80,000, and no cut held back 12,000 logs. Now a cut can hold back all of a backlog, at about six
 bytes for each log in the views that watches and leases carry.
 
+On real nodes a backlog of 128,000 sessions shows in 7.9 s against 0.3.0's 7.6, and [takes](long-files-and-pasts.md) 9.2 CPU-seconds against 6.2.
+
+Random seeds never hold back 1,024 logs. With that limit at zero, logs left out after one offer and thorough rounds 500 ms apart, 1,998
+of 2,000 passed. One failure was an expired lease and one a waiting site. Both kinds occurred without this change too; neither was traced.
