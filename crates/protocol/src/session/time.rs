@@ -18,7 +18,8 @@ impl<W> Session<W> {
         (!is_recent && self.ended.is_none()).then_some(Call::Time { is_first: self.timed.is_none() })
     }
 
-    /// A node that reaches no partner, or whose disk is full, refuses to tell the time, which tells it from one that is only slow.
+    /// A node that reaches no partner, or whose disk is full or stuck, refuses to tell the time, which
+    /// tells it from one that is only slow.
     pub(super) fn test_node(&mut self, now: Now) {
         let is_asking = self.calls.values().any(|calling| matches!(calling.call, Call::Time { .. }));
         if !is_asking {

@@ -189,6 +189,28 @@ fn a_patient_session_leaves_a_node_whose_disk_is_full() {
     });
 }
 
+/// A disk counts as stuck after 3 s.
+#[test]
+fn a_patient_session_leaves_a_node_whose_disk_is_stuck() {
+    unsettled_case(&[THREE], async |sim| {
+        let (client, began) = (patient(sim).await, sim.now());
+        sim.world().change(client.home().unwrap(), |it| it.sync = ms(60_000));
+        client.put("g", plait_sim::noise(0, 200_000)).await.unwrap();
+        assert!(sim.now() < began + ms(4000), "progress: it took {:?}", sim.now() - began);
+    });
+}
+
+#[test]
+fn a_patient_session_stays_where_all_disks_are_stuck() {
+    unsettled_case(&[THREE], async |sim| {
+        let client = patient(sim).await;
+        let home = client.home();
+        (0..3).for_each(|number| sim.world().change(node(0, number), |it| it.sync = ms(60_000)));
+        assert!(sim.within(ms(4500), client.put("g", "data")).await.is_none());
+        assert_eq!(client.home(), home);
+    });
+}
+
 /// The oracle checks the order. The late node's clock, which it sets by its polls, is as far behind as they are.
 #[test]
 fn a_write_wins_over_older_ones_though_its_nodes_polls_come_late() {

@@ -213,7 +213,7 @@ impl Home {
                 self.locks.call(cx, voter, &(*session, container.clone()), caller, basis, call)
             }
             Call::Time { .. } if self.writes.is_stuck(cx, caller.0) => {
-                cx.finish(caller, Err(Error::Unavailable("its node's disk is full".into())))
+                cx.finish(caller, Err(Error::Unavailable("its node's disk is full or stuck".into())))
             }
             Call::Time { is_first } => self.openings.ask_time(cx, voter, caller, is_first),
             Call::Vouch => self.errands.vouch(cx, voter, caller),

@@ -16,11 +16,12 @@ use crate::node::context::Context;
 use crate::node::floor::Borrowers;
 use crate::node::io::{ConnId, Principal};
 use crate::node::lane::author::{Ack, Author, Log};
-use crate::node::lane::keeper::Keepers;
+use crate::node::lane::keeper::{Keeper, Keepers};
 use crate::node::pace::Every;
 use crate::node::refusal::Refusal;
 use crate::node::round::voter::Voter;
 use crate::wire::client::{Op, Reply};
+use crate::wire::round::Standing;
 use crate::{Error, Now, ms};
 
 /// How far an operation's time may be beyond both the site's clock and its cuts. Every later write
@@ -40,6 +41,8 @@ pub struct Writes {
     writers: BTreeMap<ConnId, Writer>,
     /// As of the last tick that looked.
     full_since: Option<Now>,
+    /// A partner promptly stored a batch of this node's that its own disk has yet to sync.
+    is_outrun: bool,
     /// Since when the site has given no views.
     waiting_since: Option<Now>,
     reassuring: Every,
@@ -59,6 +62,7 @@ impl Writes {
             borrowers: Default::default(),
             writers: BTreeMap::new(),
             full_since: None,
+            is_outrun: false,
             waiting_since: None,
             reassuring: Every::default(),
             holding_back: false,
@@ -101,14 +105,15 @@ impl Writes {
         self.writers.iter().filter(move |(_, writer)| is_light(writer)).map(|(&conn, _)| conn)
     }
 
-    /// Whether the connection's writes wait for room on this node's disk, and another node could take them.
+    /// Whether the connection's writes wait for this node's own disk, and another node could take them. Only a
+    /// prompt partner shows that of a slow disk: all may be slow, and the session would go round.
     pub fn is_stuck(&self, cx: &Context, conn: ConnId) -> bool {
         let is_waiting = |writer: &Writer| {
             !writer.is_settled()
                 && cx.now > self.authors[usize::from(writer.bulk)].last_sealed_at + STUCK_AFTER
         };
         self.writers.get(&conn).is_some_and(is_waiting)
-            && cx.disk.is_full()
+            && (cx.disk.is_full() || (self.is_outrun && cx.disk.standing(cx.now) != Standing::Fit))
             && !cx.site_is_full()
             && cx.partners(self.authors[0].lane).into_iter().any(|node| cx.directory.welcomes_writers(node))
     }
@@ -201,6 +206,7 @@ impl Writes {
     }
 
     pub fn advance(&mut self, cx: &mut Context, keepers: &mut Keepers, voter: &Voter) {
+        self.is_outrun = self.authors.iter().any(|it| keepers.get(it.lane).is_some_and(Keeper::is_outrun));
         let (clock, is_guess) = (voter.clock(cx), !voter.is_in_touch(cx, RECENT));
         self.clock = clock;
         let time = cx.is_caught_up().then_some(cx.cuts.known.time);
