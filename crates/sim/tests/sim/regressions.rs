@@ -139,24 +139,30 @@ fn a_keeper_that_cannot_reach_the_author_stays_with_another_holder() {
     });
 }
 
+/// Destroys a site that has shipped the start of a large rename, and a write that follows from it.
+async fn lose_the_end_of_a_rename(sim: &Sim, before: impl AsyncFn(&Client)) {
+    let client = open(sim, node(0, 0)).await;
+    fill_large_dir(&client, "from").await;
+    sim.sleep(ms(2000)).await;
+    let mut runs = 0;
+    sim.world().lose(move |_, _, message| {
+        let is_rename = matches!(message, Message::Shipped { run, .. } if run.lane.is_bulk());
+        runs += u32::from(is_rename);
+        is_rename && runs > 1
+    });
+    before(&client).await;
+    client.rename("from", "to").await.unwrap();
+    let dependent = open(sim, node(0, 1)).await;
+    sees(sim, &dependent, "to/0", "data").await;
+    dependent.put("effect", "data").await.unwrap();
+    sim.sleep(ms(500)).await;
+    sim.world().destroy_site(SiteId(0));
+}
+
 #[test]
 fn a_lost_end_of_a_large_rename_releases_the_logs_that_wait_for_it() {
     case(&[THREE, THREE], async |sim| {
-        let client = open(sim, node(0, 0)).await;
-        fill_large_dir(&client, "from").await;
-        sim.sleep(ms(2000)).await;
-        let mut runs = 0;
-        sim.world().lose(move |_, _, message| {
-            let is_rename = matches!(message, Message::Shipped { run, .. } if run.lane.is_bulk());
-            runs += u32::from(is_rename);
-            is_rename && runs > 1
-        });
-        client.rename("from", "to").await.unwrap();
-        let dependent = open(sim, node(0, 1)).await;
-        sees(sim, &dependent, "to/0", "data").await;
-        dependent.put("effect", "data").await.unwrap();
-        sim.sleep(ms(500)).await;
-        sim.world().destroy_site(SiteId(0));
+        lose_the_end_of_a_rename(sim, async |_| {}).await;
         sim.settle().await;
         let reader = open(sim, node(1, 0)).await;
         assert_eq!((text(&reader, "effect").await, text(&reader, "to/0").await), (Some("data".into()), None));
@@ -166,24 +172,12 @@ fn a_lost_end_of_a_large_rename_releases_the_logs_that_wait_for_it() {
 #[test]
 fn also_if_that_rename_is_late_and_waits_for_bytes_that_are_gone() {
     case(&[BRIEF, BRIEF], async |sim| {
-        let client = open(sim, node(0, 0)).await;
-        fill_large_dir(&client, "from").await;
-        sim.sleep(ms(2000)).await;
-        let mut runs = 0;
-        sim.world().lose(move |_, _, message| {
-            let is_rename = matches!(message, Message::Shipped { run, .. } if run.lane.is_bulk());
-            runs += u32::from(is_rename);
-            is_rename && runs > 1
-        });
-        stop_shipping(sim, |lane| lane.author() == node(0, 2));
-        publish(sim, node(0, 2), "from/00", "unshipped").await;
-        sees(sim, &client, "from/00", "unshipped").await;
-        client.rename("from", "to").await.unwrap();
-        let dependent = open(sim, node(0, 1)).await;
-        sees(sim, &dependent, "to/0", "data").await;
-        dependent.put("effect", "data").await.unwrap();
-        sim.sleep(ms(500)).await;
-        sim.world().destroy_site(SiteId(0));
+        lose_the_end_of_a_rename(sim, async |client| {
+            stop_shipping(sim, |lane| lane.author() == node(0, 2));
+            publish(sim, node(0, 2), "from/00", "unshipped").await;
+            sees(sim, client, "from/00", "unshipped").await;
+        })
+        .await;
         sim.retire(SiteId(0)).await;
         publish(sim, node(1, 0), "later", "data").await;
         floor_passes(sim, node(1, 0)).await;
