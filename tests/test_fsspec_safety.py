@@ -591,6 +591,16 @@ def test_pyarrow_takes_a_final_slash_for_a_directory(fs, container):
     assert pd.read_parquet(f"plait://{container}/parts/").to_dict("list") == table.to_dict("list")
 
 
+def wait_until_expired(session, cut):
+    def has_expired():
+        session.put("tick", os.urandom(8))
+        with contextlib.suppress(plait.ExpiredError):
+            return session.view(cut).close()
+        return True
+
+    eventually(has_expired, "the floor to pass the cut")
+
+
 def test_kept_errors_do_not_hold_back_freeing(new_cluster):
     cluster = new_cluster("--sites=arden", "--retention=2s")
     fs = fsspec.filesystem("plait", config=cluster.config("arden"))
@@ -616,14 +626,7 @@ def test_kept_errors_do_not_hold_back_freeing(new_cluster):
         except Exception as error:
             kept.append(error)
     assert len(kept) == 11
-
-    def has_expired():
-        session.put("tick", os.urandom(8))
-        with contextlib.suppress(plait.ExpiredError):
-            return session.view(cut).close()
-        return True
-
-    eventually(has_expired, "the floor to pass the errors' views")
+    wait_until_expired(session, cut)
 
 
 def test_a_large_file_that_an_error_keeps_open_holds_back_no_freeing_and_keeps_its_version(new_cluster):
@@ -642,14 +645,7 @@ def test_a_large_file_that_an_error_keeps_open_holds_back_no_freeing_and_keeps_i
     fs.rm("c/deleted")
     session = cluster.connect("arden", "c")
     cut = session.view().cut
-
-    def has_expired():
-        session.put("tick", os.urandom(8))
-        with contextlib.suppress(plait.ExpiredError):
-            return session.view(cut).close()
-        return True
-
-    eventually(has_expired, "the floor to pass the open files")
+    wait_until_expired(session, cut)
     assert all(error.args[0].read() == data for error in kept)
     assert pickle.loads(pickles[0]).read() == data
     for changed in pickles[1:]:
