@@ -35,7 +35,9 @@ In the simulation, a new site fetches a chain of 40,000 logs with two chunks eac
 | after 2, also while a new keeper reads its needs again | 173,337 |
 
 With lanes kept out it was under 80,000, and no cut held back 12,000 logs. Now a cut can hold back all of a backlog, at about six
-bytes for each log in the views that watches and leases carry.
+bytes for each log in the views that watches and leases carry. That run's 181 cuts took 6.4 MB to propose, eight times my guess. The
+likely cause: a proposal also carries other sites' cuts, which are further and hold nothing back, so a connection remembers those, and a
+lane that is behind sends its held logs whole.
 
 On real nodes a backlog of 128,000 sessions shows in 7.9 s against 0.3.0's 7.6, and [takes](long-files-and-pasts.md) 9.2 CPU-seconds against 6.2.
 

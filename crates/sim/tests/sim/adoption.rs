@@ -1,11 +1,13 @@
 //! A site that is far behind adopts another's cut, so its rounds do not grow with the history.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures::{StreamExt, stream};
 use plait_model::topology::Lost;
 use plait_model::{Cut, Deps, Position, SiteId};
+use plait_protocol::wire::patcher::Patcher;
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::round::{ToCutter, ToVoter};
 use plait_sim::{Crash, node};
@@ -23,6 +25,8 @@ struct Rounds {
     steps: usize,
     /// Needs that keepers sent to the cutter.
     needs: usize,
+    /// Bytes that proposals took on their connections.
+    proposed: usize,
     is_brief: bool,
 }
 
@@ -30,8 +34,12 @@ struct Rounds {
 fn observe(sim: &Sim, chain: &[Position]) -> Rc<RefCell<Rounds>> {
     let (shared, chain) = (Rc::<RefCell<Rounds>>::default(), chain.to_vec());
     let rounds = shared.clone();
-    sim.world().lose(move |from, _, message| {
+    let mut wires = BTreeMap::<_, Patcher>::new();
+    sim.world().lose(move |from, to, message| {
         let rounds = &mut *rounds.borrow_mut();
+        if from.site == BEHIND && matches!(message, Message::ToVoter(ToVoter::Propose { .. })) {
+            rounds.proposed += wires.entry((from, to)).or_default().size(message.clone());
+        }
         match message {
             _ if from.site != BEHIND => {}
             Message::ToCutter(ToCutter::Report(report)) => {
@@ -97,7 +105,9 @@ fn rounds_stay_small_during_a_long_backlog_and_a_change_of_cutter() {
         let has_all = || rounds.borrow().cut.contains(chain[chain.len() - 1]);
         assert!(sim.comes_true(ms(30_000), |_| has_all()).await);
         let more = rounds.borrow().needs - needs;
-        assert!(more < 4 * chain.len(), "keepers sent {more} more needs");
+        assert!(2 * more < 5 * chain.len(), "keepers sent {more} more needs");
+        let Rounds { proposed, steps, .. } = *rounds.borrow();
+        assert!(proposed < 100 * chain.len(), "{steps} cuts took {proposed} bytes to propose");
     });
 }
 
