@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use plait_model::disk::{Job, JobId, Lack, Unnamed};
 use plait_model::ranges::LaneRanges;
+use plait_model::topology::Lost;
 use plait_model::usage::{Judged, Listed, Region, Survey};
 use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, ShardId};
 
@@ -52,6 +53,8 @@ struct Tally {
     without_late: Option<Vec<Listed>>,
     /// A record that the last sweep had not met may name a block that has been freed here.
     is_named_anew: bool,
+    /// A lost record may name it. Only some replicas have those, so their counts say nothing of what has died.
+    is_named_by_a_loss: bool,
 }
 
 #[derive(Default)]
@@ -204,6 +207,7 @@ impl Sweeper {
                     blocks: Some(Vec::new()),
                     without_late: Some(Vec::new()),
                     is_named_anew: false,
+                    is_named_by_a_loss: false,
                 };
                 tallies.entry(region).or_insert(empty).held += part.end - part.start;
             }
@@ -260,7 +264,7 @@ impl Sweeper {
             Finding::Found { survey, exact } => {
                 asking.exact &= exact;
                 asking.awaited.remove(&shard);
-                asking.add(survey);
+                asking.add(survey, &cx.topology.lost);
             }
         }
         let Some(asking) = self.asking.take_if(|asking| asking.awaited.is_empty()) else { return };
@@ -285,6 +289,7 @@ impl Sweeper {
             "a node frees only below its floor"
         );
         assert!(revision.retained.horizon.reaches(floor), "the shards have every record below the floor");
+        let has_deaths = self.freed_by.as_ref().is_none_or(|last| differ(&revision.retained, &last.retained));
         if exact && permitted {
             self.freed_by = Some(revision.clone());
         }
@@ -296,12 +301,13 @@ impl Sweeper {
             Unnamed { lane, ranges, spared, young: floor.upto(lane), patience, checked, refills }
         };
         let mut without_late = BTreeMap::<LaneId, Judged>::new();
-        for (region, Tally { held, used, blocks, without_late: shown, .. }) in tallies {
+        for (region, Tally { held, used, blocks, is_named_by_a_loss, without_late: shown, .. }) in tallies {
             let (lane, Range { start, end }) = (region.lane, region.range());
             let thinned = start..end.min(self.floor.upto(lane));
             let is_named_anew = self.named_anew.contains(&region);
             let is_same = |settled: &Settled| settled.used.abs_diff(used) <= settled.used / CHANGE;
-            let is_settled = self.settled.get(&region).is_some_and(is_same);
+            let is_settled = self.settled.get(&region).is_some_and(is_same)
+                && !(is_named_by_a_loss && has_deaths && is_scarce(cx));
             // A region that nothing names has an empty list, asked for or not.
             let Some(blocks) =
                 blocks.filter(|_| question.listed.contains(&region) || (permitted && !is_settled))
@@ -407,10 +413,11 @@ impl Sweeper {
 }
 
 impl Asking {
-    fn add(&mut self, survey: Survey) {
+    fn add(&mut self, survey: Survey, lost: &[Lost]) {
         for (region, usage) in survey {
             let Some(tally) = self.tallies.get_mut(&region) else { continue };
             tally.used += usage.bytes;
+            tally.is_named_by_a_loss |= lost.iter().any(|it| usage.named_by.contains_key(&it.lane));
             tally.is_named_anew |= usage.named_by.iter().any(|(&lane, &end)| end > self.since.upto(lane));
             for lists in [(&mut tally.blocks, usage.ranges), (&mut tally.without_late, usage.without_late)] {
                 match lists {
