@@ -64,7 +64,10 @@ struct Site {
     reindexing: BTreeSet<NodeId>,
     has_ever_caught_up: bool,
     was_added: bool,
+    /// Since it last caught up with another site.
     was_vouched_for: bool,
+    /// It is new or has lost a disk, was in doubt, and has not heard every disk since.
+    may_be_behind: bool,
     /// See [`Excuse::Blind`]. That bar may lie on any disk that it has not heard since.
     is_blind: bool,
     /// Since when it has been in touch with each other site, without a break.
@@ -169,6 +172,7 @@ impl Oracle {
                     && !lacks_the_past();
                 if is_done {
                     site.started.clear();
+                    site.was_vouched_for &= heard.is_empty();
                     site.has_ever_caught_up = true;
                     self.caught_up(id);
                 }
@@ -191,15 +195,17 @@ impl Oracle {
             let is_full = !full.is_empty() && !self.can_write_without(id, &(&ailing | &full));
             excuses.extend(is_full.then_some(Excuse::Full(id)));
             excuses.extend((!self.can_write_without(id, &ailing)).then_some(Excuse::Writes(id)));
-            let is_old = |other| self.health.sites.get(&other).is_some_and(|it| !it.was_added);
-            let knows_better =
-                |&other: &SiteId| other == id || (is_old(other) && !self.disks.has_lost_one(other));
+            let knows_better = |&other: &SiteId| {
+                other == id || self.health.sites.get(&other).is_some_and(|it| !it.may_be_behind)
+            };
             let is_told = !site.was_vouched_for && !self.is_alone && self.members.keys().all(knows_better);
             let hears_every_disk = told.len() + 1 == self.sites.len()
                 && self.health.sites.iter().all(|(id, it)| it.ailing.is_empty() || !self.sites.contains(id))
                 && ailing.is_empty();
             site.is_blind &= !hears_every_disk;
-            site.is_blind |= is_in_doubt && (site.was_added || self.disks.has_lost_one(id)) && !is_told;
+            let is_behind = is_in_doubt && (site.was_added || self.disks.has_lost_one(id));
+            site.may_be_behind = is_behind || (site.may_be_behind && !hears_every_disk);
+            site.is_blind |= is_behind && !is_told;
             excuses.extend(site.is_blind.then_some(Excuse::Blind(id)));
             excuses.extend((!self.can_do_without(id, &ailing)).then_some(Excuse::Leases(id)));
             excuses.extend((is_in_doubt || lacks_bytes()).then_some(Excuse::Reads(id)));

@@ -92,6 +92,7 @@ impl Oracle {
         if topology.lost.len() > self.lost.len() {
             topology.lost[self.lost.len()..].iter().for_each(|lost| self.history.give_up(lost));
             self.lost.clone_from(&topology.lost);
+            self.space.ops_before_the_last_loss = self.history.ops.len();
             self.check_declaration();
         }
     }

@@ -20,6 +20,7 @@ pub struct Space {
     pasts: BTreeMap<SiteId, Vec<(Now, Arc<Cut>)>>,
     /// The parts of batches that can be freed.
     data: LaneRanges,
+    pub(super) ops_before_the_last_loss: OpId,
 }
 
 impl Oracle {
@@ -77,26 +78,46 @@ impl Oracle {
         }
     }
 
-    fn follows_a_loss(&self, op: OpId) -> bool {
-        let is_lost = |op: OpId| self.history.ops[op].is_lost();
-        !self.lost.is_empty() && self.history.causal_past([op]).into_iter().any(is_lost)
+    /// Whether a declared loss may have left it in no file, so that nobody has deleted its path since.
+    fn is_orphaned(&self, op: OpId, record: &Record) -> bool {
+        let is_since = |(other, it): (OpId, &Record)| {
+            other >= self.space.ops_before_the_last_loss && it.path == record.path
+        };
+        !self.lost.is_empty()
+            && self.history.causal_past([op]).into_iter().any(|op| self.history.ops[op].is_lost())
+            && !self.history.records().any(is_since)
     }
 
     /// Data that a disk still has, once every file and snapshot is deleted. Records may keep theirs if
-    /// they are withheld from view, or if injected faults have taken every copy of them or of a cause.
+    /// they are withheld from view, or if injected faults have taken every copy of them or of their file.
     pub fn leftover(&self) -> Option<String> {
         let withheld = self.may_be_withheld();
-        let kept = self.history.records().filter(|(op, Record { at, .. })| {
+        let kept = self.history.records().filter(|&(op, record @ Record { at, .. })| {
             let is_unshown = self.sites.iter().any(|&site| !self.newest_cut(site).contains(*at));
             let is_gone = self.disks.damaged.is_some() && !self.exists(at.lane, &(at.end - 1..at.end));
-            (withheld.has(*op) && is_unshown) || is_gone || self.follows_a_loss(*op)
+            let is_lost = self.history.ops[op].is_lost();
+            (is_unshown && (withheld.has(op) || is_lost))
+                || record.lost
+                || is_gone
+                || self.is_orphaned(op, record)
         });
-        // A holder goes by how much of a region is in use, so a little may stay beside those.
-        let kept: BTreeSet<_> = kept.flat_map(|(_, it)| it.blocks()).map(|block| block.lane).collect();
-        self.space.data.iter().filter(|(lane, _)| !kept.contains(lane)).find_map(|(lane, range)| {
-            let (node, left) = self.disks.present.iter().find_map(|(node, disk)| {
-                disk.within(lane, range.clone()).find(|left| disk.has(lane, left)).map(|left| (node, left))
-            })?;
+        let blocks: Vec<_> = kept.flat_map(|(_, it)| it.blocks()).map(|it| (it.lane, it.range())).collect();
+        let dead = self.space.data.clone().without(&blocks.iter().cloned().collect());
+        // A holder goes by how much of a region is in use, so a thirty-second of that may stay beside it.
+        let may_stay =
+            |lane| blocks.iter().filter(|it| it.0 == lane).map(|(_, it)| it.end - it.start).sum::<u64>() / 32;
+        self.disks.present.iter().find_map(|(node, disk)| {
+            let sound = |lane| {
+                dead.of(lane)
+                    .iter()
+                    .flat_map(move |it| disk.within(lane, it))
+                    .filter(move |it| disk.has(lane, it))
+            };
+            let is_over =
+                |&lane: &LaneId| sound(lane).map(|it| it.end - it.start).sum::<u64>() > may_stay(lane);
+            let lane =
+                dead.iter().map(|(lane, _)| lane).collect::<BTreeSet<_>>().into_iter().find(is_over)?;
+            let left = sound(lane).next()?;
             let names = |block: Block| block.lane == lane && left.contains(&block.offset);
             let named = self.history.records().filter(|(_, it)| it.blocks().any(names));
             let cut = self.newest_cut(node.site);
