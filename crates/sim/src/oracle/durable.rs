@@ -255,19 +255,41 @@ impl Oracle {
         self.confirmed = confirmed;
     }
 
-    /// Whether the disks of `nodes` lack a batch that the site has synced, or bytes that it has shown and not
+    pub(crate) fn is_at(&self, site: SiteId, lane: LaneId, offset: Offset) -> bool {
+        self.disks.holders(lane, &(offset..offset + 1)).any(|node| node.site == site)
+    }
+
+    /// Where the batches end that the site has synced and that no disk at hand has.
+    pub(super) fn batches_beyond(
+        &self,
+        site: SiteId,
+        is_at_hand: impl Fn(NodeId) -> bool,
+    ) -> impl Iterator<Item = (LaneId, Offset)> {
+        self.copies.ever_at(site).filter(move |&(lane, end)| {
+            !self.is_declared(lane, end - 1) && !self.disks.holders(lane, &(end - 1..end)).any(&is_at_hand)
+        })
+    }
+
+    /// Whether one of those was sealed there.
+    pub(super) fn lacks_a_batch(&self, site: SiteId, is_at_hand: impl Fn(NodeId) -> bool) -> bool {
+        self.batches_beyond(site, is_at_hand).any(|(lane, end)| self.is_stored(site, lane, end - 1))
+    }
+
+    /// Whether the disks at hand lack a batch that the site has sealed, or bytes that it has shown and not
     /// superseded. Only an injected fault can bring that about.
     pub(super) fn is_beyond(&self, site: SiteId, is_at_hand: impl Fn(NodeId) -> bool) -> bool {
         let has = |lane, range: &_| self.disks.holders(lane, range).any(&is_at_hand);
-        let mut batches = self.copies.ever_at(site).filter(|&(lane, end)| !self.is_declared(lane, end - 1));
         let shown = self.reached(|it| it == site);
         let is_bare = |op: OpId| !self.history.ops[op].is_lost() && !self.is_whole(op, &shown, has, has);
-        batches.any(|(lane, end)| !has(lane, &(end - 1..end))) || shown.iter().any(is_bare)
+        self.lacks_a_batch(site, &is_at_hand) || shown.iter().any(is_bare)
     }
 
     /// Whether injected faults have taken the last copy of something that a remaining site once had.
     pub fn has_lost_data(&self) -> bool {
-        self.disks.damaged.is_some() && self.sites.iter().any(|&site| self.is_beyond(site, |_| true))
+        let has_lost = |&site: &SiteId| {
+            self.batches_beyond(site, |_| true).next().is_some() || self.is_beyond(site, |_| true)
+        };
+        self.disks.damaged.is_some() && self.sites.iter().any(has_lost)
     }
 
     /// Whether a site whose disks went back has acknowledged a record whose bytes were freed everywhere, and that no

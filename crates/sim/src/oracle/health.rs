@@ -31,6 +31,8 @@ pub struct Faults {
     pub apart: BTreeSet<(SiteId, SiteId)>,
     /// Data is held up between sites, and other messages pass.
     pub backlog: bool,
+    /// The sites to which a link brings as much new data as its cap allows.
+    pub crowded: BTreeSet<SiteId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +50,8 @@ pub enum Excuse {
     /// Fewer than two are sound and have room, and one has none.
     Full(SiteId),
     Severed(NodeId),
+    /// Data for the site is held up, or fills a link.
+    Backlog(SiteId),
     /// Anything is wrong anywhere, but for a backlog.
     Anywhere,
 }
@@ -79,7 +83,6 @@ pub struct Health {
     sites: BTreeMap<SiteId, Site>,
     /// When each last held.
     excuses: BTreeMap<Excuse, Now>,
-    backlog: Option<Now>,
 }
 
 impl Oracle {
@@ -123,15 +126,13 @@ impl Oracle {
         let is_up = |&site: &SiteId| self.can_do_without(site, &at(site, &faults.ailing));
         let up: Vec<_> = self.sites.iter().copied().filter(is_up).collect();
         let mut excuses: Vec<_> = faults.severed.iter().map(|&node| Excuse::Severed(node)).collect();
-        if faults.backlog {
-            self.health.backlog = Some(now);
-        }
-        let has_had_a_backlog = self.health.backlog.is_some_and(|last| now < last + ADAPTS_IN);
         let mut is_quiet = faults.apart.is_empty() && self.destroyed.is_empty();
         let is_new = |id| self.health.sites.get(id).is_none_or(|it| it.was_added && !it.has_ever_caught_up);
         // The floor that they have heard of may lie above data that none of them ever had.
-        let are_orphans =
-            self.sites.iter().all(is_new) && self.destroyed.iter().any(|&old| self.is_beyond(old, |_| true));
+        let took_some = |&old: &SiteId| {
+            self.batches_beyond(old, |_| true).any(|(lane, end)| end <= self.newest_cut(old).upto(lane))
+        };
+        let are_orphans = self.sites.iter().all(is_new) && self.destroyed.iter().any(took_some);
         for id in self.sites.clone() {
             let new = || Site { was_added: !now.is_zero(), ..Site::default() };
             let mut site = self.health.sites.remove(&id).unwrap_or_else(new);
@@ -145,6 +146,11 @@ impl Oracle {
             site.in_touch = up.iter().copied().filter(reaches).map(since).collect();
             let heard = site.in_touch.iter().filter(|(_, since)| **since + ADAPTS_IN <= now);
             let told: Vec<_> = heard.map(|(&other, _)| other).collect();
+            if faults.backlog || faults.crowded.contains(&id) {
+                self.health.excuses.insert(Excuse::Backlog(id), now);
+            }
+            let has_had_a_backlog =
+                self.health.excuses.get(&Excuse::Backlog(id)).is_some_and(|&last| now < last + ADAPTS_IN);
             let heard = if has_had_a_backlog { Vec::new() } else { told.clone() };
             let have_had_time = site.started.is_disjoint(&(&ailing - &active));
             if have_had_time && self.can_do_without(id, &(&ailing | &active)) {
@@ -161,7 +167,7 @@ impl Oracle {
                 // Or its writes follow from such data, and it cannot know that it never flushed them.
                 let lacks_the_past = || {
                     !helps_itself
-                        && (site.was_added || self.disks.has_lost_one(id) || self.has_written_ahead(id))
+                        && (site.was_added || self.disks.has_lost_one(id) || self.has_written_on_a_loss(id))
                         && self.has_lost_data()
                 };
 
@@ -180,7 +186,7 @@ impl Oracle {
             // A rebuild needs every batch, so a rotten one stops it. Only on two machines can that hit both replicas.
             let cannot_reindex = !site.reindexing.is_empty()
                 && self.disks.damaged.is_some()
-                && self.is_beyond(id, |node| !faults.ailing.contains(&node) && reach(id, &heard, node));
+                && self.lacks_a_batch(id, |node| !faults.ailing.contains(&node) && reach(id, &heard, node));
             site.reindexing.retain(|node| cannot_reindex || ailing.contains(node));
             excuses
                 .extend((cannot_reindex && self.machines(&site.reindexing) > 1).then_some(Excuse::Reads(id)));
@@ -221,6 +227,21 @@ impl Oracle {
         }
         excuses.extend((!is_quiet).then_some(Excuse::Anywhere));
         self.health.excuses.extend(excuses.into_iter().map(|excuse| (excuse, now)));
+    }
+
+    /// Whether an early session's write may wait for something that it has seen, and that is gone.
+    fn has_written_on_a_loss(&self, site: SiteId) -> bool {
+        let survives = self.survivors();
+        let early = self.sessions.iter().filter(|session| session.site == site && session.early);
+        self.has_written_ahead(site)
+            && early.flat_map(|session| session.viewed.iter()).any(|op| !survives(op))
+    }
+
+    /// Whether anything has held up data for the site during a call that `began` then, or so shortly before that it may
+    /// still be catching up.
+    pub fn has_been_held_up(&self, site: SiteId, began: Now) -> bool {
+        let since = began.saturating_sub(ADAPTS_IN + FINISHES_IN);
+        [Excuse::Backlog(site), Excuse::Anywhere].into_iter().any(|excuse| self.has_held(excuse, since))
     }
 
     /// Whether `excuse` has held at any time from `since` on.

@@ -31,7 +31,7 @@ impl World {
         let (mut faults, nodes) = (Faults::default(), BTreeSet::from_iter(self.nodes()));
         let mut scopes: Vec<_> = self.net.filters.values().map(|(scope, _)| *scope).collect();
         scopes.extend((self.net.wan_bytes_per_s < WAN_BYTES_PER_S).then_some(Scope::BetweenSites));
-        faults.backlog = self.net.shipments.fill_a_link(self.now(), &self.topology);
+        faults.crowded = self.net.shipments.crowded(self.now(), &self.topology);
         for scope in scopes {
             match scope {
                 Scope::Inside(site) => faults.severed.extend(self.nodes_of(site)),
