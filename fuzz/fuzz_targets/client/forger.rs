@@ -268,10 +268,8 @@ impl<'a> Forger<'a> {
             _ => {
                 let (granted, held) = (self.maybe(Self::number)?, self.few(Self::span)?);
                 let (want, wrote) = (self.maybe(Self::span)?, self.maybe(Self::position)?);
-                LockCall::Tell(
-                    key,
-                    Telling { version, granted, held, want, wrote, unasked_until: self.number()? },
-                )
+                let (unasked_until, saved) = (self.number()?, self.number()?);
+                LockCall::Tell(key, Telling { version, granted, held, want, wrote, unasked_until, saved })
             }
         })
     }
