@@ -51,6 +51,17 @@ fn a_session_ends_though_its_site_kept_its_disks() {
 }
 
 #[test]
+fn a_rename_ends_its_session_though_its_site_does_not_wait() {
+    catches(Rule::Errors, |s, [a, ..], bad| {
+        sleep(Duration::from_millis(1));
+        let (since, error) = (now(), "Ended(\"a write that may be partly stored was refused\")".into());
+        s.event(a, Event::Failed { call: "rename".into(), error });
+        sleep(Duration::from_millis(1));
+        s.event(0, Event::Alone { site: if bad { "brisk" } else { "arden" }.into(), since });
+    });
+}
+
+#[test]
 fn a_session_ends_that_opened_after_the_restore() {
     catches(Rule::Errors, |s, [a, ..], bad| {
         restore(s, &["arden"], 0, 0);
