@@ -1,6 +1,5 @@
 //! Runs the kernel's requests, so that none blocks a thread and none blocks a program for good.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, Request};
@@ -9,7 +8,6 @@ use tokio::runtime::Handle;
 
 use crate::caller;
 use crate::errors::{Result, warn};
-use crate::polling::Polling;
 
 /// How often a waiting call asks whether its caller is dying. No other signal ends it: the call may yet take
 /// effect, and a program repeats one that fails with `EINTR`.
@@ -18,13 +16,11 @@ const STUCK_AFTER: Duration = Duration::from_secs(1);
 pub struct Calls {
     pub runtime: Handle,
     pub timeout: Duration,
-    pub polling: Option<Arc<Polling>>,
 }
 
 impl Calls {
-    /// Comes last, when a thread has dealt with a request.
-    pub fn linger(&self, awaits_site: bool) {
-        self.polling.iter().for_each(|polling| polling.after_call(awaits_site));
+    pub fn new(timeout: Duration) -> Self {
+        Self { runtime: Handle::current(), timeout }
     }
 
     /// Answers at once if `work` need not wait. If it is given up, it is dropped where it waits.
@@ -37,9 +33,7 @@ impl Calls {
         let _runtime = self.runtime.enter();
         let mut work = Box::pin(work);
         if let Some(result) = work.as_mut().now_or_never() {
-            drop(work);
-            answer(result);
-            return self.linger(false);
+            return answer(result);
         }
         let (thread, timeout) = (request.pid(), self.timeout);
         self.runtime.spawn(async move {
@@ -56,6 +50,5 @@ impl Calls {
             };
             answer(result);
         });
-        self.linger(true);
     }
 }

@@ -22,13 +22,9 @@ use crate::replies::{self, Answer, Ownership};
 use crate::retries::Retries;
 use crate::volume::{Changes, OpenDir, OpenFile, Target, Volume, awaited_by};
 
-/// A read of this many bytes keeps a thread busy for longer than it takes to wake another.
-const LONG_READ: u32 = 128 << 10;
-
 pub struct Kernel {
     volume: Arc<Volume>,
     calls: Calls,
-    long_reads: Calls,
     interrupts: Arc<Interrupts>,
     lease: Arc<Lease>,
     retries: Arc<Retries>,
@@ -41,12 +37,11 @@ pub struct Kernel {
 
 /// Runs `$work` with the volume as `$volume` and owned copies of the listed names, and answers with it.
 macro_rules! serve {
-    ($kernel:ident, $($rest:tt)*) => { serve!($kernel by $kernel.calls, $($rest)*) };
-    ($kernel:ident by $calls:expr, $request:ident, $reply:ident, |$volume:ident $(, $name:ident)*| $work:expr) => {{
+    ($kernel:ident, $request:ident, $reply:ident, |$volume:ident $(, $name:ident)*| $work:expr) => {{
         let ($volume, lease, owner) = ($kernel.volume.clone(), $kernel.lease.clone(), $kernel.owner);
         $(let $name = $name.to_owned();)*
         let (retries, thread) = ($kernel.retries.clone(), $request.pid());
-        $calls.run($request, async move { $work }, move |result| {
+        $kernel.calls.run($request, async move { $work }, move |result| {
             if matches!(result, Err(Errno::ESTALE)) {
                 retries.expect(thread);
             }
@@ -72,12 +67,11 @@ fn lock_owner(owner: LockOwner, pid: u32, fh: FileHandle) -> owners::Owner {
 }
 
 impl Kernel {
-    pub fn new(volume: Arc<Volume>, lease: Arc<Lease>, calls: Calls, long_reads: Calls) -> Self {
-        let owner = Ownership::of_this_process();
+    pub fn new(volume: Arc<Volume>, lease: Arc<Lease>, timeout: Duration) -> Self {
+        let (calls, owner) = (Calls::new(timeout), Ownership::of_this_process());
         Self {
             volume,
             calls,
-            long_reads,
             interrupts: Arc::default(),
             lease,
             retries: Arc::default(),
@@ -103,7 +97,6 @@ impl Kernel {
             lease.pass_on(None);
             reply.answer(result, owner);
         });
-        self.calls.linger(true);
     }
 
     fn set_lock(
@@ -397,13 +390,10 @@ impl Filesystem for Kernel {
         reply: ReplyData,
     ) {
         let (file, range) = (self.files.get(fh), offset..offset.saturating_add(size.into()));
-        let calls = if size < LONG_READ { &self.calls } else { &self.long_reads };
         // Only a read into the kernel's pages has no owner.
         match owner {
-            Some(_) => {
-                serve!(self by calls, request, reply, |volume| volume.showing(file?.read(range)).await)
-            }
-            None => serve!(self by calls, request, reply, |_volume| file?.read_pages(range).await),
+            Some(_) => show!(self, request, reply, |volume| file?.read(range).await),
+            None => serve!(self, request, reply, |_volume| file?.read_pages(range).await),
         }
     }
 
@@ -476,7 +466,6 @@ impl Filesystem for Kernel {
         self.lease.end_reads(ino);
         self.files.remove(fh);
         reply.ok();
-        self.calls.linger(false);
     }
 
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {

@@ -19,7 +19,6 @@ mod lease;
 mod originals;
 mod owners;
 mod place;
-mod polling;
 mod predict;
 mod read_ahead;
 mod renewal;
@@ -33,29 +32,23 @@ mod version;
 mod volume;
 
 use std::io;
-use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Config, MountOption, SessionACL, SessionUnmounter};
 use plait_client::{ClientConfig, Session, Token};
-use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use crate::calls::Calls;
 use crate::kernel::Kernel;
 use crate::lease::Lease;
 use crate::place::Place;
-use crate::polling::Polling;
 use crate::streams::Streams;
 use crate::volume::{Closes, Volume};
 
 /// They only answer from memory or hand a request to the runtime.
 const KERNEL_THREADS: usize = 4;
-/// Enough for the connections of a long read.
-const READ_THREADS: usize = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -86,24 +79,13 @@ pub struct Options {
     pub allow_other: bool,
 }
 
-/// A mounted container or, read-only, `CONTAINER@SNAPSHOT`. It serves from the Tokio runtime on which it was made,
-/// and does so fastest if that has one worker.
+/// A mounted container or, read-only, `CONTAINER@SNAPSHOT`. It serves from the Tokio runtime on which it was made.
 pub struct Mount {
     volume: Arc<Volume>,
     timeout: Duration,
     unmounter: SessionUnmounter,
     ended: oneshot::Receiver<io::Result<()>>,
     _tasks: JoinSet<()>,
-    _readers: Readers,
-}
-
-/// The threads for long reads. Unlike a bare runtime, it may be dropped on another.
-struct Readers(Option<Runtime>);
-
-impl Drop for Readers {
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
-    }
 }
 
 impl Mount {
@@ -142,21 +124,13 @@ impl Mount {
         tasks.spawn(freshness::keep(volume.clone(), watcher));
 
         let lease = Arc::new(Lease::new(volume.session.clone()));
-        let readers = Builder::new_multi_thread().worker_threads(READ_THREADS).enable_all().build();
-        let readers = readers.map_err(cannot_mount)?;
-        let long_reads = Calls { runtime: readers.handle().clone(), timeout, polling: None };
-        let (_readers, polling) = (Readers(Some(readers)), Arc::new(Polling::default()));
-        let calls = Calls { runtime: Handle::current(), timeout, polling: Some(polling.clone()) };
         let (kernel, config) =
-            (Kernel::new(volume.clone(), lease.clone(), calls, long_reads), fuse_config(container, &options));
+            (Kernel::new(volume.clone(), lease.clone(), timeout), fuse_config(container, &options));
         let (fuse, root) = match place {
             Place::Directory(dir) => (fuser::Session::new(kernel, &dir, &config), Some(dir)),
             Place::Descriptor(device) => (fuser::Session::from_fd(kernel, device, config.acl, config), None),
         };
         let mut fuse = fuse.map_err(cannot_mount)?;
-        let device = fuse.as_fd().try_clone_to_owned().map_err(cannot_mount)?;
-        polling.device.get_or_init(|| device);
-        tasks.spawn(async move { polling.keep_awake().await });
         lease.notifier.get_or_init(|| fuse.notifier());
         volume.kernel.get_or_init(|| fuse.notifier());
         let (unmounter, (end, ended)) = (fuse.unmount_callable(), oneshot::channel());
@@ -165,7 +139,7 @@ impl Mount {
         if let Some(root) = root {
             tokio::fs::metadata(root).await.map_err(cannot_mount)?;
         }
-        Ok(Self { volume, timeout, unmounter, ended, _tasks: tasks, _readers })
+        Ok(Self { volume, timeout, unmounter, ended, _tasks: tasks })
     }
 
     /// Resolves when someone has unmounted the directory.

@@ -30,8 +30,8 @@ const SIGNALS: [Signal; 6] =
 
 /// What `plait run` exits with if it could not mount, or the command succeeded and saving its output did not.
 const FAILED: u8 = 125;
-/// A call's steps then wake no other thread. The mount has more of its own, for long reads.
-const WORKERS: usize = 1;
+/// Enough for the connections of a long read.
+const WORKERS: usize = 6;
 /// How long saving goes on after a signal, which may have been meant for a command that has just ended.
 const GRACE: Duration = Duration::from_secs(2);
 
