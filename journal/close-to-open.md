@@ -16,7 +16,7 @@ nobody, which keeps `find` and `ls -l` in the cache. So `stat` can be a few mill
 
 ## Cost
 `bench/mount.py --systems plait no_close_to_open --files 1000`, on an idle machine with 32 cores. Seconds, as the median and range of
-three runs, before the mount polled.
+three runs.
 
 | Job | With | Without |
 | --- | ---: | ---: |

@@ -80,3 +80,21 @@ One `read` can now have pages from before and after an overwrite, so small files
 
 Files that are open for writing stay direct too. The kernel would split their writes at pages, and hold a page locked while the mount
 tells it a size. So SQLite gains only with `mode=ro`, and within a transaction: otherwise each statement takes a lock from its panel.
+
+Seconds for the second run of `bench/mount.py`'s jobs, once each, on a machine at a load of 60. Each file has a thousand bytes for each look-up.
+
+| | Now | 0.3.0 | Local |
+| --- | ---: | ---: | ---: |
+| `samtools faidx`, 10,000 look-ups | 0.12 | 19.5 | 0.09 |
+| 100,000 | 2.06 | not run | 2.24 |
+| SQLite, read-only in one transaction, 10,000 look-ups | 0.06 | 3.37 | 0.03 |
+| 100,000 | 0.61 | not run | 0.55 |
+| `import pandas` | 1.28 | 1.74 | 1.02 |
+
+On an idle machine, `import pandas` took 1.52 s against 0.52 locally. SQLite with a lock for each statement took 3.3 ms a look-up there, against 0.6 in
+0.3.0, whose locks held only within the mount, and 0.02 locally.
+
+A first sequential read pays for the pages: 1.0 to 1.2 GB/s against 0.3.0's 1.1 to 1.3 on the busy machine, and 1.3 to 1.7 with `O_DIRECT`. One run on an idle
+machine, with the polling that was then given up, took twice as long as 0.3.0; the cause is not known.
+
+A test that evicts one page between reads then found a read going back, once in six runs: a check that came while pages were being dropped found none listed.
