@@ -87,7 +87,7 @@ impl Seeker {
             match Batch::parse_shipped(&bytes, *lane, start) {
                 Ok(batch) => {
                     *lacking = lacking.without(&batch.remains().ranges);
-                    self.found.entry(*lane).or_default().push(batch);
+                    add(self.found.entry(*lane).or_default(), batch);
                 }
                 Err(_) => search.is_thorough = false,
             }
@@ -98,6 +98,14 @@ impl Seeker {
     pub fn tick(&mut self, cx: &mut Context) {
         let overdue: Vec<_> = self.searches.extract_if(.., |_, search| search.overdue <= cx.now).collect();
         overdue.into_iter().for_each(|(_, search)| self.go_on(cx, Search { is_thorough: false, ..search }));
+    }
+}
+
+/// A disk takes one form of each batch at a time, and several holders may each have a part of it.
+fn add(found: &mut Vec<Batch>, batch: Batch) {
+    match found.iter_mut().find(|it| it.header.start == batch.header.start) {
+        Some(same) => *same = Batch::thinned(&batch.outline(), &same.remains().with(&batch.remains())),
+        None => found.push(batch),
     }
 }
 
