@@ -73,11 +73,16 @@ impl Actor {
         let Self { stage, client } = self;
         let sim = &stage.sim;
 
+        // A rename that has timed out stays queued, and its expiry fails the calls behind it.
+        let mut leased = sim.now();
         for _ in 0..sim.pick(&[1, 4, 30, 100]) {
             if !stage.is_on() {
                 break;
             }
             let (site, began) = (client.beside.site, sim.now());
+            if !sim.world().oracle.is_behind_a_rename(client.number) {
+                leased = began;
+            }
             sim.spawn(count_leeway(client.clone()));
             let result = self.call().await;
             let (may_fail, has_held) =
@@ -104,10 +109,10 @@ impl Actor {
                 Err(error @ Error::Expired(_)) => {
                     let is_cut_off =
                         [Excuse::Leases(site), Excuse::Blind(site), Excuse::Severed(client.beside)]
-                            .map(has_held);
+                            .map(|excuse| sim.world().oracle.has_held(excuse, leased));
                     let is_gone = sim.world().oracle.is_destroyed(site);
                     assert!(
-                        client.was_stopped_since(began) || is_cut_off.contains(&true) || is_gone,
+                        client.was_stopped_since(leased) || is_cut_off.contains(&true) || is_gone,
                         "lease: {error}"
                     );
                 }
