@@ -36,7 +36,11 @@ def settle(cluster, site):
     def is_settled():
         status = cluster.status(site)
         held = status["held_back"]
-        is_level = all(it["lacks"] for it in held) if held else status["caught_up"]
+        is_linked = all(
+            it["reachable"] and it["lag_bytes"] == it["lead_bytes"] == 0 for it in status["links"]
+        )
+        only_lacks = held and all(it["lacks"] for it in held) and is_linked and not status["missing"]
+        is_level = status["caught_up"] or only_lacks
         return is_level and status["index_complete"] and all(it["up"] for it in status["nodes"])
 
     eventually(is_settled, f"{site} to settle")

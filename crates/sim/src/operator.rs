@@ -148,9 +148,7 @@ impl Sim {
         }
         for gap in status.held_back.iter().flat_map(|log| &log.lacks) {
             let (lane, range) = (gap.lane.parse().expect("the status names a lane"), gap.from..gap.to);
-            if !self.world().has_anywhere(lane, &range) {
-                lost.push(Lost { lane, range });
-            }
+            lost.extend(self.world().nowhere(lane, range).iter().map(|range| Lost { lane, range }));
         }
         if !lost.is_empty() {
             self.world().faults.count("range declared lost");

@@ -4,7 +4,6 @@
 use std::sync::Arc;
 
 use plait_model::{Cut, Position, SiteId, View};
-use plait_protocol::Now;
 use plait_protocol::early::EarlyCut;
 
 use super::history::OpId;
@@ -83,14 +82,15 @@ impl Oracle {
             && self.lost.is_empty()
     }
 
-    /// Whether a destroyed site has shown such a write, and its own site has not but may have forgotten that.
+    /// Whether a destroyed site has shown such a write, and its own site has not but may since have forgotten that.
     /// That site must wait for the write's causes, which it may have had and flushed.
     pub fn awaits_a_stranded_write(&self) -> bool {
         let shows = |site, op| self.passed(&self.newest_cut(site)).has(op);
         (0..self.history.ops.len()).filter(|&op| self.may_be_stranded(op)).any(|op| {
-            let home = self.sessions[self.history.ops[op].session].site;
+            let session = &self.sessions[self.history.ops[op].session];
+            let (home, since) = (session.site, self.history.ops[op].returned.unwrap_or(session.opened));
             self.sites.contains(&home)
-                && self.may_have_forgotten(home, Now::ZERO)
+                && self.may_have_forgotten(home, since)
                 && !shows(home, op)
                 && self.destroyed.iter().any(|&site| shows(site, op))
         })

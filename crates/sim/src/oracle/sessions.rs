@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plait_model::status::Status;
-use plait_model::{Attrs, OrderKey, Path, Piece, Position, SessionId, SiteId, Time, View};
+use plait_model::{Attrs, NodeId, OrderKey, Path, Piece, Position, SessionId, SiteId, Time, View};
 use plait_protocol::wire::client::{self as wire, Call, CallId, Reply, Request};
 use plait_protocol::{Error, Now};
 
@@ -28,7 +28,7 @@ pub struct Session {
     pub id: SessionId,
     pub user: String,
     pub site: SiteId,
-    opened: Now,
+    pub opened: Now,
     pub early: bool,
     /// When its site last could not know its own past, under it or an ancestor, unless it has had a view since.
     pub restored_at: Option<Now>,
@@ -329,13 +329,29 @@ impl Oracle {
         })
     }
 
+    /// Whether faults have left no site two copies of the write, and each site with one has had a fault from `since`
+    /// on. A site can do without one machine, and does not know what only that has.
+    fn may_be_unheard(&self, op: OpId, since: Now) -> bool {
+        let is_unheard = |at: Position| {
+            let holders: Vec<_> = self.disks.holders(at.lane, &(at.end - 1..at.end)).collect();
+            let is_beside =
+                |a: NodeId, b: NodeId| a.site == b.site && self.copies.machine(a) != self.copies.machine(b);
+            holders.iter().all(|&node| {
+                self.has_held(Excuse::Unsound(node.site), since)
+                    && !holders.iter().any(|&other| is_beside(node, other))
+            })
+        };
+        self.history.ops[op].attempts.iter().all(|attempt| !attempt.complete || is_unheard(attempt.last))
+    }
+
     /// A status that was asked for at `asked` has come.
     pub fn got_status(&mut self, site: SiteId, asked: Now, status: &Status) {
         self.checks.count("statuses");
         if status.caught_up {
             let shown = self.shown(&self.newest_cut(site).into());
+            let since = asked.saturating_sub(STATUS_SLACK);
             let lacking =
-                self.acknowledged_before(asked.saturating_sub(STATUS_SLACK)).find(|&op| !shown.has(op));
+                self.acknowledged_before(since).find(|&op| !shown.has(op) && !self.may_be_unheard(op, since));
             let lacking = lacking.map(|op| self.history.ops[op].key);
             assert!(lacking.is_none(), "status: {lacking:?} is not visible, yet {status:?}");
         }

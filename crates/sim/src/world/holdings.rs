@@ -41,8 +41,10 @@ impl World {
         held.flat_map(|ranges| ranges.iter().collect::<Vec<_>>()).collect()
     }
 
-    pub fn has_anywhere(&self, lane: LaneId, bytes: &Range<Offset>) -> bool {
-        self.nodes().iter().any(|node| self.hosts[node].disk.contents().has(lane, bytes))
+    /// The parts of `bytes` that no disk has, sound or not.
+    pub fn nowhere(&self, lane: LaneId, bytes: Range<Offset>) -> Ranges {
+        let disks: Vec<_> = self.nodes().iter().map(|node| self.hosts[node].disk.contents()).collect();
+        disks.iter().flat_map(|disk| disk.within(lane, bytes.clone())).collect::<Ranges>().gaps(bytes)
     }
 
     /// Whether the node's site has two machines without it.

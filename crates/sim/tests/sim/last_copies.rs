@@ -267,7 +267,11 @@ fn data_that_a_slow_disk_writes_again_after_it_was_freed_is_freed_again() {
         sim.sleep(AGES * 2).await;
         let freed = sim.status_of(HOME.site).await.unwrap().nodes[2].freed_bytes;
         assert!(freed > 2 * "bytes".len() as u64, "nothing was written again");
-        assert!(batches.iter().all(|it| !sim.world().has_anywhere(it.header.lane, &it.header.data())));
+        assert!(
+            batches
+                .iter()
+                .all(|it| sim.world().nowhere(it.header.lane, it.header.data()).covers(&it.header.data()))
+        );
     });
 }
 
