@@ -26,6 +26,8 @@ pub struct Confirmed {
     pub flushed: BTreeSet<(OpId, SiteId)>,
     /// All that was ever flushed.
     pub ever_flushed: OpSet,
+    /// All that a site acknowledged while it may have forgotten its bar.
+    blindly: OpSet,
 }
 
 /// Whether some bytes of a lane are at hand.
@@ -95,6 +97,10 @@ impl Oracle {
     }
 
     pub(super) fn note_acknowledged(&mut self, op: OpId) {
+        let site = self.sessions[self.history.ops[op].session].site;
+        if self.has_held(super::Excuse::Blind(site), self.now) {
+            self.confirmed.blindly.insert(op);
+        }
         if self.safe_ones()(op) {
             self.confirmed.acknowledged.insert(op);
         } else {
@@ -292,7 +298,7 @@ impl Oracle {
         self.disks.damaged.is_some() && self.sites.iter().any(has_lost)
     }
 
-    /// Whether a site whose disks went back has acknowledged a record whose bytes were freed everywhere, and that no
+    /// Whether a site that had forgotten its bar has acknowledged a record whose bytes were freed everywhere, and that no
     /// site has shown. Nothing tells it from one that was never acknowledged, so only an operator can let it in.
     pub fn has_acknowledged_freed_bytes(&self) -> bool {
         let is_freed = |block: Block| {
@@ -301,8 +307,7 @@ impl Oracle {
                 && !self.is_declared(block.lane, block.offset)
         };
         self.history.records().any(|(op, record)| {
-            self.history.ops[op].returned.is_some()
-                && self.disks.has_lost_one(record.at.lane.author().site)
+            self.confirmed.blindly.has(op)
                 && !self.newest.values().any(|cut| cut.contains(record.at))
                 && record.blocks().any(is_freed)
         })
