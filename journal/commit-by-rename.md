@@ -24,7 +24,14 @@ load average of 60 on 32 cores; three runs of each, in turn.
 | A short layout is read on the spot, not by a slow thread | 3.1 · 3.6 · 3.6 | 4.4 · 4.3 · 3.6 | 2.6 · 2.3 · 2.7 |
 | Also one call with two questions, not two calls with three | 2.9 · 3.2 · 3.2 | 3.7 · 3.6 · 3.5 | 1.8 · 2.3 · 2.4 |
 
-**The aim of 3 is missed.** A commit is two writes and a read, so it is met only where that read costs no more than a put. The read waits
+Both together, through Python, with release builds on an otherwise idle 32-core AMD EPYC virtual machine and the data in memory:
+
+| | one writer | 96 sessions | 16 threads |
+| --- | --- | --- | --- |
+| Before (`0fe2b1b`) | 3.6 · 3.3 · 3.6 | 3.4 · 3.5 · 3.4 | 3.5 · 3.7 · 3.5 |
+| After (`7728e58`) | 3.4 · 3.2 · 3.0 | 2.7 · 2.8 · 2.8 | 2.7 · 2.8 · 2.8 |
+
+**The aim of 3 is missed for one writer, and on a busy machine.** A commit is two writes and a read, so it is met only where that read costs no more than a put. The read waits
 for two shards to be fed, and unlike puts, different sessions' reads share no message, since each has its own view. The whole cut also goes
 to the client and back as the rename's claim. These were not tried:
 
@@ -43,8 +50,15 @@ Nine nodes and 600 writers for 8 s, with the same build and a load average of 60
 | Workflow, 3,000/s | 20 · 25; 54 · 69 | 350 · 344 | 459 · 496 |
 | Workflow, 6,000/s | 45; 135 | 412 | 918 |
 
-At half the plain rate it is not fresh. The put and the rename are timed together against the 25 ms of one acknowledgement, and each
-waits for its own batch. It has run neither on a quiet machine nor on many.
+The put and the rename are timed together against the 25 ms of one acknowledgement, and each waits for its own batch, so there it misses.
+On the idle machine, with its disk, 9,000 a second is about half of 0.3.0's plain fresh rate:
+
+| | Acknowledgement p99, ms | Visibility p99, ms | Writes per server CPU-second |
+| --- | --- | --- | --- |
+| Before | 17 · 20 · 18 | 598 · 598 · 524 | 854 · 833 · 849 |
+| After | 20 · 19 · 21 | 532 · 504 · 594 | 960 · 1,085 · 959 |
+
+Both latencies are within their limits, but runs of 6 s that verify a tenth of the bytes do not count as fresh. It has not run on many machines.
 
 ## What went wrong
 A change in several parts may follow nothing that is unacknowledged, which the old wait had ensured by the way. Without it a large
