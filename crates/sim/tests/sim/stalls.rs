@@ -297,3 +297,26 @@ fn a_read_that_an_old_shortcut_began_below_the_floor_takes_a_newer_view() {
         }
     });
 }
+
+/// The node wakes to a rename whose bytes have been freed, and stores it before it hears of that.
+#[test]
+fn a_late_rename_that_its_node_did_not_acknowledge_holds_up_no_token_of_the_site() {
+    unsettled_case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 1), "f", "bytes").await;
+        let client = open(sim, node(0, 0)).await;
+        client.stop_before_writing(ms(100));
+        assert!(sim.within(ms(50), client.rename("f", "g")).await.is_none());
+        sim.world().set_paused(node(0, 0), true);
+        sim.sleep(ms(100)).await;
+        client.kill();
+        let deleter = open(sim, node(0, 1)).await;
+        deleter.write("f", Effect::Delete).await.unwrap();
+        deleter.session.close().await.unwrap();
+        sim.sleep(AGES * 2).await;
+        sim.world().set_paused(node(0, 0), false);
+        sim.sleep(SOON).await;
+        let other = open(sim, node(0, 2)).await;
+        assert_eq!(other.status().await.unwrap().held_back.len(), 1);
+        other.site_token(SOON).await.unwrap();
+    });
+}

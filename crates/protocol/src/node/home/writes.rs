@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use plait_model::access::Bearer;
 use plait_model::ids::DAY;
-use plait_model::{Change, Container, Cut, Deps, LaneId, Offset, SessionId, Time};
+use plait_model::{Change, Container, Cut, Deps, LaneId, Offset, Position, SessionId, Time};
 
 use super::borrowing;
 use super::clock::RECENT;
@@ -22,6 +22,7 @@ use crate::node::refusal::Refusal;
 use crate::node::round::voter::Voter;
 use crate::wire::client::{Op, Reply};
 use crate::wire::round::Standing;
+use crate::wire::roundup::Exempt;
 use crate::{Error, Now, ms};
 
 /// How far an operation's time may be beyond both the site's clock and its cuts. Every later write
@@ -39,6 +40,8 @@ pub struct Writes {
     authors: [Author; 2],
     borrowers: [Borrowers; 2],
     writers: BTreeMap<ConnId, Writer>,
+    /// Logs that the bar overtook, and from where nothing in them is acknowledged. They may be held back for good.
+    pub overtaken: Vec<Exempt>,
     /// As of the last tick that looked.
     full_since: Option<Now>,
     /// A partner promptly stored a batch of this node's that its own disk has yet to sync.
@@ -61,6 +64,7 @@ impl Writes {
             authors,
             borrowers: Default::default(),
             writers: BTreeMap::new(),
+            overtaken: Vec::new(),
             full_since: None,
             is_outrun: false,
             waiting_since: None,
@@ -214,10 +218,15 @@ impl Writes {
             let Some(keeper) = keepers.get_mut(self.authors[which].lane) else { continue };
             self.borrowers[which].sealed(keeper.sealed());
             let acks: Vec<_> = self.authors[which].take_acks(cx.now, keeper.sealed()).collect();
-            for Ack { conn, seq, position, staged, claim } in acks {
+            for Ack { conn, seq, position, start, staged, claim } in acks {
+                // The partner may have consented to a bar while this node was silent, and no promise counts this.
+                let is_overtaken = !claim.allows(&cx.floor.pledge.bar);
+                let Position { lane, log, .. } = position;
+                if is_overtaken && self.overtaken.iter().all(|it| (it.lane, it.log) != (lane, log)) {
+                    self.overtaken.push(Exempt { lane, log, from: start, upto: Offset::MAX });
+                }
                 if let Some(writer) = self.writers.get_mut(&conn).filter(|writer| !writer.is_dismissed) {
-                    // The partner may have consented to a bar while this node was silent, and no promise counts this.
-                    if !claim.allows(&cx.floor.pledge.bar) {
+                    if is_overtaken {
                         writer.is_dismissed = true;
                         cx.reply(conn, Reply::Leave);
                         continue;
