@@ -83,6 +83,8 @@ pub struct Health {
     sites: BTreeMap<SiteId, Site>,
     /// When each last held.
     excuses: BTreeMap<Excuse, Now>,
+    /// When each node last was ailing, or had yet to catch up.
+    unsound: BTreeMap<NodeId, Now>,
 }
 
 impl Oracle {
@@ -216,6 +218,7 @@ impl Oracle {
             excuses.extend((!self.can_do_without(id, &ailing)).then_some(Excuse::Leases(id)));
             excuses.extend((is_in_doubt || lacks_bytes()).then_some(Excuse::Reads(id)));
             excuses.extend((!unsound.is_empty()).then_some(Excuse::Unsound(id)));
+            self.health.unsound.extend(unsound.iter().map(|&node| (node, now)));
             is_quiet &= unsound.is_empty() && full.is_empty();
             if ailing.is_empty() {
                 self.note_told(id, &told, now.saturating_sub(ADAPTS_IN));
@@ -247,6 +250,10 @@ impl Oracle {
     /// Whether `excuse` has held at any time from `since` on.
     pub fn has_held(&self, excuse: Excuse, since: Now) -> bool {
         self.health.excuses.get(&excuse).is_some_and(|&last| since <= last + REVIEW_EVERY)
+    }
+
+    pub(super) fn has_been_unsound(&self, node: NodeId, since: Now) -> bool {
+        self.health.unsound.get(&node).is_some_and(|&last| since <= last + REVIEW_EVERY)
     }
 
     /// Whether it covers a call that began at `began` and has failed now.

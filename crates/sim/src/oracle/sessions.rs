@@ -329,7 +329,7 @@ impl Oracle {
         })
     }
 
-    /// Whether faults have left no site two copies of the write, and each site with one has had a fault from `since`
+    /// Whether faults have left no site two copies of the write, and each node with one has had a fault from `since`
     /// on. A site can do without one machine, and does not know what only that has.
     fn may_be_unheard(&self, op: OpId, since: Now) -> bool {
         let is_unheard = |at: Position| {
@@ -337,8 +337,7 @@ impl Oracle {
             let is_beside =
                 |a: NodeId, b: NodeId| a.site == b.site && self.copies.machine(a) != self.copies.machine(b);
             holders.iter().all(|&node| {
-                self.has_held(Excuse::Unsound(node.site), since)
-                    && !holders.iter().any(|&other| is_beside(node, other))
+                self.has_been_unsound(node, since) && !holders.iter().any(|&other| is_beside(node, other))
             })
         };
         self.history.ops[op].attempts.iter().all(|attempt| !attempt.complete || is_unheard(attempt.last))
