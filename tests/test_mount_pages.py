@@ -176,7 +176,7 @@ LARGE = 1 << 20
 def resting(mount, arden):
     """A mount with two files that are large and old enough to be read through the kernel's pages."""
     arden.put_many({"data": bytes(LARGE), "marker": bytes(LARGE)})
-    top = mount("arden", "--after", arden.token())
+    top = mount("arden", "--cache-reads", "--after", arden.token())
     time.sleep(0.7)
     return top
 
@@ -188,6 +188,19 @@ def is_cached(file):
         assert ctypes.CDLL(None).mincore(ctypes.byref(page), 4096, ctypes.byref(present)) == 0
         del page
     return present.value == b"\1"
+
+
+def test_by_default_a_read_passes_the_pages_by_unless_it_is_of_a_snapshot(
+    cluster, container, mount, arden, tmp_path
+):
+    arden.put("data", bytes(LARGE))
+    arden.create_snapshot("kept")
+    time.sleep(0.7)
+    with mounted(cluster, "arden", f"{container}@kept", tmp_path, "--after", arden.token()) as snapshot:
+        for top in mount("arden", "--after", arden.token()), snapshot:
+            with opened(top / "data", os.O_RDONLY) as file:
+                assert os.pread(file, 1, 0) == b"\0"
+                assert is_cached(file) == (top == snapshot)
 
 
 def test_pages_outlast_a_close_but_not_a_change(resting, arden):

@@ -30,6 +30,7 @@ pub struct Kernel {
     retries: Arc<Retries>,
     syscalls: Arc<Syscalls>,
     can_revoke: bool,
+    cache_reads: bool,
     owner: Ownership,
     files: Arc<Handles<OpenFile>>,
     dirs: Arc<Handles<tokio::sync::Mutex<OpenDir>>>,
@@ -67,7 +68,7 @@ fn lock_owner(owner: LockOwner, pid: u32, fh: FileHandle) -> owners::Owner {
 }
 
 impl Kernel {
-    pub fn new(volume: Arc<Volume>, lease: Arc<Lease>, timeout: Duration) -> Self {
+    pub fn new(volume: Arc<Volume>, lease: Arc<Lease>, timeout: Duration, cache_reads: bool) -> Self {
         let (calls, owner) = (Calls::new(timeout), Ownership::of_this_process());
         Self {
             volume,
@@ -77,6 +78,7 @@ impl Kernel {
             retries: Arc::default(),
             syscalls: Arc::default(),
             can_revoke: false,
+            cache_reads,
             owner,
             files: Arc::default(),
             dirs: Arc::default(),
@@ -368,7 +370,7 @@ impl Filesystem for Kernel {
         self.lease.revoke(ino);
         let (files, retry) = (self.files.clone(), self.retries.end(request.pid()));
         let kept = retry.and_then(|retry| retry.lock().take()).filter(|kept| kept.ino == ino.0);
-        let may_cache = self.can_revoke && !open_flags(flags).contains(OFlags::DIRECT);
+        let may_cache = self.cache_reads && self.can_revoke && !open_flags(flags).contains(OFlags::DIRECT);
         serve!(self, request, reply, |volume| {
             let mut file = volume.open(ino.0, open_flags(flags), kept.is_some()).await?;
             if may_cache {
