@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use plait_model::disk::{Job, JobId, Lack, Unnamed};
 use plait_model::ranges::LaneRanges;
-use plait_model::topology::Lost;
+use plait_model::topology::Topology;
 use plait_model::usage::{Judged, Listed, Region, Survey};
 use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, ShardId};
 
@@ -53,7 +53,8 @@ struct Tally {
     without_late: Option<Vec<Listed>>,
     /// A record that the last sweep had not met may name a block that has been freed here.
     is_named_anew: bool,
-    /// A lost record may name it. Only some replicas have those, so their counts say nothing of what has died.
+    /// A record that is lost, or that a retired site left stranded, may name it. Only some replicas have those,
+    /// so their counts say nothing of what has died.
     is_named_by_a_loss: bool,
 }
 
@@ -264,7 +265,7 @@ impl Sweeper {
             Finding::Found { survey, exact } => {
                 asking.exact &= exact;
                 asking.awaited.remove(&shard);
-                asking.add(survey, &cx.topology.lost);
+                asking.add(survey, &cx.topology);
             }
         }
         let Some(asking) = self.asking.take_if(|asking| asking.awaited.is_empty()) else { return };
@@ -413,11 +414,16 @@ impl Sweeper {
 }
 
 impl Asking {
-    fn add(&mut self, survey: Survey, lost: &[Lost]) {
+    fn add(&mut self, survey: Survey, topology: &Topology) {
+        let floor = &self.revision.retained.floor;
+        let may_be_lost = |(&lane, &end): (&LaneId, &Offset)| {
+            let is_retired = topology.site(lane.author().site).is_some_and(|site| site.retired);
+            (is_retired && end > floor.upto(lane)) || topology.lost.iter().any(|it| it.lane == lane)
+        };
         for (region, usage) in survey {
             let Some(tally) = self.tallies.get_mut(&region) else { continue };
             tally.used += usage.bytes;
-            tally.is_named_by_a_loss |= lost.iter().any(|it| usage.named_by.contains_key(&it.lane));
+            tally.is_named_by_a_loss |= usage.named_by.iter().any(may_be_lost);
             tally.is_named_anew |= usage.named_by.iter().any(|(&lane, &end)| end > self.since.upto(lane));
             for lists in [(&mut tally.blocks, usage.ranges), (&mut tally.without_late, usage.without_late)] {
                 match lists {
