@@ -107,7 +107,9 @@ class Cluster(Directory):
     def kill(self, *nodes):
         """Sends SIGKILL to all the nodes at once, and waits until they are gone."""
         for pid in [self.pid(node) for node in nodes]:
-            os.kill(pid, 9)
+            # One that was killed before may have been reaped.
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, 9)
         for node in nodes:
             self.dev("stop", node, "--kill")
 
