@@ -99,7 +99,9 @@ impl Mounted {
 }
 
 pub fn with_parents(path: &std::path::Path) -> io::Result<&std::path::Path> {
-    match path.parent().map_or(Ok(()), fs::create_dir_all) {
+    let make = || path.parent().map_or(Ok(()), fs::create_dir_all);
+    // An implicit directory goes with its last file, which another session may delete meanwhile.
+    match make().or_else(|error| if error.kind() == ErrorKind::NotFound { make() } else { Err(error) }) {
         // It says so too when it cannot look at a directory that exists. The next call gives the real error.
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(path),
         made => made.map(|()| path),
