@@ -167,3 +167,25 @@ impl Supplier {
         self.read_on(cx, supply);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use plait_model::batch::HEADER;
+
+    use super::*;
+
+    #[test]
+    fn the_parts_of_a_batch_from_two_holders_reach_the_disk_as_one() {
+        let content = [&[0; HEADER][..], b"onetwosix"].concat();
+        let whole = Batch::finish(LaneId(77), 0, content, &Default::default());
+        let part = |wanted: &[Offset]| {
+            let starts = wanted.iter().map(|word| whole.header.data().start + word * 3);
+            let wanted: Ranges = starts.map(|start| start..start + 3).collect();
+            Batch::thinned(&whole.outline(), &whole.remains().without(&wanted.gaps(whole.header.data())))
+        };
+        let mut found = Vec::new();
+        add(&mut found, part(&[2]));
+        add(&mut found, part(&[0]));
+        assert_eq!(found.iter().map(|it| &it.bytes).collect::<Vec<_>>(), [&part(&[0, 2]).bytes]);
+    }
+}
