@@ -14,9 +14,13 @@ is published, and a mount repeats answers until its watch tells it otherwise.
 An exclusive creation's release says the same already, so it costs the closer nothing more. A look-up that finds the name asks
 nobody, which keeps `find` and `ls -l` in the cache. So `stat` can be a few milliseconds old, as in NFS.
 
+At first only opens asked and only closes told. That lost data: a rename in a second mount moved the file without its last writes, and
+an append after another's `rm` went to the dead file. Now every change by name asks first and tells afterwards, and `fsync` tells too.
+A directory's rename rounds up the site, and tells the panel of its path's first component, which everybody below also asks.
+
 ## Cost
 `bench/mount.py --systems plait no_close_to_open --files 1000`, on an idle machine with 32 cores. Seconds, as the median and range of
-three runs.
+three runs, from before changes by name took part.
 
 | Job | With | Without |
 | --- | ---: | ---: |

@@ -1,5 +1,6 @@
 """What a mount waits for: files that another mount has closed, and tokens."""
 
+import contextlib
 import errno
 import os
 import subprocess
@@ -57,6 +58,128 @@ def test_a_changed_file_opens_whole_even_while_the_old_one_is_open(mount, write)
         with open(reader / "out", "rb"):
             write(writer / "out", data := noise(3000 + number, number))
             assert (reader / "out").read_bytes() == data
+
+
+def append(path, data):
+    with open(path, "ab") as file:
+        file.write(data)
+
+
+def rounds(mount):
+    """One new directory after another as two mounts show it, with a file `f` that both have read."""
+    tops = mount(), mount()
+    for number in range(ROUNDS):
+        first, second = (top / str(number) / "dir" for top in tops)
+        first.mkdir(parents=True)
+        create(first / "f", b"old")
+        assert (second / "f").read_bytes() == b"old"
+        yield first, second
+
+
+@pytest.mark.parametrize("move", [os.rename, os.link])
+@pytest.mark.parametrize("write, expected", [(append, b"oldnew"), (overwrite, b"new"), (rename, b"new")])
+def test_a_new_name_has_what_another_mount_has_just_closed(mount, move, write, expected):
+    for first, second in rounds(mount):
+        write(first / "f", b"new")
+        move(second / "f", second / "g")
+        assert (second / "g").read_bytes() == (first / "g").read_bytes() == expected
+
+
+def test_a_rename_takes_along_what_another_mount_has_just_synced(cluster, container, mount, tmp_path):
+    second = mount()
+    # Closing a written file that someone else has renamed fails, and so does that mount.
+    with mounted(cluster, "arden", container, tmp_path / "m", code=1) as first:
+        for number in range(ROUNDS):
+            create(first / "f", b"old")
+            assert (second / "f").read_bytes() == b"old"
+            file = os.open(first / "f", os.O_WRONLY | os.O_APPEND)
+            try:
+                os.write(file, b"new")
+                os.fsync(file)
+                os.rename(second / "f", second / str(number))
+                assert (second / str(number)).read_bytes() == b"oldnew"
+            finally:
+                with contextlib.suppress(OSError):
+                    os.close(file)
+
+
+def test_a_rename_takes_along_the_mode_that_another_mount_has_just_set(mount):
+    for first, second in rounds(mount):
+        os.chmod(first / "f", 0o600)
+        os.rename(second / "f", second / "g")
+        assert (second / "g").stat().st_mode & 0o777 == 0o600
+
+
+def test_a_directory_moves_with_the_files_that_another_mount_has_just_closed(mount):
+    for first, second in rounds(mount):
+        create(first / "g", b"new")
+        os.rename(second, second.with_name("moved"))
+        assert (first.with_name("moved") / "g").read_bytes() == b"new"
+        assert os.listdir(second.parent) == ["moved"]
+
+
+def test_a_directory_moves_whole_while_a_node_is_down(new_cluster, tmp_path):
+    cluster = new_cluster("--sites=arden", "--nodes=3")
+    with (
+        mounted(cluster, "arden", "test", tmp_path / "a") as first,
+        mounted(cluster, "arden", "test", tmp_path / "b") as second,
+    ):
+        cluster.kill("arden-0")
+        for number in range(5):
+            (first / "dir").mkdir()
+            create(first / "dir/f", b"new")
+            os.rename(second / "dir", second / str(number))
+            assert (first / str(number) / "f").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("write", [append, create, link])
+@pytest.mark.parametrize("remove", [os.unlink, lambda path: path.rename(path.with_name("g"))])
+def test_a_name_that_another_mount_has_just_freed_takes_a_new_file(mount, remove, write):
+    for first, second in rounds(mount):
+        remove(first / "f")
+        write(second / "f", b"new")
+        assert (first / "f").read_bytes() == b"new"
+
+
+def test_a_directory_that_another_mount_has_just_removed_can_be_made(mount):
+    for first, second in rounds(mount):
+        (first / "f").unlink()
+        first.rmdir()
+        second.mkdir()
+
+
+@pytest.mark.parametrize("name", ["f", "new"])
+@pytest.mark.parametrize("write", [append, create, lambda path, data: path.write_bytes(data)])
+def test_nothing_is_written_into_a_directory_that_another_mount_has_just_moved(mount, write, name):
+    for first, second in rounds(mount):
+        first.rename(first.with_name("moved"))
+        with pytest.raises(FileNotFoundError):
+            write(second / name, b"new")
+
+
+def test_a_file_opens_in_the_directory_that_another_mount_has_just_swapped_in(mount):
+    for first, second in rounds(mount):
+        (staged := first.with_name("staged")).mkdir()
+        create(staged / "f", b"new")
+        first.rename(first.with_name("before"))
+        staged.rename(first)
+        assert (second / "f").read_bytes() == b"new"
+
+
+def test_a_symlink_that_another_mount_has_just_replaced_leads_to_its_new_target(mount):
+    for first, second in rounds(mount):
+        create(first / "g", b"new")
+        for target, data in ("f", b"old"), ("g", b"new"):
+            (first / "staged").symlink_to(target)
+            (first / "staged").rename(first / "current")
+            assert (second / "current").read_bytes() == data
+
+
+def test_truncation_by_path_follows_and_reaches_another_mount(mount):
+    for first, second in rounds(mount):
+        rename(first / "f", b"new")
+        os.truncate(second / "f", 1)
+        assert (first / "f").read_bytes() == b"n"
 
 
 def test_files_close_while_most_nodes_are_down(new_cluster, tmp_path):

@@ -14,6 +14,11 @@ impl Session {
         self.port().call(Call::Gather, timeout).await.map(drop)
     }
 
+    /// Makes later views have all that [`Self::site_token`] would name.
+    pub async fn await_site(&self) -> Result<()> {
+        self.gather(self.0.timeout).await
+    }
+
     /// Like [`Self::token`], but it also names all writes to the container that this site has acknowledged
     /// to any session. It fails while nodes on two machines are silent.
     pub async fn site_token(&self, timeout: Duration) -> Result<Token> {

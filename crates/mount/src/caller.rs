@@ -35,10 +35,17 @@ impl Syscalls {
         }
     }
 
-    /// Whether it is seen to open a file with `O_EXCL`.
+    /// Whether it is seen to make a name that must be free.
     pub fn creates(&self, thread: u32) -> bool {
         const FLAGS: u64 = (libc::O_CREAT | libc::O_EXCL) as u64;
-        matches!(self.of(thread), Some((libc::SYS_openat, [_, _, flags, ..])) if flags & FLAGS == FLAGS)
+        self.of(thread).is_some_and(|call| match call {
+            (libc::SYS_openat, [_, _, flags, ..]) => flags & FLAGS == FLAGS,
+            (libc::SYS_renameat2, [.., flags, _]) => flags & u64::from(libc::RENAME_NOREPLACE) != 0,
+            (libc::SYS_mkdirat | libc::SYS_mknodat | libc::SYS_symlinkat | libc::SYS_linkat, _) => true,
+            #[cfg(target_arch = "x86_64")]
+            (libc::SYS_mkdir | libc::SYS_mknod | libc::SYS_symlink | libc::SYS_link, _) => true,
+            _ => false,
+        })
     }
 
     fn of(&self, thread: u32) -> Option<Syscall> {

@@ -1,6 +1,6 @@
 //! Reading and changing a file's size, mode and mtime.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fuser::{AccessFlags, Errno, TimeOrNow};
 use plait_client::{Kind, Stat};
@@ -104,7 +104,7 @@ impl Volume {
     /// `by_path` is false if the caller came through an open file, which has shown its rights.
     pub async fn setattr(&self, ino: u64, changes: Changes, by_path: bool) -> Result<Node> {
         let _paths = self.paths.read().await;
-        let node = self.node(ino).await?;
+        let node = self.node_to_change(ino).await?;
         if by_path && changes.size.is_some() {
             self.permit(&node.stat, AccessFlags::W_OK)?;
         }
@@ -112,11 +112,19 @@ impl Volume {
         Ok(Node { stat, ..node })
     }
 
+    /// A change to a file that another mount has replaced would be void. One that is open for writing has asked.
+    pub(super) async fn node_to_change(&self, ino: u64) -> Result<Node> {
+        if self.state.lock().inodes.get(ino)?.writers == 0 {
+            self.catch_up_inode(ino).await?;
+        }
+        self.node(ino).await
+    }
+
     /// Waits for the acknowledgement, unless the file is open for writing and its `close` will.
     pub(super) async fn change(&self, node: &Node, changes: Changes) -> Result<Stat> {
         ensure(changes.size.is_none_or(|size| size <= limits::FILE), Errno::EFBIG)?;
         self.room().await;
-        let (mut stat, mut outcomes) = (node.stat.clone(), Vec::new());
+        let (mut stat, mut outcomes, mut changed) = (node.stat.clone(), Vec::new(), BTreeSet::new());
         // The record at the path is the hidden file's.
         ensure(!stat.hides_file(), Errno::EPERM)?;
         if stat.is_dir() && (stat.last.is_none() || node.ino == ROOT) {
@@ -138,6 +146,7 @@ impl Volume {
                 self.make_explicit(state, &stat)?;
                 for (path, born) in targets {
                     outcomes.push(self.commit(state, &path, born, edit.clone()));
+                    changed.insert(path);
                 }
                 if matches!(edit, Edit::Truncate(1..)) {
                     state.inodes.get(node.ino)?.filled = state.backlog.last();
@@ -146,6 +155,7 @@ impl Volume {
             stat = next;
         }
         futures::future::try_join_all(outcomes).await?;
+        futures::future::try_join_all(changed.iter().map(|path| self.announce(path))).await?;
         Ok(stat)
     }
 }

@@ -2,12 +2,16 @@
 //!
 //! The closer tells the panel of the file's name where its writes end. An opener, and a look-up that finds
 //! nothing, ask that panel, and wait for a cut only if it names writes that are not published yet.
+//!
+//! Every other change by name does both: it asks first, and tells afterwards. A directory that moves or goes takes all
+//! names below it along, so that is told under the first component of its path, where everybody below asks too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use plait_client::Path;
+use plait_model::path::ancestors;
 
 use super::Volume;
 use crate::errors::{Result, errno, warn};
@@ -23,6 +27,15 @@ impl Closes {
     pub fn new(patience: Duration) -> Self {
         Self { patience, overdue: Arc::default() }
     }
+}
+
+fn dirs_above(path: &Path) -> impl Iterator<Item = Path> {
+    ancestors(path.as_bytes()).filter_map(|dir| Path::file(dir).ok())
+}
+
+/// The outermost directory above `path`, other than the root.
+fn top_above(path: &Path) -> Option<Path> {
+    dirs_above(path).last()
 }
 
 impl Volume {
@@ -57,8 +70,36 @@ impl Volume {
             return Ok(());
         }
         let asking = self.ask_panel(|| self.session.await_announced(path));
-        if futures::future::join(asking, meanwhile).await.0? {
+        let (is_behind, above, _) = futures::join!(asking, self.catch_up_above(path), meanwhile);
+        if is_behind? | above? {
             self.state.lock().cache.doubt(path);
+        }
+        Ok(())
+    }
+
+    /// Likewise for the directories above `path`. True if earlier answers may lack a change to them.
+    pub(super) async fn catch_up_above(&self, path: &Path) -> Result<bool> {
+        let Some(top) = top_above(path) else { return Ok(false) };
+        let is_behind = self.ask_panel(|| self.session.await_announced(&top)).await?;
+        if is_behind {
+            let cache = &mut self.state.lock().cache;
+            dirs_above(path).for_each(|dir| cache.doubt(&dir));
+        }
+        Ok(is_behind)
+    }
+
+    /// Likewise for the name that an inode has.
+    pub(super) async fn catch_up_inode(&self, ino: u64) -> Result<()> {
+        let Some(path) = self.path_of(ino)?.filter(|path| !path.is_root()) else { return Ok(()) };
+        self.catch_up(&path, async {}).await
+    }
+
+    /// Makes later answers show all that the site has acknowledged, since no panel knows the names in a directory.
+    pub(super) async fn catch_up_everywhere(&self) -> Result<()> {
+        if self.closes.is_some() {
+            let last = self.drain().await;
+            self.session.await_site().await.map_err(errno)?;
+            self.state.lock().cache.clear(last);
         }
         Ok(())
     }
@@ -66,6 +107,11 @@ impl Volume {
     /// Covers the writes that the session has taken so far.
     pub(super) async fn announce(&self, path: &Path) -> Result<()> {
         self.ask_panel(|| self.session.announce(path)).await
+    }
+
+    /// Announces a directory that has come or gone with all below it.
+    pub(super) async fn announce_dir(&self, path: &Path) -> Result<()> {
+        self.announce(top_above(path).as_ref().unwrap_or(path)).await
     }
 
     /// Announces the file's names, if it has been written since that was last done.

@@ -140,11 +140,14 @@ impl Volume {
     pub async fn open(self: Arc<Self>, ino: u64, flags: OFlags, is_last_try: bool) -> Result<OpenFile> {
         let _paths = self.paths.read().await;
         let (access, truncates) = (access_of(flags), flags.contains(OFlags::TRUNC));
-        if let Some(path) = self.path_of(ino)?.filter(|_| self.closes.is_some() && !truncates && !is_last_try)
-        {
+        if let Some(path) = self.path_of(ino)?.filter(|_| self.closes.is_some() && !is_last_try) {
             let fetch = async {
                 self.node(ino).await?;
-                if access == AccessFlags::W_OK { Ok(()) } else { self.with_version(ino, |_, _| ()).await }
+                if truncates || access == AccessFlags::W_OK {
+                    Ok(())
+                } else {
+                    self.with_version(ino, |_, _| ()).await
+                }
             };
             self.catch_up(&path, fetch).await?;
             // The kernel may have found a file that was replaced before this call began.
@@ -193,6 +196,12 @@ impl Volume {
         parent: u64,
         name: &OsStr,
     ) -> Result<(Node, Option<OpenFile>)> {
+        {
+            // The `open` that follows does not ask.
+            let _paths = self.paths.read().await;
+            let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
+            self.catch_up(&path, async {}).await?;
+        }
         loop {
             let (node, _) = self.lookup(parent, name, || false).await?;
             if node.stat.is_dir() {
@@ -383,12 +392,17 @@ impl OpenFile {
     }
 
     pub async fn close(&self) -> Result<()> {
+        self.sync().await
+    }
+
+    /// Saves the writes so far, and announces them, so that no rename in another mount leaves them behind.
+    pub async fn sync(&self) -> Result<()> {
         let announcing = async {
             self.volume.stamped(self.written()?).await;
             self.volume.settle_claim(self.ino).await;
             self.volume.announce_file(self.ino).await
         };
-        let (synced, announced) = futures::join!(self.sync(), announcing);
+        let (synced, announced) = futures::join!(self.save(), announcing);
         synced.and(announced)
     }
 
@@ -396,7 +410,7 @@ impl OpenFile {
         Ok(self.volume.state.lock().inodes.get(self.ino)?.written)
     }
 
-    pub async fn sync(&self) -> Result<()> {
+    async fn save(&self) -> Result<()> {
         self.volume.acknowledged(self.written()?).await;
         self.volume.settle_claim(self.ino).await;
         if self.volume.state.lock().inodes.get(self.ino).map(|it| it.is_amended && it.refused.is_none())? {

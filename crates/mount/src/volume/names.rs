@@ -30,13 +30,19 @@ impl Volume {
         let acknowledged = self.progress.borrow().acknowledged;
         self.locks.ahead.lock().remove(&path);
         let missing = if name.len() > NAME { Errno::ENAMETOOLONG } else { Errno::ENOENT };
-        if !matches!(self.cached(&path), Some(Some(_))) {
-            let look = || self.look(&path, |_, _| ());
+        let look = || self.look(&path, |_, _| ());
+        let is_settled = match (self.cached(&path).flatten(), creates()) {
+            // What uses the file asks for itself, but the kernel alone follows a symlink or refuses a name that is taken.
+            (Some(found), creates) => !creates && found.kind != Kind::Symlink,
+            (None, false) => false,
             // A claim shows that the name is free as surely as its panel's word would, and saves the create that trip.
-            let is_claimed = creates() && futures::join!(self.claim_ahead(&path), look()).0;
-            if !is_claimed {
-                self.catch_up(&path, look()).await?;
+            (None, true) => {
+                self.catch_up_above(&path).await?;
+                futures::join!(self.claim_ahead(&path), look()).0
             }
+        };
+        if !is_settled {
+            self.catch_up(&path, look()).await?;
         }
         let node = self.node_at(&path).await?.ok_or(missing)?;
         let state = &mut *self.state.lock();
@@ -123,18 +129,19 @@ impl Volume {
     pub async fn unlink(&self, parent: u64, name: &OsStr) -> Result<()> {
         let shared = self.paths.read().await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
-        let removed = if self.open_at(&path).is_none() {
+        let (removed, path) = if self.open_at(&path).is_none() {
             let removed = self.remove(&dir, &path);
             drop(shared);
-            removed
+            (removed, path)
         } else {
             drop(shared);
             let _alone = self.paths.write().await;
             let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
             self.preserve(&path).await?;
-            self.remove(&dir, &path)
+            (self.remove(&dir, &path), path)
         };
-        removed?.await
+        removed?.await?;
+        self.announce(&path).await
     }
 
     pub async fn rmdir(&self, parent: u64, name: &OsStr) -> Result<()> {
@@ -142,7 +149,8 @@ impl Volume {
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
         ensure(self.stat(&path).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
         ensure(self.list(&path).await?.0.is_empty(), Errno::ENOTEMPTY)?;
-        self.remove(&dir, &path)?.await
+        self.remove(&dir, &path)?.await?;
+        self.announce_dir(&path).await
     }
 
     fn remove(&self, dir: &Stat, path: &Path) -> Result<impl Future<Output = Result<()>> + use<>> {
@@ -163,7 +171,12 @@ impl Volume {
         let alone = self.paths.clone().write_owned().await;
         let (dir, from) = self.child(from.0, from.1, AccessFlags::W_OK).await?;
         let (_, to) = self.child(to.0, to.1, AccessFlags::W_OK).await?;
+        // Only what the view has is moved.
+        futures::try_join!(self.catch_up(&from, async {}), self.catch_up(&to, async {}))?;
         let is_dir = self.stat(&from).await?.ok_or(Errno::ENOENT)?.is_dir();
+        if is_dir {
+            self.catch_up_everywhere().await?;
+        }
         // The kernel has checked this too, but against what it found earlier.
         if let Some(old) = self.stat(&to).await? {
             ensure(!flags.contains(RenameFlags::RENAME_NOREPLACE), Errno::EEXIST)?;
@@ -198,7 +211,11 @@ impl Volume {
                 }
                 renamed.map_err(errno)?.into_iter().for_each(|key| state.inodes.rename(&from, &to, key));
             }
-            if is_exclusive { Ok(()) } else { self.announce(&to).await }
+            match (is_dir, is_exclusive) {
+                (true, _) => futures::try_join!(self.announce_dir(&from), self.announce_dir(&to)).map(drop),
+                (false, true) => self.announce(&from).await,
+                (false, false) => futures::try_join!(self.announce(&from), self.announce(&to)).map(drop),
+            }
         });
         renaming.await.unwrap_or(Err(Errno::EIO))
     }
@@ -231,6 +248,7 @@ impl Volume {
     /// The new name shares the stored bytes.
     pub async fn link(self: Arc<Self>, ino: u64, parent: u64, name: &OsStr) -> Result<Node> {
         let alone = self.paths.clone().write_owned().await;
+        self.catch_up_inode(ino).await?;
         let from = self.name_of(ino).await?;
         let to = self.vacancy(parent, name).await?;
         let claim = self.claim(&to).await?;

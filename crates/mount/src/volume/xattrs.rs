@@ -60,7 +60,7 @@ impl Volume {
     ) -> Result<()> {
         let key = key_of(name).filter(|_| ino != ROOT).ok_or(Errno::ENOTSUP)?;
         let _paths = self.paths.read().await;
-        let node = self.node(ino).await?;
+        let node = self.node_to_change(ino).await?;
         self.permit(&node.stat, AccessFlags::W_OK)?;
         let (meta, value) = (&node.stat.meta, value.map(encode));
         if meta.contains_key(key) {
