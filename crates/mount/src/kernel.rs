@@ -442,7 +442,7 @@ impl Filesystem for Kernel {
         serve!(self, request, reply, |volume| {
             let unlocked =
                 volume.unlock((LockKind::Bytes, ino.0), move |it| it.id == owner.0, Span::whole(false));
-            file?.close().await.and(unlocked.await)
+            file?.sync().await.and(unlocked.await)
         });
     }
 

@@ -391,10 +391,6 @@ impl OpenFile {
         Ok(())
     }
 
-    pub async fn close(&self) -> Result<()> {
-        self.sync().await
-    }
-
     /// Saves the writes so far, and announces them, so that no rename in another mount leaves them behind.
     pub async fn sync(&self) -> Result<()> {
         let announcing = async {
