@@ -10,7 +10,7 @@ use plait_model::{Block, Cut, LaneId, NodeId, Ranges, SiteId};
 use plait_protocol::Now;
 
 use super::Oracle;
-use super::history::{OpId, Record};
+use super::history::{OpId, OpSet, Record};
 
 #[derive(Default)]
 pub struct Space {
@@ -68,11 +68,16 @@ impl Oracle {
     pub(super) fn check_superseded(&self, node: NodeId, lane: LaneId, dropped: &Ranges) {
         let is_hit = |block: &Block| block.lane == lane && dropped.bytes_within(block.range()) > 0;
         let floor = self.passed(self.floor_of(node));
+        // A rename can uncover a write that it did not see. One that is declared lost uncovers nothing.
+        let mut unlost = OpSet::default();
+        let ops = &self.history.ops;
+        unlost.extend((0..ops.len()).filter(|&op| floor.has(op) && !ops[op].is_lost()));
         for (id, record) in self.history.records().filter(|(_, it)| it.blocks().any(|it| is_hit(&it))) {
             let op = &self.history.ops[id];
             let is_timely = self.disks.damaged.is_none() && op.returned.is_some() && op.attempts.len() == 1;
             if !record.lost && (!op.leans || is_timely) {
-                let needed = self.live_blocks(id, record, &floor).into_iter().find(is_hit);
+                let [live, still] = [&floor, &unlost].map(|shown| self.live_blocks(id, record, shown));
+                let needed = live.into_iter().find(|it| is_hit(it) && still.contains(it));
                 assert_eq!(needed, None, "freed: {node} has freed what its floor leaves of {:?}", op.key);
             }
         }
