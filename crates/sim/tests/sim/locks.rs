@@ -407,6 +407,42 @@ fn locks_stay_held_when_their_panels_change() {
 }
 
 #[test]
+fn a_name_stays_taken_when_its_panel_changes_while_both_disks_of_its_write_are_cut_off() {
+    case(&[Shape::of(12)], async |sim| {
+        let (home, names) = (node(0, 11), [0, 1, 2, 3, 4, 5].map(|number| format!("name{number}")));
+        let creator = open(sim, home).await;
+        let claims = join_all(names.iter().map(|name| creator.session.claim(name))).await;
+        let (unpublished, disks) = (keep_unpublished(sim, home), Rc::new(RefCell::new(vec![home])));
+        let noted = disks.clone();
+        sim.world().lose(move |from, to, message| {
+            noted
+                .borrow_mut()
+                .extend((from == home && matches!(message, Message::Copy { .. })).then_some(to));
+            false
+        });
+        for (name, claim) in names.iter().zip(claims) {
+            creator.put(name, "first").await.unwrap();
+            claim.unwrap().release().await.unwrap();
+        }
+        creator.kill();
+        let (apart, rest): (Vec<_>, Vec<_>) =
+            sim.world().nodes().into_iter().partition(|node| disks.borrow().contains(node));
+        let split = sim.world().cut(&apart, &rest);
+        sim.sleep(ms(1500)).await;
+        sim.add_node(SiteId(0)).await;
+        let rival = open(sim, rest[0]).await;
+        assert!(
+            join_all(names.iter().map(|name| rival.session.claim(name))).await.iter().all(Result::is_err)
+        );
+        sim.world().heal(split.into_iter().chain([unpublished]));
+        sim.sleep(SOON).await;
+        for name in &names {
+            assert!(matches!(rival.session.claim(name).await, Err(Error::Exists(_))));
+        }
+    });
+}
+
+#[test]
 fn a_node_that_missed_an_expiry_does_not_revive_the_holder_through_one_that_restarts() {
     case(&[THREE], async |sim| {
         let (holder, rival) = (open(sim, node(0, 2)).await, open(sim, node(0, 0)).await);

@@ -103,10 +103,9 @@ impl LockVoter {
         if self.helping.insert(to, id) != Some(id) {
             self.helped = self.helped.wrapping_add(1);
         }
-        // Its roundup will stand in for what ended holds wrote.
+        // With what they wrote, since its roundup misses a write whose two disks are cut off.
         let theirs = self.table.holds().filter(|(lock, ..)| panels.of(*lock).contains(&to));
-        let mut holds: Vec<_> = theirs.map(|(lock, session, hold)| (lock, session, hold.clone())).collect();
-        holds.iter_mut().for_each(|(.., hold)| hold.wrote = None);
+        let holds: Vec<_> = theirs.map(|(lock, session, hold)| (lock, session, hold.clone())).collect();
         let experience = match (&self.phase, &self.former) {
             (Phase::Voting(_), _) => Experience::Present,
             (_, Some(former)) => Experience::Earlier(former.size()),
