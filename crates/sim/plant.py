@@ -14,6 +14,7 @@ import sys
 import tempfile
 import tomllib
 from pathlib import Path
+from typing import Any
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
@@ -75,6 +76,17 @@ class Scratch:
         return by_seed or first_new(self.failing_scripts(threads))
 
 
+def planted(bug: dict[str, Any]) -> dict[str, str]:
+    """The new text of each file that the bug changes."""
+    text = substitute((ROOT / "crates" / bug["file"]).read_text(), bug["old"], bug["new"])
+    return {bug["file"]: text} | (planted(bug["also"]) if "also" in bug else {})
+
+
+def write_all(files: dict[Path, str]) -> None:
+    for file, text in files.items():
+        file.write_text(text)
+
+
 def main() -> int:
     bugs = tomllib.loads((HERE / "planted.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__)
@@ -87,10 +99,7 @@ def main() -> int:
     if unknown := [name for name in args.names if name not in bugs]:
         parser.error(f"planted.toml has no bug named {unknown[0]!r}")
     names = args.names or [name for name, bug in bugs.items() if bug.get("sample") or not args.sample]
-    sources = {
-        name: substitute((ROOT / "crates" / bug["file"]).read_text(), bug["old"], bug["new"])
-        for name, bug in bugs.items()
-    }
+    sources = {name: planted(bug) for name, bug in bugs.items()}
     missed = 0
     with tempfile.TemporaryDirectory() as path:
         scratch = Scratch(Path(path), args.release)
@@ -105,11 +114,11 @@ def main() -> int:
             for test in known:
                 print(f"{test} fails with no bug planted", flush=True)
         for name in names:
-            file = scratch.path / "crates" / bugs[name]["file"]
-            original = file.read_text()
-            file.write_text(sources[name])
+            files = {scratch.path / "crates" / file: text for file, text in sources[name].items()}
+            originals = {file: file.read_text() for file in files}
+            write_all(files)
             caught = scratch.catch(args.seeds, args.threads, known)
-            file.write_text(original)
+            write_all(originals)
             print(f"{name}: {f'caught by {caught}' if caught else 'MISSED'}", flush=True)
             missed += not caught
     print(f"{len(names) - missed} of {len(names)} caught")
