@@ -77,7 +77,7 @@ class Cluster(Directory):
 
     def __init__(self, folder, *options):
         super().__init__(folder)
-        self._sessions = []
+        self._sessions, self._killed = [], set()
         self.dev("up", *options)
 
     def dev(self, command, *args):
@@ -106,10 +106,9 @@ class Cluster(Directory):
 
     def kill(self, *nodes):
         """Sends SIGKILL to all the nodes at once, and waits until they are gone."""
-        for pid in [self.pid(node) for node in nodes]:
-            # One that was killed before may have been reaped.
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, 9)
+        for pid in {self.pid(node) for node in nodes} - self._killed:
+            os.kill(pid, 9)
+            self._killed.add(pid)
         for node in nodes:
             self.dev("stop", node, "--kill")
 
