@@ -27,9 +27,12 @@ pub fn check_failures(history: &History, report: &mut Report) {
         let restore = history.restore.as_ref();
         // Its site may no longer have the views that it had.
         let is_bereft = restore.is_some_and(|restore| restore.at < at && restore.endangers(session, None));
-        let is_alone = || {
+        // Each later call of an ended session repeats its error.
+        let ended_alone = || {
+            let repeats = history.failures.iter().filter(|it| it.writer == writer && it.error == *error);
+            let first = repeats.map(|it| it.at).min().unwrap_or(at);
             let mut waits = history.solitudes.iter().filter(|(place, _)| *place == session.place);
-            waits.any(|(_, times)| session.opened < times.start && times.contains(&at))
+            waits.any(|(_, times)| session.opened < times.start && times.contains(&first))
         };
         let is_explained = match error.split('(').next() {
             Some("Ended") if is_bereft => true,
@@ -37,8 +40,8 @@ pub fn check_failures(history: &History, report: &mut Report) {
             Some("Ended") if error.contains("an earlier node may have stored it") => {
                 may_expire(history, failure)
             }
-            // A waiting site can neither take a rename that was under way at its restart, nor rule it out.
-            Some("Ended") if call == "rename" && error.contains("may be partly stored") && is_alone() => true,
+            // A waiting site can neither take a rename or copy that was under way at its restart, nor rule it out.
+            Some("Ended") if error.contains("may be partly stored") && ended_alone() => true,
             Some("Ended") => {
                 let life = session.opened..at;
                 history.reversions.iter().any(|(place, at)| *place == session.place && life.contains(at))
