@@ -234,3 +234,29 @@ def test_a_wait_for_a_token_lasts_while_its_data_arrives_and_no_longer(new_clust
             b"none of them arrived"
             in cluster.run("brisk", "cat", "--after", step.token(), *options, code=None).stderr
         )
+
+
+def test_directories_move_and_go_while_a_write_at_the_site_waits_for_another(new_cluster, tmp_path):
+    cluster = new_cluster("--sites=arden,brisk", "--mbit=2")
+    with cluster.connect("brisk") as far:
+        far.put_many({"large": noise(20 << 20), "marker": b""})
+    early = cluster.connect("arden", early=True)
+    eventually(lambda: early.exists("marker"))
+    early.put("held", b"")
+    cluster.dev("partition", "brisk")
+    with mounted(cluster, "arden", "test", tmp_path / "m") as top:
+        (top / "old").mkdir()
+        (top / "old").rename(top / "new")
+        assert os.listdir(top) == ["new"]
+        (top / "new").rmdir()
+
+
+def test_a_directory_is_removed_only_if_other_mounts_have_left_it_empty(mount):
+    first, second = mount(), mount()
+    for number in range(ROUNDS):
+        (second / str(number)).mkdir()
+        (file := first / str(number) / "f").write_bytes(b"data")
+        with pytest.raises(OSError, match="not empty"):
+            (second / str(number)).rmdir()
+        file.unlink()
+        (second / str(number)).rmdir()

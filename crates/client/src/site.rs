@@ -14,9 +14,11 @@ impl Session {
         self.port().call(Call::Gather, timeout).await.map(drop)
     }
 
-    /// Makes later views have all that [`Self::site_token`] would name.
+    /// Makes later views have all that [`Self::site_token`] would name, but for writes that wait for
+    /// another site's data.
     pub async fn await_site(&self) -> Result<()> {
-        self.gather(self.0.timeout).await
+        self.port().drain(self.0.timeout).await?;
+        self.port().call(Call::GatherUnheld, self.0.timeout).await.map(drop)
     }
 
     /// Like [`Self::token`], but it also names all writes to the container that this site has acknowledged

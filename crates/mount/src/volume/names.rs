@@ -148,6 +148,7 @@ impl Volume {
         let _paths = self.paths.read().await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
         ensure(self.stat(&path).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
+        self.catch_up_everywhere().await?;
         ensure(self.list(&path).await?.0.is_empty(), Errno::ENOTEMPTY)?;
         self.remove(&dir, &path)?.await?;
         self.announce_dir(&path).await

@@ -46,8 +46,10 @@ pub fn answer(
 }
 
 pub struct Roundup {
-    /// Without one, it waits neither for logs that are held back nor for a minority that is listed as down.
+    /// Without one, it does not wait for a minority that is listed as down.
     container: Option<Container>,
+    /// Whether it waits for the container's logs that are held back.
+    pub awaits_held: bool,
     id: RequestId,
     began: Now,
     asking: Every,
@@ -66,7 +68,8 @@ impl Roundup {
     pub fn new(cx: &mut Context, container: Option<Container>) -> Self {
         let (asking, heard, held, ticket, goal, exempt, sealed) = Default::default();
         cx.wake_now();
-        Self { container, id: cx.next_id(), began: cx.now, asking, heard, held, ticket, goal, exempt, sealed }
+        let (awaits_held, id) = (container.is_some(), cx.next_id());
+        Self { container, awaits_held, id, began: cx.now, asking, heard, held, ticket, goal, exempt, sealed }
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
@@ -114,7 +117,8 @@ impl Roundup {
         if let Some(cut) = cut.as_ref().filter(|_| is_served) {
             self.set_goal(cx, cut);
             if cx.now > self.began + RENEW_AFTER {
-                *self = Self { goal: self.goal.take(), ..Self::new(cx, self.container.take()) };
+                let (goal, awaits_held) = (self.goal.take(), self.awaits_held);
+                *self = Self { goal, awaits_held, ..Self::new(cx, self.container.take()) };
             }
         }
         let lagging = cut.zip(self.goal.as_ref()).map(|(cut, goal)| self.lagging(&cut, goal));
@@ -153,7 +157,7 @@ impl Roundup {
                 let exempt = self.exempt.get(&(lane, log));
                 reach < end && exempt.is_none_or(|it| reach < it.from || it.upto < end)
             };
-            let held = cut.lanes.get(&lane).filter(|_| self.container.is_some()).map(|it| &it.held);
+            let held = cut.lanes.get(&lane).filter(|_| self.awaits_held).map(|it| &it.held);
             cut.upto(lane) < end || held.into_iter().flatten().any(is_awaited)
         };
         goal.iter().filter(lags).map(|(&lane, _)| lane).collect()

@@ -77,7 +77,7 @@ impl<W> Session<W> {
             if let Value::Time { site_is_waiting: false } = response.value {
                 self.heard_time(calling.since);
             }
-            if let (Call::Gather, Some(view)) = (&calling.call, &response.view) {
+            if let (Call::Gather | Call::GatherUnheld, Some(view)) = (&calling.call, &response.view) {
                 self.past.collapse(view.cut.clone());
             }
         }

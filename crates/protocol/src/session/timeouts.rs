@@ -15,7 +15,7 @@ impl<W> Calling<W> {
             Call::Time { .. } => "a node that can take a write",
             Call::Flush { .. } => "another site to confirm the writes",
             Call::Lock(_) => "a majority's word on a lock",
-            Call::Gather => "the site to publish all that it has acknowledged",
+            Call::Gather | Call::GatherUnheld => "the site to publish all that it has acknowledged",
             _ => "an answer from the site",
         }
     }

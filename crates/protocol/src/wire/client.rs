@@ -215,6 +215,8 @@ pub enum Call {
     Amend(Policy),
     /// The container's quota and what it holds, if it has a quota.
     Usage,
+    /// Like [`Self::Gather`], but for the logs that are held back. So it never waits for another site.
+    GatherUnheld,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

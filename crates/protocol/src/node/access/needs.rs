@@ -35,9 +35,12 @@ pub fn of_call(call: &Call) -> Need {
         | Call::Lock(LockCall::Check(_) | LockCall::Test(..) | LockCall::Look(_) | LockCall::Pause(_)) => {
             Need::Read
         }
-        Call::Flush { .. } | Call::Time { .. } | Call::Gather | Call::Status | Call::Topology => {
-            Need::Nothing
-        }
+        Call::Flush { .. }
+        | Call::Time { .. }
+        | Call::Gather
+        | Call::GatherUnheld
+        | Call::Status
+        | Call::Topology => Need::Nothing,
         Call::Reconfigure(_) | Call::Vouch | Call::Policy | Call::Amend(_) => Need::Admin,
     }
 }

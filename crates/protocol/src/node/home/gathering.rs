@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use plait_model::{Container, NodeId, View};
+use plait_model::{NodeId, View};
 
 use crate::node::caller::{self, Caller};
 use crate::node::context::Context;
@@ -28,8 +28,8 @@ impl Gatherings {
         self.0.range(caller::all_on(conn)).nth(MOST_EACH - 1).is_some()
     }
 
-    pub fn begin(&mut self, cx: &mut Context, caller: Caller, basis: Basis, container: Container) {
-        self.0.insert(caller, (basis, Roundup::new(cx, Some(container)), cx.now));
+    pub fn begin(&mut self, cx: &Context, caller: Caller, basis: Basis, roundup: Roundup) {
+        self.0.insert(caller, (basis, roundup, cx.now));
     }
 
     /// Each call's connection and basis, and when it began.

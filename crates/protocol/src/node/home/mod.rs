@@ -48,6 +48,7 @@ use super::locks::{Locks, Turn};
 use super::refusal::Refusal;
 use super::round::voter::Voter;
 use crate::Error;
+use crate::node::roundup::Roundup;
 use crate::wire::client::{Basis, Call, Hello, Op, Reply, Request};
 use crate::wire::peer::Message;
 use crate::wire::round::Ticket;
@@ -208,7 +209,11 @@ impl Home {
                 self.reads.begin(cx, voter, reading.into());
             }
             Call::Flush { position, losses } => self.errands.flush(cx, caller, basis.marks, position, losses),
-            Call::Gather => self.gatherings.begin(cx, caller, basis, container.clone()),
+            Call::Gather | Call::GatherUnheld => {
+                let mut roundup = Roundup::new(cx, Some(container.clone()));
+                roundup.awaits_held = matches!(call, Call::Gather);
+                self.gatherings.begin(cx, caller, basis, roundup)
+            }
             Call::Lock(call) => {
                 self.locks.call(cx, voter, &(*session, container.clone()), caller, basis, call)
             }
