@@ -5,6 +5,7 @@ import errno
 import os
 import subprocess
 
+import plait
 import pytest
 from harness import PATIENCE, eventually, noise
 from mounts import mounted, opened
@@ -240,9 +241,10 @@ def test_directories_move_and_go_while_a_write_at_the_site_waits_for_another(new
     cluster = new_cluster("--sites=arden,brisk", "--mbit=2")
     with cluster.connect("brisk") as far:
         far.put_many({"large": noise(20 << 20), "marker": b""})
-    early = cluster.connect("arden", early=True)
+    early = plait.connect(cluster.config("arden"), "test", early=True)
     eventually(lambda: early.exists("marker"))
     early.put("held", b"")
+    early.abort()
     cluster.dev("partition", "brisk")
     with mounted(cluster, "arden", "test", tmp_path / "m") as top:
         (top / "old").mkdir()
