@@ -1,34 +1,50 @@
 # Open findings
 
-What is known to be wrong, or unexplained.
+What is known to be wrong or short of its rule.
 
-- **34 of 120,000 simulated runs fail**, most by a stall. The results list each. Five are worse:
-  - A flushed write stayed unshown after its user was revoked and the sites that had shown it were rolled back or destroyed.
-  - In two runs an acknowledged write did not show, once while the status said "caught up".
-  - A new session missed a published write, after two sites were rolled back and one was retired.
-  - A cut took a record whose bytes were gone.
-- **A view at a site that was restored or vouched for can expire early**, since the other sites freed space without its leases.
-  The history checker accepts that error there.
-- **An expired holder's write can still show**, if it was on its way to disk.
-- **`RWF_APPEND` through `io_uring` can erase another writer's bytes** in a mount.
+## Recovery
 
-## The failing seeds
+- **A flushed file can become unreadable with the loss of one site.** Sites that are all full take each other's records without their data.
+  Once the floor has passed such an overwrite, the earlier bytes are freed, and the new ones are only at its own site. This was found by
+  reading, and is not reproduced: the oracle counts superseded bytes as free.
+- **A put over 256 KiB that changes nodes at a waiting site fails**, and a rename that was under way ends its session. A waiting
+  node cannot know the bar, so taking them could acknowledge bytes that are freed.
+- **A late record that was never acknowledged keeps its room** until an operator declares its freed bytes lost. A pause of its node
+  is enough to make one. Meanwhile the site is not "caught up", and once that node has restarted `plait flush` and `plait token` time out.
+  Closing this needs a stored mark in the lane.
+- **Bytes that a lost or withheld record names are never freed.**
+- **While a site is silent, flushes fail** if no holder in reach has bytes that the cut shows, until the site returns or is retired.
+- **A revoked user's flushed write stays listed but unshown** if two sites lose disks and none remembers letting it in.
+- A limited reader can wait for good behind a revoked user's log in another container, if its node's cut lacked its dependencies.
+- Refills to another site bypass the link's cap.
 
-At commit `39c60ec`, on 27 machines, **34 of 120,000 seeds failed**: 23 of the first 100,000, and 11 of 20,000 from 1,000,000,000 (G
-below). The runs that passed took 459 simulated hours, rolled back 261,241 disks, destroyed 36,956 sites, and checked 7.9 million writes and 32
-million reads. Faults are so dense that 83% of calls would have been allowed to time out.
+## Mounts and locks
 
-| Seeds | Failure | Cause |
-| --- | --- | --- |
-| 43793 | A flushed write stayed unshown, though its bytes were there. | A node took it before it had caught up, and its user was revoked later. The sites that had shown it were rolled back or destroyed. |
-| G+11487 | An acknowledged, unflushed write of a destroyed site stayed held back. | At an earlier commit, the survivor lacked the bytes that it names. |
-| G+4020, 35060 | An acknowledged write did not show. In 35060 the status said "caught up". | Undiagnosed |
-| G+12611 | A new session missed a published write, after two sites were rolled back and one was retired. | Undiagnosed |
-| 59793 | A cut took a record whose bytes are gone, after two sites were full. | Undiagnosed |
-| 49872 | A write was acknowledged by a node that had just been removed. | The oracle counts no copy there. |
-| 71407, 89304, 95418 | Flushes failed for 20 s under a lasting fault. | Undiagnosed |
-| 14407, 31918, G+5690 | Reads failed for 20 s after healing, or under a lasting fault. | Undiagnosed |
-| 33691, 56258, 81375, 87999 | The index did not become complete. | Undiagnosed |
-| G+4034, G+18066 | Logs stayed held back. | Undiagnosed |
-| 40973, 70693 | A limited session's writes were refused as ahead of the site's time. | Undiagnosed |
-| 16892, 17775, 28587, 59483, 60535, 61699, 67337, 75375, G+1267, G+1721, G+7226, G+16454, G+16795 | A call timed out at a site that should have served it. | Undiagnosed |
+- `RWF_APPEND` through `io_uring`, or from a program that the mount may not trace, **can overwrite bytes that the site does not show yet**.
+  [FUSE does not pass the flag](mount-pages.md#rwf_append).
+- A holder's unacknowledged write can show behind the next holder, if most of its panel restarts while its only copy is on an absent disk.
+- Without close-to-open, by option or while most nodes are down, another mount's rename can void a write that was just closed.
+- `mkdir -p` can fail with `ENOENT` or `ESTALE` while another session deletes the last file of an implicit parent.
+- After `fsync` and another mount's rename, `close` gives `ESTALE` though the bytes moved whole.
+- A mount that starts after a late change to a directory shows only nanoseconds of it in the mtime, which `make` misses.
+
+## The simulation
+
+Each row is the same first 100,000 seeds, after the fixes for the row before. The first four had 12,000 to 20,000 others too.
+
+| Commit | Failures | |
+| --- | ---: | --- |
+| `39c60ec` | 34 | |
+| `9536ccd` | 49 | with new checks of space and leases |
+| `69e0e43` | 22 | |
+| `ed13168` | 15 | |
+| `c91b45e` | 4 | |
+| `a5d98f9` | 2 | |
+| `7b0e71c`, `4cdba0c`, `6364b73` | 0 | |
+
+The last fixes left most traces as they were, so that zero says little about other seeds. Of 50,000 that had no part in them, two failed at
+`7b0e71c`. One was the oracle's error. In the other a name was created twice: a lock's new voters were not told what its holders had written.
+Both are mended, and **new seeds should be expected to fail about as often**.
+
+Many failures were the oracle's, and docs/testing.md lists what it now lets pass. Faults are so dense that 74% of calls may time out. Once a site has lost a
+disk, nothing checks that its site-wide flushes and tokens cover other sessions' writes. No rule of the history checker holds close-to-open.
