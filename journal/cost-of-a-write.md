@@ -121,3 +121,5 @@ CPU of nodes and generator for a write, in µs, on one quiet 32-core machine wit
 
 At 18,000 both builds have the same gaps, and cost the same. At the other rates a node with spare cores no longer naps or waits, and
 pays 22% and 47% for it.
+
+At `26ee76c`, 18,000 a second cost 426 · 327 · 276 µs against 0.3.0's 416 · 316 · 289, while the host held both back.
