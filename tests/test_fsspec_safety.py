@@ -648,6 +648,13 @@ def test_a_large_file_that_an_error_keeps_open_holds_back_no_freeing_and_keeps_i
     wait_until_expired(session, cut)
     assert all(error.args[0].read() == data for error in kept)
     assert pickle.loads(pickles[0]).read() == data
+
+    # Nodes hear of the floor at different moments. Until then the old bytes are the only right answer.
+    def has_expired(changed):
+        with contextlib.suppress(plait.ExpiredError), pickle.loads(changed) as file:
+            assert file.read() == data
+            return False
+        return True
+
     for changed in pickles[1:]:
-        with pytest.raises(plait.ExpiredError):
-            pickle.loads(changed)
+        eventually(lambda changed=changed: has_expired(changed), "the pickled file to expire")
