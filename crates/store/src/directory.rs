@@ -10,9 +10,9 @@ use rustix::fs::{Advice, fadvise};
 
 use crate::error::{Error, is_shortage};
 
-const FORMAT: &str = "4";
+const FORMAT: &str = "5";
 /// These have only what the present one can read too.
-const EARLIER_FORMATS: [&str; 3] = ["1", "2", "3"];
+const EARLIER_FORMATS: [&str; 4] = ["1", "2", "3", "4"];
 const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.new";
 const BROKEN: &str = "BROKEN";
