@@ -1,0 +1,124 @@
+# xfail
+"""One of seven machines has a disk that is 80% full, and another program then takes the rest, while jobs
+write through that node. They move to the other machines, which have room, and go on. Exclusive creation,
+`mkdir` and `flock` must go on too, each within 15 s. In the control the disk fills while nobody writes. Needs
+root, and strace, which shows that a write met the full disk."""
+
+import contextlib
+import os
+import re
+import shutil
+import sys
+import time
+from pathlib import Path
+
+from rig import (
+    CLUSTER,
+    TMP,
+    A,
+    at,
+    attempt,
+    check,
+    config,
+    dev,
+    in_namespaces,
+    inside,
+    leave,
+    mount,
+    now,
+    pid_of,
+    plait,
+    refused,
+    run,
+    spawn,
+    threads,
+    timed,
+    up,
+    verdict,
+)
+
+if not inside():
+    leave(in_namespaces("-m", "control" if "control" in sys.argv else "trigger"))
+CONTROL = inside() == "control"
+
+
+def at_node(node):
+    """A session whose client file lists only this node."""
+    address = re.search(r'bind = "(.*)"', (CLUSTER / node / "node.toml").read_text())[1]
+    path = CLUSTER / f"only-{node}.toml"
+    path.write_text(
+        re.sub(r"nodes = \[.*?\]", f'nodes = ["{address}"]', Path(config()).read_text(), count=1, flags=re.S)
+    )
+    path.chmod(0o600)
+    return plait.connect(path, "c", timeout=15)
+
+
+up("--threads", "1", nodes=7)
+dev("stop", A[0])
+shutil.rmtree(data := CLUSTER / A[0] / "data")
+data.mkdir()
+run("mount", "-t", "tmpfs", "-o", "size=100m", "disk", data, check=True)
+dev("up")
+other = os.open(data / "other-program.log", os.O_WRONLY | os.O_CREAT)
+calls, trace = "trace=write,writev,pwrite64,pwritev,pwritev2,fallocate", TMP / "failed-calls"
+spawn(["strace", "-qfyZ", "-s0", "-o", trace, "-e", calls, "-p", str(pid_of(A[0]))])
+
+
+def refusals():
+    """How many writes to the node's lanes have found no space."""
+    return sum("/data/lanes/" in line and "ENOSPC" in line for line in trace.read_text().splitlines())
+
+
+def fill():
+    for _ in range(60):
+        with contextlib.suppress(OSError):
+            os.posix_fallocate(other, os.fstat(other).st_size, max(4096, shutil.disk_usage(data).free // 2))
+
+
+def work(number):
+    if number == len(sessions):
+        time.sleep(2 if CONTROL else 0.5)
+        return fill()
+    end = now() + 1
+    while now() < end:
+        sessions[number].put(f"f{number}", os.urandom(8000))
+        time.sleep(0.02)
+
+
+# The disk must fill between two of the node's looks at it, so it gets a few tries.
+for tries in range(1, 11):
+    os.ftruncate(other, 0)
+    os.posix_fallocate(other, 0, shutil.disk_usage(data).free - (20 << 20))
+    time.sleep(3)
+    sessions, before = [at_node(A[0]) for _ in range(4)], refusals()
+    threads(work, len(sessions) + 1)
+    time.sleep(2)
+    met = refusals() - before
+    if CONTROL or (met and (tries >= 4 or not at().status()["caught_up"])):
+        break
+if not CONTROL:
+    check("writes that met the full disk (control)", met, met)
+check(
+    "plain writes go on (control)",
+    not refused(outcome := attempt(lambda: at().put("plain", b"data"))),
+    outcome,
+)
+
+
+def must_succeed(name, call):
+    seconds, outcome = timed(call)
+    check(name, not refused(outcome) and seconds < 15, f"{outcome!r} after {seconds:.0f} s")
+
+
+def lock():
+    if (done := run("flock", place / "plain", "true")).returncode:
+        raise OSError(done.stderr)
+
+
+names, place = (f"new{number}" for number in range(1000)), mount("c")
+must_succeed("an exclusive creation", lambda: at().create(next(names), b"data"))
+must_succeed("mkdir in a mount", lambda: (place / next(names)).mkdir())
+must_succeed("flock", lock)
+print(run("plait", "health").stdout.strip())
+
+verdict("locks and exclusive creation to go on while one machine of seven is full")

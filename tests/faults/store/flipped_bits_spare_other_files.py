@@ -1,0 +1,47 @@
+# xfail
+"""100 small files are written together, and published. One bit flips in one of them on one disk, and one bit
+in another of them on the other disk. Every file still has a sound copy, and 98 have two. All must be
+readable. The control flips only the first bit."""
+
+import itertools
+import os
+import sys
+import time
+
+from rig import CLUSTER, A, at, attempt, check, dev, run, threads, up, verdict
+
+up()
+files = {f"results/{number}": os.urandom(2000) for number in range(100)}
+with at() as s:
+    s.put_many(files)
+dev("down")
+
+
+def place(node, name):
+    (path,) = [it for it in (CLUSTER / node / "data/lanes").glob("*/*.seg") if files[name] in it.read_bytes()]
+    return path, path.read_bytes().index(files[name])
+
+
+# Two files that lie side by side.
+names = list(files)
+pairs = [
+    pair for pair in itertools.pairwise(names) if place(A[0], pair[1])[1] - place(A[0], pair[0])[1] == 2000
+]
+for node, name in list(zip(A, pairs[len(pairs) // 2]))[: 1 if "control" in sys.argv else 2]:
+    path, offset = place(node, name)
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), bytes([files[name][7] ^ 1]), offset + 7)
+dev("up")
+time.sleep(10)
+
+got, session = {}, at(timeout=10)
+threads(lambda number: got.update({names[number]: attempt(lambda: session.get(names[number]))}), len(names))
+failed = [name for name in names if got[name] != files[name]]
+check(
+    "files that cannot be read",
+    not failed,
+    f"{len(failed)} of 100, such as {[repr(got[it])[:80] for it in failed[:1]]}",
+)
+print(run("plait", "health", "--strict").stderr.strip())
+
+verdict("every file with a sound copy to be readable")

@@ -1,0 +1,69 @@
+"""Runs the cases in tests/faults. Each is a program that tries one fault on a cluster of its own.
+
+A case exits with 0 if the promise holds, 1 if it is broken and 2 if the experiment did not run. Comments at
+its top say how to run it:
+
+    # xfail                  the bug is open, and shows in every run
+    # xfail sometimes        the bug is open, and hangs on a race
+    # also: ARGUMENTS        one more run, with arguments; a mark may follow, after a semicolon
+    # needs root
+"""
+
+import itertools
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+FOLDER = Path(__file__).parent / "faults"
+SECONDS = 300
+
+
+class BrokenPromiseError(Exception):
+    pass
+
+
+MARKS = {
+    "xfail": pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="a known issue"),
+    "xfail sometimes": pytest.mark.xfail(raises=BrokenPromiseError, reason="a known issue, in a race"),
+    "needs root": pytest.mark.skipif(os.geteuid() != 0, reason="needs root"),
+}
+
+
+def runs(case):
+    top = itertools.takewhile(lambda line: line.startswith("# "), case.read_text().splitlines())
+    lines = [line.removeprefix("# ") for line in top]
+    plain = [line for line in lines if not line.startswith("also: ")]
+    more = [line.removeprefix("also: ").split("; ") for line in lines if line not in plain]
+    root = [line for line in plain if line == "needs root"]
+    for arguments, *marks in [["", *plain], *(it + root for it in more)]:
+        name = "-".join([f"{case.parent.name}/{case.stem}", *arguments.split()])
+        yield pytest.param(case, arguments.split(), id=name, marks=[MARKS[mark] for mark in marks])
+
+
+@pytest.mark.parametrize(
+    "case, arguments", [it for case in sorted(FOLDER.glob("*/*.py")) for it in runs(case)]
+)
+def test_case(case, arguments, tmp_path):
+    # A file and not a pipe, which a process that the case leaves behind would keep open.
+    with (tmp_path / "output").open("w+", errors="replace") as output:
+        process = subprocess.Popen(
+            [sys.executable, case, *arguments],
+            env={**os.environ, "PYTHONPATH": str(FOLDER)},
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+        )
+        try:
+            code = process.wait(SECONDS)
+        finally:
+            process.terminate()  # It then removes its cluster.
+            process.wait(60)
+        output.seek(0)
+        said = output.read()
+    print(said)
+    if code == 1 and (verdicts := [line for line in said.splitlines() if line.startswith("expected ")]):
+        raise BrokenPromiseError(verdicts[-1])
+    assert code == 0, "the experiment did not run"
