@@ -13,8 +13,8 @@ folded `..` by text: `link/../x` reached another file than it does in a mount.
 | The client asks for the path and its directories' records at once, and walks only if it meets a link or a file | Chosen. |
 
 Where a file and a directory share a path, the directory wins. So whatever exists under its literal path has only directories
-above it, and a read that hits needs no further check: one round trip, as before, and two for a miss. A write by name takes two
-before it is sent, of which one asks whether the site gives views. A batch shares them.
+above it, and a read that hits needs no further check: one round trip, as before, and two for a miss. A write by name takes one
+before it is sent. A batch shares it.
 
 **Guessed wrong.** A directory copied onto a link to nothing at first made the link's target, as a file does. Linux refuses
 that. `tests/test_links.py` compares the interfaces with a mount's kernel.

@@ -21,3 +21,6 @@ The index cannot tell that stored bytes have been lost, so a repeated copy would
 ## Gain
 One site of three nodes, 10,000 files of 32 KiB, one run of a development build: the repeat stored 2 MiB after a first run of 698 MiB.
 What remains is a record for each directory. Time was not measured.
+
+## Correction
+Equal checksums proved too little. [A copy now compares the bytes](bugs/a_repeated_copy_sends_a_changed_file.md).

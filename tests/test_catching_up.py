@@ -2,10 +2,12 @@
 
 import contextlib
 import glob
+import itertools
 import os
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import plait
@@ -111,46 +113,44 @@ def test_a_waiting_site_acknowledges_writes_and_shows_them_later(new_cluster):
     assert brisk.get_many(["large", "log", "doomed"]) == [large, b"one,two", None]
 
 
-def test_commands_write_at_a_waiting_site_unless_they_must_look_first(new_cluster, tmp_path):
+def test_commands_and_fsspec_change_nothing_at_a_waiting_site(new_cluster, tmp_path):
+    """They follow links and keep directories, so they must look first."""
     cluster = new_cluster(*TWO_SITES)
     with cluster.connect("arden") as session:
-        session.put_many({"log": b"one,", "doomed": b"", "kept": b"kept"})
+        session.put_many(files := {"log": b"one,", "dir/kept": b"kept"})
     restart_apart(cluster, "arden")
     (tmp_path / "f").write_bytes(b"copied")
-    for command in ["put", "-", "test/new"], ["append", "-", "test/log"], ["rm", "test/doomed"]:
-        assert b"waits to hear" in cluster.run("arden", *command, input=b"two").stderr
-    token = cluster.run("arden", "cp", "--token", tmp_path / "f", "plait://test/copy").stdout.decode().strip()
-    for command in (
-        ["rm", "test/kept/"],
-        ["rm", "-r", "test/kept"],
-        ["cp", "-r", tmp_path, "plait://test/kept"],
-    ):
-        assert b"unavailable" in cluster.run("arden", *command, "--timeout=1", code=1).stderr
-    cluster.dev("heal")
-    session, names = cluster.connect("arden", after=token), ["new", "log", "doomed", "copy", "kept"]
-    session.wait_for(session.site_token(), PATIENCE)
-    assert session.get_many(names) == [b"two", b"one,two", None, b"copied", b"kept"]
+    commands = [
+        ["put", "-", "test/new"],
+        ["append", "-", "test/log"],
+        ["rm", "test/log"],
+        ["rm", "-r", "test/dir"],
+        ["cp", tmp_path / "f", "plait://test/copy"],
+        ["cp", "-r", tmp_path, "plait://test/dir"],
+    ]
+    fs = fsspec.filesystem("plait", config=cluster.config("arden"), timeout=BRIEFLY)
+    calls = [
+        fs.exists,
+        fs.find,
+        fs.rm,
+        fs.touch,
+        lambda it: fs.open(it, "a"),
+        lambda it: fs.mv(it, "test/new"),
+    ]
 
+    def run(command):
+        assert b"unavailable" in cluster.run("arden", *command, "--timeout=1", input=b"two", code=1).stderr
 
-def test_fsspec_writes_at_a_waiting_site_unless_it_must_look_first(new_cluster):
-    cluster = new_cluster(*TWO_SITES)
-    with cluster.connect("arden") as session:
-        session.put_many({"log": b"one,", "doomed": b"", "dir/kept": b"kept"})
-    restart_apart(cluster, "arden")
-    options = {"config": cluster.config("arden"), "timeout": BRIEFLY}
-    fs = fsspec.filesystem("plait", **options)
-    fs.pipe("test/piped", b"two")
-    for name, mode in ("dir/opened", "w"), ("log", "a"):
-        with fsspec.open(f"plait://test/{name}", mode, **options) as file:
-            file.write("two")
-    fs.rm("test/doomed")
-    for call in fs.exists, fs.find, lambda it: fs.rm(it, recursive=True), lambda it: fs.mv(it, "test/new"):
+    def call(method):
         with pytest.raises(plait.UnavailableError):
-            call("test/dir")
+            method("test/log")
+
+    with ThreadPoolExecutor(12) as pool:
+        list(itertools.chain(pool.map(run, commands), pool.map(call, calls)))
     cluster.dev("heal")
-    session, names = cluster.connect("arden"), ["piped", "dir/opened", "log", "doomed", "dir/kept"]
+    session = cluster.connect("arden")
     session.wait_for(session.site_token(PATIENCE), PATIENCE)
-    assert session.get_many(names) == [b"two", b"two", b"one,two", None, b"kept"]
+    assert {it.path: session.get(it.path) for it in session.list(recursive=True)} == files
 
 
 def test_an_operators_word_holds_for_one_start(new_cluster):

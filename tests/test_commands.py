@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 
 import pytest
 from harness import PATIENCE, eventually, noise, paths, run
@@ -54,12 +55,24 @@ def test_a_pipe_is_followed_at_another_site_while_it_is_open(cluster, container)
             append.stdin.write(line)
             assert tail.stdout.readline() == line
         append.stdin.write(b"50%")
-        assert tail.stdout.read(3) == b"50%"
         append.stdin.close()
+        assert tail.stdout.read(3) == b"50%"
         assert append.wait(PATIENCE) == 0
         cluster.run("brisk", "put", "-", f"{container}/log", input=b"new\n")
         assert b"replaced" in tail.stderr.readline()
         assert tail.stdout.readline() == b"new\n"
+
+
+@pytest.mark.parametrize("length", [3, 9 << 20])
+def test_the_start_of_a_piped_line_waits_for_its_end(cluster, container, arden, cli, length):
+    with cluster.spawn("arden", "append", "-", f"{container}/log") as append:
+        append.stdin.write(b"one\n" + b"x" * length)
+        eventually(lambda: arden.get_many(["log"]) == [b"one\n"])
+        time.sleep(2.5)
+        cli("append", "-", "@/log", input=b"other\n")
+        append.stdin.close()
+        assert append.wait(PATIENCE) == 0
+    assert cli("cat", "@/log") == b"one\nother\n" + b"x" * length
 
 
 def test_a_killed_put_leaves_the_old_file(cluster, container, cli):

@@ -121,6 +121,70 @@ def test_a_download_never_writes_outside_its_destination(cluster, container, ard
     assert stat.S_IMODE((copy / "program").stat().st_mode) == 0o755
 
 
+@pytest.mark.parametrize("second", ["file", "dir", "link"])
+@pytest.mark.parametrize("target", ["out/a", "out/a/", "mine"])
+def test_a_download_follows_no_link_that_another_one_left(
+    cluster, container, arden, tmp_path, second, target
+):
+    (outside := tmp_path / "outside").mkdir()
+    (outside / "file").write_text("kept")
+    (tmp_path / "mine").symlink_to("out/a")
+    arden.put_many({"file": b"new", "dir/new": b"new"})
+    arden.symlink("elsewhere", "link")
+    for end in outside, outside / "file":
+        arden.symlink(end, "first/a")
+        arden.publish()
+        shutil.rmtree(tmp_path / "out", ignore_errors=True)
+        arden.download("first", tmp_path / "out")
+        command = ["cp", "-r", "--delete", f"plait://{container}/{second}", target]
+        with cluster.spawn("arden", *command, cwd=tmp_path) as copy:
+            assert copy.wait(PATIENCE) == (0 if second == "link" and target != "out/a/" else 1)
+        assert {file.name: file.read_text() for file in outside.iterdir()} == {"file": "kept"}
+
+
+def test_a_download_follows_the_callers_own_link(cluster, container, arden, tmp_path):
+    (real := tmp_path / "real").mkdir()
+    (real / "old").write_text("old")
+    (tmp_path / "folder").symlink_to(real)
+    (tmp_path / "file").symlink_to(real / "old")
+    arden.put_many({"f": b"f", "d/g": b"g"})
+    arden.publish()
+    for source, target in ("f", "folder"), ("d", "folder"), ("f", "file"):
+        cluster.run("arden", "cp", "-r", f"plait://{container}/{source}", tmp_path / target)
+    assert {file.name: file.read_text() for file in real.iterdir()} == {"f": "f", "g": "g", "old": "f"}
+
+
+def test_a_download_does_not_wait_at_a_fifo_that_another_one_left(arden, tree, tmp_path):
+    arden.upload(tree, "tree")
+    arden.download("tree/fifo", tmp_path / "f")
+    with pytest.raises(plait.LocalError, match="FIFO"):
+        arden.download("tree/script", tmp_path / "f")
+
+
+def test_a_copy_to_standard_output_keeps_its_place_in_a_log(cluster, container, arden, tmp_path):
+    arden.put("f", b"two\n")
+    arden.publish()
+    job = [
+        "sh",
+        "-c",
+        '{ echo one; "$@"; echo three; } > log',
+        "sh",
+        BINARY,
+        "--config",
+        cluster.config("arden"),
+    ]
+    subprocess.run([*job, "cp", f"plait://{container}/f", "/dev/stdout"], cwd=tmp_path, check=True)
+    assert (tmp_path / "log").read_text() == "one\ntwo\nthree\n"
+
+
+def test_a_merge_replaces_no_file_with_a_link_to_it(cluster, container, arden):
+    arden.put("store/f", b"data")
+    arden.symlink("../store/f", "links/f")
+    arden.publish()
+    cluster.run("arden", "cp", "-r", f"plait://{container}/links", f"plait://{container}/store", code=1)
+    assert cluster.run("arden", "cat", f"{container}/store/f").stdout == b"data"
+
+
 def test_what_cannot_be_copied_is_named_and_the_rest_is_copied(cluster, container, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "file").write_text("x")

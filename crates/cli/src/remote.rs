@@ -199,21 +199,11 @@ impl Writing {
                     Some(plait_transfer::Error::Remote(plait_client::Error::Unavailable(_)))
                 )
         };
-        let closed = if outcome.as_ref().is_err_and(stalled) { Ok(()) } else { close(&session).await };
+        let closed = if outcome.as_ref().is_err_and(stalled) { Ok(()) } else { session.close().await };
         let token = outcome?;
         closed?;
         token.map_or(Ok(()), crate::show::line)
     }
-}
-
-/// A site that waits to hear from another publishes nothing, so its acknowledgement has to do.
-async fn close(session: &Session) -> plait_client::Result<()> {
-    if !session.site_is_waiting().await? {
-        return session.close().await;
-    }
-    session.sync().await?;
-    eprintln!("plait: this site waits to hear from another, and shows what is written only after that");
-    Ok(())
 }
 
 #[cfg(test)]

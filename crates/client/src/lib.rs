@@ -18,7 +18,6 @@
 mod admin;
 mod append;
 mod arrival;
-mod checksums;
 mod direct;
 mod early;
 mod emptying;
@@ -43,7 +42,6 @@ mod write;
 
 pub use append::Appender;
 pub use bytes::Bytes;
-pub use checksums::Checksums;
 pub use direct::Direct;
 pub use follow::{Follow, Followed};
 pub use locks::Claim;

@@ -1,7 +1,7 @@
 //! Writes by name: they look first, follow symbolic links as a mount does, and refuse the wrong kind.
 //!
 //! The look and the write are two steps, so a concurrent writer can still come between them. While the
-//! site gives no views, puts, appends and deletes take each name as it is.
+//! site gives no views there is nothing to look at, so they wait for it.
 
 use std::collections::HashSet;
 
@@ -76,10 +76,7 @@ impl Session {
         self.check_writable()?;
         let parse = |name: N| Name::parse(name.as_ref(), purpose.last());
         let names: Vec<_> = names.into_iter().map(parse).collect::<Result<_>>()?;
-        let places: Vec<_> = match purpose == Purpose::File && self.site_is_waiting().await? {
-            true => names.iter().map(|name| Place { path: name.path.clone(), stat: None }).collect(),
-            false => self.look(&names).await?.into_iter().collect::<Result<_>>()?,
-        };
+        let places: Vec<_> = self.look(&names).await?.into_iter().collect::<Result<_>>()?;
         names.iter().zip(&places).try_for_each(|(name, place)| purpose.check(name, place))?;
         match purpose {
             Purpose::File | Purpose::Link => check_apart(&places)?,
@@ -120,9 +117,6 @@ impl Session {
 
     /// Deletes a file, a link or an empty directory. A missing one is no error.
     pub async fn rm(&self, name: impl AsRef<[u8]>) -> Result<()> {
-        if !name.as_ref().ends_with(b"/") && self.site_is_waiting().await? {
-            return self.delete(name).await;
-        }
         let place = match self.place(name, Purpose::Removal).await {
             Err(Error::NotFound(_)) => return Ok(()),
             place => place?,
@@ -155,8 +149,18 @@ impl Session {
         let slash = |name: &[u8]| name.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1);
         let is_beside =
             from[..slash(from)] == to[..slash(to)] && slash(from) < from.len() && slash(to) < to.len();
-        if is_beside && self.relocate(from, to, Relocation::RenameIfFile, |_| Ok(())).await?.is_some() {
-            return Ok(());
+        if is_beside {
+            // A link may lead to `to`.
+            let mut is_link = false;
+            let unless_link = |stat: &Stat| {
+                is_link = stat.kind == Kind::Symlink;
+                if is_link { Err(unexpected()) } else { Ok(()) }
+            };
+            match self.relocate(from, to, Relocation::RenameIfFile, unless_link).await {
+                Ok(None) => {}
+                Err(_) if is_link => {}
+                outcome => return outcome.map(drop),
+            }
         }
         let (from, to) = self.ends(from, to, Last::Keep).await?;
         self.rename(from.path, to.path).await
@@ -184,6 +188,18 @@ impl Session {
             Kind::Directory if followed.as_ref().is_ok_and(Place::is_dir) => followed?,
             _ => kept?,
         };
+        if source.kind == Kind::Symlink && target.stat.is_some() {
+            match self.latest().locate(&source.path, Last::Follow).await {
+                Ok(end) if end.path == target.path && !end.is_dir() => {
+                    let (link, file) = (source.path, target.path);
+                    return Err(Error::Invalid(format!(
+                        "{link:?} is a link to {file:?}, which it would destroy"
+                    )));
+                }
+                Err(error) if !error.leads_nowhere() => return Err(error),
+                _ => {}
+            }
+        }
         match (source.is_dir(), target.is_dir()) {
             (false, true) => Err(Error::IsDirectory(to.path)),
             (true, false) if target.stat.is_some() => Err(Error::NotDirectory(to.path)),

@@ -75,16 +75,6 @@ impl Prepared {
     pub fn new(data: Bytes) -> Self {
         Self(if data.len() <= limits::BLOCK { Form::Short(last_block(data)) } else { Form::Long(data) })
     }
-
-    /// Those that a put of it would have.
-    pub fn checksums(&self) -> crate::Checksums {
-        let mut checksums = crate::Checksums::default();
-        match &self.0 {
-            Form::Short(block) => block.iter().for_each(|block| checksums.add_block(block)),
-            Form::Long(data) => checksums.add(data.clone()),
-        }
-        checksums
-    }
 }
 
 fn last_block(data: Bytes) -> Option<Payload> {

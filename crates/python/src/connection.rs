@@ -329,10 +329,6 @@ impl Connection {
         block(py, self.0.get(py)?.follow_name(path)).map(Follow::new)
     }
 
-    fn site_is_waiting(&self, py: Python<'_>) -> PyResult<bool> {
-        block(py, self.0.get(py)?.site_is_waiting())
-    }
-
     fn status_json(&self, py: Python<'_>) -> PyResult<String> {
         Ok(serde_json::json!(block(py, self.0.get(py)?.full_status())?).to_string())
     }

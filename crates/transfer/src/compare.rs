@@ -1,46 +1,90 @@
 //! Which files a copy of a tree may leave as they are.
+//!
+//! Only the bytes can tell. A file that cannot be read counts as different, and so is copied or fails to be.
 
-use std::io::{self, Read};
+use std::path::{Path as LocalPath, PathBuf};
+use std::pin::pin;
 
-use plait_client::{Attrs, Checksums, Stat};
-use plait_model::limits;
+use futures::{Stream, TryFutureExt, TryStreamExt, stream};
+use plait_client::{Attrs, Bytes, Path, Reader, Stat};
+use tokio::io::AsyncReadExt;
 
-use crate::batch::SMALL;
+use crate::{Error, Result};
 
-/// How a file is compared with one that has its size and attributes.
+const READ: usize = 1 << 20;
+
+/// What becomes of a file whose copy is there already.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Compare {
-    /// By the checksum of its first block. An mtime of whole seconds tells too little, and then all blocks count.
+    /// It is left if the copy has its attributes and all its bytes.
     #[default]
-    Start,
-    Whole,
+    Bytes,
     /// Every file is copied.
     Never,
 }
 
 impl Compare {
-    /// How many bytes must have the same checksums for `old` to stay; `None` if it must be replaced.
-    pub(crate) fn span(self, old: &Stat, attrs: &Attrs, size: u64) -> Option<u64> {
-        match self {
-            _ if old.is_dir() || old.size != size || old.attrs() != *attrs => None,
-            Self::Start if old.mtime % 1_000_000_000 != 0 => Some(size.min(SMALL)),
-            Self::Start | Self::Whole => Some(size),
-            Self::Never => None,
+    /// Whether `old` may stay if it has the same bytes.
+    pub(crate) fn is_alike(self, old: &Stat, attrs: &Attrs, size: u64) -> bool {
+        self == Self::Bytes && !old.is_dir() && old.size == size && old.attrs() == *attrs
+    }
+}
+
+pub fn stored(view: &Reader, path: &Path) -> impl Stream<Item = Result<Bytes>> {
+    view.download(path, 0, None).map_ok(|download| download.chunks).try_flatten_stream().err_into()
+}
+
+pub fn local(path: &LocalPath) -> impl Stream<Item = Result<Bytes>> + use<> {
+    let next = |mut file: tokio::fs::File| async move {
+        let mut data = Vec::with_capacity(READ);
+        let len = (&mut file).take(READ as u64).read_to_end(&mut data).await?;
+        Ok((len > 0).then(|| (data.into(), file)))
+    };
+    let name = PathBuf::from(path);
+    let chunks = tokio::fs::File::open(name.clone()).map_ok(move |file| stream::try_unfold(file, next));
+    chunks.try_flatten_stream().map_err(move |cause| Error::at(&name)(cause))
+}
+
+pub async fn are_same(
+    one: impl Stream<Item = Result<Bytes>>,
+    other: impl Stream<Item = Result<Bytes>>,
+) -> bool {
+    let (mut one, mut other) = (pin!(one), pin!(other));
+    let (mut left, mut right) = (Some(Bytes::new()), Some(Bytes::new()));
+    loop {
+        match (&mut left, &mut right) {
+            (Some(data), _) if data.is_empty() => match one.try_next().await {
+                Ok(next) => left = next,
+                Err(_) => return false,
+            },
+            (_, Some(data)) if data.is_empty() => match other.try_next().await {
+                Ok(next) => right = next,
+                Err(_) => return false,
+            },
+            (Some(left), Some(right)) => {
+                let len = left.len().min(right.len());
+                if left.split_to(len) != right.split_to(len) {
+                    return false;
+                }
+            }
+            (left, right) => return left == right,
         }
     }
 }
 
-/// The checksums of the first `len` bytes. A file that cannot be read has none, and so is copied or fails to be.
-pub fn local_checksums(path: &std::path::Path, len: u64) -> Option<Checksums> {
-    let read = || -> io::Result<_> {
-        let (mut file, mut checksums) = (std::fs::File::open(path)?.take(len), Checksums::default());
-        loop {
-            let mut block = Vec::with_capacity(limits::BLOCK.min(len as usize));
-            if file.by_ref().take(limits::BLOCK as u64).read_to_end(&mut block)? == 0 {
-                return Ok(checksums);
-            }
-            checksums.add(block.into());
-        }
-    };
-    read().ok()
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_count_and_their_parts_do_not() {
+        let same = |one: &[&'static str], other: &[&'static str]| {
+            let chunks = |parts: &[&'static str]| {
+                stream::iter(parts.iter().map(|&it| Ok(it.into())).collect::<Vec<_>>())
+            };
+            futures::executor::block_on(are_same(chunks(one), chunks(other)))
+        };
+        assert!(same(&["ab", "", "c"], &["a", "bc", ""]) && same(&[], &[""]));
+        assert!(!same(&["ab", "c"], &["abd"]) && !same(&["ab"], &["ab", "c"]) && !same(&["a"], &[]));
+    }
 }

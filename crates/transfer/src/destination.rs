@@ -13,22 +13,24 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
-use plait_client::{Checksums, Kind, Stat};
+use plait_client::{Kind, Stat};
 use rustix::fs::{AtFlags, CWD, Mode, Timespec, Timestamps, UTIME_OMIT};
 use tempfile::{Builder, TempPath};
 
-use crate::compare::local_checksums;
-use crate::sink::Partial;
-use crate::{Compare, Error, Progress, Result, metadata, partials};
+use crate::sink::{Partial, Writing};
+use crate::{Error, Progress, Result, metadata, partials, target};
 
 /// The copy of one file looks at only so many of its neighbours, since a script may make a million.
 const NEIGHBOURS: usize = 4096;
+/// In nanoseconds.
+const COARSEST_TIME: i64 = 2_000_000_000;
 
 pub struct Destination {
     root: PathBuf,
     top: plait_client::Path,
     directories: Mutex<Directories>,
     progress: Progress,
+    writing: Writing,
 }
 
 #[derive(Default)]
@@ -43,9 +45,18 @@ fn mode_of(status: &Metadata) -> u16 {
     (status.mode() & 0o7777) as u16
 }
 
+fn set_mtime(path: &Path, mtime: i64) -> io::Result<()> {
+    let (tv_sec, tv_nsec) = (mtime.div_euclid(1_000_000_000), mtime.rem_euclid(1_000_000_000));
+    let times = Timestamps {
+        last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
+        last_modification: Timespec { tv_sec, tv_nsec },
+    };
+    Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
+}
+
 impl Destination {
     /// `root` is absolute, and becomes the copy of `top`.
-    pub fn new(root: PathBuf, top: &Stat, progress: &Progress) -> Result<Self> {
+    pub fn new(root: PathBuf, top: &Stat, writing: Writing, progress: &Progress) -> Result<Self> {
         let root: PathBuf = root.components().collect();
         let parent = root.parent().unwrap_or(&root);
         fs::create_dir_all(parent).map_err(Error::at(parent))?;
@@ -54,7 +65,8 @@ impl Destination {
         }
         let checked = [(parent.into(), Some(0))].into();
         let directories = Mutex::new(Directories { checked, ..Directories::default() });
-        let destination = Self { root, top: top.path.clone(), directories, progress: progress.clone() };
+        let destination =
+            Self { root, top: top.path.clone(), directories, progress: progress.clone(), writing };
         if top.is_dir() {
             destination.expect(top);
             destination.make_directory(&destination.root).map_err(Error::at(&destination.root))?;
@@ -73,16 +85,19 @@ impl Destination {
         }
     }
 
-    /// If a file with this size and these attributes is there already: how many bytes to compare, and their checksums.
-    pub fn alike(&self, stat: &Stat, compare: Compare) -> Option<(u64, Checksums)> {
-        let (path, span) = (self.locate(stat), compare.span(stat, &stat.attrs(), stat.size)?);
-        let old = fs::symlink_metadata(&path).ok().filter(|old| old.is_file() && stat.kind == Kind::File)?;
-        let is_alike = old.len() == stat.size
+    /// Whether a file with this size and these attributes is there already.
+    pub fn is_alike(&self, stat: &Stat) -> bool {
+        let path = self.locate(stat);
+        let Ok(old) = fs::symlink_metadata(&path) else { return false };
+        (old.is_file() && stat.kind == Kind::File && old.len() == stat.size)
             && metadata::mtime(&old) == stat.mtime
             && plait_model::mode::narrow(stat.mode & 0o777, mode_of(&old)) == mode_of(&old)
             && self.make_parent(&path).is_ok()
-            && metadata::read(&path).is_ok_and(|meta| meta == stat.meta);
-        is_alike.then(|| Some((span, local_checksums(&path, span)?)))?
+            && metadata::read(&path).is_ok_and(|meta| meta == stat.meta)
+    }
+
+    pub fn has(&self, stat: &Stat, data: &[u8]) -> bool {
+        self.is_alike(stat) && fs::read(self.locate(stat)).is_ok_and(|old| old == data)
     }
 
     pub fn store(&self, stat: &Stat, data: &[u8]) -> Result<()> {
@@ -103,6 +118,7 @@ impl Destination {
     pub fn begin(&self, path: &Path) -> io::Result<Partial> {
         Ok(Partial::new(
             Builder::new().prefix(&partials::prefix()).tempfile_in(self.make_parent(path)?)?.into_parts(),
+            self.writing.clone(),
         ))
     }
 
@@ -136,7 +152,19 @@ impl Destination {
         make: impl FnMut(&Path) -> io::Result<()>,
     ) -> io::Result<()> {
         let partial = Builder::new().prefix(&partials::prefix()).make_in(self.make_parent(path)?, make)?;
-        self.install(partial.into_temp_path(), stat, path)
+        self.install(partial.into_temp_path(), stat, path)?;
+        // It must not pass for the caller's own, also where times are coarse and the source's is the present.
+        for mtime in [stat.mtime.saturating_sub(COARSEST_TIME), stat.mtime] {
+            if target::was_copied(&fs::symlink_metadata(path)?) {
+                return Ok(());
+            }
+            set_mtime(path, mtime)?;
+        }
+        if stat.kind == Kind::Symlink && path == self.root {
+            fs::remove_file(path)?;
+            return Err(io::Error::other("on this file system, the next download would follow a link here"));
+        }
+        Ok(())
     }
 
     fn make_parent<'a>(&self, path: &'a Path) -> io::Result<&'a Path> {
@@ -160,6 +188,10 @@ impl Destination {
             }
             if old.is_some() {
                 partials::remove_abandoned(path, usize::MAX);
+            } else if let Some(stat) = unfinished.get(path) {
+                // After an interruption, the next download takes these for the user's choice. `finish` reports errors.
+                let _ = fs::set_permissions(path, Permissions::from_mode(mode));
+                let _ = metadata::write(path, &stat.meta);
             }
             checked.insert(path.into(), old.as_ref().map(mode_of));
         }
@@ -177,12 +209,7 @@ impl Destination {
             let mode = old.map_or(mode, |old| plait_model::mode::narrow(mode, old));
             fs::set_permissions(path, Permissions::from_mode(mode.into()))?;
         }
-        let (tv_sec, tv_nsec) = (stat.mtime.div_euclid(1_000_000_000), stat.mtime.rem_euclid(1_000_000_000));
-        let times = Timestamps {
-            last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
-            last_modification: Timespec { tv_sec, tv_nsec },
-        };
-        Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
+        set_mtime(path, stat.mtime)
     }
 
     fn directories(&self) -> MutexGuard<'_, Directories> {
@@ -203,8 +230,10 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let (root, outside) = (scratch.path().join("copy"), scratch.path().join("outside"));
         fs::create_dir(&outside).unwrap();
+        let (_writers, writing) = crate::sink::Writers::new();
         let destination =
-            Destination::new(root.clone(), &stat("top", Kind::Directory), &Progress::default()).unwrap();
+            Destination::new(root.clone(), &stat("top", Kind::Directory), writing, &Progress::default())
+                .unwrap();
 
         destination.store(&stat("top/dir", Kind::Symlink), b"../outside").unwrap();
         assert!(destination.store(&stat("top/dir/file", Kind::File), b"x").is_err());

@@ -16,6 +16,7 @@ mod partials;
 mod progress;
 mod remote;
 mod sink;
+mod target;
 mod upload;
 
 pub use compare::Compare;
@@ -24,6 +25,7 @@ pub use error::{Error, Result};
 pub use progress::Progress;
 pub use remote::{copy_between, remove_tree};
 pub use sink::close;
+pub use target::{is_directory, own_links};
 pub use upload::{stage, upload};
 
 /// What a copy of a directory does with the files that its destination has already.

@@ -4,17 +4,40 @@
 
 use std::sync::Mutex;
 
-use plait_client::{Attrs, Checksums, Error, Kind, Last, Path, Place, Purpose, Session, Stat};
+use futures::Stream;
+use plait_client::{Attrs, Bytes, Error, Kind, Last, Path, Place, Purpose, Session, Stat};
 use plait_model::{Change, limits};
 
 use crate::extras::{self, Source};
-use crate::{Compare, Options, Result};
+use crate::{Compare, Options, Result, compare};
 
 /// A file that may have its path.
 pub struct Admitted {
     pub attrs: Attrs,
     /// What it would replace below the top.
     old: Option<Stat>,
+}
+
+impl Admitted {
+    /// Refuses a link at `path` that leads to the very file that it would replace.
+    pub fn check_link(self, path: &Path, data: &[u8]) -> Result<Self> {
+        if self.attrs.kind != Kind::Symlink || self.old.as_ref().is_none_or(|old| old.kind != Kind::File) {
+            return Ok(self);
+        }
+        let own: Vec<_> = path.as_bytes().split(|&byte| byte == b'/').collect();
+        let mut end = own[..own.len() - 1].to_vec();
+        for part in data.split(|&byte| byte == b'/') {
+            match part {
+                b"" | b"." => {}
+                b".." if end.pop().is_some() => {}
+                part => end.push(part),
+            }
+        }
+        match end == own && !data.starts_with(b"/") {
+            true => Err(Error::Invalid(format!("{path:?} would be replaced by a link to itself")).into()),
+            false => Ok(self),
+        }
+    }
 }
 
 pub struct Merge<'a> {
@@ -68,17 +91,31 @@ impl<'a> Merge<'a> {
         Ok(admitted)
     }
 
-    /// Whether the file is there already. `checksums` gives those of so many of its bytes.
-    pub async fn has<F: Future<Output = Result<Option<Checksums>>>>(
-        &self,
-        Admitted { attrs, old }: &Admitted,
-        size: u64,
-        checksums: impl FnOnce(u64) -> F,
-    ) -> Result<bool> {
-        let alike = old.as_ref().and_then(|old| Some((&old.path, self.compare.span(old, attrs, size)?)));
-        let Some((path, span)) = alike else { return Ok(false) };
-        let stored = self.session.latest().checksums(path, span).await?;
-        Ok(stored.is_some() && stored == checksums(span).await?)
+    /// The path of a file that needs no copy if it has the right bytes.
+    fn alike<'f>(&self, Admitted { attrs, old }: &'f Admitted, size: u64) -> Option<&'f Path> {
+        old.as_ref().filter(|old| self.compare.is_alike(old, attrs, size)).map(|old| &old.path)
+    }
+
+    /// Whether the file is there already, with these `bytes`.
+    pub async fn has(&self, file: &Admitted, size: u64, bytes: impl Stream<Item = Result<Bytes>>) -> bool {
+        let Some(path) = self.alike(file, size) else { return false };
+        compare::are_same(compare::stored(&self.session.latest(), path), bytes).await
+    }
+
+    /// [`Self::has`] for each of many small files.
+    pub async fn has_each(&self, files: Vec<(&Result<Admitted>, &Bytes)>) -> Vec<bool> {
+        let paths: Vec<_> =
+            files.iter().map(|(file, data)| self.alike(file.as_ref().ok()?, data.len() as u64)).collect();
+        let wanted: Vec<Path> = paths.iter().flatten().copied().cloned().collect();
+        let stored = match wanted.is_empty() {
+            true => Vec::new(),
+            false => self.session.latest().get_many(wanted).await.unwrap_or_default(),
+        };
+        let mut stored = stored.into_iter();
+        let has = |(path, (_, data)): (Option<_>, (_, &Bytes))| {
+            path.is_some() && stored.next().flatten().as_ref() == Some(data)
+        };
+        paths.into_iter().zip(files).map(has).collect()
     }
 
     /// Gives the directories their mtimes again.

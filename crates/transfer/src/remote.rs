@@ -1,13 +1,13 @@
 //! Work on trees that touches no local file.
 
-use futures::{TryFutureExt, TryStreamExt, future};
+use futures::{TryStreamExt, future};
 use plait_client::{Attrs, Bytes, Path, Prepared, Reader, Session, Stat, Write};
 use plait_model::Change;
 
 use crate::batch::{self, AT_ONCE, Work, blocking};
 use crate::extras::Source;
 use crate::merge::{Admitted, Merge};
-use crate::{Error, Options, Progress, Result};
+use crate::{Error, Options, Progress, Result, compare};
 
 /// Copies `top`, as `view` shows it, to `to` in the session's container.
 pub async fn copy_between(
@@ -28,7 +28,7 @@ pub async fn copy_between(
     let copy_stream = async |stat: Stat| {
         let path = target(&stat)?;
         let file = merge.admit_one(&path, stat.attrs()).await?;
-        if merge.has(&file, stat.size, |span| view.checksums(&stat.path, span).err_into()).await? {
+        if merge.has(&file, stat.size, compare::stored(view, &stat.path)).await {
             return Ok(());
         }
         let (mut chunks, mut upload) = (view.download(&stat.path, 0, None).await?.chunks, session.upload());
@@ -63,30 +63,27 @@ pub(crate) async fn put_batch(
     files: impl IntoIterator<Item = Result<(Path, Attrs, Bytes)>> + Send + 'static,
     progress: &Progress,
 ) -> Result<()> {
-    let prepare = |(path, attrs, data): (_, _, Bytes)| (path, attrs, data.len(), Prepared::new(data));
+    let prepare = |(path, attrs, data): (_, _, Bytes)| (path, attrs, data.clone(), Prepared::new(data));
     let taken: Vec<_> = blocking(move || files.into_iter().map(|file| file.map(prepare)).collect()).await;
     let (mut wanted, mut files) = (Vec::new(), Vec::new());
     for file in taken {
         match file {
-            Ok((path, attrs, len, data)) => {
+            Ok((path, attrs, data, prepared)) => {
                 wanted.push((path.clone(), attrs));
-                files.push((path, len, data));
+                files.push((path, data, prepared));
             }
             Err(error) => progress.settle(Err(error))?,
         }
     }
-    let admitted = merge.admit(wanted).await?;
-    let comparisons = files.iter().zip(&admitted).map(|((_, len, data), file)| async move {
-        let Ok(file) = file else { return Ok(false) };
-        merge.has(file, *len as u64, |_| future::ok(Some(data.checksums()))).await
-    });
-    let are_there = future::try_join_all(comparisons.collect::<Vec<_>>()).await?;
+    let admitted = merge.admit(wanted).await?.into_iter().zip(&files);
+    let admitted: Vec<_> = admitted.map(|(file, (path, data, _))| file?.check_link(path, data)).collect();
+    let are_there =
+        merge.has_each(admitted.iter().zip(files.iter().map(|(_, data, _)| data)).collect()).await;
     let mut queued = Vec::with_capacity(files.len());
-    for (((path, len, data), file), is_there) in files.into_iter().zip(admitted).zip(are_there) {
+    for (((path, data, prepared), file), is_there) in files.into_iter().zip(admitted).zip(are_there) {
         match file {
-            Ok(Admitted { attrs, .. }) if !is_there => {
-                queued.push((len, merge.session.start_prepared(path, Write::Put(attrs), data).await?))
-            }
+            Ok(Admitted { attrs, .. }) if !is_there => queued
+                .push((data.len(), merge.session.start_prepared(path, Write::Put(attrs), prepared).await?)),
             outcome => progress.settle(outcome.map(drop))?,
         }
     }

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
+use std::sync::mpsc;
 
 use tempfile::TempPath;
 
@@ -15,17 +16,40 @@ pub fn close(file: impl Into<OwnedFd>) -> io::Result<()> {
     Ok(nix::unistd::close(file.into())?)
 }
 
+/// Held by whatever may have a partial file, on any thread.
+#[derive(Clone)]
+pub struct Writing {
+    _held: mpsc::Sender<()>,
+}
+
+/// Dropping it waits until every [`Writing`] is gone, so that the process may end at once afterwards.
+pub struct Writers(mpsc::Receiver<()>);
+
+impl Writers {
+    pub fn new() -> (Self, Writing) {
+        let (sender, receiver) = mpsc::channel();
+        (Self(receiver), Writing { _held: sender })
+    }
+}
+
+impl Drop for Writers {
+    fn drop(&mut self) {
+        let _ = self.0.recv();
+    }
+}
+
 /// A new file that is written from its start, with holes for whole pages of zeros. Dropping it deletes it.
 pub struct Partial {
     file: File,
     path: TempPath,
     len: u64,
     ends_in_hole: bool,
+    _writing: Writing,
 }
 
 impl Partial {
-    pub fn new((file, path): (File, TempPath)) -> Self {
-        Self { file, path, len: 0, ends_in_hole: false }
+    pub fn new((file, path): (File, TempPath), writing: Writing) -> Self {
+        Self { file, path, len: 0, ends_in_hole: false, _writing: writing }
     }
 
     pub fn close(self) -> io::Result<TempPath> {
@@ -65,7 +89,8 @@ mod tests {
         for parts in [[&zeros, &zeros], [&zeros, &ones], [&ones, &zeros], [&ones, &vec![0; 2 * PAGE - 1]]] {
             let whole = [&parts[0][..], parts[1]].concat();
             for writes in [&parts[..], &[&whole]] {
-                let mut partial = Partial::new(tempfile::NamedTempFile::new().unwrap().into_parts());
+                let (_writers, writing) = Writers::new();
+                let mut partial = Partial::new(tempfile::NamedTempFile::new().unwrap().into_parts(), writing);
                 writes.iter().for_each(|data| partial.write_all(data).unwrap());
                 assert_eq!(std::fs::read(partial.close().unwrap()).unwrap(), whole);
             }

@@ -12,11 +12,10 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use walkdir::WalkDir;
 
 use crate::batch::{self, AT_ONCE, Work, blocking};
-use crate::compare::local_checksums;
 use crate::extras::Source;
 use crate::merge::Merge;
 use crate::remote::put_batch;
-use crate::{Error, Options, Progress, Result, metadata};
+use crate::{Error, Options, Progress, Result, compare, metadata};
 
 /// How many entries the walk finds at a time.
 const STRIDE: usize = 1024;
@@ -112,8 +111,7 @@ fn read(Entry { local, path, attrs, .. }: Entry) -> Result<(Path, Attrs, Bytes)>
 
 async fn put_stream(merge: &Merge<'_>, entry: Entry, progress: &Progress) -> Result<()> {
     let admitted = merge.admit_one(&entry.path, entry.attrs).await?;
-    let local = entry.local.clone();
-    if merge.has(&admitted, entry.size, |span| blocking(move || Ok(local_checksums(&local, span)))).await? {
+    if merge.has(&admitted, entry.size, compare::local(&entry.local)).await {
         return Ok(());
     }
     let file = tokio::fs::File::open(&entry.local).await.map_err(Error::at(&entry.local))?;

@@ -69,5 +69,4 @@ class Base(AbstractFileSystem):
     def _settle(self, session: SharedSession) -> None:
         if self._flush:
             Session.flush(session, self._timeout)  # Only its own writes.
-        if not session._site_is_waiting():
-            session.publish()
+        session.publish()

@@ -4,7 +4,7 @@ import errno
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from .._records import Place, Stat
+from .._records import Stat
 from .._session import Session
 from ..errors import InvalidError, _from_errno
 from ._listings import check_depth
@@ -141,14 +141,13 @@ class Moves(Writes):
     def _remove(self, names: list[str], recursive: bool, maxdepth: int | None) -> None:
         doomed = {}
         for session, group in self._grouped(names).items():
-            is_blind = not recursive and session._site_is_waiting()
             if "" in group.values() and session._is_written() and next(session.list(), None):
                 hint = f"to empty it, remove '{session.container}/*'"
                 raise InvalidError(f"{session.container!r} is a whole container; {hint}")
             paths = list(filter(None, group.values()))
-            places = [Place(path, None) for path in paths] if is_blind else session._places(paths, "removal")
+            places = session._places(paths, "removal")
             # A delete would make a mistyped container pass for a written one.
-            if is_blind or session._is_written():
+            if session._is_written():
                 doomed[session] = places
             for place in places:
                 if place.stat and place.stat.is_dir and not recursive:

@@ -3,7 +3,6 @@
 import os
 import weakref
 from collections.abc import Callable
-from functools import partial
 
 from .. import _args
 from .._reading import View
@@ -22,16 +21,9 @@ class SharedSession(Session):
     def flush(self, timeout: float | None = 30.0) -> None:
         self.flush_site(timeout)
 
-    def _site_is_waiting(self) -> bool:
-        """Whether the site has restarted and gives no views yet. It still takes plain writes."""
-        return self._link.connection().site_is_waiting()
-
     def _open_append(self, path: str) -> tuple[Callable[[bytes], None], int]:
         """A call that appends to the file, which is created if missing, and the file's size."""
         real = self._place(path, "file").path
-        if self._site_is_waiting():
-            self.append(real, b"")
-            return partial(self.append, real), 0
         appender = self._link.connection().appender(_args.path(real))
         return appender.append, appender.size
 

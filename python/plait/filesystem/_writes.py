@@ -124,8 +124,6 @@ class Writes(Reads):
         session, inner = self._locate(path)
         if not inner:
             session._is_known = True  # A container needs no making.
-        elif exist_ok and session._site_is_waiting():
-            return  # Libraries call this before each write, whose parents exist implicitly.
         elif (place := session._place(inner, "directory")).stat is None:
             if exist_ok:
                 session.mkdir(place.path)

@@ -1,4 +1,3 @@
-# xfail
 """A group shares directories of mode 2775. A user with umask 022 downloads them to a new place, presses
 Ctrl-C, and repeats the command, as the manual advises. The directories must end up with their modes. The
 control has no Ctrl-C."""

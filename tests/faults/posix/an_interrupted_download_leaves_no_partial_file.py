@@ -1,4 +1,3 @@
-# xfail
 """A Python program calls `download`, and the user ends it with Ctrl-C. No `.plait-partial-*` file may stay
 behind. The control sends the Ctrl-C to `plait cp -r` instead."""
 

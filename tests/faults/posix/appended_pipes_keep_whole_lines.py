@@ -1,4 +1,3 @@
-# xfail
 """Two slow programs print lines, through the usual block buffering of a pipe, into `plait append - c/log`. A
 pipe is appended in whole lines, so no line of the file may mix the two. In the control the programs flush
 each line."""

@@ -1,4 +1,3 @@
-# xfail
 """A job's output is redirected to a log, as Slurm does it. The job prints a line, shows a file with `plait cp
 plait://c/f /dev/stdout`, and prints another line. If all succeeds, the log must have the file and the line
 that was printed after it, as it has with the system's `cp`. Control: the output is a pipe."""

@@ -1,4 +1,3 @@
-# xfail
 """`latest` is a link to `run7.bam`. The user runs `plait cp -r`, or `plait mv`, from the link to that file.
 The `cp` and `mv` of a local disk refuse, as fsspec's `mv` on Plait does. The command may succeed or fail, but
 the file's bytes must still be there. In the control the target is another name."""

@@ -1,4 +1,3 @@
-# xfail
 """A file changes after its first 256 KiB, and keeps its size and mtime, as with a tool that restores times. A
 repeated `plait cp -r` sends what has changed: if it succeeds, the copy must have the new bytes. In the
 control the mtime moves."""

@@ -1,4 +1,3 @@
-# xfail
 """`latest` is a link to a log, and `out` is a directory. The only site in reach has restarted and waits.
 `plait append`, `plait put` and fsspec follow links and never swap a file and a directory: they must do so, or
 fail. The control has no restart."""

@@ -1,4 +1,3 @@
-# xfail
 """A zarr array with the standard crc32c codec comes out of an archive with fixed mtimes, and is uploaded. A
 new version, in which every value differs, is then copied over it with `plait cp -r --checksum`, and exported
 over the old one in the same way. If the command succeeds, the target must have the new values. The control

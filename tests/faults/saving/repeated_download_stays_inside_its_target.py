@@ -1,4 +1,3 @@
-# xfail
 """A user runs the same download twice. The first time, a writer of the container has made the source a link
 to a place on the user's machine; the second time it is a file, or a directory. The user never made a link.
 Nothing outside the target may be changed or deleted; either download may be refused. With `control` the

@@ -1,4 +1,3 @@
-# xfail
 """A pipeline's `reads` is a FIFO at first, and later a file. A script fetches it into a directory both times,
 with the same `plait cp -r plait://c/reads out/`. The second copy must end, with the file or an error.
 Control: it is an empty file at first."""

@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -27,7 +28,7 @@ pub struct Command {
     /// First delete from DST whatever SRC lacks
     #[arg(long, requires = "recursive")]
     delete: bool,
-    /// Compare all checksums of a file that DST seems to have already, and not only the first
+    /// No effect: a file that DST seems to have already is always compared in full
     #[arg(long, requires = "recursive")]
     checksum: bool,
     /// Also copy the files that DST has already
@@ -73,12 +74,7 @@ impl Command {
     }
 
     fn options(&self) -> Options {
-        let compare = match (self.all, self.checksum) {
-            (true, _) => Compare::Never,
-            (_, true) => Compare::Whole,
-            _ => Compare::Start,
-        };
-        Options { compare, delete: self.delete }
+        Options { compare: if self.all { Compare::Never } else { Compare::Bytes }, delete: self.delete }
     }
 
     async fn upload(&self, config: &ClientConfig, from: &std::path::Path, to: &Remote) -> Result<()> {
@@ -103,10 +99,14 @@ impl Command {
         );
         let session = self.writing.opening.open(config, &from.container).await?;
         let (view, top) = self.source(&session, from).await?;
-        let into = !top.is_dir() && (to.is_dir() || to.as_os_str().as_bytes().ends_with(b"/"));
+        let has_slash = to.as_os_str().as_bytes().ends_with(b"/");
+        let into = !top.is_dir() && (has_slash || plait_transfer::is_directory(to));
+        if into {
+            plait_transfer::own_links(to)?;
+        }
         let to = if into { to.join(OsStr::from_bytes(remote::file_name(&from.path))) } else { to.into() };
-        // The name came from the container, so a link that has it is replaced and not written through.
-        if into && to.is_symlink() {
+        // The name came from the container, so a link or a FIFO that has it is replaced and not written through.
+        if into && to.symlink_metadata().is_ok_and(|old| old.is_symlink() || old.file_type().is_fifo()) {
             std::fs::remove_file(&to).with_context(|| format!("cannot replace {to:?}"))?;
         }
         let download = self.transfer(async |progress| {

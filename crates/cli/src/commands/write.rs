@@ -173,7 +173,7 @@ fn umask() -> u16 {
     mask.bits() as u16
 }
 
-/// Each append ends at the end of a line if it can, so that other writers' appends do not split one.
+/// Each append ends at the end of a line or of the input, so that other writers' appends do not split a line.
 async fn append_as_it_arrives(
     session: &Session,
     mut pipe: File,
@@ -183,24 +183,27 @@ async fn append_as_it_arrives(
     let mut unfinished = Vec::new();
     let mut after_first = Some(after_first);
     loop {
-        let (mut upload, mut has_lines, mut ended) = (session.upload(), false, false);
-        let mut since = (!unfinished.is_empty()).then(Instant::now);
+        let (mut upload, mut is_begun, mut ended) = (session.upload(), false, false);
+        // Set while the upload has whole lines and nothing else.
+        let mut since = None::<Instant>;
         while !ended && since.is_none_or(|since| since.elapsed() < LONGEST_HOLD) {
             unfinished.reserve(limits::BLOCK);
             let old = unfinished.len();
-            let patience = if has_lines { PAUSE } else { since.map_or(Duration::MAX, |_| LONGEST_HOLD) };
+            let patience = if since.is_some() { PAUSE } else { Duration::MAX };
             let Ok(read) = timeout(patience, pipe.read_buf(&mut unfinished)).await else { break };
             ended = read.context("cannot read the input")? == 0;
-            since.get_or_insert_with(Instant::now);
             let line_end = unfinished[old..].iter().rposition(|&byte| byte == b'\n').map(|at| old + at + 1);
-            if let Some(end) = line_end.or((unfinished.len() >= limits::REPLY).then_some(unfinished.len())) {
+            if let Some(end) = line_end {
                 upload.write(plait_client::Bytes::copy_from_slice(&unfinished[..end])).await?;
                 unfinished.drain(..end);
-                has_lines = true;
+                since.get_or_insert_with(Instant::now);
+            } else if since.is_none() && unfinished.len() >= limits::REPLY {
+                upload.write(std::mem::take(&mut unfinished).into()).await?;
+                is_begun = true;
             }
         }
-        if has_lines || after_first.is_some() || !unfinished.is_empty() {
-            if ended || !has_lines {
+        if since.is_some() || is_begun || after_first.is_some() || !unfinished.is_empty() {
+            if ended {
                 upload.write(std::mem::take(&mut unfinished).into()).await?;
             }
             upload.commit(path, Write::Append).await?.await?;
@@ -220,7 +223,7 @@ async fn remove(session: &Session, remote: &Remote, recursive: bool) -> Result<(
     if path.is_root() && (*slash || !recursive) {
         bail!("this names the whole container; `plait rm -r {container}`, with no /, deletes all of it");
     }
-    if !session.site_is_waiting().await? && !session.was_written().await? {
+    if !session.was_written().await? {
         eprintln!("plait: nothing to delete: this site has seen no write to the container {container}");
     }
     if !recursive {
