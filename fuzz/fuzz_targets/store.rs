@@ -8,7 +8,7 @@ use plait_fuzz::{Harm, LANE, Snapshot};
 use plait_model::batch::{Batch, BatchIndex, HEADER};
 use plait_model::disk::{Job, Outcome, Recovered};
 use plait_model::{Cut, NodeId, SiteId};
-use plait_store::{Error, Options, Store};
+use plait_store::{Error, Options, Owner, Store};
 
 static BATCHES: LazyLock<Vec<Batch>> = LazyLock::new(|| {
     let mut start = 0;
@@ -42,8 +42,9 @@ fn reads() -> impl Iterator<Item = Job> {
 fn run(dir: &Path, jobs: impl IntoIterator<Item = Job>) -> Result<(Recovered, Vec<Batch>), Error> {
     let options = Options { segment_bytes: 6000, scrub_bytes_per_s: 0, ..Options::default() };
     let (sender, outcomes) = mpsc::channel();
-    let node = NodeId { site: SiteId(0), number: 0 };
-    let (store, recovered) = Store::open(dir, node, options, move |outcome| _ = sender.send(outcome))?;
+    let owner =
+        Owner { node: NodeId { site: SiteId(0), number: 0 }, cluster: "fuzz".into(), aliases: Vec::new() };
+    let (store, recovered) = Store::open(dir, &owner, options, move |outcome| _ = sender.send(outcome))?;
     jobs.into_iter().for_each(|job| _ = store.submit(job));
     drop(store);
     let batches = outcomes.try_iter().flat_map(|outcome| match outcome {
@@ -57,7 +58,9 @@ fn run(dir: &Path, jobs: impl IntoIterator<Item = Job>) -> Result<(Recovered, Ve
 libfuzzer_sys::fuzz_target!(|harms: Vec<(u8, Harm)>| {
     let dir = SOUND.harmed(&harms);
     let (recovered, read) = match run(dir.path(), reads()) {
-        Err(Error::Foreign { .. } | Error::OtherNode { .. } | Error::Format { .. }) => return,
+        Err(
+            Error::Foreign { .. } | Error::Nameless { .. } | Error::OtherNode { .. } | Error::Format { .. },
+        ) => return,
         opened => opened.unwrap(),
     };
     assert!(recovered.cut.is_none_or(|cut| [1, 2].contains(&cut.time)));

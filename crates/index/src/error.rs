@@ -16,6 +16,9 @@ pub enum Error {
     Damaged(String),
     #[error("the index cannot use its disk: {0}")]
     Io(#[source] io::Error),
+    /// The disk must be taken out of service.
+    #[error("the index could not write or sync a file: {0}")]
+    Broken(String),
     /// Only from [`crate::Replica::answer_promptly`]: ask again where there is time to wait.
     #[error("the answer takes long to find")]
     Slow,
@@ -39,7 +42,18 @@ impl Error {
             Self::Revived => Self::Revived,
             Self::Expired => Self::Expired,
             Self::Damaged(what) => Self::Damaged(what.clone()),
+            Self::Broken(cause) => Self::Broken(cause.clone()),
             Self::Io(error) => Self::Io(io::Error::new(error.kind(), error.to_string())),
+        }
+    }
+
+    /// What this error means if it comes from writing a file.
+    pub(crate) fn of_write(error: impl Into<Self>) -> Self {
+        match error.into() {
+            Self::Io(error) if matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::ROFS)) => {
+                Self::Broken(error.to_string())
+            }
+            other => other,
         }
     }
 }

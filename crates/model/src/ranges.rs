@@ -11,6 +11,12 @@ use crate::{LaneId, Offset};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ranges(Vec<Range<Offset>>);
 
+impl From<Range<Offset>> for Ranges {
+    fn from(range: Range<Offset>) -> Self {
+        std::iter::once(range).collect()
+    }
+}
+
 impl Ranges {
     /// Quicker than collecting, for many ranges in no order or in a few sorted runs.
     pub fn union(mut ranges: Vec<Range<Offset>>) -> Self {

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use common::deployment;
 use plait_model::access::{Policy, Right, Subject, Terms};
@@ -89,4 +89,18 @@ async fn revoking_the_earlier_keys_of_a_node_ends_their_connections() {
     );
     assert!(is_rejection(&connect(&stolen, &server).await.1.unwrap_err()));
     assert_eq!(connect(&renewed, &server).await.1.unwrap().1, Peer::Node(ARDEN_1));
+}
+
+#[test]
+fn a_node_knows_every_name_that_its_cluster_has_had() {
+    let dir = deployment();
+    let (mut deployment, mut names) = (Deployment::open(dir.path()).unwrap(), BTreeSet::new());
+    for _ in 0..7 {
+        let (name, aliases) = node(&deployment, ARDEN_0).cluster();
+        assert!(names.iter().all(|earlier| *earlier == name || aliases.contains(earlier)));
+        names.insert(name);
+        deployment.step_authority().unwrap();
+        deployment.renew_nodes(&[ARDEN_0]).unwrap();
+    }
+    assert_eq!(names.len(), 3);
 }

@@ -33,7 +33,7 @@ use anyhow::{Context, anyhow};
 use plait_net::config::NodeConfig;
 use plait_net::tls;
 use plait_protocol::node::{Input, Setup};
-use plait_store::{Options, Store};
+use plait_store::{Options, Owner, Store};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::audit::AuditLog;
@@ -77,7 +77,9 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
             node.handle([Input::Disk(outcome)]);
         }
     };
-    let (store, disk) = Store::open(&config.data, config.id, options, report)?;
+    let (cluster, aliases) = config.identity.cluster();
+    let (store, disk) =
+        Store::open(&config.data, &Owner { node: config.id, cluster, aliases }, options, report)?;
     let index_dir = config.data.join("index");
     let setup = Setup {
         me: config.id,

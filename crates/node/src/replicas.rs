@@ -153,6 +153,8 @@ impl Folder {
             self.is_sound = opens;
             shared.store.make_room();
             thread::sleep(RETRY_AFTER);
+        } else if let Err(error @ Error::Broken(_)) = &result {
+            shared.store.take_out_of_service(error.to_string());
         }
         outcome_of(slot, result)
     }

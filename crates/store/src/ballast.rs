@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::directory;
 use crate::error::is_out_of_space;
 use crate::space::{NEARLY_FULL, Space};
 
@@ -76,7 +77,8 @@ impl Ballast {
     }
 
     /// Keeps the ballast in proportion, or tries to take it again. `shown` is the file system's free and total bytes.
-    pub fn adjust(&self, space: &Space, shown: (u64, u64)) {
+    /// It fails if a sync does, other than for room.
+    pub fn adjust(&self, space: &Space, shown: (u64, u64)) -> Result<(), String> {
         let _alone = self.changing.lock();
         let (state, used) = (*self.state.lock(), space.used());
         let held = if let State::Held(bytes) = state { bytes } else { 0 };
@@ -88,9 +90,9 @@ impl Ballast {
             _ => (used / PART).clamp(LEAST, MOST).min(space.left()),
         };
         let tried = match state {
-            State::Held(_) if (wanted - wanted / 8..=wanted + wanted / 4).contains(&held) => return,
+            State::Held(_) if (wanted - wanted / 8..=wanted + wanted / 4).contains(&held) => return Ok(()),
             State::Held(_) => wanted,
-            State::GivenUp { at, .. } if at.elapsed() < TRY_EVERY => return,
+            State::GivenUp { at, .. } if at.elapsed() < TRY_EVERY => return Ok(()),
             // Without a margin, the next writes would meet the limit again.
             State::GivenUp { .. } => 2 * wanted,
         };
@@ -98,8 +100,10 @@ impl Ballast {
         match self.resize(&mut taken, tried, wanted) {
             Ok(()) => *self.state.lock() = State::Held(wanted),
             Err(error) if is_out_of_space(&error) => self.give_up_with(used + taken),
+            Err(error) if directory::is_failed_sync(&error) => return Err(error.to_string()),
             Err(error) => tracing::debug!(%error, "cannot set room aside"),
         }
+        Ok(())
     }
 
     /// Grows the file from `taken` bytes to `tried`, and then leaves it with `kept`.
@@ -111,7 +115,7 @@ impl Ballast {
             *taken += step;
         }
         // NFS may find that there is no room only now.
-        file.sync_data().inspect_err(|_| *taken = 0)?;
+        file.sync_data().map_err(directory::failed_sync).inspect_err(|_| *taken = 0)?;
         file.set_len(kept)
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::{collections::BTreeMap, fs::File, io, time::Duration};
 
 use parking_lot::{Condvar, Mutex, RwLock};
-use plait_model::{LaneId, Offset, SiteId, disk::Outcome};
+use plait_model::{LaneId, Offset, Ranges, SiteId, disk::Outcome};
 use quick_cache::sync::Cache;
 
 use crate::ballast::Ballast;
@@ -20,8 +20,8 @@ use crate::{Options, directory::Directory, error::Fault, pool::Pool};
 /// Up to this many lanes sync at once, none waiting for another.
 const WRITERS: usize = 128;
 const READERS: usize = 32;
-/// The scrub, the patrol, freeing, and two for verifications and renames.
-const BACKGROUND: usize = 5;
+/// The scrub, the patrol, salvage, freeing, and two for verifications and renames.
+const BACKGROUND: usize = 6;
 const RETRY: Duration = Duration::from_millis(100);
 /// A segment is at most this part of the lanes' data, or of this size, so that the ballast has room to rewrite one.
 const SEGMENT_PART: u64 = 32;
@@ -89,6 +89,10 @@ impl Disk {
         self.lanes.read().get(&id).cloned()
     }
 
+    pub fn lanes(&self) -> Vec<Arc<Lane>> {
+        self.lanes.read().values().cloned().collect()
+    }
+
     pub fn lane_or_new(&self, id: LaneId) -> Arc<Lane> {
         let new = || Arc::new(Lane::new(&self.directory.lanes(), id));
         self.lane(id).unwrap_or_else(|| self.lanes.write().entry(id).or_insert_with(new).clone())
@@ -142,8 +146,10 @@ impl Disk {
     }
 
     pub fn adjust_ballast(&self) {
-        if let Ok(shown) = space::shown(&self.directory.path) {
-            self.ballast.adjust(&self.space, shown);
+        if let Ok(shown) = space::shown(&self.directory.path)
+            && let Err(reason) = self.ballast.adjust(&self.space, shown)
+        {
+            self.take_out_of_service(reason);
         }
     }
 
@@ -220,6 +226,16 @@ impl Disk {
         if !*broken {
             (self.report)(outcome);
         }
+    }
+
+    /// One of the lane's files no longer holds these ranges. Another may.
+    pub fn report_damage(&self, lane: &Lane, damaged: &Ranges) {
+        let gone = damaged.without(&lane.held_anywhere());
+        gone.iter().for_each(|range| (self.report)(Outcome::Damaged { lane: lane.id, range }));
+        damaged
+            .without(&gone)
+            .iter()
+            .for_each(|range| (self.report)(Outcome::Thinner { lane: lane.id, range }));
     }
 
     pub fn take_out_of_service(&self, reason: String) {

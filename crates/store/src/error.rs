@@ -14,6 +14,16 @@ pub enum Error {
     Foreign { dir: PathBuf, entry: PathBuf },
     #[error("the data directory {dir:?} belongs to node {owner}, and this is node {node}")]
     OtherNode { dir: PathBuf, owner: String, node: NodeId },
+    #[error(
+        "the data directory {dir:?} belongs to cluster {found}, and this node's credentials are of cluster \
+         {cluster}: give the node its own directory, or an empty one"
+    )]
+    OtherCluster { dir: PathBuf, found: String, cluster: String },
+    #[error(
+        "the data directory {dir:?} does not say whose it is, because its file `identity` is damaged. It may hold \
+         the only copy of some data, so keep it, and restore that file from a backup of this node"
+    )]
+    Nameless { dir: PathBuf },
     #[error("the data directory {dir:?} has format {found:?}, which this version of Plait cannot read")]
     Format { dir: PathBuf, found: String },
     #[error(

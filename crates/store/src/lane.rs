@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc, time::Instan
 use parking_lot::{Mutex, RwLock};
 use plait_model::{LaneId, Offset, Ranges, batch::Batch};
 
-use crate::{pack::set::Packs, pool::Inbox, segment::Segment};
+use crate::{pack::set::Packs, pool::Inbox, scrap::Scraps, segment::Segment};
 
 pub struct Lane {
     pub id: LaneId,
@@ -17,6 +17,7 @@ pub struct Lane {
     /// Held while what the lane holds is changed, and that is reported.
     pub changing: Mutex<()>,
     pub packs: Packs,
+    pub scraps: Scraps,
     /// What its segments hold.
     holdings: RwLock<Holdings>,
 }
@@ -56,6 +57,7 @@ impl Lane {
             thinned: Inbox::default(),
             changing: Mutex::default(),
             packs: Packs::default(),
+            scraps: Scraps::default(),
             holdings: RwLock::default(),
         }
     }

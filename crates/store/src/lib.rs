@@ -9,6 +9,7 @@ mod cached;
 mod directory;
 mod disk;
 mod error;
+mod identity;
 mod lane;
 mod options;
 mod pack;
@@ -18,7 +19,9 @@ mod read;
 mod recover;
 mod register;
 mod reserve;
+mod salvage;
 mod scan;
+mod scrap;
 mod segment;
 mod space;
 mod upkeep;
@@ -30,10 +33,10 @@ use std::{ops::Range, path::Path, sync::Arc};
 use bytes::Bytes;
 use plait_model::batch::Batch;
 use plait_model::disk::{Job, Outcome, Recovered};
-use plait_model::{LaneId, NodeId, Offset};
+use plait_model::{LaneId, Offset};
 
 use crate::{ballast::Ballast, directory::Directory, disk::Disk, register::Registers};
-pub use crate::{error::Error, options::Options};
+pub use crate::{error::Error, identity::Owner, options::Options};
 
 /// Dropping a store finishes its queued jobs and waits for its threads, so do not drop it while
 /// holding a lock that `report` takes.
@@ -48,11 +51,11 @@ impl Store {
     /// [`Store::submit`], and may take a lock that callers of `submit` hold.
     pub fn open(
         dir: &Path,
-        node: NodeId,
+        owner: &Owner,
         options: Options,
         report: impl Fn(Outcome) + Send + Sync + 'static,
     ) -> Result<(Store, Recovered), Error> {
-        let directory = Directory::open(dir, node)?;
+        let directory = Directory::open(dir, owner)?;
         let ballast = Ballast::new(&directory.lanes());
         let options = options.fitted_to(dir).map_err(Error::at(dir))?;
         let failed = |error| directory.after_failed_recovery(error);
@@ -65,8 +68,15 @@ impl Store {
         let packs =
             lanes.iter().flat_map(|lane| lane.packs.all().into_iter().map(|it| (lane.id, it.range.clone())));
         let thinned = packs.collect();
-        let disk =
-            Arc::new(Disk::new(node.site, directory, options, lanes, registers, ballast, Box::new(report)));
+        let disk = Arc::new(Disk::new(
+            owner.node.site,
+            directory,
+            options,
+            lanes,
+            registers,
+            ballast,
+            Box::new(report),
+        ));
         upkeep::start(&disk);
         Ok((Store { disk }, Recovered { held, thinned, ..stored }))
     }
@@ -101,6 +111,11 @@ impl Store {
     /// Something else in the data directory has found no space.
     pub fn make_room(&self) {
         self.disk.make_room();
+    }
+
+    /// Something else in the data directory could not be synced.
+    pub fn take_out_of_service(&self, reason: String) {
+        self.disk.take_out_of_service(reason);
     }
 
     /// The bytes of a held range, if they are in memory.

@@ -26,7 +26,8 @@ pub fn blocks(disk: &Arc<Disk>, id: JobId, wanted: Vec<(LaneId, Range<Offset>)>)
     }
     answer(disk, move |disk| {
         let block = |(lane, range): (_, Range<_>)| {
-            read(disk, lane, range.clone()).or_else(|| pack::read::block(disk, lane, &range))
+            let held = read(disk, lane, range.clone()).or_else(|| pack::read::block(disk, lane, &range));
+            held.or_else(|| disk.lane(lane)?.scraps.block(lane, &range))
         };
         blocks.extend(wanted.into_iter().skip(blocks.len()).map(block));
         Outcome::Blocks { id, blocks }

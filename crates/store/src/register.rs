@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
-use std::{os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::path::{Path, PathBuf};
+use std::{os::unix::fs::FileExt, sync::Arc};
 
 use parking_lot::Mutex;
 use plait_model::access::Policy;
@@ -18,10 +19,11 @@ use plait_model::retained::{Pledge, Pledged};
 use plait_model::{Cut, LaneId, Ranges, Topology, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::directory::settle;
+use crate::directory::{self, settle};
 use crate::error::{Error, Fault, is_shortage};
-use crate::pool::Inbox;
+use crate::{pool::Inbox, scan};
 
+const DRAFT: &str = "slot.new";
 const FIRST_SIZE: usize = 256 << 10;
 const PAGE: usize = 4096;
 /// A smaller value is always written whole.
@@ -186,11 +188,26 @@ fn parse<T: Stored>(bytes: &[u8]) -> Option<(u64, T)> {
 
 impl<T: Stored> Register<T> {
     fn open(dir: &Path, name: &str) -> Result<(Self, Option<T>), Error> {
-        let open = |number: u8| {
+        let [first, second] = [0, 1].map(|number| {
             let path = dir.join(format!("{name}.{number}"));
-            Slot::open::<T>(&path).map_err(Error::at(&path))
+            (Slot::read(&path), path)
+        });
+        let is_one_read =
+            [&first, &second].iter().any(|(read, _)| read.as_ref().is_ok_and(|it| it.1.is_none()));
+        let open = |(read, path): (io::Result<_>, PathBuf)| {
+            let slot = read.and_then(|(bytes, refusal): (Vec<u8>, _)| {
+                let stored = parse::<T>(&bytes);
+                match refusal {
+                    Some(error) if stored.is_none() && !is_one_read => return Err(error),
+                    // A write to a bad sector may have to read it first.
+                    Some(_) => directory::replace(&path, &dir.join(DRAFT), &bytes)?,
+                    None => {}
+                }
+                Ok((Slot::open(&path, bytes.len())?, stored))
+            });
+            slot.map_err(Error::at(&path))
         };
-        let mut found = [open(0)?, open(1)?];
+        let mut found = [open(first)?, open(second)?];
         found.sort_by_key(|(_, stored)| stored.as_ref().map(|(sequence, _)| *sequence));
         let [(older, _), (newer, stored)] = found;
         let (sequence, value) = stored.unzip();
@@ -223,16 +240,26 @@ impl<T: Stored> Register<T> {
 }
 
 impl Slot {
-    fn open<T: Stored>(path: &Path) -> io::Result<(Self, Option<(u64, T)>)> {
-        let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    /// The file's durable bytes, as far as the disk gives them, and its error if it refuses the rest.
+    fn read(path: &Path) -> io::Result<(Vec<u8>, Option<io::Error>)> {
+        let mut file = Self::file(path)?;
         settle(&file)?;
         let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        let stored = parse(&bytes);
-        let mut slot = Self { file, size: bytes.len(), whole: None };
+        match file.read_to_end(&mut bytes) {
+            Err(error) if !scan::is_refusal(&error) => Err(error),
+            read => Ok((bytes, read.err())),
+        }
+    }
+
+    fn file(path: &Path) -> io::Result<File> {
+        File::options().read(true).write(true).create(true).truncate(false).open(path)
+    }
+
+    fn open(path: &Path, size: usize) -> io::Result<Self> {
+        let mut slot = Self { file: Self::file(path)?, size, whole: None };
         slot.make_room(0)?;
         settle(&slot.file)?;
-        Ok((slot, stored))
+        Ok(slot)
     }
 
     fn write(&mut self, record: &[u8], at: usize) -> Result<(), Fault> {

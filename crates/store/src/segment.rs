@@ -4,17 +4,17 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use plait_model::{Offset, limits};
-use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
+use plait_model::{Offset, Ranges, limits};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 
-use crate::error::Fault;
+use crate::scrap::{self, Origin};
+use crate::{error::Fault, lane::Lane};
 
 pub struct Segment {
     /// Unique in this process, unlike the name: a deleted file may be made again.
@@ -26,6 +26,8 @@ pub struct Segment {
     pub suspected: AtomicBool,
     /// Whether it is being packed, so that later batches start a new segment.
     pub closed: AtomicBool,
+    /// Whether it has damaged bytes that could not be kept as a scrap, so that it must not be deleted.
+    pub pinned: AtomicBool,
     /// How many of its bytes were unnamed when too few of them were last found to be data.
     pub unnamed_in_vain: AtomicU64,
     /// The position up to which blocks have been set aside.
@@ -46,6 +48,7 @@ impl Segment {
             suspected: false.into(),
             made: Instant::now(),
             closed: false.into(),
+            pinned: false.into(),
             unnamed_in_vain: 0.into(),
             reserved: 0.into(),
             small_writes: 0.into(),
@@ -85,12 +88,12 @@ impl Segment {
         self.with_path(|path| File::options().read(true).write(true).open(path))
     }
 
-    /// For aligned reads of the disk itself, where the file system allows them.
-    pub fn open_uncached(&self) -> io::Result<File> {
-        let flags = OFlags::DIRECT.bits() as i32;
-        self.with_path(|path| {
-            File::options().read(true).custom_flags(flags).open(path).or_else(|_| File::open(path))
-        })
+    /// Makes the file a scrap for these ranges, and returns whether that worked.
+    pub fn keep_as_scrap(&self, lane: &Lane, ranges: Ranges) -> bool {
+        let is_kept =
+            self.with_path(|path| scrap::keep(lane, path, Origin::Segment { start: self.start }, ranges));
+        self.pinned.fetch_or(!is_kept, Relaxed);
+        is_kept
     }
 
     pub fn remove(&self) -> io::Result<()> {
@@ -119,7 +122,7 @@ impl Segment {
         Ok(true)
     }
 
-    fn with_path<T>(&self, act: impl FnOnce(&Path) -> T) -> T {
+    pub fn with_path<T>(&self, act: impl FnOnce(&Path) -> T) -> T {
         let mark = self.mark.lock();
         act(&self.path_with(*mark))
     }

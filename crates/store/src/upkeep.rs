@@ -1,9 +1,9 @@
-//! The store's standing tasks: space reports, the patrol of file sizes, and the scrub.
+//! The store's standing tasks: space reports, the patrol of file sizes, the scrub and salvage.
 
 use std::{io::ErrorKind, iter, sync::Arc, time::Duration};
 
 use crate::lane::{Extent, Lane};
-use crate::{disk::Disk, pack, reserve, scan, space::NEARLY_FULL, verify, write};
+use crate::{disk::Disk, pack, reserve, salvage, scan, space::NEARLY_FULL, verify, write};
 
 const TICK: Duration = Duration::from_secs(1);
 const TICK_WHEN_NEARLY_FULL: Duration = Duration::from_millis(100);
@@ -12,7 +12,7 @@ const PATROLLED_PER_TICK: usize = 64;
 const IDLE: Duration = Duration::from_secs(30);
 
 pub fn start(disk: &Arc<Disk>) {
-    for task in [watch, scrub] {
+    for task in [watch, scrub, salvage::run] {
         let shared = disk.clone();
         disk.background.run(move || task(&shared));
     }
@@ -59,17 +59,20 @@ fn scrub(disk: &Arc<Disk>) {
         let open = disk.rest(Duration::from_secs_f64(bytes as f64 / rate as f64));
         if open { Ok(()) } else { Err(ErrorKind::Interrupted.into()) }
     };
-    let (mut cursor, mut pause) = (None, Duration::ZERO);
+    let mut pause = Duration::ZERO;
     while rate > 0 && disk.rest(pause) {
-        pause = match disk.next_extent(&mut cursor) {
-            Some((lane, extent)) => {
-                verify::check(disk, &lane, extent.segment, &pace);
-                Duration::ZERO
-            }
-            None => {
-                disk.all_packs().iter().for_each(|(lane, pack)| pack::check::now(disk, lane, pack, &pace));
-                disk.options.scrub_pause
-            }
-        };
+        // A pass takes the files that there are when it begins, so that new ones cannot keep it from ending.
+        let (mut cursor, mut checks) = (None, Vec::<Box<dyn Fn()>>::new());
+        while let Some((lane, extent)) = disk.next_extent(&mut cursor) {
+            checks.push(Box::new(move || verify::check(disk, &lane, extent.segment.clone(), &pace)));
+        }
+        for (lane, pack) in disk.all_packs() {
+            checks.push(Box::new(move || pack::check::now(disk, &lane, &pack, &pace)));
+        }
+        // A node that restarts more often than a pass takes must not always read the same files.
+        let first = if pause.is_zero() { rand::random_range(0..=checks.len()) } else { 0 };
+        checks.rotate_left(first);
+        checks.iter().take_while(|_| disk.rest(Duration::ZERO)).for_each(|check| check());
+        pause = disk.options.scrub_pause;
     }
 }

@@ -1,4 +1,3 @@
-# xfail
 """An operator tries Plait out, then makes the real cluster with a second `plait init`. Later one node of the
 real cluster is given the data directory that the node of the same name had in the trial: a wrong backup, or a
 reused disk. The node must refuse that directory, or at least the real cluster must go on showing its own

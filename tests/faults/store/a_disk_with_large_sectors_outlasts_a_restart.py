@@ -1,4 +1,4 @@
-# xfail
+# needs root
 """A site's two disks have sectors of 16 KiB, with XFS. The nodes may refuse such disks at their first start.
 If they take them and acknowledge a write, it must be readable after a clean restart. The control has sectors
 of 4 KiB. Needs root, and Linux 6.15 or later."""

@@ -1,4 +1,4 @@
-# xfail
+# needs root
 """A node's disk fails (EIO) every sync of its index checkpoints for 30 s. A failed sync must stop the node
 until an operator has checked the disk, or at the least make `plait health --strict` fail. In the control the
 syncs of its stored cut fail. Needs strace."""

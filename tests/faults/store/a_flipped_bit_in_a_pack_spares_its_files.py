@@ -1,4 +1,3 @@
-# xfail
 """A site of three machines holds 200 published files in a pack. One machine loses its disk, and on the other
 one bit of the pack's directory has flipped. No byte of any file is damaged, and every block has a checksum of
 its own. Reads may fail, but the node must not destroy the last copy: either the files are readable, or their

@@ -1,4 +1,3 @@
-# xfail
 """One bit flips in the file `identity` of a node's data directory, and the node restarts. Flipped bits are
 mended without an operator, so the site must become healthy again. In the control the bit flips in `cut.0`."""
 

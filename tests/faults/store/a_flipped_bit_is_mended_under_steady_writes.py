@@ -1,4 +1,3 @@
-# xfail
 """A site holds a few megabytes of results, while a job writes and deletes scratch files at a steady 8 MiB a
 second. One bit of a result flips on one disk. The site stores about 40 MB at a time, which the scrub (4 MiB a
 second) reads in ten seconds. After 120 s the other disk is replaced by an empty one. The result must still be

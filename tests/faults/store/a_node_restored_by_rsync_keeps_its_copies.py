@@ -1,4 +1,3 @@
-# xfail
 """An operator backs a node up twice with `rsync -a`, into one folder. Later its disk is replaced by that
 backup, the node refills, and `plait health --strict` passes. After that the site loses power, and the other
 machine its disk. Every published file must be readable. The control backs up with `--delete`."""

@@ -1,4 +1,5 @@
-# xfail
+# needs root
+# also: segment
 """A site of three machines holds 200 published files. One machine loses its disk. While the site repairs
 that, the disk with the other copy refuses to read one of its files (EIO) for three seconds, and is then sound
 again: no byte on it has changed. Every file must be readable afterwards, at the latest after a restart of the

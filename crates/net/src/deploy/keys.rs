@@ -4,6 +4,7 @@
 //! authority.key        signs all credentials
 //! authority.next.key   once added, is trusted too and signs clients' credentials
 //! authority.old.key    after the switch, is only trusted
+//! authority.former     names those that were dropped, since backups of data directories still do
 //! ```
 
 use std::fs;
@@ -20,6 +21,7 @@ use crate::tls::{Authority, Identity, Peer};
 
 const NEXT: &str = "authority.next.key";
 const OLD: &str = "authority.old.key";
+const FORMER: &str = "authority.former";
 
 /// The steps that replace an authority, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +35,7 @@ pub(super) struct Authorities {
     current: Authority,
     next: Option<Authority>,
     old: Option<Authority>,
+    former: String,
 }
 
 impl Authorities {
@@ -46,7 +49,9 @@ impl Authorities {
             Authority::from_pem(&Source::read(&path)?.text).map_err(|error| ConfigError::new(&path, error))
         };
         let optional = |name: &str| dir.join(name).exists().then(|| load(name)).transpose();
-        Ok(Self { current: load(AUTHORITY)?, next: optional(NEXT)?, old: optional(OLD)? })
+        let former = dir.join(FORMER);
+        let former = if former.exists() { Source::read(&former)?.text } else { String::new() };
+        Ok(Self { current: load(AUTHORITY)?, next: optional(NEXT)?, old: optional(OLD)?, former })
     }
 
     /// Follows new credentials with the certificates of the authorities that their holder is to trust.
@@ -130,7 +135,7 @@ impl Deployment {
         let pem =
             self.authorities.current.issue_node(node, site, &terms).map_err(|cause| self.error(cause))?;
         private_folder(path.parent().unwrap_or(&self.dir))?;
-        config::save(path, &self.authorities.with_trusted(pem))
+        config::save(path, &(self.authorities.with_trusted(pem) + &self.authorities.former))
     }
 
     /// Writes a new key file for each of these nodes.
@@ -166,6 +171,8 @@ impl Deployment {
                 &[admin_file]
             }
             AuthorityStep::Drop => {
+                let dropped: String = self.authorities.old.iter().map(Authority::as_former).collect();
+                config::save(&self.dir.join(FORMER), &(dropped + &self.authorities.former))?;
                 fs::remove_file(&old).map_err(|error| ConfigError::new(&old, error))?;
                 &[client_file, admin_file]
             }

@@ -11,11 +11,16 @@ use rcgen::{
     SanType,
 };
 
+use super::identity::FORMERLY;
 use super::peer::{self, Peer};
 
 pub(crate) struct Authority {
     issuer: Issuer<'static, KeyPair>,
     certificate: String,
+}
+
+fn name_of(key: &KeyPair) -> String {
+    key.public_key_raw().iter().take(8).map(|byte| format!("{byte:02x}")).collect()
 }
 
 impl Authority {
@@ -34,12 +39,16 @@ impl Authority {
 
     fn with_key(key: KeyPair) -> Result<Self, rcgen::Error> {
         let mut params = CertificateParams::default();
-        let cluster: String = key.public_key_raw().iter().take(8).map(|byte| format!("{byte:02x}")).collect();
-        params.distinguished_name.push(DnType::CommonName, format!("Plait cluster {cluster}"));
+        params.distinguished_name.push(DnType::CommonName, format!("Plait cluster {}", name_of(&key)));
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let certificate = params.self_signed(&key)?.pem();
         Ok(Self { issuer: Issuer::new(params, key), certificate })
+    }
+
+    /// A line for nodes' key files, by which they still know the data directories of this authority's time.
+    pub fn as_former(&self) -> String {
+        format!("{FORMERLY}{}\n", name_of(self.issuer.key()))
     }
 
     pub fn certificate(&self) -> &str {

@@ -18,10 +18,15 @@ use super::peer::{Holder, Peer};
 use super::trust::{Keys, Trust};
 use crate::config::{ConfigError, Source};
 
+/// Begins a line of a key file that names an authority which the cluster has dropped.
+pub(crate) const FORMERLY: &str = "Formerly ";
+
 /// A private key, its certificate and the authorities that it trusts. Clones share them.
 #[derive(Clone)]
 pub struct Identity {
     peer: Peer,
+    /// The names of the authorities that the cluster has dropped.
+    former: Vec<String>,
     pub(super) trust: Arc<Trust>,
 }
 
@@ -30,7 +35,7 @@ impl Identity {
     pub fn from_pem(pem: &str) -> Result<Self, String> {
         // Pasting indents it.
         let pem = pem.lines().map(str::trim).collect::<Vec<_>>().join("\n");
-        Self::parse(pem.as_bytes()).map_err(|cause| format!("unusable credentials: {cause}"))
+        Self::parse(&pem).map_err(|cause| format!("unusable credentials: {cause}"))
     }
 
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
@@ -44,6 +49,17 @@ impl Identity {
 
     pub fn credential(&self) -> Credential {
         self.trust.state().keys.credential.clone()
+    }
+
+    /// A cluster is named after its authority. These are that name, and those of its other and earlier authorities.
+    pub fn cluster(&self) -> (String, Vec<String>) {
+        let last_word = |subject: &Vec<u8>| {
+            let word = subject.rsplit(|byte| !byte.is_ascii_alphanumeric()).next().unwrap_or_default();
+            String::from_utf8_lossy(word).into_owned()
+        };
+        let mut names: Vec<_> = self.trust.state().keys.authorities.iter().map(last_word).collect();
+        names.extend(self.former.iter().cloned());
+        (names.remove(0), names)
     }
 
     /// Uses the keys of `new` from now on, and ends the connections to peers that those do not trust.
@@ -66,7 +82,9 @@ impl Identity {
         self.trust.state().policy
     }
 
-    fn parse(pem: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {
+    fn parse(text: &str) -> Result<Self, Box<dyn std::error::Error>> {
+        let pem = text.as_bytes();
+        let former = text.lines().filter_map(|line| line.strip_prefix(FORMERLY)).map(Into::into).collect();
         let key = PrivateKeyDer::pem_slice_iter(pem).next().ok_or("there is no private key")??;
         let certificates = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;
         let Some((own, trusted @ [_, ..])) = certificates.split_first() else {
@@ -103,7 +121,7 @@ impl Identity {
         server.session_storage = Arc::new(NoServerSessionStorage {});
 
         let keys = Keys { credential, authorities, client: Arc::new(client), server: Arc::new(server) };
-        Ok(Self { peer, trust: Arc::new(Trust::new(Arc::new(keys))) })
+        Ok(Self { peer, former, trust: Arc::new(Trust::new(Arc::new(keys))) })
     }
 }
 

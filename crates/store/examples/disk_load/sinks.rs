@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use plait_model::batch::Batch;
 use plait_model::disk::{Job, Outcome};
 use plait_model::{NodeId, SiteId};
-use plait_store::{Options, Store};
+use plait_store::{Options, Owner, Store};
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 
 const PAGE: usize = 4096;
@@ -68,8 +68,9 @@ fn open_store(dir: &Path, lanes: usize) -> Result<Vec<Box<dyn Sink>>> {
         Outcome::Space { .. } => {}
         other => senders.iter().for_each(|sender| _ = sender.send(Err(format!("{other:?}")))),
     };
-    let store =
-        Arc::new(Store::open(dir, NodeId { site: SiteId(0), number: 0 }, Options::default(), report)?.0);
+    let owner =
+        Owner { node: NodeId { site: SiteId(0), number: 0 }, cluster: "load".into(), aliases: Vec::new() };
+    let store = Arc::new(Store::open(dir, &owner, Options::default(), report)?.0);
     Ok(receivers
         .into_iter()
         .map(|reports| Box::new(StoreLane { store: store.clone(), reports }) as _)

@@ -4,13 +4,13 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use plait_model::Ranges;
-use plait_model::disk::Outcome;
 use rustix::fs::{Advice, fadvise};
 
 use super::file::Reader;
 use super::keep;
 use super::set::Pack;
 use crate::lane::Lane;
+use crate::scrap::{self, Origin};
 use crate::{disk::Disk, scan};
 
 pub fn soon(disk: &Arc<Disk>, lane: &Arc<Lane>, pack: Arc<Pack>) {
@@ -33,14 +33,14 @@ pub fn now(disk: &Disk, lane: &Lane, pack: &Pack, pace: scan::Pace) {
         return;
     }
     let _alone = lane.changing.lock();
-    let gone = lane.packs.release(pack, &damaged);
+    if !lane.packs.has(pack) {
+        return;
+    }
+    let is_kept = scrap::keep(lane, &pack.path, Origin::Pack { range: pack.range.clone() }, damaged.clone());
+    pack.pinned.fetch_or(!is_kept, Relaxed);
+    lane.packs.release(pack, &damaged);
     keep::discard(disk, lane, |pack| pack.held().is_empty());
-    for range in gone.without(&lane.held()).iter() {
-        (disk.report)(Outcome::Damaged { lane: lane.id, range });
-    }
-    for range in damaged.without(&gone).iter() {
-        (disk.report)(Outcome::Thinner { lane: lane.id, range });
-    }
+    disk.report_damage(lane, &damaged);
 }
 
 /// Notices a deleted or truncated file long before the scrub would.
@@ -67,11 +67,10 @@ fn sound(lane: &Lane, pack: &Pack, pace: scan::Pace) -> io::Result<Ranges> {
     Ok(sound)
 }
 
-/// `None` for an error that shows damage. Any other leaves the question open.
+/// `None` for an error that shows damage, or a refusal to read. Any other leaves the question open.
 fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
-    let kinds = [ErrorKind::InvalidData, ErrorKind::UnexpectedEof, ErrorKind::NotFound];
     match read {
-        Err(error) if kinds.contains(&error.kind()) || scan::is_bad_media(&error) => Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound || scan::is_refusal(&error) => Ok(None),
         read => read.map(Some),
     }
 }

@@ -17,9 +17,11 @@ use plait_model::batch::{HEADER, Header, Outline};
 use plait_model::codec::{self, Damaged, checksum};
 use plait_model::thinned::Remains;
 use plait_model::{LaneId, Offset, Ranges};
+use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Fault;
+use crate::scan::{self, Scanner};
 use crate::segment::sync_directory;
 
 const FORMAT: u8 = 1;
@@ -45,6 +47,28 @@ pub struct Frame {
     kept: Part,
     data: Part,
     indexes: Part,
+}
+
+impl Frame {
+    /// The frame at position `at` of a pack, which moves on. Each of its parts says how long it or the next is.
+    fn find(pack: &[u8], at: &mut usize, start: Offset) -> Option<Self> {
+        let (ranges, rest): (Vec<Range<Offset>>, _) = postcard::take_from_bytes(&pack[*at..]).ok()?;
+        let data_len =
+            ranges.iter().try_fold(0u64, |sum, it| sum.checked_add(it.end.checked_sub(it.start)?))?;
+        let after = rest.get(data_len as usize..)?;
+        let compressed = &after[..zstd::zstd_safe::find_frame_compressed_size(after).ok()?];
+        let skeletons: Vec<Skeleton> = codec::decode(&zstd::decode_all(compressed).ok()?, "frame").ok()?;
+        let len: u64 =
+            skeletons.iter().map(|(data, index)| u64::from(*data) + (HEADER + index.len()) as u64).sum();
+        let [kept, data, indexes] =
+            [pack.len() - rest.len() - *at, data_len as usize, compressed.len()].map(|len| {
+                let part =
+                    Part { position: *at as u64, len: len as u32, checksum: checksum(&pack[*at..][..len]) };
+                *at += len;
+                part
+            });
+        Some(Self { range: start..start + len, kept, data, indexes })
+    }
 }
 
 /// A batch's data length and its index, from which the rest of its header follows.
@@ -79,6 +103,28 @@ impl Reader {
             codec::unwrap(FORMAT, &directory, "pack").map_err(invalid)?;
         let covered: Ranges = frames.iter().map(|frame| frame.range.clone()).collect();
         if named == lane && covered.covers(range) { Ok(Self { file, lane, frames }) } else { Err(damaged()) }
+    }
+
+    /// Opens a pack whose directory may be damaged, and says whether its frames are as they were written.
+    /// Otherwise only a block's own checksum can tell.
+    pub fn rescue(path: &Path, lane: LaneId, range: &Range<Offset>) -> io::Result<(Self, bool)> {
+        if let Ok(reader) = Self::open(path, lane, range) {
+            _ = fadvise(&reader.file, 0, None, Advice::DontNeed);
+            return Ok((reader, true));
+        }
+        let bytes = Scanner::new(scan::open_uncached(path)?, 0, scan::AT_ONCE)?.all()?;
+        let (mut frames, mut at, mut start) = (Vec::new(), 0, range.start);
+        while start < range.end
+            && let Some(frame) = Frame::find(&bytes, &mut at, start)
+        {
+            start = frame.range.end;
+            frames.push(frame);
+        }
+        let rebuilt = codec::wrap(FORMAT, &(lane, &frames));
+        let (listing, sum) = rebuilt.split_at(rebuilt.len() - size_of::<u32>());
+        let stored = bytes[at..].split_at_checked(listing.len());
+        let is_proven = stored.is_some_and(|(first, rest)| first == listing || rest.starts_with(sum));
+        Ok((Self { file: File::open(path)?, lane, frames }, is_proven))
     }
 
     pub fn frame_at(&self, offset: Offset) -> Option<&Frame> {

@@ -82,7 +82,10 @@ pub fn submit(disk: &Arc<Disk>, id: JobId, lanes: Vec<Unnamed>, permitted: bool)
             // What finds no room is still lacking, and is fetched again.
             _ = keep::commit(disk, lane, unnamed.refills.clone(), |_| {});
             let mut unused = unnamed.ranges.unused();
-            lacking.extend(lacking::find(disk, lane, &unnamed.checked, &unused));
+            let packed: Ranges = lane.packs.held().iter().flat_map(|it| unnamed.checked.within(it)).collect();
+            let lacks = lacking::find(disk, lane, &unnamed.checked, &unused);
+            lane.scraps.replace(&packed.without(&lacks.iter().map(|lack| lack.batches.clone()).collect()));
+            lacking.extend(lacks);
             unused.remove(0..unnamed.spared);
             if permitted {
                 let left = Freeing { disk, lane, unnamed: &unnamed, unused }.run();
@@ -296,7 +299,9 @@ impl Freeing<'_> {
             if held.without(packed).is_empty() {
                 lane.release(segment, &held);
                 lane.forget(segment);
-                if let Err(error) = segment.remove() {
+                if !segment.pinned.load(Relaxed)
+                    && let Err(error) = segment.remove()
+                {
                     tracing::debug!(lane = %lane.id, %error, "cannot delete a segment");
                 }
                 disk.files.remove(&segment.id);

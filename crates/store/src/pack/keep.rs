@@ -1,6 +1,7 @@
 //! Adds packs to a lane and takes them away. Thinned batches from other holders are stored here.
 
-use std::{fs, io, ops::Range, path::Path, sync::Arc};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{fs, io, ops::Range, path::Path};
 
 use plait_model::Offset;
 use plait_model::batch::Batch;
@@ -47,7 +48,9 @@ pub fn write<E: From<Fault>>(
 /// Deletes the packs that `picked` accepts. If a crash brings one back, it is one more copy.
 pub fn discard(disk: &Disk, lane: &Lane, picked: impl Fn(&Pack) -> bool) {
     for pack in lane.packs.remove(picked) {
-        if let Err(error) = fs::remove_file(&pack.path) {
+        if !pack.pinned.load(Relaxed)
+            && let Err(error) = fs::remove_file(&pack.path)
+        {
             tracing::debug!(path = ?pack.path, %error, "cannot delete a pack");
         }
         disk.packs.remove(&pack.id);

@@ -28,6 +28,8 @@ pub struct Pack {
     pub made: Instant,
     /// Whether a verification is queued.
     pub suspected: AtomicBool,
+    /// Whether it has damaged frames that could not be kept as a scrap, so that it must not be deleted.
+    pub pinned: AtomicBool,
     /// Its range, less the frames that are known to be damaged.
     held: RwLock<Ranges>,
 }
@@ -39,7 +41,8 @@ impl Pack {
 
     pub fn new(path: PathBuf, range: Range<Offset>, bytes: u64) -> Self {
         let held = Ranges::from_iter([range.clone()]).into();
-        Self { id: next_serial(), range, path, bytes, made: Instant::now(), suspected: false.into(), held }
+        let (suspected, pinned) = Default::default();
+        Self { id: next_serial(), range, path, bytes, made: Instant::now(), suspected, pinned, held }
     }
 
     /// The range that the file `name` holds, if it is a pack.
@@ -115,12 +118,14 @@ impl Packs {
         removed
     }
 
-    /// Stops holding these ranges of `pack`, and returns what no pack holds any more.
-    pub fn release(&self, pack: &Pack, damaged: &Ranges) -> Ranges {
+    pub fn has(&self, pack: &Pack) -> bool {
+        self.0.read().packs.iter().any(|other| other.id == pack.id)
+    }
+
+    /// Stops holding these ranges of `pack`.
+    pub fn release(&self, pack: &Pack, damaged: &Ranges) {
         let mut set = self.0.write();
         damaged.iter().for_each(|range| pack.held.write().remove(range));
-        let before = set.held.clone();
         set.recount();
-        before.without(&set.held)
     }
 }

@@ -25,17 +25,20 @@ fn used(batches: &[Batch], segment_bytes: u64) -> tempfile::TempDir {
 }
 
 #[test]
-fn a_tail_torn_at_any_byte_is_trimmed() {
+fn a_tail_torn_at_any_byte_is_not_held_and_only_a_blank_one_is_trimmed() {
     let (dir, batches) = (used(&[], 1), lane(&[9, 0, 30]));
     let bytes = bytes_of(&batches);
     for len in 0..=bytes.len() {
-        for padding in [0, 5000] {
-            crash_with(dir.path(), &[&bytes[..len], &vec![0xee; padding]].concat());
-            let whole = spans(batches.iter().filter(|batch| batch.header.end() <= len as u64));
+        for padding in [vec![], vec![0xee; 5000], vec![0; 5000]] {
+            let file = [&bytes[..len], &padding].concat();
+            crash_with(dir.path(), &file);
+            let whole =
+                spans(batches.iter().filter(|it| file.starts_with(&bytes[..it.header.end() as usize])));
+            let is_blank = file[whole.end() as usize..].iter().all(|&byte| byte == 0);
             let mut rig = Rig::open(dir.path(), options(1 << 20));
             assert_eq!(rig.held(), whole, "torn at {len}");
             let stored = segments(dir.path()).iter().map(|(_, path)| path.metadata().unwrap().len()).sum();
-            assert_eq!(whole.bytes(), stored);
+            assert_eq!(if is_blank || whole.is_empty() { whole.bytes() } else { file.len() as u64 }, stored);
             rig.write(&batches[2..]);
             assert_eq!(rig.block(span(&batches[2])).unwrap(), batches[2].bytes);
         }
@@ -89,7 +92,8 @@ fn a_read_that_meets_damage_reports_it_and_a_write_heals_it() {
             assert_eq!(rig.batches(all.clone(), usize::MAX).len(), 2);
         }
         rig.expect_damaged(&spans(&batches[2..3]));
-        assert_eq!(rig.block(middle.start + 50..middle.start + 60), None);
+        assert!(rig.batches(middle.clone(), usize::MAX).is_empty());
+        assert_eq!(rig.block(middle.start + 50..middle.start + 60).unwrap(), batches[2].bytes[50..60]);
         assert_eq!(rig.batches(middle.end..all.end, usize::MAX).len(), 2);
         rig.write(&batches[2..3]);
         assert_eq!(rig.block(all.clone()).unwrap(), bytes_of(&batches));

@@ -114,7 +114,7 @@ fn a_start_without_room_leaves_the_directory_in_service() {
     let (dir, batches) = (tempdir().unwrap(), lane(&[5000]));
     Rig::open(dir.path(), options(1 << 20)).write(&batches);
     fail_syncs(dir.path(), libc::ENOSPC, u32::MAX);
-    let refusal = Rig::try_open(dir.path(), NODE, options(1 << 20)).err().unwrap();
+    let refusal = Rig::try_open(dir.path(), &owner(), options(1 << 20)).err().unwrap();
     assert!(refusal.to_string().contains("No space"), "{refusal}");
     fail_syncs(dir.path(), libc::ENOSPC, 1);
     assert_eq!(Rig::open(dir.path(), options(1 << 20)).held(), spans(&batches));

@@ -10,4 +10,5 @@ mod policy;
 mod power;
 mod registers;
 mod rig;
+mod scraps;
 mod writes;

@@ -37,14 +37,15 @@ proptest! {
         let (dir, batches) = (dir.path(), lane(&sizes));
         let open = |segment_bytes| Rig::open(dir, Options { open_files: 2, ..options(segment_bytes) });
         let mut rig = open(10_000);
-        let mut held = [false; BATCHES];
+        let (mut held, mut written) = ([false; BATCHES], [false; BATCHES]);
         let inside = |batch: usize, at: u64| batches[batch].header.start + at % batches[batch].bytes.len() as u64;
         for step in steps {
             match step {
                 Step::Write { first, count } => {
                     let run = first..BATCHES.min(first + count);
                     rig.write(&batches[run.clone()]);
-                    held[run].fill(true);
+                    held[run.clone()].fill(true);
+written[run].fill(true);
                 }
                 Step::Flip { batch, at } if held[batch] => {
                     flip(dir, inside(batch, at));
@@ -71,8 +72,15 @@ proptest! {
                 }
                 Step::Flip { .. } | Step::Truncate { .. } => continue,
             }
-            let expected: Vec<_> = (0..BATCHES).map(|n| held[n].then(|| batches[n].bytes.clone())).collect();
-            prop_assert!(rig.blocks(batches.iter().map(span)) == expected);
+            for (n, block) in rig.blocks(batches.iter().map(span)).into_iter().enumerate() {
+                if held[n] {
+                    prop_assert!(block.is_some_and(|block| block == batches[n].bytes));
+                } else {
+                    // What is left of a damaged batch is given as blocks, which readers verify.
+                    prop_assert!(block.is_none() || written[n]);
+                    prop_assert!(rig.batches(span(&batches[n]), 1).is_empty());
+                }
+            }
         }
         for first in 0..BATCHES {
             let run = &batches[first..first + held[first..].iter().take_while(|&&held| held).count()];

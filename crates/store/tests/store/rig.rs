@@ -12,10 +12,14 @@ use bytes::Bytes;
 use plait_model::batch::{Batch, BatchIndex, HEADER, Outline};
 use plait_model::disk::{Job, Outcome, Recovered};
 use plait_model::{LaneId, NodeId, Offset, Ranges, SiteId};
-use plait_store::{Error, Options, Store};
+use plait_store::{Error, Options, Owner, Store};
 
 pub const NODE: NodeId = NodeId { site: SiteId(1), number: 2 };
 pub const LANE: LaneId = LaneId(0x0400_8000_0000_0abc);
+
+pub fn owner() -> Owner {
+    Owner { node: NODE, cluster: "halcyon".into(), aliases: Vec::new() }
+}
 
 /// The first batches of [`LANE`], with this much data each.
 pub fn lane(sizes: &[usize]) -> Vec<Batch> {
@@ -81,14 +85,14 @@ pub struct Rig {
 }
 
 impl Rig {
-    pub fn try_open(dir: &Path, node: NodeId, options: Options) -> Result<Self, Error> {
+    pub fn try_open(dir: &Path, owner: &Owner, options: Options) -> Result<Self, Error> {
         let (sender, outcomes) = mpsc::channel();
-        let (store, recovered) = Store::open(dir, node, options, move |outcome| _ = sender.send(outcome))?;
+        let (store, recovered) = Store::open(dir, owner, options, move |outcome| _ = sender.send(outcome))?;
         Ok(Self { store, recovered, outcomes, passed: VecDeque::new() })
     }
 
     pub fn open(dir: &Path, options: Options) -> Self {
-        Self::try_open(dir, NODE, options).unwrap()
+        Self::try_open(dir, &owner(), options).unwrap()
     }
 
     /// What was held of [`LANE`] at the start.

@@ -9,7 +9,7 @@ use plait_model::disk::{Job, Outcome};
 use plait_store::{Error, Options, Store};
 use tempfile::tempdir;
 
-use crate::rig::{LANE, NODE, Rig, bytes_of, lane, options, segments, span, spans};
+use crate::rig::{LANE, Rig, bytes_of, lane, options, owner, segments, span, spans};
 
 #[test]
 fn writes_may_overlap_leave_gaps_and_come_in_any_order() {
@@ -108,7 +108,7 @@ fn a_failed_write_takes_the_disk_out_of_service_until_its_marker_is_deleted() {
     rig.send(Job::SaveCut { id: 1, cut: Arc::default() });
     assert!(rig.close().iter().all(|outcome| matches!(outcome, Outcome::Space { .. })));
 
-    let refusal = Rig::try_open(dir.path(), NODE, Options::default()).err().unwrap();
+    let refusal = Rig::try_open(dir.path(), &owner(), Options::default()).err().unwrap();
     assert!(matches!(refusal, Error::Broken { .. }) && refusal.to_string().contains("so keep it"));
     fs::remove_file(dir.path().join("lanes").join(other.to_string())).unwrap();
     fs::remove_file(dir.path().join("BROKEN")).unwrap();
@@ -133,7 +133,7 @@ fn a_report_may_submit_under_the_lock_that_submitters_hold() {
             sender.send(range.end).unwrap();
         }
     };
-    let store = Arc::new(Store::open(dir.path(), NODE, Options::default(), report).unwrap().0);
+    let store = Arc::new(Store::open(dir.path(), &owner(), Options::default(), report).unwrap().0);
     node.1.set(Arc::downgrade(&store)).unwrap();
     write_next(&node);
     let synced: Vec<_> = (0..50).map(|_| ends.recv_timeout(Duration::from_secs(120)).unwrap()).collect();

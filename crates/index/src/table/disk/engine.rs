@@ -42,8 +42,8 @@ struct Control {
     sealed: Option<Frontier>,
     /// Why the last flush failed, until one succeeds.
     flush_failure: Option<Error>,
-    /// Damage that background work found. It is never cleared.
-    damage: Option<String>,
+    /// Damage that background work found, or its failed write. It is never cleared.
+    damage: Option<Error>,
     merging: bool,
     stopping: bool,
 }
@@ -107,14 +107,15 @@ impl Engine {
     }
 
     pub fn is_ready_for(&self, rows: usize, bytes: usize) -> bool {
-        !self.control.is_locked() && self.layers().buffer.is_ready_for(rows, bytes, self.tuning.buffer_bytes)
+        self.control.try_lock().is_some_and(|control| control.damage.is_none())
+            && self.layers().buffer.is_ready_for(rows, bytes, self.tuning.buffer_bytes)
     }
 
     pub fn write(&self, rows: &Rows, lane: LaneId, to: Offset) -> Result<()> {
         let mut control = self.control.lock();
         loop {
             if let Some(damage) = &control.damage {
-                return Err(Error::Damaged(damage.clone()));
+                return Err(damage.repeat());
             } else if rows.len() == 0 || self.layers().buffer.weight() < self.tuning.buffer_bytes {
                 break;
             } else if control.sealed.is_none() {
@@ -155,7 +156,7 @@ impl Engine {
     /// Runs a worker. If it panics, writers hear of it rather than wait for it.
     pub fn guard(&self, work: fn(&Self)) {
         if catch_unwind(AssertUnwindSafe(|| work(self))).is_err() {
-            self.control.lock().damage = Some("its background work panicked".into());
+            self.control.lock().damage = Some(Error::Damaged("its background work panicked".into()));
             self.changed.notify_all();
         }
     }
@@ -169,6 +170,9 @@ impl Engine {
                     let failure = MutexGuard::unlocked(&mut control, || self.flush(frontier)).err();
                     if let Some(error) = failure.as_ref().filter(|_| control.flush_failure.is_none()) {
                         tracing::warn!(dir = ?self.shelf.dir, %error, "the index cannot make a checkpoint");
+                    }
+                    if let Some(error @ Error::Broken(_)) = &failure {
+                        control.damage = Some(error.repeat());
                     }
                     control.flush_failure = failure;
                     self.changed.notify_all();
@@ -209,7 +213,7 @@ impl Engine {
         next.runs.extend(run.clone());
         let is_flush = frontier.is_some();
         next.frontier = frontier.unwrap_or(next.frontier);
-        next.save(&self.shelf).inspect_err(|_| remove(run.as_slice()))?;
+        next.save(&self.shelf).map_err(Error::of_write).inspect_err(|_| remove(run.as_slice()))?;
 
         let mut layers = self.layers.write();
         let sealed = layers.sealed.clone().filter(|_| !is_flush);
@@ -236,7 +240,7 @@ impl Engine {
             self.changed.notify_all();
             match outcome {
                 Ok(()) => {}
-                Err(Error::Damaged(what)) => control.damage = Some(what),
+                Err(error @ (Error::Damaged(_) | Error::Broken(_))) => control.damage = Some(error),
                 Err(error) => {
                     tracing::warn!(dir = ?self.shelf.dir, %error, "the index puts off a merge");
                     self.changed.wait_while_for(&mut control, |control| !control.stopping, RETRY_MERGE);

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::filter::{self, Probe};
 use super::pack::Packer;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::key;
 use crate::table::{END, Scan};
 
@@ -86,19 +86,19 @@ pub fn write(path: &Path, id: u64, rows: &mut impl Scan, most_bytes: u64) -> Res
             pack.push(key, value);
             rows.advance()?;
         }
-        writer.write(item(&pack.last_key, &pack.bytes))?;
+        writer.write(item(&pack.last_key, &pack.bytes)).map_err(Error::of_write)?;
         bytes += pack.bytes.len() as u64;
         pack.bytes.clear();
         if bytes >= synced + SYNC_BYTES {
-            file.sync_data()?;
+            file.sync_data().map_err(Error::of_write)?;
             synced = bytes;
         }
     }
     let pages = filter::build(&names);
     for (number, page) in (0..).zip(&pages) {
-        writer.write(item(&filter_key(number), page))?;
+        writer.write(item(&filter_key(number), page)).map_err(Error::of_write)?;
     }
-    writer.finish()?;
+    writer.finish().map_err(Error::of_write)?;
     let tail_checksum = tail_checksum(&file)?;
     Ok(FileInfo { id, bytes, filter_pages: pages.len() as u32, last_key: pack.last_key, tail_checksum })
 }

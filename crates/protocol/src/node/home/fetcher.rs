@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use plait_model::change::Flaw;
-use plait_model::{Block, NodeId};
+use plait_model::{Block, NodeId, Ranges};
 use rustc_hash::FxHashMap;
 
 use super::afar::{self, Afar};
@@ -25,6 +25,19 @@ struct Fetch {
     afar: Vec<RequestId>,
     rounds: u32,
     retry_at: Now,
+}
+
+/// Whom to ask, best first. If no holder is up, any disk of the site may still have the block in a damaged file.
+fn candidates(cx: &Context, block: &Block) -> Vec<NodeId> {
+    let mut nodes = cx.sources(block.lane, block.offset);
+    let has = |(node, ranges): (NodeId, &Ranges)| {
+        cx.directory.is_up(node) && ranges.run_from(block.offset) > block.offset
+    };
+    if !cx.directory.holders(block.lane).any(has) {
+        let others = cx.topology.member_ids().filter(|node| node.site == cx.me.site && !nodes.contains(node));
+        nodes.extend(others.filter(|&node| cx.directory.is_up(node)).collect::<Vec<_>>());
+    }
+    nodes
 }
 
 #[derive(Default)]
@@ -60,7 +73,7 @@ impl Fetcher {
             let holder = if *asked == 0 && cx.disk.run_from(block.lane, block.offset) > block.offset {
                 Some(cx.me)
             } else {
-                let sources = cx.sources(block.lane, block.offset);
+                let sources = candidates(cx, &block);
                 if let [first, second, ..] = sources[..]
                     && *asked == 0
                     && second.site == cx.me.site

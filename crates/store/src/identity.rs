@@ -1,0 +1,139 @@
+//! Whose a data directory is. Two files say so, each with a checksum, so that damage to one is mended.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+
+use plait_model::{NodeId, codec};
+
+use crate::directory;
+use crate::error::{Error, is_shortage};
+
+const FORMAT: &str = "5";
+/// These have only what the present one can read too. They name no cluster, and have no checksum.
+const EARLIER_FORMATS: [&str; 4] = ["1", "2", "3", "4"];
+const IDENTITY: &str = "identity";
+const COPY: &str = "identity.copy";
+const DRAFT: &str = "identity.new";
+
+/// Who opens a store.
+#[derive(Clone, Debug)]
+pub struct Owner {
+    pub node: NodeId,
+    /// One word, which a new directory is marked with.
+    pub cluster: String,
+    /// Other names that the cluster has or has had.
+    pub aliases: Vec<String>,
+}
+
+/// What an undamaged file says.
+struct Identity {
+    format: String,
+    node: String,
+    cluster: Option<String>,
+}
+
+impl Identity {
+    fn parse(text: &str) -> Option<Self> {
+        let (format, node, cluster) = match text.split_whitespace().collect::<Vec<_>>()[..] {
+            ["plait", "format", format, "node", node] if EARLIER_FORMATS.contains(&format) => {
+                (format, node, None)
+            }
+            ["plait", "format", format, "node", node, "cluster", cluster, ..]
+                if text.rsplit_once("checksum").is_some_and(|(body, _)| with_checksum(body) == text) =>
+            {
+                (format, node, Some(cluster.into()))
+            }
+            _ => return None,
+        };
+        Some(Self { format: format.into(), node: node.into(), cluster })
+    }
+
+    fn check(self, dir: &Path, owner: &Owner) -> Result<(), Error> {
+        let dir = dir.to_path_buf();
+        match self.cluster {
+            Some(_) if self.format != FORMAT => Err(Error::Format { dir, found: self.format }),
+            Some(found) if found != owner.cluster && !owner.aliases.contains(&found) => {
+                Err(Error::OtherCluster { dir, found, cluster: owner.cluster.clone() })
+            }
+            _ if self.node != owner.node.to_string() => {
+                Err(Error::OtherNode { dir, owner: self.node.escape_debug().collect(), node: owner.node })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn with_checksum(body: &str) -> String {
+    format!("{body}checksum {:08x}\n", codec::checksum(body.as_bytes()))
+}
+
+/// Refuses a directory that is not `owner`'s, or marks it as that.
+pub fn establish(dir: &Path, owner: &Owner) -> Result<(), Error> {
+    let failed = Error::at(dir);
+    let text =
+        with_checksum(&format!("plait\nformat {FORMAT}\nnode {}\ncluster {}\n", owner.node, owner.cluster));
+    let [first, copy] = [IDENTITY, COPY].map(|name| read(&dir.join(name)));
+    let found: Vec<_> = [&first, &copy].into_iter().flatten().filter_map(|it| Identity::parse(it)).collect();
+    if found.is_empty() {
+        return match first {
+            Err(error) if error.kind() == ErrorKind::NotFound => claim(dir, &text),
+            Err(error) => Err(Error::at(&dir.join(IDENTITY))(error)),
+            Ok(first) => Err(unknown(dir, &first)),
+        };
+    }
+    found.into_iter().try_for_each(|identity| identity.check(dir, owner))?;
+    for (name, stored) in [(IDENTITY, first), (COPY, copy)] {
+        match stored {
+            Ok(stored) if stored == text => {}
+            // An earlier release must refuse the directory from now on, so this has to work on a full disk.
+            Ok(stored)
+                if name == IDENTITY && Identity::parse(&stored).is_some_and(|it| it.cluster.is_none()) =>
+            {
+                overwrite(&dir.join(name), &text).map_err(failed)?
+            }
+            _ => match directory::replace(&dir.join(name), &dir.join(DRAFT), text.as_bytes()) {
+                Err(error) if !is_shortage(&error) => return Err(failed(error)),
+                _ => {}
+            },
+        }
+    }
+    Ok(())
+}
+
+fn read(path: &Path) -> io::Result<String> {
+    Ok(String::from_utf8_lossy(&fs::read(path)?).into())
+}
+
+/// Why a directory is refused whose `identity` has this text.
+fn unknown(dir: &Path, text: &str) -> Error {
+    let dir = dir.to_path_buf();
+    match text.split_whitespace().collect::<Vec<_>>()[..] {
+        ["plait", "format", found, ..] if found != FORMAT && !EARLIER_FORMATS.contains(&found) => {
+            Error::Format { dir, found: found.into() }
+        }
+        _ if dir.join("lanes").exists() => Error::Nameless { dir },
+        _ => Error::Foreign { dir, entry: IDENTITY.into() },
+    }
+}
+
+/// Writes within the file's first sector, which is atomic and takes no room.
+fn overwrite(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}
+
+fn claim(dir: &Path, text: &str) -> Result<(), Error> {
+    let failed = Error::at(dir);
+    for entry in fs::read_dir(dir).map_err(failed)? {
+        let name = entry.map_err(failed)?.file_name();
+        if !matches!(name.to_str(), Some("audit" | "index" | "lost+found" | DRAFT)) {
+            return Err(Error::Foreign { dir: dir.into(), entry: name.into() });
+        }
+    }
+    // No later start syncs the parent.
+    directory::sync(&dir.join("..")).map_err(failed)?;
+    let write = |name| directory::replace(&dir.join(name), &dir.join(DRAFT), text.as_bytes());
+    [IDENTITY, COPY].into_iter().try_for_each(write).map_err(failed)
+}
