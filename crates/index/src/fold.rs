@@ -35,6 +35,11 @@ impl Mask {
         Some(key) <= self.through || self.seen.get(&key.session).is_some_and(|&time| key.time <= time)
     }
 
+    /// The highest key that it hides.
+    pub fn highest(&self) -> Option<OrderKey> {
+        self.seen.iter().map(|(&session, &time)| OrderKey { time, session }).max().max(self.through)
+    }
+
     pub fn sessions(&self) -> usize {
         self.seen.len()
     }
@@ -95,7 +100,8 @@ impl Shape {
             },
             Change::Truncate { size } => (end.min(*size), *size, 0, true),
             Change::Rewrite => (0, 0, 0, true),
-            Change::SetAttrs { .. } | Change::MovedAway(_) | Change::ToFile { .. } => return None,
+            Change::SetAttrs { .. } | Change::MovedAway(_) => return None,
+            Change::ToFile { .. } | Change::Departed(_) | Change::RewriteAs { .. } => return None,
         };
         let written = at.min(limits::FILE)..at.saturating_add(len).min(limits::FILE);
         let edit = Edit { was: end, erased: kept..self.size, size: kept.max(written.end), written };
@@ -125,6 +131,7 @@ pub struct Inode {
     pub put: Option<OrderKey>,
     born: OrderKey,
     rewritten: Option<OrderKey>,
+    taken: Option<OrderKey>,
     /// The operations on its bytes since it was made, that one included.
     pub writes: u64,
     /// A hash of their keys. A rename and a late append can change the bytes and nothing else here.
@@ -145,15 +152,24 @@ impl Inode {
             put: None,
             born: last,
             rewritten: None,
+            taken: None,
             writes: 0,
             digest: 0,
         }
     }
 
     pub fn into_stat(self, path: Path) -> Stat {
-        let Self { kind, size, mtime, dated, mode, meta, last, born, rewritten, digest, .. } = self;
-        let lineage = Lineage { born: Some(born), rewritten, digest };
+        let Self { kind, size, mtime, dated, mode, meta, last, born, rewritten, taken, digest, .. } = self;
+        let lineage = Lineage { born: Some(born), rewritten, taken, digest };
         Stat { path, kind, size, mtime, mode, meta, last: Some(last), lineage, dated }
+    }
+
+    /// Follows the operation with this key, if that began the file.
+    pub fn begin(&mut self, key: OrderKey, mode: Option<u16>, mask: &Mask) {
+        if self.born == key {
+            self.mode = mode.unwrap_or(self.mode);
+            self.taken = mask.highest().filter(|taken| *taken > key);
+        }
     }
 
     /// Counts an operation that may have changed the bytes.

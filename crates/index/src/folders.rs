@@ -243,6 +243,7 @@ impl Reading {
                     continue;
                 }
                 if key::is_record(row)
+                    && key::partner(row).is_none()
                     && (is_below || record::verb(value).is_some_and(Verb::may_change_names))
                 {
                     let (key, position) = key::parse_record(row)?;

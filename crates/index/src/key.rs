@@ -3,6 +3,8 @@
 //! ```text
 //! hint     name | 0
 //! record   name | !time | !session | lane | log | end | length of what follows the name
+//! late     as a record, with a second position after the first
+//! left     5 | as in the key of a departure's record
 //! part     0 | the record's key | offset at which the part ends | 0
 //! void     1 0 0 | as in the void record's key
 //! below    2 | a directory's name | as in the key of a lane's first record below it
@@ -31,6 +33,11 @@ pub fn parse_mark(key: &[u8]) -> Result<u32, Damaged> {
 /// Stands for a directory's name, or the start of it, in the rows of the first writes below it.
 pub fn first_below(name: &[u8]) -> Vec<u8> {
     [&[2], name].concat()
+}
+
+/// Stands for a name in the rows that list the departures from it.
+pub fn departures(name: &[u8]) -> Vec<u8> {
+    [&[5], name].concat()
 }
 
 /// Stands for the name of a deep directory in its hint and first writes. Rows of 0.3.0 have the name itself.
@@ -138,13 +145,31 @@ pub fn push_order(name: &mut Vec<u8>, order: OrderKey) {
 
 /// Turns a name into the key of a record.
 pub fn push_record(name: &mut Vec<u8>, order: OrderKey, position: Position) {
+    push_positions(name, order, &[position]);
+}
+
+/// Likewise for a record of a late file, which counts only together with its `partner`.
+pub fn push_late_record(name: &mut Vec<u8>, order: OrderKey, position: Position, partner: Position) {
+    push_positions(name, order, &[position, partner]);
+}
+
+fn push_positions(name: &mut Vec<u8>, order: OrderKey, positions: &[Position]) {
     let start = name.len();
     push_order(name, order);
     let mut encoded = [0; 28];
-    name.extend_from_slice(
-        postcard::to_slice(&position, &mut encoded).expect("a position takes at most 28 bytes"),
-    );
+    for position in positions {
+        name.extend_from_slice(
+            postcard::to_slice(position, &mut encoded).expect("a position takes at most 28 bytes"),
+        );
+    }
     name.push((name.len() - start) as u8);
+}
+
+/// The second position in the key of a late file's record.
+pub fn partner(key: &[u8]) -> Option<Position> {
+    let positions = key.get(name_of(key).len() + 2 * size_of::<u64>()..key.len().checked_sub(1)?)?;
+    let (_, rest) = postcard::take_from_bytes::<Position>(positions).ok()?;
+    postcard::from_bytes(Some(rest).filter(|rest| !rest.is_empty())?).ok()
 }
 
 pub fn parse_record(key: &[u8]) -> Result<(OrderKey, Position), Damaged> {

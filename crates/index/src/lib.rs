@@ -1,7 +1,7 @@
 //! One replica of one index shard. It stores every record that hashes to the shard, in any order of
 //! arrival, and answers queries at any view that its frontier covers.
 //!
-//! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `folders`, `voided`, `history`, `summaries`, `version`,
+//! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `folders`, `late`, `voided`, `history`, `summaries`, `version`,
 //! `record`, and then `fold`, `key` and `table`. docs/index.md has the stored format.
 
 mod activity;
@@ -11,6 +11,7 @@ mod fold;
 mod folders;
 mod history;
 mod key;
+mod late;
 mod marks;
 mod piece_map;
 mod priority;

@@ -1,7 +1,7 @@
 //! The names that each lane wrote lately, from which the difference between two cuts is read off.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -87,6 +87,8 @@ struct Log {
     parked_bytes: usize,
     /// Bytes dropped so far: the log's measure of time.
     forgotten: usize,
+    /// Where in each log the records of late files lie. They are found out of the lanes' order.
+    late: BTreeMap<(Vec<u8>, LaneId, LogId), RangeInclusive<Offset>>,
 }
 
 /// A run of a lane, and the offsets between which it is wanted.
@@ -151,6 +153,15 @@ impl Log {
                 lane.parked.entry(log).or_insert(new).wanted_at = self.forgotten;
             }
         }
+    }
+
+    /// The late files that may differ between `since` and `view`.
+    fn late_between(&self, since: &Cut, view: &View) -> Vec<Vec<u8>> {
+        let differs = |(&(ref name, lane, log), ends): (&(Vec<u8>, _, _), &RangeInclusive<_>)| {
+            let at = |&end| Position { lane, log, end };
+            (view.contains(at(ends.start())) && !since.contains(at(ends.end()))).then(|| name.clone())
+        };
+        self.late.iter().filter_map(differs).collect()
     }
 
     /// Runs that include every touch in `view` and not in `since`, unless some are forgotten.
@@ -257,6 +268,13 @@ impl Recent {
         while log.bytes > self.budget && log.forget_oldest(self.budget).is_some() {}
     }
 
+    /// Notes that a late file may change when a view passes `position`.
+    pub fn add_late(&self, name: &[u8], Position { lane, log, end }: Position) {
+        let late = &mut self.log.lock().late;
+        let ends = late.entry((name.into(), lane, log)).or_insert(end..=end);
+        *ends = end.min(*ends.start())..=end.max(*ends.end());
+    }
+
     /// No watcher may start from below the floor.
     pub fn forget_below(&self, floor: &Cut) {
         let is_passed = |log: &Log| {
@@ -269,6 +287,10 @@ impl Recent {
         {
             log.forget_oldest(self.budget);
         }
+        let Log { lanes, late, .. } = &mut *self.log.lock();
+        late.retain(|(_, lane, log), ends| {
+            lanes.get(lane).is_some_and(|lane| lane.from < *ends.end() || lane.parked.contains_key(log))
+        });
     }
 
     /// `None` if the log does not reach back to `since`. It may have names outside the scope: once many folders'
@@ -282,12 +304,13 @@ impl Recent {
         if let Some((_, kept)) = self.differences.lock().iter().find(|(asked, _)| is_same(asked)) {
             return Some(kept.clone());
         }
-        let runs = {
+        let (runs, late) = {
             let mut log = self.log.lock();
             log.park(&view.cut);
-            log.between(since, view)?
+            (log.between(since, view)?, log.late_between(since, view))
         };
-        let (mut names, mut looked_at) = (Vec::new(), 0);
+        let mut names: Vec<_> = late.iter().map(Vec::as_slice).filter(|name| scope.includes(name)).collect();
+        let mut looked_at = 0;
         for (lane, touches, offsets) in &runs {
             let is_new = |position| view.contains(position) && !since.contains(position);
             let between = touches.above(offsets.start).take_while(|&(.., end)| end <= offsets.end);

@@ -11,14 +11,14 @@ use plait_model::codec::{self, Damaged};
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::stencil::Stencil;
 use plait_model::topology::Lost;
-use plait_model::{Block, Change, Cut, OrderKey, Piece, Position, View};
+use plait_model::{Block, Change, Cut, OrderKey, Piece, Position, View, late};
 
 use crate::error::Result;
 use crate::key;
 use crate::table::{Cursor, Rows, Table};
 use crate::tuning::Tuning;
 
-const INLINE: u8 = 0;
+pub const INLINE: u8 = 0;
 const IN_PARTS: u8 = 1;
 /// The flag of a row that only has the key of a record.
 pub const NO_CHANGE: u8 = 2;
@@ -71,8 +71,12 @@ pub struct Record {
     pub stencil: Option<Box<Stencil>>,
     /// What a truncation through an open file takes even if it is void: in order, the highest of each log.
     pub seen: Option<Arc<Vec<Position>>>,
+    /// The mode of the file, if this begins one and is no put.
+    pub mode: Option<u16>,
     position: Position,
     resent: Vec<Position>,
+    /// In a late file, the [`key::partner`] of each copy.
+    pub partners: Vec<Position>,
     pub in_parts: bool,
 }
 
@@ -88,6 +92,7 @@ impl Record {
             keep_highest(&mut seen);
             Arc::new(seen)
         });
+        let mode = if let Change::RewriteAs { mode } = change { Some(mode) } else { None };
         let (change, to_file) = change.split_file();
         let record = Self {
             key,
@@ -95,8 +100,10 @@ impl Record {
             to_file,
             stencil,
             seen,
+            mode,
             position,
             resent: Vec::new(),
+            partners: Vec::new(),
             in_parts: flag == IN_PARTS,
         };
         record.change.pieces().iter().all(is_sound).then_some(record)
@@ -105,7 +112,15 @@ impl Record {
     /// `None` also for a row of another kind.
     pub fn in_row(key: &[u8], value: &[u8]) -> Result<Option<(Self, Position)>> {
         let parsed = key::is_record(key).then(|| key::parse_record(key)).transpose()?;
-        Ok(parsed.and_then(|(order, position)| Some((Self::decode(order, position, value)?, position))))
+        let decode = |(order, position)| Some((Self::decode(order, position, value)?.with(key::partner(key)), position));
+        Ok(parsed.and_then(decode))
+    }
+
+    /// Makes it a record of a late file, if its row names a partner.
+    pub fn with(mut self, partner: Option<Position>) -> Self {
+        self.mode = self.mode.or(partner.map(|_| late::MODE));
+        self.partners.extend(partner);
+        self
     }
 
     pub fn positions(&self) -> impl Iterator<Item = Position> {
@@ -121,7 +136,8 @@ impl Record {
 
     /// Whether the operation is in `cut`, by any of its copies.
     pub fn is_in(&self, cut: &Cut) -> bool {
-        self.positions().any(|position| cut.contains(position))
+        let has_partner = |copy| self.partners.get(copy).is_none_or(|&partner| cut.contains(partner));
+        self.positions().enumerate().any(|(copy, position)| cut.contains(position) && has_partner(copy))
     }
 
     /// Whether it loses its bytes to a later truncation with this [`Self::seen`].
@@ -244,14 +260,19 @@ impl<'a, 'b> Records<'a, 'b> {
     pub fn take(&mut self, (key, mut position): (OrderKey, Position)) -> Result<Option<Record>> {
         let mut record: Option<Record> = None;
         loop {
+            let partner = self.cursor.row().and_then(|(row, _)| key::partner(row));
             if is_lost(self.sight.lost, position) {
                 // It is absent from every view.
             } else if !self.sight.view.contains(position) {
                 self.unseen.push((key, position));
+            } else if partner.is_some_and(|partner| !self.sight.has(partner)) {
+                // The partner has a row of its own, which counts as unseen.
             } else if let Some(record) = &mut record {
                 record.resent.push(position);
+                record.partners.extend(partner);
             } else {
-                record = self.cursor.row().and_then(|(_, value)| Record::decode(key, position, value));
+                let decoded = self.cursor.row().and_then(|(_, value)| Record::decode(key, position, value));
+                record = decoded.map(|record| record.with(partner));
             }
             self.rows += 1;
             self.cursor.advance()?;

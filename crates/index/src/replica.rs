@@ -15,6 +15,7 @@ use crate::activity::Activity;
 use crate::error::{Error, Result};
 use crate::folders::Folders;
 use crate::history::Reader;
+use crate::late::{Finder, Incoming, Kept};
 use crate::recent::{Recent, Touches};
 use crate::reclaim::{Census, Inquiry, Pruned};
 use crate::record::{self, Arrival, Sight};
@@ -143,7 +144,7 @@ impl Replica {
         let mut rows = Rows::with_capacity(about, entries.len() * 5 / 4);
         let mut touches = Touches::with_capacity(about, entries.len());
         let (mut keys, mut key) = (Vec::with_capacity(about), Vec::new());
-        let (mut first_below, mut notes) = (Vec::new(), None);
+        let (mut first_below, mut notes, mut incoming) = (Vec::new(), None, Vec::new());
         for entry in entry::decode_all(entries) {
             let entry = entry?;
             notes = Notes::decode(&entry, from);
@@ -163,7 +164,12 @@ impl Replica {
                 let verb = Verb::of(stamped.change);
                 keys.push((stamped.key, verb));
                 voids.mark(&mut rows, &key, verb);
-                key::push_record(&mut key, stamped.key, Position { lane, log: stamped.log, end: entry.end });
+                let position = Position { lane, log: stamped.log, end: entry.end };
+                if let Some(verb @ (Verb::ToFile { .. } | Verb::MovedAway)) = verb {
+                    let (name, change) = (key.clone(), stamped.change);
+                    incoming.push(Incoming { name, key: stamped.key, position, verb, change });
+                }
+                key::push_record(&mut key, stamped.key, position);
                 record::store(&mut rows, &key, stamped.change, &self.tuning);
             } else {
                 if let Some(stamped) = entry.record {
@@ -177,7 +183,11 @@ impl Replica {
                 rows.push(&key, &[]);
             }
         }
+        let mut finder = Finder { table: &*self.table, rows: &mut rows, kept: Vec::new() };
+        finder.take(&incoming, |name| voids.may_be_at(name))?;
+        let late = finder.kept;
         self.table.write(&rows, lane, to)?;
+        self.announce_late(&late);
         let records = || {
             let arrival = |((name, log, end), &(key, verb))| Arrival {
                 name,
@@ -203,6 +213,21 @@ impl Replica {
         self.activity.write().add(lane, from..to, notes, self.tuning.notes);
         self.frontier.write().insert(lane, to);
         Ok(())
+    }
+
+    /// Tells what is kept in memory of the late files' records that are in the table now.
+    fn announce_late(&self, late: &[Kept]) {
+        if late.is_empty() {
+            return;
+        }
+        // Like a rewrite, such a record can bring a name about, and does not date the directory.
+        let records = |side: usize| {
+            late.iter().map(move |Kept { name, key, positions }| Arrival { name, key: *key, position: positions[side], verb: Some(Verb::Rewrite) })
+        };
+        self.summaries.arrived(records(0).map(|record| (record.name, record.key, record.position)));
+        self.vacancies.arrived(records(0));
+        self.folders.arrived(records(0).chain(records(1)), std::iter::empty(), self.tuning.folder_marks);
+        records(0).chain(records(1)).for_each(|record| self.recent.add_late(record.name, record.position));
     }
 
     /// Whether a thread that others wait for may apply this many bytes of entries now. All but the shortest

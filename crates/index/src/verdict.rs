@@ -215,8 +215,9 @@ impl<'a> Judge<'a> {
             (self.at_floor, self.at_kept, self.open_renames, self.ends) = Default::default();
             self.put_off.clear();
         }
-        let is_lost = record::is_lost(self.lost, position);
-        self.is_open = is_lost || !self.floor.contains(position);
+        let needed = || record.partners.iter().copied().chain([position]);
+        let is_lost = needed().any(|position| record::is_lost(self.lost, position));
+        self.is_open = is_lost || !needed().all(|position| self.floor.contains(position));
         self.applying.0 = !self.is_open && self.at_floor.applies(record);
         if self.is_open {
             self.open_renames.pass_open(record);
@@ -248,7 +249,8 @@ impl<'a> Judge<'a> {
         for (record, position) in
             self.put_off.iter().map(|(record, at)| (record, *at)).chain([(record, position)])
         {
-            let has = self.snapshots.having(position);
+            let (kept, has) = (self.snapshots.kept, self.snapshots.having(position));
+            let has = |at: usize| has(at) && record.partners.iter().all(|&it| kept[at].cut.contains(it));
             let applies = |(place, (at, descent)): (_, &mut (_, Descent))| {
                 (has(*at) && descent.applies(record)).then_some(place)
             };

@@ -120,6 +120,7 @@ impl Version {
             self.tail_touched.add(&edit.erased);
             self.tail_touched.add(&edit.written);
         }
+        self.state.inode.iter_mut().for_each(|inode| inode.begin(record.key, record.mode, &self.mask));
         self.positions.extend(record.positions());
         self.records += 1;
         self.tail.push(record);

@@ -131,6 +131,11 @@ impl Voids {
         Ok(())
     }
 
+    /// Whether the table may have writes through open files at `name`.
+    pub fn may_be_at(&self, name: &[u8]) -> bool {
+        self.marks.as_ref().is_none_or(|marks| marks.has(name))
+    }
+
     /// Adds what must be stored along with a record.
     pub fn mark(&self, rows: &mut Rows, name: &[u8], verb: Option<Verb>) {
         if let (Some(Verb::ToFile { .. }), Some(marks)) = (verb, &self.marks) {

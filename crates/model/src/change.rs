@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::checksum;
 use crate::compression::{self, Codec};
+use crate::late::Departure;
 use crate::stencil::Stencil;
 pub use crate::verb::{Amends, Verb};
 use crate::{LaneId, Offset, OrderKey, Position, limits};
@@ -142,6 +143,12 @@ pub enum Change {
     /// Empties the file for a writer who starts it over, and who then gives this key as `born`. Writers who
     /// opened it earlier can still append, but their changes at an offset are void.
     Rewrite,
+    /// A [`Self::MovedAway`] that says which regular file it took, so that the writes to that file which it lacks are kept.
+    Departed(Box<Departure>),
+    /// A [`Self::Rewrite`] with the mode that the file gets if it has gone meanwhile, and so begins again.
+    RewriteAs {
+        mode: u16,
+    },
 }
 
 /// The changes that an open file can take.
@@ -197,6 +204,15 @@ impl Change {
         }
     }
 
+    /// What it carries away, if it is a rename's.
+    pub fn moved(&self) -> Option<&Moved> {
+        match self {
+            Change::MovedAway(moved) => Some(moved),
+            Change::Departed(departure) => Some(&departure.moved),
+            _ => None,
+        }
+    }
+
     /// See [`Amendment::Empty`].
     pub fn seen(&self) -> Option<&[Position]> {
         if let Change::ToFile { amendment: Amendment::Empty { seen }, .. } = self { Some(seen) } else { None }
@@ -210,15 +226,18 @@ impl Change {
             Change::Truncate { size } => Amendment::Truncate { size },
             Change::SetAttrs { mode, mtime, meta } => Amendment::SetAttrs { mode, mtime, meta },
             Change::ToFile { amendment, .. } => amendment,
-            Change::Put { .. } | Change::Delete | Change::MovedAway(_) | Change::Rewrite => return self,
+            _ => return self,
         };
         Change::ToFile { born, amendment }
     }
 
-    /// The reverse of [`Self::to_file`]. A patch comes out as a plain write, without its [`Self::stencil`].
+    /// The reverse of [`Self::to_file`]. Each change comes out in its plain form: a patch as a write without its
+    /// [`Self::stencil`], a departure as moved away, and a rewrite without its mode.
     pub fn split_file(self) -> (Self, Option<OrderKey>) {
         match self {
             Change::ToFile { born, amendment } => (amendment.into(), Some(born)),
+            Change::Departed(departure) => (Change::MovedAway(departure.moved), None),
+            Change::RewriteAs { .. } => (Change::Rewrite, None),
             change => (change, None),
         }
     }
@@ -268,7 +287,8 @@ impl Change {
             Change::SetAttrs { meta, .. } => {
                 (0, &[], meta.iter().map(|(k, v)| k.len() + v.as_ref().map_or(0, String::len)).sum())
             }
-            Change::Delete | Change::MovedAway(_) | Change::Rewrite => return Ok(()),
+            Change::Delete | Change::MovedAway(_) | Change::Departed(_) => return Ok(()),
+            Change::Rewrite | Change::RewriteAs { .. } => return Ok(()),
             _ if self.stencil().is_some_and(|stencil| !stencil.is_within_limits()) => {
                 return Err("a patch may cover one block".into());
             }

@@ -15,6 +15,9 @@ pub enum Verb {
     MovedAway,
     ToFile { born: OrderKey, how: Amends },
     Rewrite,
+    /// [`Self::of`] gives these two in their plain forms.
+    Departed,
+    RewriteAs,
 }
 
 /// The start of an [`Amendment`](crate::change::Amendment).
@@ -30,7 +33,11 @@ pub enum Amends {
 
 impl Verb {
     pub fn of(encoded: &[u8]) -> Option<Self> {
-        postcard::take_from_bytes(encoded).ok().map(|(verb, _)| verb)
+        Some(match postcard::take_from_bytes(encoded).ok()?.0 {
+            Verb::Departed => Verb::MovedAway,
+            Verb::RewriteAs => Verb::Rewrite,
+            verb => verb,
+        })
     }
 
     /// Whether it can make, replace or remove a file that its writer has not seen. A write by path reads nothing.

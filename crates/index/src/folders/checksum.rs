@@ -54,7 +54,8 @@ fn exists(
     while let Some((row, value)) = cursor.row().filter(|(row, _)| key::name_of(row) == name) {
         if let Some(verb) = record::verb(value).filter(|verb| key::is_record(row) && decides_name(*verb)) {
             let position = key::parse_record(row)?.1;
-            latest = latest.or(reader.sight.has(position).then_some(verb));
+            let counts = key::partner(row).into_iter().chain([position]).all(|it| reader.sight.has(it));
+            latest = latest.or(counts.then_some(verb));
             each.iter_mut().for_each(|each| each(position));
             if latest.is_some() && each.is_none() {
                 break;

@@ -140,6 +140,7 @@ impl Census {
                 let (order, position @ Position { lane, end, .. }) = key::parse_record(key)?;
                 let is_new = new.get(&lane).is_some_and(|&(from, to)| from < end && end <= to);
                 if let Some(record) = is_new.then(|| Record::decode(order, position, value)).flatten() {
+                    let record = record.with(key::partner(key));
                     let enter = &mut |at, block: Block| {
                         self.blocks += 1;
                         for (region, _) in Region::split(block.lane, block.range()) {

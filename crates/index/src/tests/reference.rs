@@ -79,7 +79,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             |kind: Kind| Stat { kind, mode: kind.default_mode(), ..Stat::implicit_dir(rig::path(path)) };
         let mut mtime = key.time as i64;
         let (offset, new, size) = match &change {
-            Change::MovedAway(_) | Change::ToFile { .. } => continue,
+            Change::MovedAway(_) | Change::ToFile { .. } | Change::Departed(_) | Change::RewriteAs { .. } => continue,
             Change::Delete => {
                 let hid = file.stat.is_some() || !file.evident.is_empty();
                 file = Folded { evident: Vec::from_iter(hid.then_some(key)), ..Folded::default() };
@@ -107,7 +107,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                 mtime = attrs.mtime.unwrap_or(mtime);
                 let (size, meta, last) = (bytes(pieces).len() as u64, attrs.meta.clone(), Some(key));
                 let dated = if attrs.kind == Kind::Directory { key.time } else { 0 };
-                let lineage = Lineage { born: Some(key), rewritten: None, digest: digest(0, key) };
+                let lineage = Lineage { born: Some(key), digest: digest(0, key), ..Lineage::default() };
                 let stat = Some(Stat { size, mtime, mode, meta, last, lineage, dated, ..fresh(attrs.kind) });
                 file = Folded {
                     stat,
@@ -151,6 +151,11 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             stat.lineage.rewritten = Some(key);
         }
         stat.lineage.digest = digest(stat.lineage.digest, key);
+    }
+    if let Some(Stat { lineage, .. }) = &mut file.stat {
+        let moves = changes.values().filter_map(|change| change.moved());
+        let taken = moves.flat_map(|moved| moved.through.iter().chain(&moved.seen)).max();
+        lineage.taken = taken.copied().filter(|taken| Some(*taken) > lineage.born);
     }
     file
 }

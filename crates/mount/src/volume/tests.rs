@@ -71,7 +71,7 @@ impl History {
             kind: Kind::File,
             size: size.into(),
             last: key(step),
-            lineage: Lineage { born: key(made), rewritten: None, digest: step.into() },
+            lineage: Lineage { born: key(made), digest: step.into(), ..Lineage::default() },
             ..Stat::implicit_dir(Path::file(name).unwrap())
         };
         Some(Content { stat, data: vec![made; size.into()].into() })

@@ -1,0 +1,176 @@
+//! Gives each write through an open file that a rename left behind a record in a [late file](plait_model::late).
+//!
+//! The write and the rename may arrive in either order, and the second of them finds the first. The new record has a
+//! row at the position of each, and counts only in views that have both. So all replicas agree at every view.
+
+use plait_model::change::Verb;
+use plait_model::late::{Departure, Writes};
+use plait_model::{Change, OrderKey, Piece, Position, codec};
+use rustc_hash::FxHashMap;
+
+use crate::error::Result;
+use crate::fold::Mask;
+use crate::key;
+use crate::record::{self, Record};
+use crate::table::{Cursor, Rows, Table};
+
+/// A record that is not in the table yet.
+pub struct Incoming<'a> {
+    pub name: Vec<u8>,
+    pub key: OrderKey,
+    pub position: Position,
+    pub verb: Verb,
+    pub change: &'a [u8],
+}
+
+/// A record of a late file.
+pub struct Kept {
+    pub name: Vec<u8>,
+    pub key: OrderKey,
+    /// Of the write or the rename, whichever has just arrived, and of the other.
+    pub positions: [Position; 2],
+}
+
+/// One whole departure.
+struct Rename {
+    mask: Mask,
+    began: OrderKey,
+    opening: OrderKey,
+    position: Position,
+}
+
+/// One record of a departure.
+type Part = (OrderKey, Position, Departure);
+
+impl Rename {
+    /// The one that `last` ends, if it does.
+    fn ended_by((key, position, last): &Part, parts: &[Part]) -> Option<Self> {
+        let (began, opening, mut mask) = (last.began, last.opening, Mask::default());
+        let is_own = |(other, at, part): &&Part| {
+            other.time == key.time && at.same_log(position) && part.began == began
+        };
+        last.is_last.then(|| {
+            parts.iter().filter(is_own).for_each(|(key, _, part)| mask.add(*key, &part.moved));
+            Self { mask, began, opening, position: *position }
+        })
+    }
+
+    /// Whether it took the file that began at `born` without this write. One at an offset has already lost to a rewrite.
+    fn leaves(&self, born: OrderKey, has_offset: bool, write: OrderKey) -> bool {
+        born >= if has_offset { self.opening } else { self.began }
+            && self.mask.hides(born)
+            && !self.mask.hides(write)
+    }
+}
+
+/// The stored records of the path's departures above `low`. They are never pruned, for a file can stay open for any time.
+fn stored_parts(table: &dyn Table, name: &[u8], low: OrderKey) -> Result<Vec<Part>> {
+    let (mut cursor, mut parts) = (Cursor::name(table, &key::departures(name))?, Vec::new());
+    while let Some((row, value)) = cursor.row() {
+        let (key, position) = key::parse_record(row)?;
+        if key < low {
+            break;
+        }
+        parts.extend(value.get(1..).and_then(departure).map(|part| (key, position, part)));
+        cursor.advance()?;
+    }
+    Ok(parts)
+}
+
+fn departure(change: &[u8]) -> Option<Departure> {
+    if let Ok(Change::Departed(departure)) = codec::decode(change, "change") { Some(*departure) } else { None }
+}
+
+/// Finds the late writes that one feed brings about.
+pub struct Finder<'a> {
+    pub table: &'a dyn Table,
+    pub rows: &'a mut Rows,
+    pub kept: Vec<Kept>,
+}
+
+impl Finder<'_> {
+    /// Adds rows for the feed's renames, and for the writes that turn out late. `was_written` tells whether the table
+    /// may have writes through open files at a name.
+    pub fn take(&mut self, feed: &[Incoming], was_written: impl Fn(&[u8]) -> bool) -> Result<()> {
+        let mut by_name = FxHashMap::<_, Vec<_>>::default();
+        feed.iter().for_each(|record| by_name.entry(&record.name[..]).or_default().push(record));
+        for (name, records) in by_name {
+            self.take_path(name, &records, was_written(name))?;
+        }
+        Ok(())
+    }
+
+    fn take_path(&mut self, name: &[u8], records: &[&Incoming], was_written: bool) -> Result<()> {
+        let (mut parts, mut writes) = (Vec::new(), Vec::new());
+        for &record @ &Incoming { key, position, verb, change, .. } in records {
+            if let Verb::ToFile { born, how } = verb {
+                writes.push((born, how.has_offset(), record));
+            } else if let Some(part) = departure(change) {
+                let mut row = key::departures(name);
+                key::push_record(&mut row, key, position);
+                self.rows.push(&row, &[&[record::NO_CHANGE], change]);
+                parts.push((key, position, part));
+            }
+        }
+        let began = parts.iter().map(|(.., part)| part.began).filter(|_| was_written);
+        let Some(low) = writes.iter().map(|(born, ..)| *born).chain(began).min() else { return Ok(()) };
+        let new = parts.len();
+        parts.extend(stored_parts(self.table, name, low)?);
+        for (number, part) in parts.iter().enumerate() {
+            let Some(rename) = Rename::ended_by(part, &parts) else { continue };
+            for &(born, has_offset, write) in &writes {
+                if rename.leaves(born, has_offset, write.key)
+                    && let Ok(change) = codec::decode::<Change>(write.change, "change")
+                {
+                    self.keep(name, &rename, write.key, [write.position, rename.position], change.split_file().0);
+                }
+            }
+            if number < new && was_written {
+                self.keep_stored(name, &rename)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_stored(&mut self, name: &[u8], rename: &Rename) -> Result<()> {
+        let mut cursor = Cursor::name(self.table, name)?;
+        while let Some((row, value)) = cursor.row() {
+            if key::is_record(row) {
+                let (key, position) = key::parse_record(row)?;
+                if key <= rename.began {
+                    break;
+                }
+                if let Some(Verb::ToFile { born, how }) = record::verb(value)
+                    && rename.leaves(born, how.has_offset(), key)
+                    && let Some(mut write) = Record::decode(key, position, value)
+                {
+                    let mut all = Vec::new();
+                    write.pieces(self.table, name, 0..write.size(), |_, piece| {
+                        all.push(piece);
+                        true
+                    })?;
+                    write.change.pieces_mut().into_iter().for_each(|pieces| pieces.clone_from(&all));
+                    self.keep(name, rename, key, [rename.position, position], write.change);
+                }
+            }
+            cursor.advance()?;
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, old: &[u8], rename: &Rename, key: OrderKey, positions: [Position; 2], change: Change) {
+        if Piece::total_size(change.pieces()) == 0 {
+            return;
+        }
+        let writes = if change.has_offset() { Writes::Placed } else { Writes::Appended };
+        let container = key::container_of(old);
+        let path = writes.path(container, key::path_of(old), rename.began);
+        let (name, change) = ([container, &[0], path.as_bytes(), &[0]].concat(), codec::encode(&change));
+        for [position, partner] in [positions, [positions[1], positions[0]]] {
+            let mut row = name.clone();
+            key::push_late_record(&mut row, key, position, partner);
+            self.rows.push(&row, &[&[record::INLINE], &change]);
+        }
+        self.kept.push(Kept { name, key, positions });
+    }
+}

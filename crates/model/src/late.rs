@@ -1,0 +1,85 @@
+//! Late files, which keep the writes through an open file that its rename did not see.
+//!
+//! The index makes one from the old path's records, so its name ends with the hash that leads to that path's shard.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Moved, OrderKey, Path, limits, path};
+
+/// Only their owner may use them, since the file may have been private.
+pub const MODE: u16 = 0o600;
+
+/// The longest name that a local file system takes.
+const NAME: usize = 255;
+/// Of a number in hexadecimal.
+const DIGITS: usize = 16;
+
+/// A regular file's leaving of its path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Departure {
+    pub moved: Moved,
+    /// The operation that began the file.
+    pub began: OrderKey,
+    /// Its [`Lineage::opening`](crate::query::Lineage::opening).
+    pub opening: OrderKey,
+    /// A file with very many writers leaves in several records, which have one time.
+    pub is_last: bool,
+}
+
+/// Each has a late file of its own, because an append has no offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Writes {
+    Appended,
+    Placed,
+}
+
+impl Writes {
+    pub const ALL: [Self; 2] = [Self::Appended, Self::Placed];
+
+    fn label(self) -> &'static str {
+        match self {
+            Self::Appended => ".late-appends-",
+            Self::Placed => ".late-writes-",
+        }
+    }
+
+    /// Where they are kept for the file that `began` at `old`: beside it, or as little above as leaves room.
+    pub fn path(self, container: &[u8], old: &[u8], began: OrderKey) -> Path {
+        let ending = format!("{}{:016x}-{:016x}", self.label(), began.time, path::hash(container, old));
+        let name = old.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        let mut starts = path::ancestors(old).map(|dir| dir.len() + 1);
+        let start = starts.find(|start| start + ending.len() <= limits::PATH).unwrap_or(0);
+        let room = NAME.min(limits::PATH - start) - ending.len();
+        let kept = str::from_utf8(name).map_or(room.min(name.len()), |name| name.floor_char_boundary(room));
+        Path::file([&old[..start], &name[..kept], ending.as_bytes()].concat()).expect("it fits")
+    }
+}
+
+/// The hash that ends the path of a late file.
+pub fn hash_in(path: &[u8]) -> Option<u64> {
+    let number = |digits: &[u8]| u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
+    let (rest, hash) = path.split_last_chunk::<DIGITS>()?;
+    let (rest, time) = rest.strip_suffix(b"-")?.split_last_chunk::<DIGITS>()?;
+    Writes::ALL.iter().find(|writes| rest.ends_with(writes.label().as_bytes()))?;
+    number(time).and(number(hash))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_file_has_a_name_that_fits_and_the_shard_of_its_old_path() {
+        let deep = "d/".repeat(limits::PATH / 2 - 1) + "ff";
+        for old in ["log", "run/log", &"é".repeat(400), &deep] {
+            let late = Writes::Appended.path(b"c", old.as_bytes(), OrderKey { time: 7, session: 1 });
+            let again = Writes::Placed.path(b"c", late.as_bytes(), OrderKey { time: 8, session: 1 });
+            for late in [late, again] {
+                assert_eq!(path::hash("c", late.as_bytes()), path::hash("c", old.as_bytes()));
+                let late = str::from_utf8(late.as_bytes()).unwrap();
+                let (dir, name) = late.rsplit_once('/').unwrap_or(("", late));
+                assert!(old.starts_with(dir) && name.len() <= NAME);
+            }
+        }
+    }
+}
