@@ -36,10 +36,10 @@ impl Plan {
     fn push(&mut self, path: Path, change: Change) -> Result<()> {
         change.check().map_err(Error::Invalid)?;
         let meta = if let Change::Put { attrs, .. } = &change { meta_bytes(&attrs.meta) } else { 0 };
-        let sessions = if let Change::MovedAway(moved) = &change { moved.seen.len() } else { 0 };
+        let sessions = change.moved().map_or(0, |moved| moved.seen.len());
         let size = path.as_bytes().len() + meta + 32 * (1 + change.pieces().len() + sessions);
         // It stays with the put before it, so that no loss of a batch takes a file from both of its paths.
-        if size > self.room && !matches!(change, Change::MovedAway(_)) {
+        if size > self.room && change.moved().is_none() {
             self.drafts.push(Draft::default());
             self.room = DRAFT_BYTES;
         }
@@ -51,7 +51,7 @@ impl Plan {
     async fn add(&mut self, view: &Reader, file: File, to: Path, keep_source: bool) -> Result<()> {
         let File { stat, pieces, moved, vouchers } = view.whole_layout(file).await?;
         let mut arrivals = parts::arrivals(stat.attrs(), pieces, vouchers).into_iter();
-        let mut departures = (!keep_source).then(|| parts::departures(moved)).into_iter().flatten();
+        let mut departures = (!keep_source).then(|| parts::departures(&stat, moved)).into_iter().flatten();
         let (put, vouchers) = arrivals.next().expect("a file begins with a put");
         self.push(to.clone(), put)?;
         let number = self.drafts.len() - 1;
@@ -217,7 +217,7 @@ impl Session {
         let mut top = view.layout(top).await?;
         while let Some(file) = below.next_file().await?.or_else(|| top.take()) {
             let File { stat, moved, .. } = view.whole_layout(file).await?;
-            for change in parts::departures(moved) {
+            for change in parts::departures(&stat, moved) {
                 queued.push(self.start_change(stat.path.clone(), change).await?);
             }
         }

@@ -11,6 +11,9 @@ use plait_model::{Block, Change, Kind, Meta, Moved, OrderKey, Path, Piece, Range
 /// Metadata that a file can gather through attribute changes. Keys that would pass it are not set.
 const META_BYTES: usize = 16 * limits::META;
 
+/// Where sizes stop. No write may name an offset beyond [`limits::FILE`], but appends can pass it, and are kept whole.
+const LONGEST: u64 = 4 * limits::FILE;
+
 /// The operations that renames carried away. A rename hides only operations below its own key, and
 /// never another rename.
 #[derive(Clone, Debug, Default)]
@@ -103,7 +106,7 @@ impl Shape {
             Change::SetAttrs { .. } | Change::MovedAway(_) => return None,
             Change::ToFile { .. } | Change::Departed(_) | Change::RewriteAs { .. } => return None,
         };
-        let written = at.min(limits::FILE)..at.saturating_add(len).min(limits::FILE);
+        let written = at.min(LONGEST)..at.saturating_add(len).min(LONGEST);
         let edit = Edit { was: end, erased: kept..self.size, size: kept.max(written.end), written };
         let (born, rewritten) = match change {
             Change::Delete => (None, None),

@@ -78,7 +78,11 @@ fn stored_parts(table: &dyn Table, name: &[u8], low: OrderKey) -> Result<Vec<Par
 }
 
 fn departure(change: &[u8]) -> Option<Departure> {
-    if let Ok(Change::Departed(departure)) = codec::decode(change, "change") { Some(*departure) } else { None }
+    if let Ok(Change::Departed(departure)) = codec::decode(change, "change") {
+        Some(*departure)
+    } else {
+        None
+    }
 }
 
 /// Finds the late writes that one feed brings about.
@@ -122,7 +126,13 @@ impl Finder<'_> {
                 if rename.leaves(born, has_offset, write.key)
                     && let Ok(change) = codec::decode::<Change>(write.change, "change")
                 {
-                    self.keep(name, &rename, write.key, [write.position, rename.position], change.split_file().0);
+                    self.keep(
+                        name,
+                        &rename,
+                        write.key,
+                        [write.position, rename.position],
+                        change.split_file().0,
+                    );
                 }
             }
             if number < new && was_written {

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use plait_model::change::Verb;
+use plait_model::change::{Amendment, Verb};
 use plait_model::codec::{self, Damaged};
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::stencil::Stencil;
@@ -71,6 +71,8 @@ pub struct Record {
     pub stencil: Option<Box<Stencil>>,
     /// What a truncation through an open file takes even if it is void: in order, the highest of each log.
     pub seen: Option<Arc<Vec<Position>>>,
+    /// It is an [`Amendment::Clear`].
+    pub clears: bool,
     /// The mode of the file, if this begins one and is no put.
     pub mode: Option<u16>,
     position: Position,
@@ -92,6 +94,7 @@ impl Record {
             keep_highest(&mut seen);
             Arc::new(seen)
         });
+        let clears = matches!(change, Change::ToFile { amendment: Amendment::Clear, .. });
         let mode = if let Change::RewriteAs { mode } = change { Some(mode) } else { None };
         let (change, to_file) = change.split_file();
         let record = Self {
@@ -100,6 +103,7 @@ impl Record {
             to_file,
             stencil,
             seen,
+            clears,
             mode,
             position,
             resent: Vec::new(),
@@ -112,7 +116,9 @@ impl Record {
     /// `None` also for a row of another kind.
     pub fn in_row(key: &[u8], value: &[u8]) -> Result<Option<(Self, Position)>> {
         let parsed = key::is_record(key).then(|| key::parse_record(key)).transpose()?;
-        let decode = |(order, position)| Some((Self::decode(order, position, value)?.with(key::partner(key)), position));
+        let decode = |(order, position)| {
+            Some((Self::decode(order, position, value)?.with(key::partner(key)), position))
+        };
         Ok(parsed.and_then(decode))
     }
 

@@ -222,7 +222,12 @@ impl Replica {
         }
         // Like a rewrite, such a record can bring a name about, and does not date the directory.
         let records = |side: usize| {
-            late.iter().map(move |Kept { name, key, positions }| Arrival { name, key: *key, position: positions[side], verb: Some(Verb::Rewrite) })
+            late.iter().map(move |Kept { name, key, positions }| Arrival {
+                name,
+                key: *key,
+                position: positions[side],
+                verb: Some(Verb::Rewrite),
+            })
         };
         self.summaries.arrived(records(0).map(|record| (record.name, record.key, record.position)));
         self.vacancies.arrived(records(0));

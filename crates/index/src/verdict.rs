@@ -38,6 +38,10 @@ struct Descent {
     emptied: BTreeSet<OrderKey>,
     /// What those have seen, which they cover even if they are void.
     seen: Vec<Position>,
+    /// Where the file of the lowest [clearing](Record::clears) so far began and its key, until it has been checked.
+    clearing: Option<(OrderKey, OrderKey)>,
+    /// No stored record makes one of those void, so it covers all appends.
+    is_cleared: bool,
     /// Likewise the bytes in which patches stand for a block.
     patched: BTreeMap<(OrderKey, Block), Ranges>,
 }
@@ -92,6 +96,9 @@ impl Descent {
         let begins = matches!(change, Change::Put { attrs, .. } if attrs.kind == Kind::File);
         let (born, is_seen) = (record.to_file.or(begins.then_some(*key)), record.is_among(&self.seen));
         self.last = Some(Last { key: *key, applies, decides, born, is_seen });
+        if record.clears && applies {
+            self.clearing = record.to_file.map(|born| (born, *key));
+        }
         if let Some(seen) = record.seen.as_ref().filter(|_| applies) {
             self.seen.extend(seen.iter());
             keep_highest(&mut self.seen);
@@ -117,6 +124,7 @@ impl Descent {
                 .any(|decided| decided.covers(bytes)),
         };
         self.decided.covers(bytes)
+            || (self.is_cleared && *bytes == (0..u64::MAX))
             || self.last.as_ref().is_some_and(|last| last.is_seen || last.born.is_some_and(covers_in))
     }
 }
@@ -261,7 +269,11 @@ impl<'a> Judge<'a> {
     }
 
     /// Whether the record that was judged last wrote through an open file, and is void in every view that has it.
+    /// It comes before [`Self::shows`].
     pub fn is_void(&mut self, table: &dyn Table, record: &Record) -> Result<bool> {
+        if matches!(record.change, Change::Append { .. }) {
+            self.check_clearings(table)?;
+        }
         let Some(born) = record.to_file.filter(|_| !self.is_open && record.size() > 0) else {
             return Ok(false);
         };
@@ -276,6 +288,17 @@ impl<'a> Judge<'a> {
             end.voids(born, record.change.has_offset(), record.key)
                 && kept().all(|kept| kept.cut.contains(*at) || !record.is_in(&kept.cut))
         }))
+    }
+
+    /// What makes a clearing void may lie below the appends, and above the floor.
+    fn check_clearings(&mut self, table: &dyn Table) -> Result<()> {
+        let kept = self.at_kept.iter_mut().flatten().map(|(_, descent)| descent);
+        for descent in kept.chain([&mut self.at_floor]).filter(|descent| !descent.is_cleared) {
+            if let Some((born, key)) = descent.clearing.take() {
+                descent.is_cleared = voided::keeps_its_file(table, &self.name, self.lost, born, key)?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether some view may show any of these bytes of the operation that was judged last.

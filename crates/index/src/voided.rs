@@ -8,6 +8,7 @@ use plait_model::change::Verb;
 use plait_model::codec::Damaged;
 use plait_model::ids::DAY;
 use plait_model::query::Voided;
+use plait_model::topology::Lost;
 use plait_model::{Change, OrderKey, Position, Time};
 use rustc_hash::FxHashMap;
 
@@ -120,6 +121,30 @@ pub fn final_ends(table: &dyn Table, name: &[u8]) -> Result<Vec<(End, Position)>
         ends.extend(end.map(|end| (end, position)));
     })?;
     Ok(ends)
+}
+
+/// Whether the change at `write` has the file that began at `born` in every view, unless more records arrive.
+pub fn keeps_its_file(
+    table: &dyn Table,
+    name: &[u8],
+    lost: &[Lost],
+    born: OrderKey,
+    write: OrderKey,
+) -> Result<bool> {
+    let (mut cursor, mut has_begun) = (Cursor::name(table, name)?, false);
+    while let Some((row, value)) = cursor.row() {
+        if key::is_record(row) {
+            let (key, position) = key::parse_record(row)?;
+            if key < born {
+                break;
+            } else if End::of(key, position, value).is_some_and(|end| end.voids(born, false, write)) {
+                return Ok(false);
+            }
+            has_begun |= key == born && !record::is_lost(lost, position);
+        }
+        cursor.advance()?;
+    }
+    Ok(has_begun)
 }
 
 impl Voids {

@@ -143,7 +143,7 @@ pub enum Change {
     /// Empties the file for a writer who starts it over, and who then gives this key as `born`. Writers who
     /// opened it earlier can still append, but their changes at an offset are void.
     Rewrite,
-    /// A [`Self::MovedAway`] that says which regular file it took, so that the writes to that file which it lacks are kept.
+    /// A [`Self::MovedAway`] that says which file it took, so that the writes to that file which it lacks are kept.
     Departed(Box<Departure>),
     /// A [`Self::Rewrite`] with the mode that the file gets if it has gone meanwhile, and so begins again.
     RewriteAs {
@@ -175,10 +175,12 @@ pub enum Amendment {
         stencil: Box<Stencil>,
     },
     /// Truncates to nothing. The appends up to these positions, which its writer saw in the file, lose their
-    /// bytes even if it turns out void. So those can be freed, whatever is still on its way.
+    /// bytes even if it turns out void. Only releases before 0.5.0 wrote it.
     Empty {
         seen: Vec<Position>,
     },
+    /// Truncates to nothing, and lets even appends by path be freed, unless a record is known that makes it void.
+    Clear,
 }
 
 impl From<Amendment> for Change {
@@ -190,7 +192,7 @@ impl From<Amendment> for Change {
             }
             Amendment::Truncate { size } => Change::Truncate { size },
             Amendment::SetAttrs { mode, mtime, meta } => Change::SetAttrs { mode, mtime, meta },
-            Amendment::Empty { .. } => Change::Truncate { size: 0 },
+            Amendment::Empty { .. } | Amendment::Clear => Change::Truncate { size: 0 },
         }
     }
 }

@@ -14,7 +14,7 @@ const NAME: usize = 255;
 /// Of a number in hexadecimal.
 const DIGITS: usize = 16;
 
-/// A regular file's leaving of its path.
+/// A file's or a directory's leaving of its path.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departure {
     pub moved: Moved,

@@ -13,7 +13,10 @@ pub enum Verb {
     Delete,
     SetAttrs,
     MovedAway,
-    ToFile { born: OrderKey, how: Amends },
+    ToFile {
+        born: OrderKey,
+        how: Amends,
+    },
     Rewrite,
     /// [`Self::of`] gives these two in their plain forms.
     Departed,
@@ -29,6 +32,7 @@ pub enum Amends {
     SetAttrs,
     Patch,
     Empty,
+    Clear,
 }
 
 impl Verb {

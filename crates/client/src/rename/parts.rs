@@ -3,7 +3,9 @@
 
 use plait_model::access::Voucher;
 use plait_model::change::meta_bytes;
-use plait_model::{Attrs, Change, Meta, Moved, Piece, limits};
+use plait_model::late::Departure;
+use plait_model::query::Stat;
+use plait_model::{Attrs, Change, Kind, Meta, Moved, Piece, limits};
 
 /// Sessions that one record carries away from the old path.
 const MOST_SEEN: usize = limits::PIECES / 4;
@@ -52,8 +54,18 @@ fn shares(meta: Meta) -> Vec<Meta> {
 }
 
 /// The changes that take the file from its old path.
-pub fn departures(Moved { through, mut seen }: Moved) -> Vec<Change> {
+pub fn departures(stat: &Stat, Moved { through, mut seen }: Moved) -> Vec<Change> {
     let rest = seen.split_off(seen.len().min(MOST_SEEN));
     let rest = rest.chunks(MOST_SEEN).map(|seen| Moved { through: None, seen: seen.into() });
-    [Moved { through, seen }].into_iter().chain(rest).map(Change::MovedAway).collect()
+    let (began, opening, last) = (stat.lineage.born, stat.lineage.opening(), rest.len());
+    let change = |(part, moved)| match began
+        .zip(opening)
+        .filter(|_| matches!(stat.kind, Kind::File | Kind::Directory))
+    {
+        Some((began, opening)) => {
+            Change::Departed(Box::new(Departure { moved, began, opening, is_last: part == last }))
+        }
+        None => Change::MovedAway(moved),
+    };
+    [Moved { through, seen }].into_iter().chain(rest).enumerate().map(change).collect()
 }

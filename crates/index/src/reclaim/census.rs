@@ -188,7 +188,7 @@ impl Census {
     fn judge_again(&mut self, inquiry: &Inquiry, judge: &mut Judge, name: &[u8]) -> Result<()> {
         let floor = &inquiry.retained.floor;
         let mut cursor = Cursor::name(inquiry.table, name)?;
-        // A record above supersedes, and is in the floor; one above is a rename, which can uncover bytes.
+        // A record above supersedes, and is in the floor; one above is a rename or a clearing, under which bytes can return.
         let (mut is_covered, mut is_renamed) = (false, false);
         let mut awaited = Vec::new();
         while let Some((key, value)) = cursor.row() {
@@ -211,7 +211,7 @@ impl Census {
                 } else if supersedes || is_covered {
                     awaited.push(position);
                 }
-                is_renamed |= matches!(record.change, Change::MovedAway(_));
+                is_renamed |= matches!(record.change, Change::MovedAway(_)) || record.clears;
             }
             cursor.advance()?;
         }

@@ -2,6 +2,7 @@
 
 mod deep_paths;
 mod disk;
+mod late;
 mod long_files;
 mod model;
 mod open_files;

@@ -7,7 +7,7 @@ use plait_model::{Attrs, Change, Kind, Moved, OrderKey, codec};
 use super::rig::{self, Script, append, data, put};
 use crate::Replica;
 
-fn key(time: u64, session: u64) -> OrderKey {
+pub fn key(time: u64, session: u64) -> OrderKey {
     OrderKey { time, session }
 }
 
@@ -15,7 +15,7 @@ fn write_at(offset: u64, id: u64) -> Change {
     Change::WriteAt { offset, pieces: vec![data(id, 4)] }
 }
 
-fn orders(count: usize) -> Vec<Vec<usize>> {
+pub fn orders(count: usize) -> Vec<Vec<usize>> {
     (0..count).fold(vec![Vec::new()], |orders, new| {
         let with = |order: &Vec<usize>, at| [&order[..at], &[new], &order[at..]].concat();
         orders.iter().flat_map(|order| (0..=new).map(move |at| with(order, at))).collect()
@@ -152,6 +152,7 @@ fn the_start_of_an_encoded_change_says_what_it_does() {
         (set.clone(), Verb::SetAttrs),
         (Change::MovedAway(Moved::default()), Verb::MovedAway),
         (Change::Rewrite, Verb::Rewrite),
+        (Change::RewriteAs { mode: 0 }, Verb::Rewrite),
         (append(1, 1).to_file(born), Verb::ToFile { born, how: Amends::Append }),
         (write_at(0, 1).to_file(born), Verb::ToFile { born, how: Amends::WriteAt }),
         (

@@ -18,7 +18,7 @@ use super::rig::{self, Asker, CONTAINER, Script, append, bytes, data, put};
 use crate::tuning::Tuning;
 use crate::{Error, Replica};
 
-fn retained(floor: &Cut, kept: &[&Cut]) -> Arc<Retained> {
+pub fn retained(floor: &Cut, kept: &[&Cut]) -> Arc<Retained> {
     let kept =
         kept.iter().map(|&cut| Kept { container: CONTAINER.try_into().unwrap(), cut: cut.clone().into() });
     let floor = Arc::new(floor.clone());
@@ -37,7 +37,7 @@ fn named(replica: &Replica, retained: &Arc<Retained>) -> Ranges {
     survey.into_values().flat_map(|usage| usage.ranges.unwrap().ranges().unwrap()).collect()
 }
 
-fn ids(script: &Script, retained: &Arc<Retained>) -> Vec<u64> {
+pub fn ids(script: &Script, retained: &Arc<Retained>) -> Vec<u64> {
     named(&script.replica, retained).iter().map(|range| range.start).collect()
 }
 
@@ -130,6 +130,31 @@ fn a_write_through_an_open_file_frees_what_it_overwrites_unless_it_is_void() {
     assert_eq!(ids(&script, &retained(&script.cut, &[])), [100, 200, 300]);
     script.write(0, 5, "f", write_at(4, 400, 8).to_file(new));
     assert_eq!(ids(&script, &retained(&script.cut, &[])), [100, 400]);
+}
+
+#[test]
+fn clearing_an_open_file_frees_its_appends_unless_it_is_void() {
+    for put_arrives in [None, Some(0), Some(1)] {
+        let mut script = Script::new(Replica::in_memory());
+        script.write(0, 1, "f", append(100, 4));
+        script.write(0, 3, "f", append(200, 4));
+        let snapshot = script.cut.clone();
+        let born = OrderKey { time: 1, session: 0 };
+        script.write(1, 4, "f", Change::ToFile { born, amendment: Amendment::Clear });
+        let floor = script.cut.clone();
+        if put_arrives != Some(0) {
+            assert_eq!(ids(&script, &retained(&floor, &[&snapshot])), [100, 200]);
+            assert_eq!(ids(&script, &retained(&floor, &[])), [0; 0]);
+        }
+        if put_arrives.is_some() {
+            script.write(2, 2, "f", put(vec![data(300, 4)]));
+            assert_eq!(script.now().blocks("f"), Some(vec![300, 200]));
+            if put_arrives == Some(0) {
+                assert!(ids(&script, &retained(&floor, &[])).contains(&200));
+            }
+            assert_eq!(ids(&script, &retained(&script.cut, &[])), [200, 300]);
+        }
+    }
 }
 
 #[test]

@@ -79,7 +79,9 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             |kind: Kind| Stat { kind, mode: kind.default_mode(), ..Stat::implicit_dir(rig::path(path)) };
         let mut mtime = key.time as i64;
         let (offset, new, size) = match &change {
-            Change::MovedAway(_) | Change::ToFile { .. } | Change::Departed(_) | Change::RewriteAs { .. } => continue,
+            Change::MovedAway(_) | Change::ToFile { .. } | Change::Departed(_) | Change::RewriteAs { .. } => {
+                continue;
+            }
             Change::Delete => {
                 let hid = file.stat.is_some() || !file.evident.is_empty();
                 file = Folded { evident: Vec::from_iter(hid.then_some(key)), ..Folded::default() };

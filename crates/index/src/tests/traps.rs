@@ -169,7 +169,10 @@ fn sizes_stop_at_the_limit() {
         s.write(0, 4, "g", rig::put(vast));
         for name in ["f", "g"] {
             let file = s.now().file(name, Detail::Layout).0.unwrap();
-            assert_eq!((file.stat.size, Piece::total_size(&file.pieces)), (limits::FILE, limits::FILE));
+            assert_eq!(
+                (file.stat.size, Piece::total_size(&file.pieces)),
+                (4 * limits::FILE, 4 * limits::FILE)
+            );
             let far = Detail::Range { offset: u64::MAX, len: u64::MAX };
             assert_eq!(s.now().file(name, far).0.unwrap().pieces, []);
         }

@@ -133,7 +133,11 @@ impl Client {
     pub fn check_op(&self, policy: &Policy, op: &Op) -> Result<(), String> {
         self.check(needs::of_op(op))?;
         let Some(session) = self.session.as_ref().filter(|_| self.is_limited()) else { return Ok(()) };
-        let moves_the_future = |change: &Change| change.moved().is_some_and(|moved| moved.through.iter().chain(&moved.seen).any(|key| key.time > op.time));
+        let moves_the_future = |change: &Change| {
+            change
+                .moved()
+                .is_some_and(|moved| moved.through.iter().chain(&moved.seen).any(|key| key.time > op.time))
+        };
         if !vouchers::are_sound(policy, &session.container, op) {
             Err(format!("the write names bytes that no look-up or upload in {} gave", session.container))
         } else if op.edits.iter().any(|edit| moves_the_future(&edit.change)) {

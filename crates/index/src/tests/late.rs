@@ -1,0 +1,145 @@
+//! Writes that a rename left behind, in every order of arrival and at every view.
+
+use std::collections::BTreeSet;
+
+use plait_model::late::{self, Departure, Writes};
+use plait_model::query::Detail;
+use plait_model::{Change, Cut, LaneCut, LaneId, Moved, OrderKey, Position, codec};
+
+use super::open_files::{key, orders};
+use super::reclaim::{ids, retained};
+use super::rig::{self, Asker, CONTAINER, Script, append, data, put};
+use crate::Replica;
+
+const BORN: OrderKey = OrderKey { time: 1, session: 0 };
+
+fn late_path(writes: Writes) -> String {
+    String::from_utf8(writes.path(CONTAINER.as_bytes(), b"f", BORN).as_bytes().into()).unwrap()
+}
+
+fn departure(seen: &[OrderKey], opening: OrderKey, is_last: bool) -> Change {
+    let moved = Moved { through: Some(BORN), seen: seen.into() };
+    Change::Departed(Box::new(Departure { moved, began: BORN, opening, is_last }))
+}
+
+fn write_at(offset: u64, id: u64) -> Change {
+    Change::WriteAt { offset, pieces: vec![data(id, 2), data(id + 10, 2), data(id + 20, 2)] }
+}
+
+/// Each record has a lane of its own, and `has` a bit for each.
+fn cut_of(has: usize) -> Cut {
+    let lanes = (0..8).filter(|at| has >> at & 1 == 1).map(|at| (LaneId(at), LaneCut::at(1)));
+    Cut { lanes: lanes.collect(), ..Cut::default() }
+}
+
+#[test]
+fn a_late_file_depends_on_the_view_and_not_on_the_order_of_arrival() {
+    let records = [
+        (BORN, put(vec![data(100, 4)])),
+        (key(2, 1), append(200, 4).to_file(BORN)),
+        (key(3, 2), departure(&[], BORN, true)),
+        (key(4, 3), put(vec![data(300, 4)])),
+        (key(5, 4), append(400, 4).to_file(BORN)),
+    ];
+    let name = late_path(Writes::Appended);
+    let expected = |has: usize| {
+        let blocks = [(2, 200), (16, 400)].into_iter().filter(|(bit, _)| has & bit != 0 && has & 4 != 0);
+        Some(blocks.map(|(_, id)| id).collect::<Vec<u64>>()).filter(|blocks| !blocks.is_empty())
+    };
+    let mut checksums = BTreeSet::new();
+    for (number, order) in orders(records.len()).into_iter().enumerate() {
+        let (mut replica, mut arrived) = (Replica::in_memory_tuned(rig::tiny()), 0);
+        for at in order {
+            let ((key, change), lane) = (&records[at], LaneId(at as u64));
+            let position = Position { lane, log: 1, end: 1 };
+            replica
+                .apply(lane, 1, &rig::entry(CONTAINER, "f", *key, position, &codec::encode(change)))
+                .unwrap();
+            arrived |= 1 << at;
+            if number % 3 == 0 {
+                replica = replica.checkpoint_copy();
+            }
+            for has in (0..32).filter(|has| has & !arrived == 0) {
+                let asker = |since: Option<usize>| Asker {
+                    replica: &replica,
+                    view: std::sync::Arc::new(cut_of(has)).into(),
+                    since: since.map(|since| cut_of(since).into()),
+                    lost: &[],
+                };
+                assert_eq!(asker(None).blocks(&name), expected(has));
+                let is_it = |path: &plait_model::Path| path.as_bytes() == name.as_bytes();
+                let listed = asker(None).list("", false, 2).0.into_iter().find(|file| is_it(&file.stat.path));
+                assert_eq!(listed.map(|file| file.stat.mode), expected(has).map(|_| late::MODE));
+                let entries = asker(None).entries("");
+                checksums.insert((has, entries.changed, entries.checksum));
+                for since in (0..5).map(|at| has & !(1 << at)) {
+                    let is_told = asker(Some(since)).changes("", None, 9).0.iter().any(|it| is_it(&it.path));
+                    assert_eq!(is_told, expected(since) != expected(has), "{since:b} to {has:b}");
+                }
+            }
+        }
+        let script = Script { replica, cut: cut_of(31) };
+        assert_eq!(script.now().blocks("f"), Some(vec![300]));
+    }
+    assert_eq!(checksums.len(), 32);
+}
+
+#[test]
+fn only_what_the_rename_lacks_of_its_own_file_is_late() {
+    let (rewritten, mut script) = (key(4, 0), Script::new(Replica::in_memory_tuned(rig::tiny())));
+    script.write(0, 1, "f", put(Vec::new()));
+    script.write(1, 2, "f", append(100, 4).to_file(key(0, 9)));
+    script.write(2, 3, "f", append(200, 4).to_file(BORN));
+    script.write(0, 4, "f", Change::Rewrite);
+    script.write(3, 5, "f", write_at(0, 300).to_file(BORN));
+    script.write(4, 6, "f", write_at(8, 400).to_file(rewritten));
+    script.try_write(5, key(7, 5), "f", &departure(&[key(3, 2)], rewritten, false)).unwrap();
+    script.try_write(5, key(7, 6), "f", &departure(&[rewritten], rewritten, true)).unwrap();
+    script.write(0, 8, "f", append(500, 4));
+    script.write(1, 9, "f", append(600, 4).to_file(key(8, 0)));
+    assert_eq!(script.now().blocks("f"), Some(vec![500, 600]));
+    assert_eq!(script.now().blocks(&late_path(Writes::Appended)), None);
+    let placed = script.now().file(&late_path(Writes::Placed), Detail::Layout).0.unwrap();
+    assert_eq!((placed.stat.size, rig::blocks(&rig::bytes(&placed.pieces))), (14, vec![400, 410, 420]));
+}
+
+#[test]
+fn late_bytes_stay_until_their_late_file_goes_though_the_rename_was_pruned() {
+    let mut script = Script::new(Replica::in_memory());
+    script.write(0, 1, "f", put(vec![data(100, 4)]));
+    script.write(1, 2, "f", append(200, 4).to_file(BORN));
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [100, 200]);
+    script.write(2, 3, "f", departure(&[], BORN, true));
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [200]);
+    script.write(0, 4, "f", Change::Delete);
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [200]);
+    script.write(1, 5, "f", append(300, 4).to_file(BORN));
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [200, 300]);
+    let (name, snapshot) = (late_path(Writes::Appended), script.cut.clone());
+    assert_eq!(script.now().blocks(&name), Some(vec![200, 300]));
+    script.write(0, 6, &name, Change::Delete);
+    assert_eq!(ids(&script, &retained(&script.cut, &[&snapshot])), [200, 300]);
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [0; 0]);
+}
+
+#[test]
+fn a_file_that_a_rename_left_behind_does_not_continue_the_one_that_it_took() {
+    let (own, mut script) = (key(2, 0), Script::new(Replica::in_memory()));
+    script.write(1, 1, "f", append(100, 4));
+    script.write(0, 2, "f", append(200, 4));
+    let lineage = |script: &Script| script.now().file("f", Detail::Stat).0.unwrap().stat.lineage;
+    assert!(lineage(&script).continues(own));
+    script.write(2, 3, "f", Change::MovedAway(Moved { through: None, seen: vec![own] }));
+    assert!(!lineage(&script).continues(own) && lineage(&script).continues(key(1, 1)));
+}
+
+#[test]
+fn a_rewrite_sets_its_mode_only_if_it_begins_the_file() {
+    let mut script = Script::new(Replica::in_memory());
+    let mode = |script: &Script| script.now().file("f", Detail::Stat).0.unwrap().stat.mode;
+    script.write(0, 1, "f", put(Vec::new()));
+    script.write(1, 3, "f", Change::RewriteAs { mode: 0o600 });
+    assert_eq!(mode(&script), 0o644);
+    script.write(2, 2, "f", Change::Delete);
+    assert_eq!(mode(&script), 0o600);
+}
