@@ -1,4 +1,3 @@
-# xfail
 """A job logs through fsspec's mode "ab": it writes a line, and `flush()` returns. Only then does another
 process at the same site rename the log. No node fails. Each line whose `flush()` and `close()` raised nothing
 must be at the new path or at the old one. The second part rotates a busy log with `plait mv`. The control

@@ -1,4 +1,3 @@
-# xfail
 """While two sites are cut off from each other, one renames a log. At the other, a job under `plait run`
 appends a line to it, syncs and closes it, and exits 0. After the heal the acknowledged line must be in some
 file. Control: no rename."""

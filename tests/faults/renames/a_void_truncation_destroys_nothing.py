@@ -1,4 +1,3 @@
-# xfail
 """While two sites are cut off from each other, one replaces a file. Two seconds later the other appends to it
 by path, and then empties it through an open file in a mount. A twin file, which is not emptied, shows that
 the append sorts after the put. So the file must end up empty, or, if the truncation is void, with the put and

@@ -1,4 +1,3 @@
-# xfail
 """A job under `plait run` has a log open. Another mount at the same, healthy site rotates the log with `mv`.
 After that `mv` has returned, the job writes a line, calls `fsync` and closes the file. Either the line is in
 some file afterwards, or one of those calls fails, or `plait run` fails. Control: no `mv`."""

@@ -1,4 +1,3 @@
-# xfail
 """At one healthy site, a job under `plait run` does `echo N >> log` 1,000 times. Another mount rotates the
 log with a rename, twenty times a second. Each line whose `echo` succeeded must be in some file afterwards.
 Control: the job's own mount rotates the log."""

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use plait_model::late::{self, Writes};
 use plait_model::query::Stat;
 use plait_model::{Attrs, Kind, Meta, OrderKey, Path, Ranges};
 
@@ -23,7 +24,7 @@ pub enum Effect {
 }
 
 enum Entry {
-    /// Only a put has attributes.
+    /// Only a put and a late write have attributes.
     Effect(Effect, Attrs),
     /// A rename took everything up to its view's last put or delete, and these operations.
     MovedAway(Option<OrderKey>, Vec<OrderKey>),
@@ -53,7 +54,7 @@ impl Summary {
 pub struct State<'a> {
     /// What makes up the file, in order. Empty if there is none.
     writes: Vec<(OrderKey, OpId, &'a Effect)>,
-    /// Those that its put gave it.
+    /// Those that it began with.
     attrs: Option<&'a Attrs>,
     /// The last delete, if it hides something.
     delete: Option<OpId>,
@@ -133,8 +134,35 @@ impl State<'_> {
     }
 }
 
+impl Entry {
+    fn moves(&self, key: OrderKey) -> bool {
+        matches!(self, Entry::MovedAway(through, above) if Some(key) <= *through || above.contains(&key))
+    }
+
+    /// Likewise for a write that the rename may not have been shown, though it has a later one of that session.
+    fn passes(&self, key: OrderKey) -> bool {
+        self.moves(key)
+            || matches!(self, Entry::MovedAway(_, above) if above.iter().any(|it| it.session == key.session && key < *it))
+    }
+}
+
+/// A write through an open file at `old`, which a rename of that file did not see.
+struct Late {
+    old: Path,
+    key: OrderKey,
+    write: OpId,
+    rename: OpId,
+    entry: Entry,
+}
+
 #[derive(Default)]
-pub struct Files(BTreeMap<Path, BTreeMap<OrderKey, (OpId, Entry)>>);
+pub struct Files {
+    entries: BTreeMap<Path, BTreeMap<OrderKey, (OpId, Entry)>>,
+    /// The key of each rename from a path, and where its file began.
+    departures: BTreeMap<Path, Vec<(OrderKey, OrderKey)>>,
+    /// By the late file that keeps them.
+    late: BTreeMap<Path, Vec<Late>>,
+}
 
 /// A rename or a copy, of a file or a directory.
 #[derive(Clone)]
@@ -146,13 +174,42 @@ pub struct Relocation {
 
 impl Files {
     pub fn add(&mut self, path: Path, key: OrderKey, op: OpId, effect: Effect, attrs: Attrs) {
-        self.0.entry(path).or_default().insert(key, (op, Entry::Effect(effect, attrs)));
+        self.entries.entry(path.clone()).or_default().insert(key, (op, Entry::Effect(effect, attrs)));
+        for departure in self.departures.get(&path).cloned().unwrap_or_default() {
+            self.keep_if_late(&path, key, departure);
+        }
+    }
+
+    fn keep_if_late(&mut self, old: &Path, key: OrderKey, (renamed, began): (OrderKey, OrderKey)) {
+        let (&(write, ref entry), &(rename, ref moved)) =
+            (&self.entries[old][&key], &self.entries[old][&renamed]);
+        let Entry::Effect(Effect::ToFile(born, effect), _) = entry else { return };
+        let writes = match **effect {
+            Effect::Append(_) => Writes::Appended,
+            Effect::WriteAt(..) => Writes::Placed,
+            _ => return,
+        };
+        if began <= *born && moved.passes(*born) && !moved.passes(key) {
+            let entry =
+                Entry::Effect(Effect::clone(effect), Attrs { mode: Some(late::MODE), ..Attrs::default() });
+            let path = writes.path(crate::users::container().as_str().as_bytes(), old.as_bytes(), began);
+            self.entries.entry(path.clone()).or_default();
+            self.late.entry(path).or_default().push(Late { old: old.clone(), key, write, rename, entry });
+        }
+    }
+
+    /// The path of a record of `op`, and the late files that may have it too.
+    pub fn places<'a>(&'a self, path: &'a Path, op: OpId) -> impl Iterator<Item = &'a Path> {
+        let late = self.late.iter().filter(move |(_, late)| late.iter().any(|it| it.write == op));
+        late.map(|(path, _)| path).chain([path])
     }
 
     /// The operations at, below and above a path.
     pub fn ops_near(&self, path: &Path) -> impl Iterator<Item = OpId> {
-        let near =
-            self.0.iter().filter(move |(it, _)| *it == path || it.below(path).or(path.below(it)).is_some());
+        let near = self
+            .entries
+            .iter()
+            .filter(move |(it, _)| *it == path || it.below(path).or(path.below(it)).is_some());
         near.flat_map(|(_, entries)| entries.values().map(|&(op, _)| op))
     }
 
@@ -161,9 +218,9 @@ impl Files {
         let Relocation { from, to, keeps_source } = relocation;
         for path in self.at_or_below(from).cloned().collect::<Vec<_>>() {
             let state = self.state_at(&path, view);
-            let Some(Summary { mode, mtime, meta, .. }) = state.summary() else { continue };
+            let Some(Summary { mode, mtime, meta, born, .. }) = state.summary() else { continue };
             // The last put counts even if an earlier rename took it, which shows if that one is declared lost.
-            let shown: Vec<_> = self.entries(&path).filter(|&(_, op, _)| view.has_at(op, &path)).collect();
+            let shown: Vec<_> = self.shown(&path, |op, at| view.has_at(op, at));
             let through = shown.iter().filter_map(|&(key, _, entry)| match entry {
                 Entry::Effect(Effect::Put(_) | Effect::Delete, _) => Some(key),
                 Entry::Effect(..) => None,
@@ -179,31 +236,49 @@ impl Files {
             let attrs = Attrs { kind: Kind::File, mode: Some(mode), mtime: Some(mtime), meta };
             self.add(target.expect("the path is short"), key, op, Effect::Put(state.bytes().into()), attrs);
             if !keeps_source {
-                self.0.entry(path).or_default().insert(key, (op, moved));
+                let (entries, departure) =
+                    (self.entries.entry(path.clone()).or_default(), (key, born.expect("it exists")));
+                entries.insert(key, (op, moved));
+                for write in entries.keys().copied().collect::<Vec<_>>() {
+                    self.keep_if_late(&path, write, departure);
+                }
+                self.departures.entry(path).or_default().push(departure);
             }
         }
     }
 
     /// The paths there that anyone has ever written.
     pub fn at_or_below<'a>(&'a self, dir: &'a Path) -> impl Iterator<Item = &'a Path> {
-        self.0.keys().filter(move |path| *path == dir || path.below(dir).is_some())
+        self.entries.keys().filter(move |path| *path == dir || path.below(dir).is_some())
     }
 
     fn entries(&self, path: &Path) -> impl Iterator<Item = (OrderKey, OpId, &Entry)> {
-        self.0.get(path).into_iter().flatten().map(|(&key, (op, entry))| (key, *op, entry))
+        self.entries.get(path).into_iter().flatten().map(|(&key, (op, entry))| (key, *op, entry))
+    }
+
+    /// In order. `shows` tells whether a view has what an operation does to a path.
+    fn shown(&self, path: &Path, shows: impl Fn(OpId, &Path) -> bool) -> Vec<(OrderKey, OpId, &Entry)> {
+        let mut shown: Vec<_> = self.entries(path).filter(|&(_, op, _)| shows(op, path)).collect();
+        for Late { old, key, write, rename, entry } in self.late.get(path).into_iter().flatten() {
+            if shows(*write, old) && shows(*rename, old) && !shown.iter().any(|(.., it)| it.passes(*key)) {
+                shown.push((*key, *write, entry));
+            }
+        }
+        shown.sort_by_key(|&(key, ..)| key);
+        shown.dedup_by_key(|&mut (key, ..)| key);
+        shown
     }
 
     pub fn state_at(&self, path: &Path, view: &OpSet) -> State<'_> {
-        self.state(path, |op| view.has_at(op, path))
+        Self::fold(self.shown(path, |op, at| view.has_at(op, at)))
     }
 
     pub fn state(&self, path: &Path, shows: impl Fn(OpId) -> bool) -> State<'_> {
-        let entries: Vec<_> = self.entries(path).filter(|&(_, op, _)| shows(op)).collect();
-        let is_moved = |key| {
-            entries.iter().any(|(.., entry)| {
-                matches!(entry, Entry::MovedAway(through, above) if Some(key) <= *through || above.contains(&key))
-            })
-        };
+        Self::fold(self.shown(path, |op, _| shows(op)))
+    }
+
+    fn fold(entries: Vec<(OrderKey, OpId, &Entry)>) -> State<'_> {
+        let is_moved = |key| entries.iter().any(|(.., entry)| entry.moves(key));
         let mut state = State::default();
         for &(key, op, entry) in entries.iter().filter(|&&(key, ..)| !is_moved(key)) {
             let Entry::Effect(effect, attrs) = entry else { continue };
@@ -222,7 +297,10 @@ impl Files {
                     }
                 }
                 Effect::SetAttrs(..) if began.is_none() => state.idle.push(key),
-                _ => state.writes.push((key, op, effect)),
+                _ => {
+                    state.attrs = state.attrs.or(began.is_none().then_some(attrs));
+                    state.writes.push((key, op, effect));
+                }
             }
         }
         state
@@ -232,7 +310,7 @@ impl Files {
     pub fn evident(&self, path: &Path, view: &OpSet) -> Vec<OpId> {
         let state = self.state_at(path, view);
         let matters = |&(_, rename, entry): &(_, OpId, &Entry)| {
-            let without = || self.state(path, |op| view.has_at(op, path) && op != rename);
+            let without = || Self::fold(self.shown(path, |op, at| view.has_at(op, at) && op != rename));
             matches!(entry, Entry::MovedAway(..))
                 && view.has(rename)
                 && !without().writers().eq(state.writers())

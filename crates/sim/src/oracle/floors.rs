@@ -44,7 +44,9 @@ impl Oracle {
     }
 
     fn is_writer(&self, path: &Path, op: OpId, among: impl Fn(OpId) -> bool) -> bool {
-        self.files.state(path, among).writers().any(|writer| writer == op)
+        self.files
+            .places(path, op)
+            .any(|path| self.files.state(path, &among).writers().any(|writer| writer == op))
     }
 
     /// The name and the cut of each snapshot in `cut`.
@@ -102,7 +104,9 @@ impl Oracle {
     /// node may free those, unless what superseded them is declared lost afterwards.
     pub fn has_lost_bytes(&self, view: &View, path: &Path) -> (bool, bool) {
         let shown = self.shown(view);
-        let records = self.history.records().filter(|(op, record)| record.path == *path && shown.has(*op));
+        let records = self.history.records().filter(|(op, record)| {
+            shown.has(*op) && self.files.places(&record.path, *op).any(|it| it == path)
+        });
         let blocks: Vec<_> = records.flat_map(|(op, record)| self.live_blocks(op, record, &shown)).collect();
         let is_gone =
             |block: &Block| self.disks.damaged.is_some() && !self.exists(block.lane, &block.range());
