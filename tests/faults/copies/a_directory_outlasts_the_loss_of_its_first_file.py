@@ -1,4 +1,3 @@
-# xfail
 """During a WAN outage a job writes `results/first` and then twenty more files there. Both copies of the first
 file's batch are damaged, and the operator declares the range that `plait status` lists lost. "Other reads
 work": at every site, `results` must still be a directory that can be listed, and entered in a mount. The

@@ -1,4 +1,3 @@
-# xfail
 """A job writes a result. Arden's disks go back to a backup before the slow link has carried it, and the
 operator declares what `plait status` lists lost. The job then forks a worker, whose session carries on from
 the parent's. The worker writes the marker `done` and flushes. A flush covers all that the session has written

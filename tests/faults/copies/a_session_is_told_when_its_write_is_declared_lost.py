@@ -1,4 +1,3 @@
-# xfail
 """A job replaces a flushed file and reads its new version back. Arden's disks then go back to a backup before
 the slow link has carried that version, and the operator declares what `plait status` lists lost, as the
 manual says. The job's session lives on. It reads its own writes and its views never go backward, or else the

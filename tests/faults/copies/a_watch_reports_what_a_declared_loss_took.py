@@ -1,4 +1,3 @@
-# xfail
 """A job watches a folder, and is shown a new file. Arden's disks go back to a backup before the slow link has
 carried it, and the operator declares what `plait status` lists lost, so the file is gone. A watch misses no
 change: it must report that, or end with an error, before it reports a later file. In the control the file is

@@ -1,4 +1,3 @@
-# xfail
 """A logger's session appends during a WAN outage. Arden is then restored from a backup, so that unflushed
 line is gone, as it may be. Long after the site serves again, the same session puts a result, and the process
 ends without closing. If that put was acknowledged, it must get published without an operator. Refusing the

@@ -36,6 +36,9 @@ pub fn check_failures(history: &History, report: &mut Report) {
         };
         let is_explained = match error.split('(').next() {
             Some("Ended") if is_bereft => true,
+            Some("Ended") if error.contains("declared lost") => {
+                restore.is_some_and(|restore| restore.is_declared(&session.place, at))
+            }
             Some("Expired") => may_expire(history, failure),
             Some("Ended") if error.contains("an earlier node may have stored it") => {
                 may_expire(history, failure)

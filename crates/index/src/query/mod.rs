@@ -102,7 +102,8 @@ fn file(
 ) -> Result<Found> {
     let name = key::name(container, path.as_bytes());
     let mut cursor = Cursor::name(reader.table, &name)?;
-    let mut hinted = cursor.row().is_some_and(|(key, _)| key::is_hint(key));
+    // A lane hints at a directory only once, and that batch may be among the lost.
+    let mut hinted = !reader.sight.lost.is_empty() || cursor.row().is_some_and(|(key, _)| key::is_hint(key));
     if let Some(short) = key::short_name(&name) {
         hinted |= Cursor::name(reader.table, &short)?.row().is_some();
     }

@@ -108,6 +108,11 @@ impl Directory {
         self.presence(node) == Presence::Up
     }
 
+    /// Whether the node's listing says what it holds.
+    pub fn has_card(&self, node: NodeId) -> bool {
+        self.listings.get(&node).is_some_and(|listing| !listing.card.lanes.is_empty())
+    }
+
     pub fn standing(&self, node: NodeId) -> Standing {
         self.listings.get(&node).map_or(Standing::Fit, |listing| listing.card.standing)
     }

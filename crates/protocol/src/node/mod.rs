@@ -229,6 +229,7 @@ impl Node {
             }
             Input::Index(shard, outcome) => self.shards.outcome(cx, shard, outcome),
         }
+        self.home.tell_of_losses(&mut self.cx);
         self.loop_back();
     }
 

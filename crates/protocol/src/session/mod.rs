@@ -8,6 +8,7 @@ mod calls;
 mod early;
 mod leases;
 mod locks;
+mod losses;
 mod outbox;
 mod past;
 mod patience;
@@ -80,7 +81,6 @@ pub struct Session<W> {
     timed: Option<Now>,
     /// When it sent its last greeting.
     greeted: Now,
-    losses: u32,
     next_id: u64,
     opening: Option<(W, Now)>,
     waiting: VecDeque<Waiting<W>>,
@@ -125,7 +125,6 @@ impl<W> Session<W> {
             clock: (0, Now::ZERO),
             timed: None,
             greeted: Now::ZERO,
-            losses: 0,
             next_id: 0,
             opening: Some((opened, deadline)),
             waiting: VecDeque::new(),
@@ -180,7 +179,7 @@ impl<W> Session<W> {
 
     /// The call that flushes the acknowledged part of the log, if there is any.
     pub fn flush_call(&self) -> Option<Call> {
-        self.past.last().map(|position| Call::Flush { position, losses: self.losses })
+        self.past.last().map(|position| Call::Flush { position, losses: self.past.losses.at_opening() })
     }
 
     /// Whether it has acknowledged writes that it does not know to be published.
@@ -271,6 +270,7 @@ impl<W> Session<W> {
             Reply::Done { id, result } => self.answered(now, id, result),
             Reply::Joined(nodes) => self.events.push_back(Event::Nodes { nodes, nearer: false }),
             Reply::Allowance(allowance) => self.past.allow(allowance),
+            Reply::Lost(lost) => self.hear_of_losses(&lost),
             Reply::Pong => {}
             Reply::Busy => self.patience.progress(now),
             Reply::Leave => self.leave("no node of the site would serve the session"),
@@ -280,6 +280,10 @@ impl<W> Session<W> {
     }
 
     fn welcomed(&mut self, now: Now, welcome: Welcome) {
+        self.hear_of_losses(&welcome.lost);
+        if self.ended.is_some() {
+            return;
+        }
         self.link = Link::Up;
         self.hello.opening = false;
         self.leases.renewal = welcome.renewal;
@@ -293,7 +297,6 @@ impl<W> Session<W> {
         self.patience.progress(now);
         self.events.push_back(Event::Nodes { nodes: welcome.nodes, nearer: welcome.nearer });
         if let Some((waiter, _)) = self.opening.take() {
-            self.losses = welcome.losses;
             self.events.push_back(Event::Done(waiter, Ok(Outcome::Acknowledged(None))));
         }
         self.requests.extend(self.calls.iter().map(|(&id, calling)| calling.request(id)));

@@ -7,6 +7,7 @@ use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::{Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time};
 use rustc_hash::FxHashMap;
 
+use super::losses::Losses;
 use crate::early::EarlyCut;
 use crate::wire::client::{Basis, Response};
 
@@ -45,6 +46,7 @@ pub struct Past {
     pub(super) has_unchecked: bool,
     /// What an early session's views must cover. An ordinary one has none.
     pub(super) early: Option<EarlyCut>,
+    pub(super) losses: Losses,
 }
 
 impl Default for Past {
@@ -61,6 +63,7 @@ impl Default for Past {
             floor: None,
             has_unchecked: false,
             early: None,
+            losses: Losses::default(),
         }
     }
 }
@@ -107,6 +110,7 @@ impl Past {
 
     pub(super) fn acknowledged(&mut self, position: Position) {
         self.last = Some(position);
+        self.losses.touch(position);
         self.basis.own.retain(|own| !own.same_log(&position));
         self.basis.own.push(position);
     }
@@ -152,6 +156,7 @@ impl Past {
     }
 
     fn see(&mut self, position: Position) {
+        self.losses.touch(position);
         let log = (position.lane, position.log);
         let known = self.last.is_some_and(|last| last.same_log(&position) && position.end <= last.end)
             || self.named.get(&log).is_some_and(|&end| position.end <= end)

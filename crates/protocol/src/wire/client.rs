@@ -9,6 +9,7 @@ use plait_model::page::Pages;
 use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat, Voided};
 use plait_model::retained::Claim;
 use plait_model::status::Status;
+use plait_model::topology::Lost;
 use plait_model::{Change, Container, Cut, CutName, Deps, Path, Piece, Position, Time, Topology, View};
 use serde::{Deserialize, Serialize};
 
@@ -189,7 +190,7 @@ pub enum Call {
         early: Early,
     },
     /// Answered once another site holds the position and its causal past.
-    /// `losses` is what the session was told when it opened.
+    /// `losses` is how many ranges were lost when the session, or the first that it carries on from, opened.
     Flush {
         position: Position,
         losses: u32,
@@ -256,6 +257,8 @@ pub enum Reply {
     Joined(Vec<String>),
     /// For a session with limited credentials, to show to its later nodes.
     Allowance(Allowance),
+    /// As in [`Welcome`], once there are more. It comes before any answer that goes by them.
+    Lost(Vec<Lost>),
 }
 
 /// How long a lease outlasts its last renewal, given [`Welcome::renewal`].
@@ -277,8 +280,8 @@ pub struct Welcome {
     pub nearer: bool,
     /// This node is on the client's machine, and the first of them is not.
     pub is_beside: bool,
-    /// How many ranges have been declared lost. The session never sees those, but may have seen later ones.
-    pub losses: u32,
+    /// The ranges that have been declared lost.
+    pub lost: Vec<Lost>,
     /// How often to renew leases.
     pub renewal: Duration,
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use plait_model::access::{Policy, SessionKey, Subject};
 use plait_model::disk::Recovered;
 use plait_model::query::Detail;
-use plait_model::{Change, Deps, LaneId, Path, Position, Time};
+use plait_model::{Change, Deps, LaneId, NodeId, Path, Position, SiteId, Time};
 use plait_protocol::Error;
 use plait_protocol::node::ConnId;
 use plait_protocol::wire::client::{At, Basis, Call, Edit, Hello, Op, Read, Reply, Request};
@@ -48,7 +48,8 @@ fn write_at(time: Time) -> Op {
 
 /// Positions that no cut will ever have.
 fn forged(count: u64) -> Deps {
-    Deps { positions: (0..count).map(|log| Position { lane: LaneId(7), log, end: 1 }).collect(), whole: None }
+    let lane = LaneId::new(NodeId { site: SiteId(1), number: 0 }, 7);
+    Deps { positions: (0..count).map(|log| Position { lane, log, end: 1 }).collect(), whole: None }
 }
 
 fn endless_wait(id: u64, positions: u64) -> Request {
@@ -79,6 +80,15 @@ fn dependencies_that_are_never_met_do_not_burden_every_round() {
     cluster.largest_message = 0;
     cluster.run_for(MOMENT);
     assert!(cluster.largest_message < 10_000, "{}", cluster.largest_message);
+    Bystander::open(&mut cluster, 1).append(&mut cluster);
+}
+
+#[test]
+fn a_write_that_follows_one_which_the_site_has_lost_is_not_acknowledged() {
+    let lost = Position { lane: LaneId::new(NodeId { site: SiteId(0), number: 1 }, 7), log: 1, end: 100 };
+    let deps = Deps { positions: vec![lost], whole: None };
+    let (mut cluster, replies) = replies_to([Request::Write(Op { deps, ..write_at(EPOCH) })]);
+    assert!(!replies.iter().any(|reply| matches!(reply, Reply::Acked { .. })), "{replies:?}");
     Bystander::open(&mut cluster, 1).append(&mut cluster);
 }
 

@@ -135,6 +135,10 @@ fn an_allowance_counts_once_a_wiped_site_has_its_secret_again() {
         client.status().await.unwrap();
         sim.world().heal(apart);
         sim.sleep(SOON).await;
-        client.put("g", "data").await.unwrap();
+        // Its time passes the guard. Unless the first write was on its way after all, it then follows one that is gone.
+        if let Err(error) = client.put("g", "data").await {
+            assert!(error.is_ended() && error.to_string().contains("lost every copy"), "{error}");
+            assert_eq!(read(sim, node(0, 0), "f").await, None);
+        }
     });
 }

@@ -90,8 +90,8 @@ fn one_declaration_of_loss_releases_all_of_an_early_sessions_writes() {
         sim.sleep(SOON).await;
         sim.declare_lost(&sim.status_of(BRISK).await.unwrap()).await;
         assert!(matches!(client.flush(SOON).await, Err(Error::Flush(_))));
-        client.session.close().await.unwrap();
-        assert_eq!(read(sim, node(1, 0), "output").await.unwrap(), "4");
+        assert!(client.get("input").await.unwrap_err().is_ended());
+        sees(sim, &open(sim, node(1, 0)).await, "output", "4").await;
     });
 }
 

@@ -146,6 +146,10 @@ fn reads_of_bytes_that_were_declared_lost_fail_and_others_go_on() {
         assert_eq!(status.missing.len(), 1);
         sim.declare_lost(&status).await;
         sim.sleep(ms(500)).await;
+        // It has seen a record that is gone.
+        assert!(client.get("h").await.unwrap_err().is_ended());
+        assert!(client.fork().await.is_err_and(|error| error.is_ended()));
+        let client = open(sim, node(0, 3)).await;
         assert!(matches!(client.get("g").await, Err(Error::Lost(_))));
         assert_eq!(text(&client, "h").await.unwrap(), "kept");
     });

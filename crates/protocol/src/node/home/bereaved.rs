@@ -1,17 +1,19 @@
 //! Finds the sessions that have written or seen something that the site can never show again, as after the
-//! loss of all its disks. No view would keep their promises, so they end rather than wait for ever.
+//! loss of all its disks. No view would keep their promises and no write of theirs would show, so they end rather
+//! than wait for ever.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plait_model::{Cut, Position};
+use plait_model::{Cut, Deps, LaneId, NodeId, Offset, Position, Ranges};
 
 use crate::node::context::Context;
 use crate::node::io::ConnId;
+use crate::node::locks::Turn;
 use crate::node::pace::Every;
 use crate::node::round::voter::Voter;
 use crate::wire::client::{Basis, Reply};
-use crate::wire::round::Ticket;
+use crate::wire::round::{OPEN, Ticket};
 use crate::{Error, Now, ms};
 
 /// Only calls that have waited this long are looked into.
@@ -23,18 +25,46 @@ pub struct Bereaved {
     reviewing: Every,
     /// This node may only be behind, so each suspect waits for a round that begins later.
     suspects: BTreeMap<ConnId, Ticket>,
+    /// Writes that would wait for something that the site's disks have lost, each with all that came behind it.
+    detained: BTreeMap<ConnId, Vec<Turn>>,
+}
+
+const LOST_WRITES: &str = "its site has lost every copy of writes that it had not flushed";
+
+/// Whether neither `cut` nor any disk has the lane up to `end`.
+fn is_gone(cx: &Context, cut: &Cut, (lane, end): (LaneId, Offset)) -> bool {
+    let last = end.saturating_sub(1);
+    cut.upto(lane) < end
+        && !cx.directory.is_authored(lane)
+        && cx.directory.holders(lane).all(|(_, ranges)| ranges.run_from(last) <= last)
+}
+
+/// The parts of the site's own lanes that `deps` name, and that its cut lacks and none of its nodes is known to hold.
+fn unfounded<'a>(cx: &'a Context, deps: &'a Deps) -> impl Iterator<Item = (LaneId, Offset)> {
+    let lanes = deps.whole.iter().flat_map(|whole| whole.lanes.differing(&cx.cuts.known.lanes));
+    let ends = deps.positions.iter().map(|it| (it.lane, it.end));
+    ends.chain(lanes.map(|(&lane, it)| (lane, it.upto))).filter(|&(lane, end)| {
+        // An open end says only what a node expects to get.
+        let has_it = |(node, held): (NodeId, &Ranges)| {
+            node.site == cx.me.site && (end..OPEN).contains(&held.run_from(end - 1))
+        };
+        lane.author().site == cx.me.site
+            && cx.cuts.known.upto(lane) < end
+            && !cx.directory.is_authored(lane)
+            && !cx.directory.holders(lane).any(has_it)
+    })
+}
+
+/// While a node is unheard it may hold the write's causes, and any two machines must be able to acknowledge.
+fn must_wait(cx: &Context, turn: &Turn) -> bool {
+    matches!(turn, Turn::Write(op) if unfounded(cx, &op.deps).next().is_some())
+        && cx.members().all(|node| cx.directory.is_up(node) && cx.directory.has_card(node))
 }
 
 /// What the session's views must cover, and neither `cut` nor any disk has.
 fn loss(cx: &Context, cut: &Cut, basis: &Basis) -> Option<&'static str> {
-    let is_gone = |&own: &Position| {
-        let last = own.end.saturating_sub(1);
-        cut.upto(own.lane) < own.end
-            && !cx.directory.is_authored(own.lane)
-            && cx.directory.holders(own.lane).all(|(_, ranges)| ranges.run_from(last) <= last)
-    };
-    if basis.own.iter().any(is_gone) {
-        Some("its site has lost every copy of writes that it had not flushed")
+    if basis.own.iter().any(|&Position { lane, end, .. }| is_gone(cx, cut, (lane, end))) {
+        Some(LOST_WRITES)
     } else if basis.marks.iter().any(|&mark| !cut.covers_name(mark)) {
         Some("its site has lost its disks, and no other site is known to have all that it had read")
     } else {
@@ -43,6 +73,28 @@ fn loss(cx: &Context, cut: &Cut, basis: &Basis) -> Option<&'static str> {
 }
 
 impl Bereaved {
+    /// Gives the turn back, unless it has to wait until its causes turn up or its session is ended.
+    pub fn pass(&mut self, cx: &Context, conn: ConnId, turn: Turn) -> Option<Turn> {
+        if !self.detains(conn) && !must_wait(cx, &turn) {
+            return Some(turn);
+        }
+        self.detained.entry(conn).or_default().push(turn);
+        None
+    }
+
+    pub fn detains(&self, conn: ConnId) -> bool {
+        self.detained.contains_key(&conn)
+    }
+
+    pub fn forget(&mut self, conn: ConnId) {
+        self.detained.remove(&conn);
+    }
+
+    /// The turns that may be offered again.
+    pub fn release(&mut self, cx: &Context) -> Vec<(ConnId, Vec<Turn>)> {
+        self.detained.extract_if(.., |_, turns| !must_wait(cx, &turns[0])).collect()
+    }
+
     /// Ends the sessions of those `calls` that can never have a view, and gives their connections.
     /// Each comes with what its view must cover, and since when it has waited.
     pub fn review<'a>(
@@ -55,9 +107,15 @@ impl Bereaved {
             return Vec::new();
         }
         let Some((_, cut)) = &cx.cuts.published else { return Vec::new() };
+        let is_doomed = |turn: &Turn| match turn {
+            Turn::Write(op) => unfounded(cx, &op.deps).any(|cause| is_gone(cx, cut, cause)),
+            _ => false,
+        };
+        let doomed = self.detained.iter().filter(|(_, turns)| is_doomed(&turns[0]));
         let mut losses: BTreeMap<_, _> = calls
             .filter(|&(.., since)| cx.now > since + SUSPECT_AFTER)
             .filter_map(|(conn, basis, _)| Some((conn, loss(cx, cut, basis)?)))
+            .chain(doomed.map(|(&conn, _)| (conn, LOST_WRITES)))
             .collect();
         self.suspects.retain(|conn, _| losses.contains_key(conn));
         losses.retain(|&conn, _| {

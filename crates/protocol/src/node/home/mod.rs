@@ -72,6 +72,8 @@ pub struct Home {
     locks: Locks,
     bereaved: Bereaved,
     referrals: Referrals,
+    /// How many lost ranges the sessions have been told of.
+    losses: usize,
 }
 
 impl Home {
@@ -89,6 +91,7 @@ impl Home {
             locks: Locks::new(cx),
             bereaved,
             referrals: Referrals::default(),
+            losses: cx.topology.lost.len(),
         }
     }
 
@@ -102,6 +105,7 @@ impl Home {
             || self.errands.is_congested(conn)
             || self.gatherings.is_congested(conn)
             || self.locks.is_congested(conn)
+            || self.bereaved.detains(conn)
     }
 
     pub fn container(&self, conn: ConnId) -> Option<&Container> {
@@ -130,6 +134,7 @@ impl Home {
         self.openings.forget(conn);
         self.writes.forget(conn);
         self.locks.forget(conn);
+        self.bereaved.forget(conn);
         self.leases.orphan(conn);
         self.cancel(caller::all_on(conn));
     }
@@ -172,7 +177,8 @@ impl Home {
     fn submit(&mut self, cx: &mut Context, conn: ConnId, turn: Turn) {
         let Some(Client { principal, session: Some(holder), .. }) = self.clients.get(&conn) else { return };
         self.writes.open_log(conn, holder.0, &holder.1, principal);
-        if let Some(turn) = self.locks.pass(cx, conn, holder, turn) {
+        let turn = self.bereaved.pass(cx, conn, turn);
+        if let Some(turn) = turn.and_then(|turn| self.locks.pass(cx, conn, holder, turn)) {
             self.take_turn(cx, conn, turn);
         }
     }
@@ -269,7 +275,18 @@ impl Home {
         greeted.map(|(&conn, _)| conn).filter(|&conn| !self.openings.has(conn))
     }
 
+    /// Must follow each change of the topology at once, so that no session gets an answer by a loss that it has not
+    /// heard of.
+    pub fn tell_of_losses(&mut self, cx: &mut Context) {
+        if std::mem::replace(&mut self.losses, cx.topology.lost.len()) != self.losses {
+            self.welcomed().for_each(|conn| cx.reply(conn, Reply::Lost(cx.topology.lost.clone())));
+        }
+    }
+
     pub fn tick(&mut self, cx: &mut Context, voter: &mut Voter) {
+        for (conn, turns) in self.bereaved.release(cx) {
+            turns.into_iter().for_each(|turn| self.submit(cx, conn, turn));
+        }
         let reads = self.reads.all().filter_map(|read| Some((read.caller.0, read.floor()?, read.since)));
         let calls = reads.chain(self.gatherings.waiting()).chain(self.locks.waiting());
         for conn in self.bereaved.review(cx, voter, calls) {

@@ -55,7 +55,7 @@ fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, answer:
         .filter(|_| !is_beside);
     let named = nearer.or(apart).into_iter().chain(others).take(NODES_NAMED);
     let nodes = named.map(|member| member.address.clone()).collect();
-    let (clock, time, losses) = (voter.clock(cx), time_of(cx, answer), cx.topology.lost.len() as u32);
+    let (clock, time, lost) = (voter.clock(cx), time_of(cx, answer), cx.topology.lost.clone());
     cx.reply(
         conn,
         Reply::Welcome(Welcome {
@@ -65,7 +65,7 @@ fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, answer:
             nodes,
             nearer: nearer.is_some(),
             is_beside: apart.is_some(),
-            losses,
+            lost,
             renewal: cx.floor.renewal(),
         }),
     );
