@@ -233,6 +233,8 @@ pub enum Contest {
     Locked { lock: String, hold: Writer, asked: Micros, saw: Option<Writer> },
     /// The hold's write was synced, in a call that began at `since`.
     Synced { hold: Writer, since: Micros },
+    /// It has appended this cell through an open file, which others may rename, and synced it.
+    Appended { cell: Stamp },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,6 +29,8 @@ pub const META_KEY: &str = "write";
 pub const DUELS: &str = "duels";
 /// The directory of the files that are replaced, removed and renamed while they are open.
 pub const JOBS: &str = "jobs";
+/// Files that are appended to and renamed, and never replaced or removed.
+pub const ROTATED: &str = "rotated";
 
 pub fn round_dir(round: Round) -> String {
     format!("r{round}")

@@ -38,10 +38,11 @@ pub enum Rule {
     Creators,
     Exclusive,
     Locks,
+    Kept,
 }
 
 impl Rule {
-    pub const ALL: [(Rule, &str); 32] = [
+    pub const ALL: [(Rule, &str); 33] = [
         (Rule::Intact, "intact"),
         (Rule::Origin, "origin"),
         (Rule::OwnWrites, "own-writes"),
@@ -74,6 +75,7 @@ impl Rule {
         (Rule::Creators, "creators"),
         (Rule::Exclusive, "exclusive"),
         (Rule::Locks, "locks"),
+        (Rule::Kept, "kept"),
     ];
 }
 

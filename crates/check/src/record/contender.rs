@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use super::Process;
 use super::mounted::with_parents;
 use crate::history::{Contest, Ending, Event, Stamp, Writer};
-use crate::layout::{self, CELL_BYTES, DUELS, JOBS};
+use crate::layout::{self, CELL_BYTES, DUELS, JOBS, ROTATED};
 use crate::{Rule, log};
 
 /// More than any of these files grows to, and less than what one `read` takes from one view.
@@ -28,10 +28,12 @@ type Role = fn(&mut Contender) -> io::Result<()>;
 
 /// Within a mount, two creators of a file or holders of an `fcntl` lock may mix, as on any file system. So each
 /// role has one program.
-const ROLES: [(&str, Role); 7] = [
+const ROLES: [(&str, Role); 9] = [
     ("creation", Contender::duel),
     ("replacement", Contender::replace_job),
     ("late write", Contender::outlive_job),
+    ("append", Contender::append_to_log),
+    ("rotation", Contender::rotate_log),
     ("read", Contender::inspect),
     ("exclusive creation", Contender::claim),
     ("flock", |it| it.hold("flock", "ledger", |file| flock(file, FlockOperation::NonBlockingLockExclusive))),
@@ -183,6 +185,34 @@ impl Contender {
             }
         }
         file.sync_all()
+    }
+
+    /// A log that all sites share, or one of this site alone.
+    fn rotated_log(&mut self) -> String {
+        let sharers = if self.rng.random() { "all" } else { &self.process.clients[0].site };
+        format!("{ROTATED}/{}/{sharers}/log", period(10_000))
+    }
+
+    fn append_to_log(&mut self) -> io::Result<()> {
+        let (path, writer) = (self.rotated_log(), rand::random());
+        let mut file = self.open(&path, File::options().append(true).create(true))?;
+        for seq in 0..self.rng.random_range(1..=5) {
+            file.write_all(&cell(writer, seq)).and_then(|()| file.sync_all())?;
+            self.log(Contest::Appended { cell: Stamp { writer, seq } })?;
+            self.pause(60);
+        }
+        Ok(())
+    }
+
+    /// Renames a log, or its directory, to a name that nobody has used.
+    fn rotate_log(&mut self) -> io::Result<()> {
+        self.pause(1000);
+        let log = self.rotated_log();
+        let mut path = self.dir.join(log);
+        if self.rng.random_ratio(1, 8) {
+            path.pop();
+        }
+        fs::rename(&path, path.with_extension(format!("{:x}", rand::random::<u64>())))
     }
 
     fn inspect(&mut self) -> io::Result<()> {

@@ -133,7 +133,7 @@ impl Actor {
     /// Returns whether it has read them all.
     async fn read_contests(&mut self) -> Result<bool> {
         let reader = self.session.latest();
-        for dir in [layout::DUELS, layout::JOBS] {
+        for dir in [layout::DUELS, layout::JOBS, layout::ROTATED] {
             let Ok(stats) = self.call("read", reader.list(dir, true)?.collect()).await? else {
                 return Ok(false);
             };

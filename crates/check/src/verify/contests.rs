@@ -2,29 +2,34 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
+use plait_model::late;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::load::History;
 use super::report::{Place, Report};
 use crate::Rule;
 use crate::history::{Contest, Ending, Micros, Stamp, Writer, seconds};
-use crate::layout::DUELS;
+use crate::layout::{DUELS, ROTATED};
 
 type Cells = [Option<Stamp>];
 
 pub fn check_contests(history: &History, destroyed: &[String], report: &mut Report) {
     check_incarnations(history, report);
     check_creators(history, destroyed, report);
+    check_kept(history, destroyed, report);
     check_claims(history, report);
     check_locks(history, report);
 }
 
 /// Every file is its creator's first cell, and then only cells that were meant for that same file.
+/// A late file has only the latter, and holes.
 fn check_incarnations(history: &History, report: &mut Report) {
     for (at, writer, contest) in &history.contests {
         let Contest::Saw { path, cells, .. } = contest else { continue };
         let place = &history.sessions[writer].place;
-        if history.restore.as_ref().is_some_and(|restore| restore.is_declared(place, *at)) {
+        if path.starts_with(ROTATED)
+            || history.restore.as_ref().is_some_and(|restore| restore.is_declared(place, *at))
+        {
             continue;
         }
         let is_duel = path.starts_with(DUELS);
@@ -34,7 +39,11 @@ fn check_incarnations(history: &History, report: &mut Report) {
             first.is_some_and(|first| *cell == Some(Stamp { seq, ..first }))
         };
         report.count(Rule::Incarnation);
-        if !(0..).zip(cells).all(belongs) || (cells.is_empty() && !is_duel) {
+        let is_one_file = match (late::hash_in(path.as_bytes()), cells.last()) {
+            (Some(_), Some(Some(last))) => last.seq == 1 && cells.iter().flatten().all(|cell| cell == last),
+            _ => (0..).zip(cells).all(belongs) && (is_duel || !cells.is_empty()),
+        };
+        if !is_one_file {
             report.violate(Rule::Incarnation, || {
                 format!("at {}, at {}, {path} is no one file: {cells:?}", place.site, seconds(*at))
             });
@@ -97,6 +106,42 @@ fn check_creators(history: &History, destroyed: &[String], report: &mut Report) 
             if cells != finals.get(&(path, *readers[0].0)) {
                 report.violate(Rule::Converge, || {
                     format!("{path} ends as {cells:?} at {site}, and not everywhere")
+                });
+            }
+        }
+    }
+}
+
+/// Every synced write through an open file is in some file of every final state, however that was renamed.
+fn check_kept(history: &History, destroyed: &[String], report: &mut Report) {
+    let mut finals = FxHashSet::default();
+    for (_, reader, contest) in &history.contests {
+        if let Contest::Saw { cells, is_final: true, .. } = contest {
+            finals.extend(cells.iter().flatten().map(|cell| (*reader, *cell)));
+        }
+    }
+    let is_whole = |place: &Place| {
+        !destroyed.contains(&place.site)
+            && history.restore.as_ref().is_none_or(|restore| !restore.is_declared(place, Micros::MAX))
+    };
+    let readers: Vec<_> =
+        history.sessions.iter().filter(|(_, it)| it.is_finished && is_whole(&it.place)).collect();
+    for (at, writer, contest) in &history.contests {
+        let (Contest::Appended { cell }, session) = (contest, &history.sessions[writer]) else { continue };
+        if !is_whole(&session.place)
+            || history.restore.as_ref().is_some_and(|it| it.endangers(session, Some(*at)))
+        {
+            continue;
+        }
+        for (reader, last) in &readers {
+            report.count(Rule::Kept);
+            if !finals.contains(&(**reader, *cell)) {
+                report.violate(Rule::Kept, || {
+                    let (there, here) = (&session.place.site, &last.place.site);
+                    format!(
+                        "{cell:?} was synced at {there} at {}, and ends in no file at {here}",
+                        seconds(*at)
+                    )
                 });
             }
         }

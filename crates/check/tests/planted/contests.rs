@@ -57,6 +57,26 @@ fn no_creators_whole_file_wins() {
 }
 
 #[test]
+fn a_late_file_mixes_two_incarnations() {
+    catches(Rule::Incarnation, |s, [a, ..], bad| {
+        let path = "jobs/1.late-appends-0000000000000001-0000000000000002".into();
+        let cells = vec![cell(if bad { 8 } else { 7 }, 1), cell(7, 1)];
+        note(s, a, Contest::Saw { path, cells, is_final: false });
+    });
+}
+
+#[test]
+fn a_synced_append_ends_in_no_file() {
+    catches_at_the_end(Rule::Kept, |s, [_, b], bad| {
+        note(s, b, Contest::Appended { cell: Stamp { writer: 7, seq: 1 } });
+        let last = s.open("brisk");
+        let cells = vec![cell(7, 0), cell(if bad { 8 } else { 7 }, 1)];
+        note(s, last, Contest::Saw { path: "rotated/log.1".into(), cells, is_final: true });
+        s.event(last, Event::Finished);
+    });
+}
+
+#[test]
 fn two_mounts_of_a_site_make_one_name() {
     catches(Rule::Exclusive, |s, [_, b, c], bad| {
         note(s, b, Contest::Won { name: "name".into(), since: now() });
