@@ -11,10 +11,11 @@ never fall, so the cluster would not have recovered.
 | Clamp the time at the node | A resent operation could get another key at another node, and count twice. |
 | A fixed ceiling | A write just below it pushes every other session over it, for good. |
 | A year past the clock alone | A site whose clock is years behind could not write after reading from the others. |
-| A year past the later of the site's clock and the node's cut | Chosen. The ceiling rises with whatever it let through. |
+| A year past the later of the site's clock and the node's cut | The ceiling rises with whatever it let through, so about 500 writes use up the range. |
+| A year past the clock, or just past the cut | [Chosen](bugs/one_client_cannot_use_up_the_clock.md). |
 
 The refusal tells the session to try another node and drops nothing, so a node whose cut lags costs only
-time. A client that raises the time by a year on purpose, about 500 times, still uses up the range.
+time.
 
 Limited credentials have a ceiling of 10 minutes. Once random runs used them, 1 of the first 500 such seeds left a
 session unable to write: it had stamped from a clock that then stepped back by hours. A ceiling of a day would have

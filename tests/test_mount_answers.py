@@ -47,11 +47,17 @@ def test_stat_shows_no_size_or_name_that_the_site_then_refuses(cluster, containe
     shown = set()
     limits = ["quota", container, "--bytes", "2000", "--files", "1"]
     eventually(lambda: b"all 9 nodes" in cluster.admin(*limits).stdout)
+    # A mount that has lost a write queues no other, so each has its own.
+    for _ in range(10):
+        with (
+            mounted(cluster, "arden", container, tmp_path, code=1) as top,
+            pytest.raises(OSError, match="quota"),
+            opened(top / "log", os.O_WRONLY | os.O_APPEND) as log,
+        ):
+            os.write(log, b"y" * 5000)
+            shown.add(os.fstat(log).st_size)
     with mounted(cluster, "arden", container, tmp_path, code=1) as top:
         for _ in range(10):
-            with pytest.raises(OSError, match="quota"), opened(top / "log", os.O_WRONLY | os.O_APPEND) as log:
-                os.write(log, b"y" * 5000)
-                shown.add(os.fstat(log).st_size)
             with (
                 pytest.raises(OSError, match="quota"),
                 opened(top / "new", os.O_WRONLY | os.O_CREAT | os.O_EXCL),

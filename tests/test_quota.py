@@ -20,23 +20,28 @@ def used(cluster, site, container):
     return cluster.run(site, "quota", container).stdout.decode()
 
 
-def fill(session, name, data):
-    """Puts files until one is refused, and returns how many were taken."""
-    for count in range(1000):
+def fill(connect, name, data):
+    """Puts files until one is refused. Gives how many were taken, and the session that outlasted that."""
+    session, count, ends = connect(), 0, 0
+    while count < 1000:
         try:
             session.put(f"{name}{count}", data)
+            count += 1
         except plait.QuotaError as error:
             assert error.errno == errno.EDQUOT
-            return count
-        except plait.EndedNoSpaceError as error:
-            pytest.skip(f"the session moved to another node at the limit: {error}")
+            return count, session
+        except plait.EndedNoSpaceError:
+            # It has moved to another node at that very moment, which cannot happen every time.
+            session, ends = connect(), ends + 1
+            assert ends < 3, "sessions end at the quota"
     raise AssertionError("the quota never applied")
 
 
-def test_a_quota_stops_writes_and_never_deletes_or_renames(cluster, container, arden, brisk):
+def test_a_quota_stops_writes_and_never_deletes_or_renames(cluster, container, brisk):
     assert "has no quota" in used(cluster, "arden", container)
     limit(cluster, container, "--bytes", "4MiB")
-    assert fill(arden, "f", noise(MIB)) == 4
+    count, arden = fill(lambda: cluster.connect("arden", container), "f", noise(MIB))
+    assert count == 4
     with pytest.raises(plait.QuotaError, match=f"{container} may hold 4194304 bytes"):
         arden.append("f0", b"x")
     arden.rename("f0", "renamed")
@@ -59,7 +64,8 @@ def test_what_is_replaced_does_not_count(cluster, container, arden):
     limit(cluster, container, "--files", "20", "--bytes", "1MiB")
     for _ in range(60):
         arden.put("same", noise(50_000))
-    assert fill(arden, "f", b"") == 19
+    count, arden = fill(lambda: cluster.connect("arden", container), "f", b"")
+    assert count == 19
     arden.append("same", b"more")
 
 
@@ -106,10 +112,10 @@ def test_a_listing_in_a_mount_shows_no_file_that_is_then_refused(cluster, contai
     arden.put("only", b"")
     listed = set()
     with mounted(cluster, "arden", container, tmp_path / "mount", code=1) as folder:
-        for number in range(50):
+        for _ in range(50):
             os.listdir(folder)
-            file = os.open(folder / f"new{number}", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+            file = os.open(folder / "new", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
             listed.update(os.listdir(folder))
             with contextlib.suppress(OSError):
                 os.close(file)
-        assert listed == set(os.listdir(folder)) and "new49" not in listed
+        assert listed == set(os.listdir(folder)) and "new" not in listed

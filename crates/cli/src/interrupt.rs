@@ -1,5 +1,6 @@
 //! Lets a command tidy up before a signal ends it.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{fmt, io};
 
 use anyhow::Result;
@@ -37,6 +38,30 @@ pub fn signals(kinds: &[Signal]) -> io::Result<impl Stream<Item = Signal> + Unpi
     };
     let heeded = kinds.iter().filter(|kind| !is_ignored(**kind));
     Ok(stream::select_all(heeded.map(listen).collect::<io::Result<Vec<_>>>()?))
+}
+
+static WAS_TYPED: AtomicBool = AtomicBool::new(false);
+const KEYS: [Signal; 2] = [Signal::INT, Signal::QUIT];
+
+/// Makes [`was_typed`] work. It comes before [`signals`], whose handler calls the one that it finds.
+pub fn note_senders() {
+    extern "C" fn note(_: i32, info: *mut libc::siginfo_t, _: *mut libc::c_void) {
+        // SAFETY: with `SA_SIGINFO` the kernel passes a valid one.
+        WAS_TYPED.store(unsafe { (*info).si_code } == libc::SI_KERNEL, SeqCst);
+    }
+    for kind in KEYS.into_iter().filter(|kind| !is_ignored(*kind)) {
+        // SAFETY: zeros are a valid `sigaction`, and the handler only stores a flag.
+        unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            (action.sa_sigaction, action.sa_flags) = (note as *const () as usize, libc::SA_SIGINFO);
+            libc::sigaction(kind.as_raw(), &action, std::ptr::null_mut());
+        }
+    }
+}
+
+/// Whether a signal that has just come is from a terminal's key, and so went to the whole process group.
+pub fn was_typed(kind: Signal) -> bool {
+    KEYS.contains(&kind) && WAS_TYPED.load(SeqCst)
 }
 
 fn is_ignored(kind: Signal) -> bool {

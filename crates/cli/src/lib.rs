@@ -55,10 +55,14 @@ pub fn run_as(program: Program, args: impl IntoIterator<Item = OsString>) -> u8 
 }
 
 fn execute(program: Program, args: impl IntoIterator<Item = OsString>) -> anyhow::Result<u8> {
-    let cli = match Cli::try_parse_from(args) {
+    let args: Vec<_> = args.into_iter().collect();
+    let cli = match Cli::try_parse_from(&args) {
         Ok(cli) => cli,
         Err(usage) => {
             usage.print()?;
+            if usage.use_stderr() {
+                commands::clear_named_token_file(&args);
+            }
             return Ok(usage.exit_code() as u8);
         }
     };

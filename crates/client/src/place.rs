@@ -3,11 +3,12 @@
 //! The look and the write are two steps, so a concurrent writer can still come between them. While the
 //! site gives no views there is nothing to look at, so they wait for it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
+use plait_model::change::meta_bytes;
 use plait_model::path::ancestors;
 use plait_model::query::Stat;
-use plait_model::{Kind, Path};
+use plait_model::{Kind, Path, limits};
 use plait_protocol::Error;
 
 use crate::port::unexpected;
@@ -112,6 +113,7 @@ impl Session {
         if names.is_empty() {
             return Ok(Vec::new());
         }
+        self.await_abandoned().await?;
         self.latest().locate_many(names).await
     }
 
@@ -139,6 +141,41 @@ impl Session {
     /// to as it is, since a mistyped one would pass for a real one from then on.
     pub async fn delete_unseen(&self, path: Path) -> Result<()> {
         if self.was_written().await? { self.delete(path).await } else { Ok(()) }
+    }
+
+    /// [`Self::set_attrs`] for what a name leads to. It has its effect or fails, unless nothing is there.
+    pub async fn change_attrs(
+        &self,
+        name: impl AsRef<[u8]>,
+        mode: Option<u16>,
+        mtime: Option<i64>,
+        meta: BTreeMap<String, Option<String>>,
+    ) -> Result<()> {
+        self.check_writable()?;
+        let found = match self.look_up([name], Last::Follow).await?.pop().ok_or_else(unexpected)? {
+            Err(Error::NotFound(_)) => None,
+            place => place?.stat,
+        };
+        let Some(mut stat) = found else { return Ok(()) };
+        let path = Path::file(&stat.path)?;
+        if stat.hides_file() {
+            return Err(Error::Invalid(format!(
+                "the directory {path:?} hides a file, so it has no attributes"
+            )));
+        }
+        for (key, value) in meta.clone() {
+            match value {
+                Some(value) => stat.meta.insert(key, value),
+                None => stat.meta.remove(&key),
+            };
+        }
+        if meta_bytes(&stat.meta) > limits::FILE_META {
+            return Err(Error::Invalid(format!("a file may have {} bytes of metadata", limits::FILE_META)));
+        } else if stat.last.is_none() {
+            self.latest().add_entry_times(std::slice::from_mut(&mut stat)).await?;
+            self.start_keeping_dir(&path, stat.mtime).await?.await?;
+        }
+        self.set_attrs(path, mode, mtime, meta).await
     }
 
     /// [`Self::rename`] by the rules of `rename(2)`: a directory replaces only an empty directory, and nothing
@@ -180,7 +217,7 @@ impl Session {
     async fn ends(&self, from: &[u8], to: &[u8], last: Last) -> Result<(Stat, Place)> {
         self.check_writable()?;
         let names = [Name::parse(from, Last::Keep)?, Name::parse(to, Last::Keep)?, Name::parse(to, last)?];
-        let places: [_; 3] = self.latest().locate_many(&names).await?.try_into().map_err(|_| unexpected())?;
+        let places: [_; 3] = self.look(&names).await?.try_into().map_err(|_| unexpected())?;
         let ([from, to, _], [source, kept, followed]) = (names, places);
         let source = source?.stat.ok_or(Error::NotFound(from.path))?;
         let target = match source.kind {

@@ -29,8 +29,6 @@ pub enum Signal {
 struct State {
     machine: Machine,
     signals: Vec<Signal>,
-    /// A refusal of a write whose caller was no longer waiting. The next flush or close reports it.
-    unreported: Option<Error>,
 }
 
 /// The transport's side of a session.
@@ -46,7 +44,7 @@ pub struct Port {
 
 impl Port {
     pub(crate) fn new(machine: Machine, clock: Box<dyn Fn() -> Now + Send + Sync>) -> Arc<Self> {
-        let state = Mutex::new(State { machine, signals: Vec::new(), unreported: None });
+        let state = Mutex::new(State { machine, signals: Vec::new() });
         Arc::new(Self { state, clock, work: Notify::new(), room: Notify::new() })
     }
 
@@ -67,15 +65,7 @@ impl Port {
             match event {
                 Event::Done(waiter, result) => {
                     finished = true;
-                    if let Err(Err(
-                        error @ (Error::NoSpace(_)
-                        | Error::OverQuota(_)
-                        | Error::Denied(_)
-                        | Error::Expired(_)),
-                    )) = waiter.send(result)
-                    {
-                        state.unreported = Some(error);
-                    }
+                    _ = waiter.send(result);
                 }
                 Event::Nodes { nodes, nearer } => state.signals.push(Signal::Nodes { nodes, nearer }),
                 Event::Move => state.signals.push(Signal::Move),
@@ -100,10 +90,6 @@ impl Port {
         look(&self.state().machine)
     }
 
-    pub(crate) fn take_unreported(&self) -> Result<()> {
-        self.state().unreported.take().map_or(Ok(()), Err)
-    }
-
     /// Starts a call at once. Dropping the result cancels it.
     pub(crate) fn call(self: &Arc<Self>, call: Call, timeout: Duration) -> Calling {
         let (waiter, awaited) = oneshot::channel();
@@ -111,7 +97,7 @@ impl Port {
         Calling::new(self, Some(id), awaited)
     }
 
-    /// Waits until all operations so far are acknowledged.
+    /// Waits until all operations so far are acknowledged or refused.
     pub(crate) async fn drain(&self, timeout: Duration) -> Result<()> {
         let (waiter, awaited) = oneshot::channel();
         self.step(|machine, now| machine.drain(now.saturating_add(timeout), waiter));

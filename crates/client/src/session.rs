@@ -8,12 +8,12 @@ use plait_model::snapshot::ContainerAt;
 use plait_model::text::Token;
 use plait_model::{Container, Cut, Deps, SessionId, View};
 use plait_net::config::ClientConfig;
-use plait_protocol::session::{Draft, Horizon, Lease, Past};
+use plait_protocol::session::{Draft, Horizon, Lease, Past, Series};
 use plait_protocol::wire::client::{At, Call, Read};
 use plait_protocol::{Error, Now};
 use tokio::sync::oneshot;
 
-use crate::port::{self, Calling, Machine, Port};
+use crate::port::{self, Calling, Machine, Port, Waiter};
 use crate::{Result, link};
 
 #[derive(Clone, Debug)]
@@ -44,7 +44,7 @@ impl Default for Options {
 ///
 /// It moves to another node of its site by itself when its home node fails.
 #[derive(Clone)]
-pub struct Session(pub(crate) Arc<Inner>);
+pub struct Session(pub(crate) Arc<Inner>, pub(crate) Option<Series>);
 
 pub(crate) struct Inner {
     pub port: Arc<Port>,
@@ -120,13 +120,16 @@ impl Session {
         let past = if options.early { options.past.early() } else { options.past };
         let machine = Machine::new(key, container.clone(), host, past, opened, deadline);
         let port = Port::new(machine, Box::new(clock));
-        let session = Self(Arc::new(Inner {
-            port: port.clone(),
-            timeout: options.timeout,
-            gate: Default::default(),
-            container,
-            snapshot: OnceLock::new(),
-        }));
+        let session = Self(
+            Arc::new(Inner {
+                port: port.clone(),
+                timeout: options.timeout,
+                gate: Default::default(),
+                container,
+                snapshot: OnceLock::new(),
+            }),
+            None,
+        );
         Ok((port, async move { port::outcome(opening.await).map(|_| session) }))
     }
 
@@ -159,21 +162,40 @@ impl Session {
     }
 
     /// For a caller that follows the outcome of every write, as a file system does: a full site no
-    /// longer ends the session. A write that fails with [`Error::NoSpace`] may then be partly stored, and
-    /// later ones that carry data fail too until [`Self::resume`].
+    /// longer ends the session. A write that fails with [`Error::NoSpace`] may then be partly stored.
     pub fn outlast_refusals(&self) {
         self.port().step(|machine, _| machine.outlast_refusals());
     }
 
-    /// Takes data again. The outcomes of all writes that were refused so far are ready when this returns.
-    pub fn resume(&self) {
-        self.port().step(|machine, _| machine.resume());
+    /// The same session, for writes that are started in order without waiting for each. Once one of them is
+    /// refused, so are all later ones through this handle and its clones. What is stored is then a prefix.
+    pub fn in_order(&self) -> Self {
+        Self(self.0.clone(), Some(Series::default()))
     }
 
-    /// Waits until all writes so far are acknowledged.
+    /// Why the first write through a handle from [`Self::in_order`] was refused.
+    pub fn refusal(&self) -> Option<Error> {
+        self.1.as_ref()?.refusal().cloned()
+    }
+
+    /// Whether it can do no more. A new one can carry on from its [`Self::bequest`].
+    pub fn has_ended(&self) -> bool {
+        self.port().has_ended()
+    }
+
+    /// Waits until all writes so far are acknowledged or refused. A refusal goes to the write's own caller, and
+    /// here only if it is this handle's [`Self::refusal`].
     pub async fn sync(&self) -> Result<()> {
         self.port().drain(self.0.timeout).await?;
-        self.port().take_unreported()
+        self.refusal().map_or(Ok(()), Err)
+    }
+
+    /// Makes later views include the writes that failed for their callers, if those take effect after all.
+    pub(crate) async fn await_abandoned(&self) -> Result<()> {
+        match self.port().inspect(|machine| machine.has_abandoned_writes(Waiter::is_closed)) {
+            true => self.port().drain(self.0.timeout).await,
+            false => Ok(()),
+        }
     }
 
     /// Waits until all that the session has written and seen is on disk at another site too.
@@ -184,8 +206,7 @@ impl Session {
             Error::Flush(_) => error,
             error => Error::Flush(error.to_string()),
         };
-        self.name_reads().await.map_err(failed)?;
-        self.port().drain(timeout).await.and_then(|()| self.port().take_unreported()).map_err(failed)?;
+        self.name_past(timeout).await.map_err(failed)?;
         let Some(flush) = self.port().inspect(Machine::flush_call) else { return Ok(()) };
         self.await_arrival(deadline.saturating_sub(self.port().now())).await.map_err(failed)?;
         match self.port().call(flush, deadline.saturating_sub(self.port().now())).await {
@@ -196,18 +217,22 @@ impl Session {
         }
     }
 
-    /// Queues an empty operation, if the log does not yet depend on all that the session has seen.
-    async fn name_reads(&self) -> Result<()> {
+    /// Waits until the acknowledged log has all writes so far, and depends on all that the session has seen.
+    async fn name_past(&self, timeout: Duration) -> Result<()> {
+        let deadline = self.port().now().saturating_add(timeout);
+        // A write that is refused meanwhile leaves its dependencies to the next.
+        self.port().drain(timeout).await?;
+        self.refusal().map_or(Ok(()), Err)?;
         if self.port().inspect(Machine::has_unnamed_reads) {
-            drop(self.queue(Draft::default()).await?);
+            let left = deadline.saturating_sub(self.port().now());
+            return self.0.gate.pass(Draft::default(), |empty| self.queue_now([empty], left)).await.await;
         }
         Ok(())
     }
 
     /// Names all that the session has written and seen.
     pub async fn token(&self) -> Result<Token> {
-        self.name_reads().await?;
-        self.port().drain(self.0.timeout).await?;
+        self.name_past(self.0.timeout).await?;
         Ok(self.port().inspect(Machine::token))
     }
 

@@ -193,7 +193,8 @@ impl Upload {
             self.pieces.push(oldest.staged().await?);
         }
         let lease = Some(self.lease.get_or_insert_with(|| self.session.lease(None)).clone());
-        let draft = Draft { payload: Some(payload), lease, ..Draft::default() };
+        let staged_before = ((self.pieces.len() + self.staging.len()) * limits::BLOCK) as u64;
+        let draft = Draft { payload: Some(payload), lease, staged_before, ..Draft::default() };
         self.staging.push_back(self.session.queue(draft).await?);
         Ok(())
     }
@@ -252,6 +253,7 @@ impl Session {
         timeout: std::time::Duration,
     ) -> Pending {
         let (waiter, awaited) = oneshot::channel();
+        let drafts = drafts.into_iter().map(|draft| Draft { series: self.1.clone(), ..draft });
         let key = self.port().act(|machine, now| {
             machine.write(now, drafts, now.saturating_add(timeout), waiter);
             machine.last_key()
@@ -306,6 +308,19 @@ impl Session {
         self.queue(draft(path, change, None)?).await
     }
 
+    /// Queues a record for a directory that exists only through its files. No quota or full site refuses that.
+    pub async fn start_keeping_dir(&self, path: &Path, mtime: i64) -> Result<Pending> {
+        let attrs = Attrs { kind: Kind::Directory, mtime: Some(mtime), ..Attrs::default() };
+        let draft = draft(path, Change::Put { attrs, pieces: Vec::new() }, None)?;
+        self.queue(Draft { keeps_dir: true, ..draft }).await
+    }
+
+    /// Fails as a write of `len` bytes would for lack of room, up to a block. It changes no file.
+    pub async fn try_room(&self, len: usize) -> Result<()> {
+        let payload = Some(Payload::new(vec![0; len.clamp(1, limits::BLOCK)].into()));
+        self.queue(Draft { payload, ..Draft::default() }).await?.await
+    }
+
     /// Streams `source` into one atomic write, and returns its length once it is acknowledged.
     pub async fn write_from(
         &self,
@@ -341,13 +356,13 @@ impl Session {
         &self,
         files: impl IntoIterator<Item = (P, D)>,
     ) -> Result<()> {
-        let mut pending = VecDeque::<Pending>::new();
+        let (session, mut pending) = (self.in_order(), VecDeque::<Pending>::new());
         for (path, data) in files {
             while let Some(result) = pending.front_mut().and_then(FutureExt::now_or_never) {
                 result?;
                 pending.pop_front();
             }
-            pending.push_back(self.start(path, Write::put(), data).await?);
+            pending.push_back(session.start(path, Write::put(), data).await?);
         }
         for write in pending {
             write.await?;
@@ -364,7 +379,16 @@ impl Session {
     }
 
     pub async fn truncate(&self, path: impl AsRef<[u8]>, size: u64) -> Result<()> {
-        self.start_change(path, Change::Truncate { size }).await?.await
+        let path = Path::file(path)?;
+        match self.start_change(&path, Change::Truncate { size }).await?.await {
+            // It might have made a file. Emptying one that exists always works.
+            Err(error @ Error::OverQuota(_)) if size == 0 => {
+                let found = self.latest().stat_many([&path]).await?.pop().flatten();
+                let born = found.and_then(|found| found.lineage.opening()).ok_or(error)?;
+                self.start_emptying(&path, born).await?.await
+            }
+            outcome => outcome,
+        }
     }
 
     /// Deletes the file or empty-directory record at `path`, if there is one, and nothing below it.

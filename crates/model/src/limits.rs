@@ -6,6 +6,8 @@ pub const PATH: usize = 4096;
 pub const CONTAINER: usize = 128;
 /// Bytes of keys and values in the metadata that one operation carries.
 pub const META: usize = 64 << 10;
+/// And in all that a file gathers.
+pub const FILE_META: usize = 16 * META;
 /// Bytes in the string of a snapshot's cut, which is about 60,000 lanes.
 pub const SNAPSHOT: usize = 1 << 20;
 /// Bytes under one checksum. Larger writes are staged block by block.

@@ -84,9 +84,9 @@ pub enum Witness {
     Caller(oneshot::Sender<Result<()>>),
     /// The next write, `fsync` and `close` of this open inode, and the end of the mount.
     File(u64),
-    /// Only the end of the mount.
+    /// It only prepares a change, whose caller hears if that is refused.
     #[default]
-    Mount,
+    Nobody,
 }
 
 impl Witness {

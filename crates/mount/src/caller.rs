@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// Whether it is exiting, or has a signal that will end it. Nobody is then left to be misled by an error.
+/// Whether a signal is ending it. Nobody is then left to be misled by an error, as those who wait for a normal exit would be.
 pub async fn is_dying(thread: u32) -> bool {
     let stat = tokio::fs::read(format!("/proc/{thread}/stat")).await.unwrap_or_default();
     dies(&String::from_utf8_lossy(&stat)).unwrap_or(false)
@@ -17,8 +17,11 @@ fn dies(stat: &str) -> Option<bool> {
     // The numbers are those of proc_pid_stat(5). The second field is a name, which may hold anything.
     let fields: Vec<_> = stat.rsplit(')').next()?.split_whitespace().collect();
     let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+    if field(9)? & EXITING != 0 {
+        return Some(libc::WIFSIGNALED(field(52)? as i32));
+    }
     // Linux turns a signal that simply ends a process into SIGKILL for each of its threads.
-    Some(field(9)? & EXITING != 0 || field(31)? & (1 << (libc::SIGKILL - 1)) != 0)
+    Some(field(31)? & (1 << (libc::SIGKILL - 1)) != 0)
 }
 
 /// Looks at the system calls that threads are in. Opening the file takes longest, so the last one stays open.
@@ -33,6 +36,11 @@ impl Syscalls {
             (libc::SYS_write | libc::SYS_writev | libc::SYS_pwrite64 | libc::SYS_pwritev, _) => Some(false),
             _ => None,
         }
+    }
+
+    /// Whether it is seen to be in `close` itself.
+    pub fn closes(&self, thread: u32) -> bool {
+        self.of(thread).is_some_and(|(number, _)| number == libc::SYS_close)
     }
 
     /// Whether it is seen to make a name that must be free.

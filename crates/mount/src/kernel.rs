@@ -425,30 +425,37 @@ impl Filesystem for Kernel {
         let is_synchronous = open_flags(flags).intersects(OFlags::SYNC);
         serve!(self, request, reply, |_volume| {
             let (file, edits) = (file?, edits?);
+            file.admit().await?;
             if appends.is_none() {
                 file.check_end(offset..offset + u64::from(len)).await?;
             }
             file.write(edits).await?;
             file.drop_pages_at(offset, len).await;
             if is_synchronous {
-                file.sync().await?;
+                file.telling(file.sync().await)?;
             }
             Ok(len)
         });
     }
 
     fn flush(&self, request: &Request, ino: INodeNo, fh: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        let file = self.files.get(fh);
+        let (file, syscalls, thread) = (self.files.get(fh), self.syscalls.clone(), request.pid());
         serve!(self, request, reply, |volume| {
             let unlocked =
                 volume.unlock((LockKind::Bytes, ino.0), move |it| it.id == owner.0, Span::whole(false));
-            file?.sync().await.and(unlocked.await)
+            let file = file?;
+            let synced = file.sync().await.and(unlocked.await);
+            // An exit or a `dup2` closes a file too, and drops the error.
+            if synced.is_err() && syscalls.closes(thread) { file.telling(synced) } else { synced }
         });
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, fh: FileHandle, _: bool, reply: ReplyEmpty) {
         let file = self.files.get(fh);
-        serve!(self, request, reply, |_volume| file?.sync().await);
+        serve!(self, request, reply, |_volume| {
+            let file = file?;
+            file.telling(file.sync().await)
+        });
     }
 
     fn release(

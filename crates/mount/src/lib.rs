@@ -135,7 +135,7 @@ impl Mount {
             fuse_config(container, &options),
         );
         let (fuse, root) = match place {
-            Place::Directory(dir) => (fuser::Session::new(kernel, &dir, &config), Some(dir)),
+            Place::Directory(dir, _reserved) => (fuser::Session::new(kernel, &dir, &config), Some(dir)),
             Place::Descriptor(device) => (fuser::Session::from_fd(kernel, device, config.acl, config), None),
         };
         let mut fuse = fuse.map_err(cannot_mount)?;

@@ -2,13 +2,17 @@
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 
 use crate::inodes::ROOT;
 
 pub enum Place {
-    Directory(PathBuf),
+    /// With what keeps others from mounting there, until the mount itself does.
+    Directory(PathBuf, UnixDatagram),
     Descriptor(OwnedFd),
 }
 
@@ -23,13 +27,27 @@ impl Place {
             unsafe { BorrowedFd::borrow_raw(number) }.try_clone_to_owned().map(Self::Descriptor)
         } else if !found.is_dir() {
             Err(io::ErrorKind::NotADirectory.into())
-        } else if found.ino() == ROOT && rustix::fs::statfs(path)?.f_type == FUSE {
-            // Two mounts on one directory would take each other's writes, and each unmount the other.
-            Err(io::Error::other("something is mounted there already"))
         } else {
-            path.canonicalize().map(Self::Directory)
+            let dir = path.canonicalize()?;
+            // Two mounts on one directory would take each other's writes, and each unmount the other.
+            let reserved = reserve(&dir)?;
+            if dir.metadata()?.ino() == ROOT && rustix::fs::statfs(&dir)?.f_type == FUSE {
+                return Err(io::Error::other("something is mounted there already"));
+            }
+            Ok(Self::Directory(dir, reserved))
         }
     }
+}
+
+/// A socket's name ends with its process. A lock on the directory could meet the user's own, or another machine's.
+fn reserve(dir: &Path) -> io::Result<UnixDatagram> {
+    let namespace = Path::new("/proc/self/ns/mnt").metadata()?.ino();
+    let name =
+        format!("plait-mount-{namespace}-{:x}", plait_model::path::hash("", dir.as_os_str().as_bytes()));
+    UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?).map_err(|error| match error.kind() {
+        io::ErrorKind::AddrInUse => io::Error::other("something is being mounted there already"),
+        _ => error,
+    })
 }
 
 fn descriptor_number(path: &Path) -> Option<RawFd> {

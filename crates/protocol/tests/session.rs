@@ -5,7 +5,7 @@ use std::time::Duration;
 use plait_model::access::SessionKey;
 use plait_model::change::Payload;
 use plait_model::{Change, Cut, CutName, LaneId, Path, Position, View};
-use plait_protocol::session::{Draft, Event, Past, Session};
+use plait_protocol::session::{Draft, Event, Past, Series, Session};
 use plait_protocol::wire::client::{At, Call, Edit, Read, Reply, Request, Response, Seq, Value, Welcome};
 use plait_protocol::wire::locks::{LockKey, LockKind, Ruling, Span};
 use plait_protocol::{Error, Now};
@@ -13,13 +13,15 @@ use plait_protocol::{Error, Now};
 const DEADLINE: Now = Duration::from_secs(30);
 
 /// Each caller is known by a name.
-struct Rig(Session<&'static str>);
+struct Rig(Session<&'static str>, Option<Series>);
 
 impl Rig {
     fn open() -> Self {
         let container = "c".try_into().unwrap();
-        let mut rig =
-            Self(Session::new(SessionKey(1), container, String::new(), Past::default(), "open", DEADLINE));
+        let mut rig = Self(
+            Session::new(SessionKey(1), container, String::new(), Past::default(), "open", DEADLINE),
+            None,
+        );
         rig.connect();
         assert_eq!(rig.failures(), []);
         rig
@@ -33,7 +35,12 @@ impl Rig {
 
     fn write(&mut self, name: &'static str, change: Change, payload: Option<Payload>) {
         let edits = vec![Edit { path: Path::file(name).unwrap(), change }];
-        self.0.write(Now::ZERO, [Draft { edits, payload, ..Draft::default() }], DEADLINE, name);
+        self.0.write(
+            Now::ZERO,
+            [Draft { edits, payload, series: self.1.clone(), ..Draft::default() }],
+            DEADLINE,
+            name,
+        );
     }
 
     fn append(&mut self, name: &'static str) {
@@ -82,21 +89,47 @@ fn a_session_that_ends_for_lack_of_space_says_so_from_then_on() {
 }
 
 #[test]
-fn a_session_that_outlasts_refusals_takes_deletes_at_once_and_data_when_resumed() {
+fn nothing_in_a_series_passes_its_refused_write_however_late_it_comes() {
     for refuse in [Rig::refuse, Rig::refuse_in_doubt] {
         let mut rig = Rig::open();
         rig.0.outlast_refusals();
+        rig.1 = Some(Series::default());
         rig.append("first");
-        rig.append("queued");
+        rig.write("queued", Change::Delete, None);
         refuse(&mut rig);
-        rig.append("too-soon");
-        rig.write("deleted", Change::Delete, None);
-        rig.0.resume();
-        rig.append("resumed");
-        assert_eq!(rig.lacked_space(), ["first", "queued", "too-soon"]);
+        rig.write("later", Change::Delete, None);
+        rig.1 = Some(Series::default());
+        rig.append("next-series");
+        assert_eq!(rig.lacked_space(), ["first", "queued", "later"]);
         rig.connect();
-        assert_eq!(rig.sent(), [3, 4]);
+        assert_eq!(rig.sent(), [3]);
     }
+}
+
+#[test]
+fn a_refusal_fails_no_other_callers_delete_or_wait() {
+    let mut rig = Rig::open();
+    rig.append("first");
+    rig.write("marker", Change::Put { attrs: Default::default(), pieces: Vec::new() }, None);
+    rig.write("deleted", Change::Delete, None);
+    rig.0.drain(DEADLINE, "waiting");
+    rig.refuse();
+    assert_eq!(rig.lacked_space(), ["first", "marker"]);
+    assert_eq!(rig.sent(), [3]);
+}
+
+#[test]
+fn a_reader_is_denied_all_its_writes_at_once_and_goes_on_even_after_a_move() {
+    let mut rig = Rig::open();
+    rig.append("first");
+    rig.write("second", Change::Delete, None);
+    rig.sent();
+    rig.0.connected(Now::ZERO);
+    rig.0.receive(Now::ZERO, Reply::Welcome(Welcome { is_reader: true, ..Welcome::default() }));
+    let (seq, error) = (rig.sent()[0], Error::Denied("read only".into()));
+    rig.0.receive(Now::ZERO, Reply::Refused { seq, error: error.clone(), elsewhere: false });
+    assert_eq!(rig.failures(), [("first", error.clone()), ("second", error)]);
+    assert!(rig.sent().is_empty() && rig.0.ended().is_none());
 }
 
 #[test]

@@ -1,4 +1,3 @@
-# xfail
 """A container is empty, and may hold 10 MiB. A program begins a file of 6 MiB, fails, and so saves nothing.
 It then writes the file again in the same session. That fits, and must succeed. With `control` there is no
 first attempt."""

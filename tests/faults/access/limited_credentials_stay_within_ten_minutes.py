@@ -1,4 +1,3 @@
-# xfail
 """A user who may only read one container opens edited cuts whose time is a little later, and takes a token
 after each, for 60 s. Limited credentials cannot stamp over 10 minutes ahead, so a file that another user then
 writes in another container must be dated at most 10 minutes ahead. The reader may be refused at any step.

@@ -1,4 +1,3 @@
-# xfail
 """A client that may write everywhere opens an edited cut whose time is a year later, writes, and does so some
 530 times. Another user then appends three lines to a file in another container, and replaces a file twice.
 All that was acknowledged must show. The first client may be refused at any step. With `control` the cut's

@@ -1,4 +1,3 @@
-# xfail
 """A container holds as many files as its quota allows, and the site has counted that. A user then truncates
 500 missing paths to zero, which creates them, and after a few more counts another 500. The second lot must be
 refused or create nothing. With `control` the user puts empty files instead."""

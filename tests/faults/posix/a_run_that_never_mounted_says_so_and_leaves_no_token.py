@@ -1,4 +1,3 @@
-# xfail
 """A step succeeds under `plait run --token-file`, and is run again with a mistake. With a missing client file
 the mount fails, so the exit code must be 125 (or 2), and not one that says that the command ran. With an
 empty `--after`, as after a failed step, the run fails, so the token file must not exist. Control: the mistake

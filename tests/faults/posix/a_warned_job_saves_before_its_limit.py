@@ -1,4 +1,3 @@
-# xfail
 """A Slurm step runs `sh -c 'prog > out; echo done > marker'` under `plait run --flush --timeout 10m`, as
 examples/slurm/step.sbatch does. 60 s before its limit the job gets SIGTERM, "to save". `prog` would write its
 checkpoint on that signal. Within the 60 s, `prog` must have been signalled, or `plait run` must have ended.

@@ -1,4 +1,3 @@
-# xfail
 """A user starts `plait run` from a terminal, and later sends it `kill -INT` from elsewhere. The command must
 get the signal. Control: the standard input is no terminal."""
 

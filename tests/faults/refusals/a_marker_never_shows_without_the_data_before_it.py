@@ -1,4 +1,3 @@
-# xfail
 """A program fills a small site through a mount. It ignores `ENOSPC`, and then marks its output as complete:
 it makes `done`, and removes `incomplete`. A marker never shows before data that was written earlier: if
 either shows, the file must have all bytes for which `write` reported success. Control: the site has room."""

@@ -1,4 +1,3 @@
-# xfail
 """A batch of files, or a large one, is refused for the container's quota, and the program catches that. It
 then appends a line, renames or deletes through fsspec. Renames and deletes always work, and a call that
 raises QuotaError has changed nothing, so that it can be repeated. In the control all files fit."""

@@ -1,4 +1,3 @@
-# xfail
 """A user whose credentials may only read tries a `put_many` and then an `upload`. Both are denied. The
 credentials allow all reads, so the session must still read, or at least not say that it may not. Control: it
 tries a single `put` twice."""

@@ -1,4 +1,3 @@
-# xfail
 """A sparse file is 4 bytes short of the largest size, 2^60. A program appends 10 bytes to it, in a mount and
 from Python. Each append must be refused, or be readable as far as it reported success. Control: the file is
 1,000 bytes short of the limit."""

@@ -1,4 +1,4 @@
-# xfail
+# also: quota
 """Python has written files below `out/`, and then the site fills up (variant `quota`: the container passes
 its quota of files). A user makes room through a mount. Deletes must go on: `rm` of a file and `rm -r` of a
 folder succeed, also as the command of `plait run`, and a folder outlasts its last file. At a quota, `mv` and

@@ -1,4 +1,3 @@
-# xfail
 """A program writes a file through a mount, and then sets its final length, as copiers of sparse files do. The
 write passes the container's quota of bytes. Calls may fail, but the file must have no hole: what readers see
 of it is the start of what was written. With `control`, the quota is large enough."""

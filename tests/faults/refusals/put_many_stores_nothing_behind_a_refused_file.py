@@ -1,4 +1,3 @@
-# xfail
 """A step saves twelve parts and then an empty `_SUCCESS` marker with one `put_many`, which keeps order. The
 container's quota has room for ten parts. The call may fail, but no reader may see the marker without all the
 parts before it. With `control` there is room for all."""

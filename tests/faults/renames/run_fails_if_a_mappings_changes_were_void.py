@@ -1,4 +1,3 @@
-# xfail
 """A job under `plait run` has a file mapped. Another mount at the site renames the file. Two seconds later,
 when its own mount shows the rename, the job changes the mapping, unmaps it and exits 0. The change must be in
 some file, or `plait run` must fail, as it does for other void writes. Control: no rename."""

@@ -1,4 +1,3 @@
-# xfail
 """A step appends to its standard output, a file in a mount, and exits 0, which closes the file. The site is
 paused for three seconds at that moment, far less than `--timeout`. Once the step has ended, the next step, in
 another mount at the site, renames the file and reads it. It must have the first step's line, unless a call

@@ -1,4 +1,3 @@
-# xfail
 """A mount publishes `work` as `result` with a hard link. Another mount at the site then replaces `result`
 with a new file, by a rename, removes a second link and appends to a third. Three seconds later the first
 mount writes `echo ... > work`. That must not touch the new `result`, which is another file, nor bring the

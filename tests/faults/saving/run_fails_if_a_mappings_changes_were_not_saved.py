@@ -1,4 +1,3 @@
-# xfail
 """A job under `plait run` fills a mapped file of 4 MiB with numbers and unmaps it, as `numpy.memmap` does.
 Meanwhile the site is silent for a little longer than `--timeout`, and then returns. Exit code 0 means that
 the output is saved: the file must then have all the changes. Control: the site is never silent."""

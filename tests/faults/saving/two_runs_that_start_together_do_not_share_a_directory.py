@@ -1,4 +1,3 @@
-# xfail
 """Two jobs start together on one machine, each with `plait run` for a container of its own, and both name the
 same directory. That takes one mount at a time, so one of them may fail. A job that exits 0 must have its
 output in its own container, and none in the other's. Control: each has its own directory."""

@@ -140,6 +140,7 @@ impl Site {
     ) -> Result<()> {
         let step = sessions.len();
         let write = |session: Session, first| async move {
+            let session = session.in_order();
             for number in (first..count).step_by(step) {
                 sleep_until(due(number).into()).await;
                 let (path, data) = file(number);

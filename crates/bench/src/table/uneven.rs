@@ -61,6 +61,7 @@ pub async fn watchers(rig: &Rig<'_>) -> Result<()> {
             Ok(lags)
         });
         let writing = async {
+            let writer = writer.in_order();
             for number in 0..files {
                 tokio::time::sleep_until((began + PACE * number).into()).await;
                 drop(

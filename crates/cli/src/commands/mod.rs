@@ -17,6 +17,7 @@ mod snapshot;
 mod status;
 mod write;
 
+pub use self::mount::clear_named_token_file;
 use crate::Context;
 use crate::remote::block_on;
 

@@ -20,6 +20,7 @@ use rustix::process::{Rlimit, Signal};
 
 use self::job::{Job, killed_by};
 use self::token_file::TokenFile;
+pub use self::token_file::clear_named_token_file;
 use crate::remote::{block_on_threads, parse_time};
 use crate::show::report_arrival;
 use crate::{Context, interrupt};
@@ -94,11 +95,11 @@ impl Command {
         let (Self::Mount(mounting) | Self::Run { mounting, .. }) = &self;
         // This comes first, so that no failure leaves an earlier run's token.
         let token_file = mounting.token_file.as_deref().map(TokenFile::clear).transpose();
-        let config = context.client_config()?;
+        let config = context.client_config();
         match &self {
-            Self::Mount(_) => block_on_threads(WORKERS, mounting.serve(&config, token_file?)).map(|()| 0),
+            Self::Mount(_) => block_on_threads(WORKERS, mounting.serve(&config?, token_file?)).map(|()| 0),
             Self::Run { command, .. } => {
-                let run = async { mounting.run(&config, token_file?, command, context.open_files).await };
+                let run = async { mounting.run(&config?, token_file?, command, context.open_files).await };
                 Ok(block_on_threads(WORKERS, run).unwrap_or_else(|error| complain(&error, FAILED)))
             }
         }
@@ -194,6 +195,7 @@ impl Mounting {
         command: &[OsString],
         open_files: Rlimit,
     ) -> Result<u8> {
+        interrupt::note_senders();
         let mut signals = interrupt::signals(&SIGNALS)?;
         let mount = tokio::select! {
             mount = self.mount(config) => mount?,
@@ -201,8 +203,8 @@ impl Mounting {
         };
         let (code, job) = match Job::start(command, &self.dir, open_files) {
             Ok(mut job) => {
-                let (code, was_signalled) = job.wait(&mut signals).await;
-                (code, (code == 0 || !was_signalled).then_some(job))
+                let (code, was_typed) = job.wait(&mut signals).await;
+                (code, (code == 0 || !was_typed).then_some(job))
             }
             Err(error) => {
                 let code = if error.kind() == io::ErrorKind::NotFound { 127 } else { 126 };

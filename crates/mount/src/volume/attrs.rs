@@ -6,6 +6,7 @@ use fuser::{AccessFlags, Errno, TimeOrNow};
 use plait_client::{Kind, Stat};
 use plait_model::{OrderKey, limits};
 
+use super::fence::Intent;
 use super::{Node, Volume};
 use crate::backlog::Edit;
 use crate::errors::{Result, ensure, errno};
@@ -116,6 +117,7 @@ impl Volume {
     pub(super) async fn node_to_change(&self, ino: u64) -> Result<Node> {
         if self.state.lock().inodes.get(ino)?.writers == 0 {
             self.catch_up_inode(ino).await?;
+            self.check_twins(ino).await?;
         }
         self.node(ino).await
     }
@@ -123,6 +125,8 @@ impl Volume {
     /// Waits for the acknowledgement, unless the file is open for writing and its `close` will.
     pub(super) async fn change(&self, node: &Node, changes: Changes) -> Result<Stat> {
         ensure(changes.size.is_none_or(|size| size <= limits::FILE), Errno::EFBIG)?;
+        let empties = changes.size == Some(0);
+        self.admit_to(node.ino, |path| if empties { Intent::Discard(path) } else { Intent::Change }).await?;
         self.room().await;
         let (mut stat, mut outcomes, mut changed) = (node.stat.clone(), Vec::new(), BTreeSet::new());
         // The record at the path is the hidden file's.

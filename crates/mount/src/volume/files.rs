@@ -15,6 +15,7 @@ use plait_model::limits;
 use plait_model::query::Lineage;
 use rustix::fs::OFlags;
 
+use super::fence::Intent;
 use super::{Caching, Node, State, Volume};
 use crate::backlog::{Edit, Witness};
 use crate::cache::Asked;
@@ -155,6 +156,12 @@ impl Volume {
         }
         let node = self.node(ino).await?;
         self.permit(&node.stat, if truncates { access | AccessFlags::W_OK } else { access })?;
+        if access.contains(AccessFlags::W_OK) || truncates {
+            self.check_twins(ino).await?;
+        }
+        if truncates && node.links > 0 {
+            self.admit(Intent::Discard(&node.stat.path)).await?;
+        }
         let mut file = if truncates || access == AccessFlags::W_OK {
             self.hold(ino, self.state.lock().inodes.get(ino)?, OFlags::RDWR | flags & OFlags::TRUNC)
         } else if is_last_try {
@@ -188,6 +195,17 @@ impl Volume {
             }
         }
         Ok(file)
+    }
+
+    /// Lets go of the inode's other names that someone else has changed, since a write goes to all that it has.
+    pub(super) async fn check_twins(&self, ino: u64) -> Result<()> {
+        let twins: Vec<_> =
+            self.state.lock().inodes.get(ino)?.twins.iter().map(|twin| twin.path.clone()).collect();
+        let check = async |path: &Path| {
+            self.catch_up(path, async {}).await?;
+            self.look(path, |_, _| ()).await
+        };
+        futures::future::try_join_all(twins.iter().map(check).collect::<Vec<_>>()).await.map(drop)
     }
 
     /// Looks a name up and, if it has bytes, keeps them readable whatever becomes of the name.

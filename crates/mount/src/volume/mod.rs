@@ -5,6 +5,7 @@
 mod attrs;
 mod closes;
 mod ends;
+mod fence;
 mod files;
 mod listing;
 mod locks;
@@ -29,6 +30,7 @@ use tokio::sync::{Notify, RwLock, watch};
 
 pub use self::attrs::Changes;
 pub use self::closes::Closes;
+use self::fence::Fence;
 pub use self::files::OpenFile;
 pub use self::listing::OpenDir;
 use self::locks::Locks;
@@ -62,6 +64,7 @@ pub struct State {
     /// The first write that the site refused.
     refusal: Option<String>,
     refusals: u64,
+    fence: Fence,
     closed: bool,
 }
 
@@ -106,6 +109,7 @@ impl Volume {
             pages: FxHashMap::default(),
             refusal: None,
             refusals: 0,
+            fence: Fence::default(),
             closed: false,
         };
         Self {

@@ -8,6 +8,7 @@ use fuser::{AccessFlags, Errno, RenameFlags};
 use plait_client::{Attrs, Error, Kind, Path, Stat};
 use plait_model::OrderKey;
 
+use super::fence::Intent;
 use super::{NAME, Node, State, Volume};
 use crate::backlog::{Edit, Witness};
 use crate::errors::{Result, ensure, errno};
@@ -68,6 +69,7 @@ impl Volume {
     pub(super) async fn vacancy(&self, parent: u64, name: &OsStr) -> Result<Path> {
         ensure(name.len() <= NAME, Errno::ENAMETOOLONG)?;
         let (_, path) = self.child(parent, name, AccessFlags::W_OK).await?;
+        self.admit(Intent::Create(&path)).await?;
         self.room().await;
         Ok(path)
     }
@@ -108,7 +110,7 @@ impl Volume {
             state.cache.doubt(&dir.path);
         } else if dir.last.is_none() && !dir.path.is_root() {
             let attrs = Attrs { kind: Kind::Directory, mtime: Some(dir.mtime), ..Attrs::default() };
-            self.queue(state, &dir.path, None, Witness::Mount, Edit::Put(attrs, Vec::new()))?;
+            self.queue(state, &dir.path, None, Witness::Nobody, Edit::Put(attrs, Vec::new()))?;
         }
         Ok(())
     }
@@ -129,6 +131,7 @@ impl Volume {
     pub async fn unlink(&self, parent: u64, name: &OsStr) -> Result<()> {
         let shared = self.paths.read().await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
+        self.admit(Intent::Discard(&path)).await?;
         let (removed, path) = if self.open_at(&path).is_none() {
             let removed = self.remove(&dir, &path);
             drop(shared);
@@ -137,6 +140,9 @@ impl Volume {
             drop(shared);
             let _alone = self.paths.write().await;
             let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
+            // An open file must keep its name if the removal is going to be refused.
+            self.drain().await;
+            self.admit(Intent::Discard(&path)).await?;
             self.preserve(&path).await?;
             (self.remove(&dir, &path), path)
         };
@@ -150,6 +156,7 @@ impl Volume {
         ensure(self.stat(&path).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
         self.catch_up_everywhere().await?;
         ensure(self.list(&path).await?.0.is_empty(), Errno::ENOTEMPTY)?;
+        self.admit(Intent::Discard(&path)).await?;
         self.remove(&dir, &path)?.await?;
         self.announce_dir(&path).await
     }
@@ -189,6 +196,7 @@ impl Volume {
         ensure(!self.state.lock().closed, Errno::EIO)?;
         self.make_explicit(&mut self.state.lock(), &dir)?;
         let last = self.drain().await;
+        self.admit(Intent::Change).await?;
         // Once begun it runs to its end, even if the caller gives up: the inodes must follow their files.
         let renaming = tokio::spawn(async move {
             let renamed = self.session.rename_each(&from, &to, |moved| {
@@ -258,9 +266,16 @@ impl Volume {
             // This moves its ctime.
             let state = &mut *self.state.lock();
             let (born, meta) = (state.inodes.get(ino)?.stat.lineage.opening(), BTreeMap::new());
-            self.queue(state, &from, born, Witness::Mount, Edit::SetAttrs { mode: None, mtime: None, meta })?;
+            self.queue(
+                state,
+                &from,
+                born,
+                Witness::Nobody,
+                Edit::SetAttrs { mode: None, mtime: None, meta },
+            )?;
         }
         self.drain().await;
+        self.admit(Intent::Change).await?;
         // As for a rename, and no write may come before the inode has both names.
         let linking = tokio::spawn(async move {
             let _alone = alone;

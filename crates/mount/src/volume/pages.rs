@@ -9,12 +9,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use fuser::{INodeNo, Notifier};
+use fuser::{Errno, INodeNo, Notifier};
 use futures::future::join_all;
 use plait_client::{Kind, Stat};
 use plait_model::limits;
 use plait_model::query::Lineage;
 
+use super::fence::WriteBack;
 use super::{OpenFile, State, Volume};
 use crate::backlog::Edit;
 use crate::errors::{Result, errno};
@@ -295,7 +296,15 @@ impl OpenFile {
 
     /// Writes what a mapping has changed in these pages.
     pub async fn write_pages(&self, offset: u64, data: Vec<u8>) -> Result<()> {
+        // The call may be given up wherever it waits.
+        let mut write_back = WriteBack { file: self, outcome: Err(Errno::EIO) };
+        write_back.outcome = self.queue_pages(offset, data).await;
+        write_back.outcome
+    }
+
+    async fn queue_pages(&self, offset: u64, data: Vec<u8>) -> Result<()> {
         let (volume, ino) = (&self.volume, self.ino);
+        volume.review_losses().await?;
         let mut edits = Vec::new();
         for (offset, data) in (offset..).step_by(limits::BLOCK).zip(data.chunks(limits::BLOCK)) {
             let changes = volume.state.lock().pages.entry(ino).or_default().originals.changes(offset, data);

@@ -7,10 +7,11 @@ use std::time::Instant;
 
 use fuser::Errno;
 use futures::FutureExt;
-use plait_client::{Error, Path, Pending, Write};
+use plait_client::{Attrs, Error, Kind, Path, Pending, Session, Write};
 use plait_model::{Change, OrderKey};
 use tokio::sync::oneshot;
 
+use super::fence::Loss;
 use super::{State, Volume};
 use crate::backlog::{Edit, Next, Op, Seq, Witness};
 use crate::errors::{Result, ensure, errno};
@@ -28,6 +29,8 @@ struct Sent {
     seq: Seq,
     path: Path,
     witness: Witness,
+    born: Option<OrderKey>,
+    len: usize,
     /// `None` if it was never given to the session.
     pending: Option<Pending>,
 }
@@ -143,17 +146,23 @@ impl Volume {
     pub async fn pump(self: Arc<Self>) {
         let mut sent = VecDeque::<Sent>::new();
         self.session.outlast_refusals();
+        let mut series = self.session.in_order();
         loop {
-            // A refusal must be known before the file's next write goes out, or that would leave a hole.
-            // One that comes after this makes the session fail that write.
-            self.session.resume();
+            if series.refusal().is_some() {
+                // The fence must know of every refusal before another write goes out.
+                while !sent.is_empty() {
+                    let outcome = oldest_outcome(&mut sent).await;
+                    self.settle(&mut sent, outcome);
+                }
+                series = self.session.in_order();
+            }
             while let Some(outcome) = oldest_outcome(&mut sent).now_or_never() {
                 self.settle(&mut sent, outcome);
             }
             let next = self.state.lock().backlog.next(Instant::now());
             let until = match next {
                 Next::Send(op) => {
-                    sent.push_back(self.send(op).await);
+                    sent.push_back(self.send(&series, op).await);
                     continue;
                 }
                 Next::LingerUntil(until) => Some(until),
@@ -168,20 +177,27 @@ impl Volume {
         }
     }
 
-    async fn send(&self, op: Op) -> Sent {
+    async fn send(&self, series: &Session, op: Op) -> Sent {
         let (begins_file, changes_names) = (op.begins_file(), op.changes_names());
-        let Op { seq, path, mut witness, edit, born, .. } = op;
-        let is_refused = |ino| self.state.lock().inodes.get(ino).is_ok_and(|inode| inode.refused.is_some());
-        let mut pending = None;
-        if witness.ino().is_some_and(is_refused) {
-            let acknowledged = self.progress.borrow().acknowledged;
-            let mut state = self.state.lock();
-            state.cache.clear(acknowledged);
-            state.refusals += 1;
+        let stopped = {
+            let State { inodes, fence, .. } = &mut *self.state.lock();
+            op.witness.ino().and_then(|ino| inodes.get(ino).ok()?.refused).or(fence.stops(&op))
+        };
+        let Op { seq, path, witness, edit, born, .. } = op;
+        let session = if matches!(witness, Witness::Nobody) { &self.session } else { series };
+        let mut sent = Sent { seq, path: path.clone(), witness, born, len: edit.len(), pending: None };
+        if let Some(code) = stopped {
+            self.lose(&mut sent, "an earlier write was refused".into(), code);
         } else {
-            match self.start(&path, born, edit).await {
+            let started = match (&sent.witness, edit) {
+                (Witness::Nobody, Edit::Put(Attrs { kind: Kind::Directory, mtime: Some(mtime), .. }, _)) => {
+                    session.start_keeping_dir(&path, mtime).await
+                }
+                (_, edit) => Self::start(session, &path, born, edit).await,
+            };
+            match started {
                 Ok(started) => {
-                    let key = pending.insert(started).key();
+                    let key = sent.pending.insert(started).key();
                     let State { cache, inodes, backlog, .. } = &mut *self.state.lock();
                     cache.stamp(&path, seq, key);
                     if changes_names {
@@ -194,15 +210,19 @@ impl Volume {
                         inodes.stamp(&path, key);
                     }
                 }
-                Err(error) => self.refuse(&path, std::mem::take(&mut witness), error),
+                Err(error) => self.lose(&mut sent, error.to_string(), errno(error)),
             }
         }
         self.progress.send_modify(|progress| progress.sent = seq);
-        Sent { seq, path, witness, pending }
+        sent
     }
 
-    async fn start(&self, path: &Path, born: Option<OrderKey>, edit: Edit) -> plait_client::Result<Pending> {
-        let session = &self.session;
+    async fn start(
+        session: &Session,
+        path: &Path,
+        born: Option<OrderKey>,
+        edit: Edit,
+    ) -> plait_client::Result<Pending> {
         if born == UNSTAMPED {
             return Err(Error::NotFound(path.clone()));
         }
@@ -231,31 +251,46 @@ impl Volume {
     }
 
     fn settle(&self, sent: &mut VecDeque<Sent>, outcome: plait_client::Result<()>) {
-        let Some(Sent { seq, path, witness, .. }) = sent.pop_front() else { return };
-        match (outcome, witness) {
-            (Err(error), witness) => self.refuse(&path, witness, error),
-            (Ok(()), Witness::Caller(caller)) => drop(caller.send(Ok(()))),
-            (Ok(()), _) => {}
+        let Some(mut sent) = sent.pop_front() else { return };
+        if let Err(error) = outcome {
+            self.lose(&mut sent, error.to_string(), errno(error));
+        } else if let Witness::Caller(caller) = sent.witness {
+            _ = caller.send(Ok(()));
         }
-        self.progress.send_modify(|progress| progress.acknowledged = seq);
-        self.state.lock().cache.make_room(seq);
+        self.progress.send_modify(|progress| progress.acknowledged = sent.seq);
+        self.state.lock().cache.make_room(sent.seq);
+    }
+
+    fn lose(&self, sent: &mut Sent, cause: String, errno: Errno) {
+        if let Some(ino) = sent.witness.ino() {
+            let born = sent.born.filter(|_| sent.born != UNSTAMPED);
+            self.state
+                .lock()
+                .fence
+                .raise(&sent.path, Loss { ino, born, len: sent.len, errno, is_told: false });
+        }
+        self.report(&sent.path, std::mem::take(&mut sent.witness), cause, errno);
     }
 
     pub(super) fn refuse(&self, path: &Path, witness: Witness, error: Error) {
+        self.report(path, witness, error.to_string(), errno(error));
+    }
+
+    pub(super) fn report(&self, path: &Path, witness: Witness, cause: String, code: Errno) {
         let acknowledged = self.progress.borrow().acknowledged;
         let mut state = self.state.lock();
         state.cache.clear(acknowledged);
         state.refusals += 1;
-        let (refusal, code) = (format!("{path:?}: {error}"), errno(error));
         match witness {
             Witness::Caller(caller) => drop(caller.send(Err(code))),
-            witness => {
-                let inode = witness.ino().and_then(|ino| state.inodes.get(ino).ok());
-                if inode.is_none_or(|inode| inode.refused.replace(code).is_none()) {
+            Witness::File(ino) => {
+                let refusal = format!("{path:?}: {cause}");
+                if state.inodes.get(ino).ok().is_none_or(|inode| inode.refused.replace(code).is_none()) {
                     tracing::error!("a write was not saved: {refusal}");
                 }
                 state.refusal.get_or_insert(refusal);
             }
+            Witness::Nobody => {}
         }
     }
 }

@@ -13,6 +13,7 @@ mod outbox;
 mod past;
 mod patience;
 mod refusal;
+mod series;
 mod time;
 mod timeouts;
 mod writes;
@@ -33,6 +34,7 @@ use self::locks::Locks;
 use self::outbox::Outbox;
 pub use self::past::{Horizon, Past};
 use self::patience::{Patience, Verdict};
+pub use self::series::Series;
 pub use self::writes::Draft;
 use self::writes::Waiting;
 use crate::wire::client::*;
@@ -95,8 +97,10 @@ pub struct Session<W> {
     reached: bool,
     /// See [`Self::outlast_refusals`].
     outlasts_refusals: bool,
-    /// Until [`Self::resume`], writes that carry data fail with this.
-    refusing: Option<Error>,
+    /// Its credentials allow no write, so no node has stored one.
+    is_reader: bool,
+    /// The last operation whose caller's time ran out.
+    timed_out: Seq,
     ended: Option<Error>,
     requests: VecDeque<Request>,
     events: VecDeque<Event<W>>,
@@ -134,7 +138,8 @@ impl<W> Session<W> {
             excuse: None,
             reached: false,
             outlasts_refusals: false,
-            refusing: None,
+            is_reader: false,
+            timed_out: 0,
             ended: None,
             requests: VecDeque::new(),
             events: VecDeque::new(),
@@ -285,7 +290,7 @@ impl<W> Session<W> {
             return;
         }
         self.link = Link::Up;
-        self.hello.opening = false;
+        (self.hello.opening, self.is_reader) = (false, welcome.is_reader);
         self.leases.renewal = welcome.renewal;
         self.renew_leases_now(now);
         self.clock = (welcome.clock, now);

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use plait_model::{Deps, Path};
 
-use super::Past;
-use crate::Now;
+use super::{Past, Series};
 use crate::wire::client::{Op, Seq};
+use crate::{Error, Now};
 
 /// A session stops taking writes while this much is unacknowledged.
 const WINDOW: usize = 8 << 20;
@@ -15,6 +15,7 @@ const OVERHEAD: usize = 512;
 
 struct Queued {
     op: Op,
+    series: Option<Series>,
     since: Now,
     /// How many logs may have stored it.
     attempts: u32,
@@ -34,6 +35,15 @@ pub struct Outbox {
 
 fn cost(op: &Op) -> usize {
     OVERHEAD * (1 + op.edits.len()) + op.stored_len()
+}
+
+/// A delete, a rename or a change of attributes from another caller has no order with the refused write, and
+/// must work at a quota.
+fn is_refused_alike(op: &Op, error: &Error) -> bool {
+    match error {
+        Error::Denied(_) => op.payload.is_some() || !op.edits.is_empty(),
+        _ => error.is_no_space() && op.adds(),
+    }
 }
 
 /// The operations that a refusal removed, and the dependencies that no later one took over.
@@ -63,9 +73,9 @@ impl Outbox {
         self.queue.iter().flat_map(|queued| &queued.op.edits).map(|edit| &edit.path)
     }
 
-    pub fn push(&mut self, now: Now, op: Op) {
+    pub fn push(&mut self, now: Now, op: Op, series: Option<Series>) {
         self.bytes += cost(&op);
-        self.queue.push_back(Queued { op, since: now, attempts: 0 });
+        self.queue.push_back(Queued { op, series, since: now, attempts: 0 });
     }
 
     /// A new connection is a new log, to which everything goes again.
@@ -104,17 +114,22 @@ impl Outbox {
         self.chained &= from > 0;
     }
 
-    /// After [`Self::rewind`], gives up on the refused operation, and if `for_space` on those behind it
-    /// that carry data. `None` if an earlier log may have stored it: skipping it would leave a gap.
-    pub fn drop_refused(&mut self, for_space: bool) -> Option<Dropped> {
+    /// After [`Self::rewind`]: whether an earlier log may have stored the refused operation, or this one a part of
+    /// its change. Skipping it would then leave a gap.
+    pub fn is_in_doubt(&self) -> bool {
         let inside_change = self.sent > 0 && self.queue[self.sent - 1].op.more;
-        if inside_change || self.queue.get(self.sent)?.attempts > 0 {
-            return None;
-        }
+        inside_change || self.queue.get(self.sent).is_none_or(|refused| refused.attempts > 0)
+    }
+
+    /// After [`Self::rewind`], gives up on the refused operation, on those behind it that `error` would meet too,
+    /// and on all that follow one of these in a series.
+    pub fn drop_refused(&mut self, error: &Error) -> Dropped {
         let mut dropped = Dropped { seqs: Vec::new(), deps: Deps::default() };
         let mut refused = true;
         for mut queued in self.queue.split_off(self.sent) {
-            if refused || (for_space && queued.attempts == 0 && queued.op.payload.is_some()) {
+            let follows = queued.series.as_ref().is_some_and(|series| series.refusal().is_some());
+            if refused || follows || is_refused_alike(&queued.op, error) {
+                queued.series.iter().for_each(|series| series.refuse(error));
                 refused = queued.op.more;
                 self.bytes -= cost(&queued.op);
                 dropped.seqs.push(queued.op.seq);
@@ -124,11 +139,12 @@ impl Outbox {
                 self.queue.push_back(queued);
             }
         }
-        Some(dropped)
+        dropped
     }
 
     /// Gives up on all operations, and returns what they depend on.
-    pub fn clear(&mut self) -> Deps {
+    pub fn clear(&mut self, error: &Error) -> Deps {
+        self.queue.iter().flat_map(|queued| &queued.series).for_each(|series| series.refuse(error));
         std::mem::replace(self, Self { has_edited: self.has_edited, ..Self::default() }).deps()
     }
 

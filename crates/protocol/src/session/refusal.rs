@@ -1,6 +1,6 @@
 //! What a session does when a node refuses one of its writes.
 
-use super::{Session, Waiting};
+use super::Session;
 use crate::Error;
 use crate::wire::client::{Request, Seq};
 
@@ -8,15 +8,9 @@ impl<W> Session<W> {
     /// For an owner that decides for itself which later writes a failed one rules out.
     ///
     /// A refusal of a write that may be partly stored then fails all queued writes, and the session
-    /// goes on in a new log, as a successor with its [`Self::bequest`] would. After any refusal for lack
-    /// of room, new writes that carry data fail too until [`Self::resume`], so none passes a failure
-    /// that the owner has yet to hear of.
+    /// goes on in a new log, as a successor with its [`Self::bequest`] would.
     pub fn outlast_refusals(&mut self) {
         self.outlasts_refusals = true;
-    }
-
-    pub fn resume(&mut self) {
-        self.refusing = None;
     }
 
     pub(super) fn refused(&mut self, seq: Seq, error: Error, elsewhere: bool) {
@@ -25,19 +19,14 @@ impl<W> Session<W> {
         if elsewhere || (self.outlasts_refusals && matches!(error, Error::Unavailable(_))) {
             return self.leave(&error.to_string());
         }
-        if self.outlasts_refusals && error.is_no_space() {
-            self.refusing = Some(error.clone());
-        }
-        let Some(dropped) = self.outbox.drop_refused(error.is_no_space()) else {
+        if self.outbox.is_in_doubt() && !(self.is_reader && matches!(error, Error::Denied(_))) {
             return self.give_up(error);
-        };
+        }
+        let dropped = self.outbox.drop_refused(&error);
         self.past.restore(dropped.deps);
         self.requests.push_back(Request::Resume);
-        let failed = |waiting: &Waiting<W>| match waiting.own {
-            true => dropped.seqs.binary_search(&waiting.seq).is_ok(),
-            false => waiting.seq >= seq,
-        };
-        self.fail_waiting(failed, &error);
+        self.fail_waiting(|waiting| waiting.own && dropped.seqs.binary_search(&waiting.seq).is_ok(), &error);
+        self.wake_acknowledged(&[], &[]);
     }
 
     /// The refused write can be neither stored nor ruled out, so no write may follow it in its log.
@@ -63,9 +52,10 @@ impl<W> Session<W> {
         if !self.outlasts_refusals {
             return self.end(Error::EndedNoSpace(format!("{in_doubt}, so the session has ended")));
         }
-        self.fail_waiting(|_| true, &same_kind(in_doubt));
+        let error = same_kind(in_doubt);
+        self.fail_waiting(|_| true, &error);
         self.locks.given_up = self.locks.given_up.or(self.outbox.first());
-        self.past.restore(self.outbox.clear());
+        self.past.restore(self.outbox.clear(&error));
         self.leave(&reason);
     }
 }

@@ -44,7 +44,9 @@ impl<W> Session<W> {
             return self.end(Error::Unavailable(format!("could not open a session: {cause}")));
         }
         if self.waiting.iter().any(|waiting| waiting.deadline <= now) {
-            self.overdue |= self.waiting.iter().any(|waiting| waiting.own && waiting.deadline <= now);
+            if let Some(late) = self.waiting.iter().rfind(|waiting| waiting.own && waiting.deadline <= now) {
+                (self.overdue, self.timed_out) = (true, self.timed_out.max(late.seq));
+            }
             let error =
                 Error::Unavailable(format!("a write was not acknowledged in time: {}", self.holdup()));
             self.fail_waiting(|waiting| waiting.deadline <= now, &error);

@@ -5,7 +5,7 @@ use plait_model::access::Voucher;
 use plait_model::change::Payload;
 use plait_model::ids::later;
 
-use super::{Event, Lease, Outcome, Session};
+use super::{Event, Lease, Outcome, Series, Session};
 use crate::wire::client::{Edit, Op, Seq};
 use crate::{Error, Now};
 
@@ -22,12 +22,17 @@ pub struct Draft {
     pub snapshot: bool,
     /// See [`Op::vouchers`].
     pub vouchers: Vec<Voucher>,
+    /// See [`Op::staged_before`].
+    pub staged_before: u64,
+    /// See [`Op::keeps_dir`].
+    pub keeps_dir: bool,
+    pub series: Option<Series>,
 }
 
 /// Waits for the operations up to `seq`.
 pub(super) struct Waiting<W> {
     pub seq: Seq,
-    /// It made that operation, and does not care about the fate of earlier ones.
+    /// It made that operation. Otherwise it hears of no refusal, since each belongs to its own caller.
     pub own: bool,
     pub deadline: Now,
     pub waiter: W,
@@ -49,14 +54,17 @@ impl<W> Session<W> {
     /// a chunk that held its start would hold back the operations before it.
     pub fn write(&mut self, now: Now, drafts: impl IntoIterator<Item = Draft>, deadline: Now, waiter: W) {
         let mut drafts = drafts.into_iter().peekable();
-        let has_data = drafts.peek().is_some_and(|draft| draft.payload.is_some());
-        if let Some(error) = self.ended.as_ref().or(self.refusing.as_ref().filter(|_| has_data)) {
+        let series = drafts.peek().and_then(|draft| draft.series.clone());
+        if let Some(error) = self.ended.as_ref().or(series.as_ref().and_then(Series::refusal)) {
             return self.events.push_back(Event::Done(waiter, Err(error.clone())));
         }
         let time = self.past.stamp(later(self.clock.0, now.saturating_sub(self.clock.1)));
         let locks = match self.locks.guarding(drafts.peek(), time) {
             Ok(locks) => locks,
-            Err(error) => return self.events.push_back(Event::Done(waiter, Err(error))),
+            Err(error) => {
+                series.iter().for_each(|series| series.refuse(&error));
+                return self.events.push_back(Event::Done(waiter, Err(error)));
+            }
         };
         self.keep_apart(&locks);
         self.begin_waiting(now);
@@ -64,7 +72,9 @@ impl<W> Session<W> {
         if idle {
             self.patience.progress(now);
         }
-        while let Some(Draft { vouchers, lease, snapshot, edits, payload, part }) = drafts.next() {
+        while let Some(draft) = drafts.next() {
+            let Draft { vouchers, lease, snapshot, edits, payload, part, staged_before, keeps_dir, .. } =
+                draft;
             let more = drafts.peek().is_some();
             assert!(idle || !more, "a change in several parts must wait for earlier operations");
             self.next_id += 1;
@@ -83,7 +93,10 @@ impl<W> Session<W> {
                     snapshot,
                     follows_unchecked: false,
                     locks: locks.clone(),
+                    staged_before,
+                    keeps_dir,
                 },
+                series.clone(),
             );
             self.leases.hold_for(self.next_id, lease);
         }
@@ -95,13 +108,19 @@ impl<W> Session<W> {
         self.outbox.paths()
     }
 
-    /// Wakes `waiter` when all operations so far are acknowledged.
+    /// Wakes `waiter` when all operations so far are acknowledged or refused.
     pub fn drain(&mut self, deadline: Now, waiter: W) {
         match (&self.ended, self.outbox.last()) {
             (Some(error), _) => self.events.push_back(Event::Done(waiter, Err(error.clone()))),
             (None, None) => self.events.push_back(Event::Done(waiter, Ok(Outcome::Acknowledged(None)))),
             (None, Some(seq)) => self.waiting.push_back(Waiting { seq, own: false, deadline, waiter }),
         }
+    }
+
+    /// Whether a write may still take effect whose caller has timed out or `is_gone`.
+    pub fn has_abandoned_writes(&self, is_gone: impl Fn(&W) -> bool) -> bool {
+        self.outbox.first().is_some_and(|first| first <= self.timed_out)
+            || self.waiting.iter().any(|waiting| waiting.own && is_gone(&waiting.waiter))
     }
 
     pub(super) fn wake_acknowledged(&mut self, staged: &[(Seq, Piece)], vouchers: &[Voucher]) {

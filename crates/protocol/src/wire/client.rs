@@ -10,7 +10,7 @@ use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat
 use plait_model::retained::Claim;
 use plait_model::status::Status;
 use plait_model::topology::Lost;
-use plait_model::{Change, Container, Cut, CutName, Deps, Path, Piece, Position, Time, Topology, View};
+use plait_model::{Change, Container, Cut, CutName, Deps, Kind, Path, Piece, Position, Time, Topology, View};
 use serde::{Deserialize, Serialize};
 
 use super::locks::{Grant, LockCall, Ruling};
@@ -81,9 +81,31 @@ pub struct Op {
     pub vouchers: Vec<Voucher>,
     /// It is refused unless the session still has these.
     pub locks: Vec<Grant>,
+    /// The bytes that the same write has staged before this block. Its commit is held to the quota whatever this says.
+    pub staged_before: u64,
+    /// It only gives a record to a directory that exists through its files, so that a delete or a change of attributes
+    /// can follow. That takes no more room than they do.
+    pub keeps_dir: bool,
 }
 
 impl Op {
+    /// See [`Self::keeps_dir`], which counts only for the put of one bare directory.
+    pub fn only_keeps_dir(&self) -> bool {
+        let [Edit { change: Change::Put { attrs, pieces }, .. }] = &self.edits[..] else { return false };
+        let is_bare = attrs.meta.is_empty() && pieces.is_empty() && self.payload.is_none();
+        self.keeps_dir && attrs.kind == Kind::Directory && is_bare
+    }
+
+    /// Whether it may add bytes or a file to its container.
+    pub fn adds(&self) -> bool {
+        let moves = self.part > 0 || self.edits.iter().any(|edit| edit.change.moved().is_some());
+        let adds = |edit: &Edit| {
+            use Change::*;
+            matches!(edit.change, Put { .. } | Append { .. } | WriteAt { .. } | Truncate { .. })
+        };
+        self.payload.is_some() || (!moves && !self.only_keeps_dir() && self.edits.iter().any(adds))
+    }
+
     /// The bytes of data that it carries, as they are stored.
     pub fn stored_len(&self) -> usize {
         self.payload.as_ref().map_or(0, |payload| payload.stored.len())
@@ -282,6 +304,8 @@ pub struct Welcome {
     pub is_beside: bool,
     /// The ranges that have been declared lost.
     pub lost: Vec<Lost>,
+    /// The credentials allow no write.
+    pub is_reader: bool,
     /// How often to renew leases.
     pub renewal: Duration,
 }

@@ -1,10 +1,11 @@
 //! The command of `plait run`, and the processes that it leaves behind.
 
 use std::ffi::{OsStr, OsString};
-use std::io::{self, IsTerminal};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use futures::stream::{Stream, StreamExt};
 use rustix::process::{
@@ -12,12 +13,20 @@ use rustix::process::{
 };
 use tokio::signal::unix::{self, SignalKind};
 
+use crate::interrupt;
+
+/// What a signalled command leaves has this long to end by itself, as the reader of a pipe does.
+const BEFORE_WARNING: Duration = Duration::from_secs(2);
+
 pub struct Job {
     command: Pid,
     code: Option<u8>,
     /// The children that a shell gave this process, as for `plait run ... > >(tee log)`.
     inherited: Vec<Pid>,
     exits: unix::Signal,
+    /// The last signal that was passed on to a command that then failed, and when its leftovers get it.
+    warning: Option<(Signal, Instant)>,
+    warned: Vec<Pid>,
 }
 
 impl Job {
@@ -40,23 +49,33 @@ impl Job {
 
         set_child_subreaper(Some(getpid()))?;
         let (inherited, exits) = (children()?, unix::signal(SignalKind::child())?);
-        Ok(Self { command: Pid::from_child(&command.spawn()?), code: None, inherited, exits })
+        Ok(Self {
+            command: Pid::from_child(&command.spawn()?),
+            code: None,
+            inherited,
+            exits,
+            warning: None,
+            warned: Vec::new(),
+        })
     }
 
-    /// Waits for the command, passing signals on. Gives its exit code, and whether there was a signal.
+    /// Waits for the command, passing signals on. Gives its exit code, and whether a terminal sent one.
     pub async fn wait(&mut self, signals: &mut (impl Stream<Item = Signal> + Unpin)) -> (u8, bool) {
-        let mut was_signalled = false;
+        let (mut was_typed, mut passed_on) = (false, None);
         loop {
             self.reap();
             if let Some(code) = self.code {
-                return (code, was_signalled);
+                self.warning =
+                    passed_on.filter(|_| code != 0).map(|it| (it, Instant::now() + BEFORE_WARNING));
+                return (code, was_typed);
             }
             tokio::select! {
                 biased;
                 Some(signal) = signals.next() => {
-                    was_signalled = true;
-                    // A terminal sends its keys' signals to the command too.
-                    if !(io::stdin().is_terminal() && [Signal::INT, Signal::QUIT].contains(&signal)) {
+                    if interrupt::was_typed(signal) {
+                        was_typed = true;
+                    } else {
+                        passed_on = Some(signal);
                         let _ = kill_process(self.command, signal);
                     }
                 }
@@ -66,11 +85,19 @@ impl Job {
     }
 
     /// A process that has outlived the command, other than a daemon, which has a session of its own.
+    /// A shell that dies of a signal does not pass it on, so each such process gets it here.
     pub fn leftover(&mut self) -> io::Result<Option<String>> {
         let session = session_of(getpid())?;
         let is_job = |child: &Pid| !self.inherited.contains(child) && session_of(*child) == Ok(session);
         // One that has ended counts until it is reaped, by when its own children are listed here.
-        let leftover = children()?.into_iter().find(is_job).map(|child| {
+        let leftovers: Vec<_> = children()?.into_iter().filter(is_job).collect();
+        if let Some((signal, _)) = self.warning.filter(|&(_, due)| due <= Instant::now()) {
+            for &child in leftovers.iter().filter(|child| !self.warned.contains(child)) {
+                let _ = kill_process(child, signal);
+            }
+            self.warned.clone_from(&leftovers);
+        }
+        let leftover = leftovers.first().map(|child| {
             let name = std::fs::read_to_string(format!("/proc/{child}/comm")).unwrap_or_default();
             format!("{:?} (process {child})", name.trim_end())
         });

@@ -1,5 +1,7 @@
 //! The file of `--token-file`. It exists only after a success, and then whole.
 
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -10,6 +12,18 @@ pub struct TokenFile {
     path: PathBuf,
     /// Where it is written first. A link, a pipe or a device is written in place.
     partial: Option<PathBuf>,
+}
+
+/// A `plait run` or `plait mount` whose command line is refused must not leave an earlier run's token either.
+pub fn clear_named_token_file(args: &[OsString]) {
+    let own: Vec<_> = args.iter().map(|arg| arg.as_bytes()).take_while(|&arg| arg != b"--").collect();
+    let mut own = own.into_iter().skip_while(|&arg| arg != b"run" && arg != b"mount");
+    while let Some(arg) = own.next() {
+        let named = if arg == b"--token-file" { own.next() } else { arg.strip_prefix(b"--token-file=") };
+        if let Some(Err(error)) = named.map(|path| TokenFile::clear(Path::new(OsStr::from_bytes(path)))) {
+            eprintln!("plait: {error:#}");
+        }
+    }
 }
 
 impl TokenFile {

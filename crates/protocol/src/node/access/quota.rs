@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use plait_model::access::{Quota, Usage};
-use plait_model::{Change, Container, Piece, Position};
+use plait_model::{Change, Container, Piece, Position, limits};
 
 use super::gossip::tell;
 use crate::node::context::Context;
@@ -36,7 +36,7 @@ fn charge_of(op: &Op) -> Charge {
     let mut charge = Charge { usage: Usage { bytes: carried as u64, files: 0 }, may_create: false };
     // A rename only moves what it names. A copy's put has the whole size of its later parts.
     let moves = op.edits.iter().any(|edit| edit.change.moved().is_some());
-    if op.payload.is_none() && (moves || op.part > 0) {
+    if op.payload.is_none() && (moves || op.part > 0 || op.only_keeps_dir()) {
         return charge;
     }
     for change in op.edits.iter().map(|edit| &edit.change) {
@@ -44,10 +44,7 @@ fn charge_of(op: &Op) -> Charge {
         charge.usage = charge.usage + Usage { bytes, files: matches!(change, Change::Put { .. }).into() };
         charge.may_create |= matches!(
             change,
-            Change::Put { .. }
-                | Change::Append { .. }
-                | Change::WriteAt { .. }
-                | Change::Truncate { size: 1.. }
+            Change::Put { .. } | Change::Append { .. } | Change::WriteAt { .. } | Change::Truncate { .. }
         );
     }
     charge
@@ -89,8 +86,6 @@ pub struct Spender {
     ticket: Option<u64>,
     waiting_since: Option<Now>,
     unacknowledged: VecDeque<(Seq, Usage)>,
-    /// Bytes of a large write whose commit has not come.
-    staged: u64,
     mid_change: bool,
 }
 
@@ -130,7 +125,8 @@ impl Accounts {
         op: &Op,
     ) -> Decision {
         let (account, charge, staging) = (self.of(cx, container), charge_of(op), op.edits.is_empty());
-        let adds = Usage { bytes: if staging { spender.staged } else { 0 }, files: 0 } + charge.usage;
+        let adds = Usage { bytes: if staging { op.staged_before.min(limits::FILE) } else { 0 }, files: 0 }
+            + charge.usage;
         let before = account.counted.unwrap_or_default() + account.uncounted;
         let after = before + adds;
         let excess = match quota {
@@ -162,17 +158,12 @@ impl Accounts {
             // If no count came in all that time, later writes need not each find that out.
             account.slow |= spender.waiting_since.take().is_some() && cx.now >= account.answered.1 + PATIENCE;
             if let Some((most, held, unit)) = excess {
-                spender.staged = 0;
                 let reason = format!("container {container} may hold {most} {unit}, and has about {held}");
                 return Decision::Refuse(Error::OverQuota(reason));
             }
         }
         spender.mid_change = op.more;
-        if staging {
-            spender.staged = adds.bytes;
-        } else {
-            let named = Piece::total_size(op.edits[0].change.pieces());
-            spender.staged = spender.staged.saturating_sub(named);
+        if !staging {
             spender.unacknowledged.push_back((op.seq, adds));
             (account.uncounted, account.unacknowledged) =
                 (account.uncounted + adds, account.unacknowledged + 1);

@@ -2,6 +2,7 @@
 
 use plait_model::access::Allowance;
 
+use super::needs::Need;
 use super::vouchers::Signer;
 use super::{Guard, Sequel};
 use crate::Error;
@@ -42,6 +43,7 @@ impl Guard {
             }
         }
         match reply {
+            Reply::Welcome(welcome) => welcome.is_reader = client.check(Need::Write).is_err(),
             Reply::Acked { seq, position, staged, vouchers, .. } => {
                 if let Some(signer) = (!staged.is_empty() && client.is_limited()).then(signer).flatten() {
                     vouchers.extend(staged.iter().flat_map(|&(_, piece)| signer.vouch(&[piece])));

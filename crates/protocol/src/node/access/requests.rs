@@ -94,6 +94,10 @@ impl Guard {
             Request::Write(op) => {
                 if let Err(reason) = client.check_op(policy, &op) {
                     return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason)));
+                } else if op.time > self.ceiling.for_anyone(cx) && !client.is_limited() {
+                    // Another node may have a later cut, and take it.
+                    let reason = "the operation's time is over a year ahead of the site's";
+                    return Verdict::Refuse(op, Refusal::here(Error::Invalid(reason.into())));
                 } else if client.is_limited()
                     && op.time > self.ceiling.height(cx)
                     && op.time > client.allowed_by(policy)

@@ -59,6 +59,8 @@ fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, answer:
     cx.reply(
         conn,
         Reply::Welcome(Welcome {
+            // The guard fills this in.
+            is_reader: false,
             clock,
             time,
             is_guess: !matches!(answer, Answer::Known(_)),

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::access::Bearer;
-use plait_model::ids::DAY;
-use plait_model::{Change, Container, Cut, Deps, LaneId, Offset, Position, SessionId, Time};
+use plait_model::{Change, Container, Cut, Deps, LaneId, Offset, Position, SessionId};
 
 use super::borrowing;
 use super::clock::RECENT;
@@ -25,9 +24,6 @@ use crate::wire::round::Standing;
 use crate::wire::roundup::Exempt;
 use crate::{Error, Now, ms};
 
-/// How far an operation's time may be beyond both the site's clock and its cuts. Every later write
-/// sorts after it, so one wild time would use up the room that all sessions count in.
-const MOST_AHEAD: Time = 366 * DAY;
 /// A session that writes fewer bytes a second gains too little from another node.
 const ACTIVE: f64 = 1000.0;
 /// A site that waits for longer refuses for good what only a node that has caught up can take, so that the
@@ -52,8 +48,6 @@ pub struct Writes {
     /// Whether any writer may be held back.
     holding_back: bool,
     share: Share,
-    /// The site's clock, a moment ago.
-    clock: Time,
 }
 
 impl Writes {
@@ -71,7 +65,6 @@ impl Writes {
             reassuring: Every::default(),
             holding_back: false,
             share: Share::default(),
-            clock: cx.wall,
         }
     }
 
@@ -185,7 +178,6 @@ impl Writes {
         let appended = barred
             .map_or(Ok(()), |(_, refusal)| Err(refusal))
             .and_then(|()| check_room(cx, self.full_since, &writer.log, &op))
-            .and_then(|()| check_time(cx, self.clock, &op))
             .and_then(|()| append(cx, &own_lanes, author, borrowers, &mut writer.log, op));
         match appended {
             Ok(()) => writer.appended = seq,
@@ -212,7 +204,6 @@ impl Writes {
     pub fn advance(&mut self, cx: &mut Context, keepers: &mut Keepers, voter: &Voter) {
         self.is_outrun = self.authors.iter().any(|it| keepers.get(it.lane).is_some_and(Keeper::is_outrun));
         let (clock, is_guess) = (voter.clock(cx), !voter.is_in_touch(cx, RECENT));
-        self.clock = clock;
         let time = cx.is_caught_up().then_some(cx.cuts.known.time);
         for which in 0..self.authors.len() {
             let Some(keeper) = keepers.get_mut(self.authors[which].lane) else { continue };
@@ -274,7 +265,7 @@ impl Writes {
 fn check_room(cx: &Context, full_since: Option<Now>, log: &Log, op: &Op) -> Result<(), Refusal> {
     // Deletes make room, and the rest of a change that has begun cannot be left out.
     let adds = op.source.is_some() || op.edits.iter().any(|edit| edit.change != Change::Delete);
-    let needs_room = op.payload.is_some() || (adds && !log.mid_change);
+    let needs_room = op.payload.is_some() || (adds && !log.mid_change && !op.only_keeps_dir());
     // A node that seems silent may have room, and be heard again in a moment.
     let has_lasted = full_since.is_some_and(|since| cx.now > since + cx.pace.suspicion * 3);
     let site_is_full = || cx.site_is_full() && (has_lasted || cx.members().all(|it| cx.directory.is_up(it)));
@@ -284,15 +275,6 @@ fn check_room(cx: &Context, full_since: Option<Now>, log: &Log, op: &Op) -> Resu
     if lacks_room || (cx.disk.is_full() && cx.disk.space().free == 0 && !cx.site_is_full()) {
         let reason = format!("site {} has no room for the write on two machines", cx.site().name);
         return Err(Refusal { error: Error::NoSpace(reason), elsewhere: !site_is_full() });
-    }
-    Ok(())
-}
-
-fn check_time(cx: &Context, clock: Time, op: &Op) -> Result<(), Refusal> {
-    if op.time.saturating_sub(clock.max(cx.cuts.known.time)) > MOST_AHEAD {
-        // Another node may have a later cut, and take it.
-        let reason = "the operation's time is over a year ahead of the site's";
-        return Err(Refusal::here(Error::Invalid(reason.into())));
     }
     Ok(())
 }

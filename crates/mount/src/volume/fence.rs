@@ -1,0 +1,181 @@
+//! Once a write that `write` had accepted is lost, the mount changes nothing that could pass for a sign of success.
+//!
+//! That lasts until the file is removed or started over, or else until it is closed, a program has had the error, and
+//! the site has room. Meanwhile a program that has had the error may still make room.
+
+use std::collections::BTreeMap;
+
+use fuser::Errno;
+use plait_client::Path;
+use plait_model::OrderKey;
+
+use super::{OpenFile, State, Volume};
+use crate::backlog::{Edit, Op, Seq, Witness};
+use crate::errors::{Result, errno, warn};
+use crate::inodes::{Inode, Link};
+use crate::predict::UNSTAMPED;
+
+/// The first write that a file has lost.
+#[derive(Clone)]
+pub struct Loss {
+    pub ino: u64,
+    /// `None` if that was to begin the file.
+    pub born: Option<OrderKey>,
+    pub len: usize,
+    pub errno: Errno,
+    pub is_told: bool,
+}
+
+#[derive(Default)]
+pub struct Fence {
+    losses: BTreeMap<Path, Loss>,
+    /// The operations after this one may make room.
+    clearing_after: Option<Seq>,
+}
+
+/// What a call is about to do.
+#[derive(Clone, Copy)]
+pub enum Intent<'a> {
+    Change,
+    Create(&'a Path),
+    /// Remove or empty it.
+    Discard(&'a Path),
+}
+
+impl Fence {
+    pub fn raise(&mut self, path: &Path, loss: Loss) {
+        if !self.losses.contains_key(path) {
+            self.losses.insert(path.clone(), loss);
+            self.clearing_after = None;
+        }
+    }
+
+    /// A program has had the error of this file.
+    pub fn tell(&mut self, ino: u64) {
+        self.losses.values_mut().filter(|loss| loss.ino == ino).for_each(|loss| loss.is_told = true);
+    }
+
+    /// The error of an operation that may not be sent.
+    pub fn stops(&self, op: &Op) -> Option<Errno> {
+        let makes_room = matches!(op.edit, Edit::Delete | Edit::Truncate(0) | Edit::Rewrite)
+            && self.clearing_after.is_some_and(|seq| op.seq > seq);
+        let passes = makes_room || matches!(op.witness, Witness::Nobody);
+        self.losses.values().next().filter(|_| !passes).map(|loss| loss.errno)
+    }
+}
+
+impl Volume {
+    /// Comes before each change, and fails if that may not follow a lost write.
+    pub(super) async fn admit(&self, intent: Intent<'_>) -> Result<()> {
+        let lacks_files = self.review_losses().await?;
+        if self.state.lock().fence.losses.is_empty() {
+            return Ok(());
+        }
+        let (own, frees) = match intent {
+            Intent::Change => (None, false),
+            Intent::Create(path) => (Some(path), false),
+            Intent::Discard(path) => {
+                (Some(path), lacks_files || self.stat(path).await?.is_some_and(|found| found.size > 0))
+            }
+        };
+        let is_own = |path: &Path| own.is_some_and(|own| path == own || path.below(own).is_some());
+        let State { fence, backlog, .. } = &mut *self.state.lock();
+        let mut others = fence.losses.iter().filter(|(path, _)| !is_own(path));
+        if let Some((path, loss)) = others.clone().next() {
+            // To remove what is empty makes no room, and is how some programs say that they are done.
+            let clears = matches!(intent, Intent::Discard(_))
+                && (frees || fence.clearing_after.is_some() || fence.losses.keys().any(is_own));
+            if !(clears && others.all(|(_, loss)| loss.is_told)) {
+                warn(format!(
+                    "changes fail until {path:?}, which lacks a write, is removed or there is room"
+                ));
+                let errno = loss.errno;
+                fence.losses.values_mut().for_each(|loss| loss.is_told = true);
+                return Err(errno);
+            }
+            fence.clearing_after.get_or_insert(backlog.last());
+        }
+        fence.losses.retain(|path, _| !is_own(path));
+        Ok(())
+    }
+
+    /// Likewise for a change to an inode. One that has lost a write takes no other while it is open.
+    pub(super) async fn admit_to(&self, ino: u64, intent: impl FnOnce(&Path) -> Intent<'_>) -> Result<()> {
+        let path = {
+            let State { inodes, fence, .. } = &mut *self.state.lock();
+            let inode = inodes.get(ino)?;
+            if let Some(errno) = inode.refused.filter(|_| inode.writers > 0 && inode.is_named()) {
+                fence.tell(ino);
+                return Err(errno);
+            } else if fence.losses.is_empty() || !inode.is_named() {
+                return Ok(());
+            }
+            inode.stat.path.clone()
+        };
+        self.admit(intent(&path)).await
+    }
+
+    /// Forgets the losses that no longer hold changes back. True if the container has all the files that it may.
+    pub(super) async fn review_losses(&self) -> Result<bool> {
+        if self.state.lock().fence.losses.is_empty() {
+            return Ok(false);
+        }
+        // What was queued behind them is refused first.
+        self.drain().await;
+        let losses = self.state.lock().fence.losses.clone();
+        let found = self.session.latest().stat_many(losses.keys()).await.map_err(errno)?;
+        let quota = self.session.quota().await.map_err(errno)?;
+        let lacks_files = quota.is_some_and(|(quota, has)| quota.files.is_some_and(|most| has.files >= most));
+        let mut is_hopeless = false;
+        for ((path, loss), found) in losses.iter().zip(found) {
+            let is_gone = loss.born.is_some() && found.is_none_or(|now| now.lineage.opening() > loss.born);
+            let holds_refusal = |inode: &mut Inode| inode.writers > 0 && inode.refused.is_some();
+            let is_open = self.state.lock().inodes.get(loss.ino).is_ok_and(holds_refusal);
+            if !is_gone {
+                is_hopeless |= is_open
+                    || !loss.is_told
+                    || (lacks_files && loss.born.is_none())
+                    || self.session.try_room(loss.len).await.is_err();
+            }
+            if is_gone || !is_hopeless {
+                self.state.lock().fence.losses.remove(path);
+            }
+        }
+        Ok(lacks_files)
+    }
+}
+
+impl OpenFile {
+    /// Comes before a `write`.
+    pub async fn admit(&self) -> Result<()> {
+        self.volume.admit_to(self.ino, |_| Intent::Change).await
+    }
+
+    /// Passes on an outcome that the program is going to get.
+    pub fn telling(&self, outcome: Result<()>) -> Result<()> {
+        outcome.inspect_err(|_| self.volume.state.lock().fence.tell(self.ino))
+    }
+}
+
+/// Changes of a mapping. Unless they are queued, they are lost: the kernel tells no program, and does not send them again.
+pub struct WriteBack<'a> {
+    pub file: &'a OpenFile,
+    pub outcome: Result<()>,
+}
+
+impl Drop for WriteBack<'_> {
+    fn drop(&mut self) {
+        let (Err(errno), OpenFile { volume, ino, .. }) = (self.outcome, self.file) else { return };
+        let path = {
+            let State { inodes, fence, .. } = &mut *volume.state.lock();
+            let Some(inode) = inodes.get(*ino).ok().filter(|it| !matches!(it.link, Link::Unlinked(_))) else {
+                return;
+            };
+            let born = inode.stat.lineage.opening().filter(|&born| Some(born) != UNSTAMPED);
+            fence.raise(&inode.stat.path, Loss { ino: *ino, born, len: 0, errno, is_told: false });
+            inode.stat.path.clone()
+        };
+        let cause = format!("a mapping's changes: {}", std::io::Error::from_raw_os_error(errno.code()));
+        volume.report(&path, Witness::File(*ino), cause, errno);
+    }
+}
