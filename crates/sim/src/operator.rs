@@ -143,7 +143,7 @@ impl Sim {
         let mut lost = Vec::new();
         for gap in status.missing.iter().chain(&status.gaps) {
             let lane = gap.lane.parse().expect("the status names a lane");
-            let gone: Ranges = self.world().held_anywhere(lane).gaps(gap.from..gap.to);
+            let gone: Ranges = self.world().nowhere(lane, gap.from..gap.to);
             lost.extend(gone.iter().map(|range| Lost { lane, range }));
         }
         for gap in status.held_back.iter().flat_map(|log| &log.lacks) {

@@ -159,8 +159,11 @@ impl Context {
         nodes.sort_by_key(|&node| {
             let (far, author) = (node.site != self.me.site, node == lane.author());
             let is_slow = self.directory.is_slow(node);
+            let card = self.directory.listings().get(&node).map(|listing| &listing.card);
+            let is_hollow = card.is_some_and(|it| it.hollow.of(lane).run_from(offset) > offset);
             // Readers on different nodes start with different holders.
-            (!self.directory.is_up(node), far, far && !author, is_slow, (node.number ^ self.me.number) & 1)
+            let turn = (node.number ^ self.me.number) & 1;
+            (!self.directory.is_up(node), is_hollow, far, far && !author, is_slow, turn)
         });
         if self.disk.run_from(lane, offset) > offset {
             nodes.insert(0, self.me);

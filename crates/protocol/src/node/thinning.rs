@@ -26,6 +26,8 @@ pub struct Thinning {
     pub sought_for_late: LaneRanges,
     /// Bytes that no holder has.
     pub gone: LaneRanges,
+    /// The sought batches of the last sweep, each whole, so that a repair can begin and end at them.
+    pub hollow: LaneRanges,
 }
 
 impl Thinning {

@@ -263,6 +263,15 @@ pub struct Card {
     pub only_late: LaneRanges,
     /// Named bytes that it lacks, and has found at no holder.
     pub gone: LaneRanges,
+    /// The whole batches in which its last sweep missed bytes that another holder may have.
+    pub hollow: LaneRanges,
+}
+
+impl Card {
+    /// The parts of its holdings that are no copies, because bytes that records name there may be absent.
+    pub fn lacks(&self, lane: LaneId) -> Ranges {
+        self.in_doubt.of(lane).iter().chain(self.gone.of(lane).iter()).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -329,6 +338,8 @@ pub struct Digest {
     pub is_published: bool,
     /// The site is publishing, and the cut has all that its disks are known to hold.
     pub complete: bool,
+    /// It covers the parts of the cut of which no live node has a copy with its bytes.
+    pub lacks: LaneRanges,
     /// Earlier cuts of the receiver's site, if it has forgotten their names. The sender's site has all they hold.
     pub forgotten: Option<Arc<Cut>>,
     /// The listings of its own site.

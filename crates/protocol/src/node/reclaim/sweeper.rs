@@ -394,6 +394,7 @@ impl Sweeper {
         thinning.sought_for_late = sought.clone().without(&sought.clone().without(&checked)).without(&needed);
         thinning.sought = std::mem::take(&mut thinning.sought).without(&checked);
         thinning.sought.extend(sought.iter());
+        thinning.hollow = sought;
         thinning.gone = std::mem::take(&mut thinning.gone).without(&checked.clone().without(&absent));
         thinning.checking = std::mem::take(&mut thinning.checking).without(&checked);
         thinning.horizon = revision.retained.horizon.clone();

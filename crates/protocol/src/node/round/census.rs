@@ -1,4 +1,6 @@
-//! Counts the copies of every range at the site, to order repairs and to answer flushes.
+//! Counts the copies of every range at the site, to order repairs and to answer flushes and operators.
+//!
+//! A machine has a write if it has the record and every byte that this still needs: [`Census::whole`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -23,20 +25,42 @@ pub struct Shortage<'a> {
 /// The exact holdings of some of the site's nodes.
 pub struct Census(BTreeMap<LaneId, Vec<(NodeId, Ranges)>>);
 
+fn is_counted(cx: &Context, roster: &Roster, node: NodeId, worst: Presence) -> bool {
+    cx.is_active(node) && roster.presence(node) as u8 <= worst as u8
+}
+
 impl Census {
-    pub fn of(roster: &Roster, counted: impl Fn(NodeId) -> bool) -> Self {
+    fn gather<I: Iterator<Item = (LaneId, Ranges)>>(
+        nodes: impl Iterator<Item = NodeId>,
+        ranges_of: impl Fn(NodeId) -> I,
+    ) -> Self {
         let mut lanes = BTreeMap::<_, Vec<_>>::new();
-        for &node in roster.attendees.keys().filter(|&&node| counted(node)) {
-            roster
-                .holdings(node)
-                .for_each(|(lane, ranges)| lanes.entry(lane).or_default().push((node, ranges)));
+        for node in nodes {
+            ranges_of(node).for_each(|(lane, ranges)| lanes.entry(lane).or_default().push((node, ranges)));
         }
         Self(lanes)
     }
 
-    /// Of the active nodes that are no more absent than `worst`.
+    /// The records that the `counted` nodes have, with or without their bytes.
+    pub fn of(roster: &Roster, counted: impl Fn(NodeId) -> bool) -> Self {
+        Self::gather(roster.attendees.keys().copied().filter(|&it| counted(it)), |it| roster.holdings(it))
+    }
+
+    /// What they have with its bytes.
+    pub fn whole(roster: &Roster, counted: impl Fn(NodeId) -> bool) -> Self {
+        Self::gather(roster.attendees.keys().copied().filter(|&it| counted(it)), |it| roster.copies(it))
+    }
+
+    /// That of the active nodes that are no more absent than `worst`. Bytes that are nowhere are [`gone`] or lost,
+    /// and no copy is short of them.
     pub fn of_active(cx: &Context, roster: &Roster, worst: Presence) -> Self {
-        Self::of(roster, |node| cx.is_active(node) && roster.presence(node) as u8 <= worst as u8)
+        let mut census = Self::whole(roster, |node| is_counted(cx, roster, node, worst));
+        let nowhere = nowhere(roster);
+        census.narrow(|node, lane, held| {
+            let own = roster.listing(node).into_iter().flat_map(|it| it.card.gone.of(lane).iter());
+            own.flat_map(|range| nowhere.of(lane).within(range)).for_each(|range| held.insert(range));
+        });
+        census
     }
 
     fn holders(&self, lane: LaneId) -> &[(NodeId, Ranges)] {
@@ -106,11 +130,44 @@ impl Census {
     }
 }
 
+/// The parts of `cut` of which no live node of the site has a copy, and that are not declared lost.
+pub fn lacks(cx: &Context, roster: &Roster, cut: &Cut) -> LaneRanges {
+    let census = Census::whole(roster, |node| roster.presence(node) == Presence::Up);
+    let mut lacks = LaneRanges::default();
+    for (&lane, cut) in &cut.lanes {
+        lacks.extend(census.gaps(cx, lane, 0..cut.upto, usize::MAX).iter().map(|gap| (lane, gap)));
+    }
+    lacks
+}
+
+/// The named bytes that a node of the site has sought everywhere in vain, and that no other has got since.
+fn nowhere(roster: &Roster) -> LaneRanges {
+    let cards = roster.reports().filter_map(|(node, _)| Some(&roster.listing(node)?.card));
+    let mut gone: LaneRanges = cards.flat_map(|card| card.gone.iter()).collect();
+    if !gone.is_empty() {
+        for (lane, copy) in roster.reports().flat_map(|(node, _)| roster.copies(node)) {
+            copy.iter().for_each(|range| gone.remove(lane, range));
+        }
+    }
+    gone
+}
+
+/// Those of them that are not declared lost.
+pub fn gone(cx: &Context, roster: &Roster) -> LaneRanges {
+    nowhere(roster).without(&cx.topology.lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect())
+}
+
 /// Tells nodes to copy what the site is short of. Nodes that are only briefly down still count.
 pub fn order_repairs(cx: &mut Context, roster: &Roster, cut: &Cut, worst: Presence) {
     let mut orders = BTreeMap::<NodeId, Vec<_>>::new();
-    for Shortage { lane, range, machines } in Census::of_active(cx, roster, worst).shortages(cx, roster, cut)
-    {
+    // A node that has room fetches the bytes that it lacks by itself.
+    let mut census = Census::of(roster, |node| is_counted(cx, roster, node, worst));
+    census.narrow(|node, lane, held| {
+        if let Some(full) = roster.listing(node).filter(|it| it.card.standing == Standing::Full) {
+            full.card.hollow.of(lane).iter().for_each(|range| held.remove(range));
+        }
+    });
+    for Shortage { lane, range, machines } in census.shortages(cx, roster, cut) {
         let able = |node| {
             roster
                 .listing(node)

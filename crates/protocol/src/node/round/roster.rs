@@ -149,6 +149,12 @@ impl Roster {
         })
     }
 
+    /// The part of its holdings in which it has every byte that records name. Only that is a copy of anything.
+    pub fn copies(&self, node: NodeId) -> impl Iterator<Item = (LaneId, Ranges)> {
+        let card = self.listing(node).map(|listing| &listing.card);
+        self.holdings(node).filter_map(move |(lane, held)| Some((lane, held.without(&card?.lacks(lane)))))
+    }
+
     /// The median of the members' clocks, if most have told theirs.
     pub fn clock(&self, cx: &Context) -> Option<Time> {
         let reading = |attendee: &Attendee| {

@@ -1,12 +1,15 @@
 //! The cutter's dealings with other sites' cutters: digests of who holds what, and how far each has got.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::{Cut, LaneId, NodeId, Offset, SiteId};
+use plait_model::ranges::LaneRanges;
+use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, SiteId};
 
 use super::briefings::Underway;
+use super::census;
 use super::roster::Roster;
 use crate::node::context::Context;
 use crate::node::cuts::descends;
@@ -20,6 +23,8 @@ const UNREACHABLE_AFTER: Duration = ms(2000);
 /// A cutter that has been silent this long is sought through any node of its site.
 const SEEK_AFTER: Duration = ms(500);
 const MOST_UNCOVERED: usize = 64;
+/// A digest joins the ranges that a lane lacks when they are more.
+const MOST_LACKS: usize = 16;
 
 #[derive(Default)]
 pub struct OtherSite {
@@ -36,6 +41,8 @@ pub struct OtherSite {
     acknowledged: u64,
     underway: Underway,
     pub cut: Arc<Cut>,
+    /// It covers the parts of that cut which the site does not have with their bytes.
+    pub lacks: LaneRanges,
     /// The newest that any of its digests had.
     pub topology: TopologyStamp,
     /// Its cuts that ours does not cover yet, with when each arrived.
@@ -50,6 +57,11 @@ pub struct OtherSite {
 }
 
 impl OtherSite {
+    /// The parts of `range` that it may not have, by its last word.
+    pub fn lacking(&self, lane: LaneId, range: Range<Offset>) -> Ranges {
+        Ranges::from_iter(std::iter::once(0..self.cut.upto(lane))).without(self.lacks.of(lane)).gaps(range)
+    }
+
     /// Which of the uncovered cuts is the last that takes no lane beyond its `limit`.
     pub fn newest_within(&self, limit: impl Fn(LaneId) -> Offset) -> Option<usize> {
         self.uncovered.iter().rposition(|(_, cut)| cut.is_within(&limit))
@@ -126,6 +138,11 @@ impl Sites {
         }
         other.uncovered.push_back((cx.now, digest.cut.clone()));
         Arc::make_mut(&mut other.cut).join(&digest.cut);
+        // A site whose disks have gone back no longer has all that it has shown.
+        other.lacks = digest.lacks;
+        for (&lane, shown) in &other.cut.lanes {
+            other.lacks.insert(lane, digest.cut.upto(lane)..shown.upto);
+        }
     }
 
     /// Gives `cut` the names of forgotten cuts that it covers, since sessions know their views by name.
@@ -172,6 +189,8 @@ impl Sites {
         self.note_progress(cut);
         let topology = cx.topology.clone();
         self.others.retain(|&site, _| topology.site(site).is_some_and(|site| !site.retired));
+        let mut lacks = census::lacks(cx, roster, cut);
+        lacks.coarsen(MOST_LACKS);
         let (here, contacts) = (cx.me.site, self.contacts(cx.now));
         for site in topology.sites.iter().filter(|site| site.id != here) {
             let Some(to) = cx.way_to(site.id, contacts.get(&site.id).copied()) else { continue };
@@ -189,7 +208,8 @@ impl Sites {
                 quorate,
                 cut: cut.clone(),
                 is_published,
-                complete,
+                complete: complete && lacks.is_empty(),
+                lacks: lacks.clone(),
                 forgotten: other.has_forgotten.then(|| other.covered.clone()),
                 bar: (news.since == 0).then(|| cx.floor.pledge.bar.clone()),
                 news,

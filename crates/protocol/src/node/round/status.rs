@@ -9,7 +9,7 @@ use plait_model::topology::{Lost, Member, Site};
 use plait_model::{Cut, LaneId, LogId, NodeId, Offset, Position, Ranges, ShardId};
 
 use super::catch_up::CatchUp;
-use super::census::Census;
+use super::census::{self, Census};
 use super::late::Late;
 use super::roster::Roster;
 use super::sites::{OtherSite, Sites};
@@ -91,7 +91,8 @@ pub fn describe(
     let written = written(roster, cut);
     let unflushed =
         written.iter().filter(|(lane, _)| lane.author().site == cx.me.site).map(|(&lane, &end)| {
-            end.saturating_sub(sites.others.values().map(|other| other.cut.upto(lane)).max().unwrap_or(0))
+            let lacking = sites.others.values().map(|other| other.lacking(lane, 0..end));
+            lacking.reduce(|a, b| a.without(&a.without(&b))).map_or(end, |everywhere| everywhere.bytes())
         });
     let unflushed_bytes = unflushed.sum();
     let level = |link: &LinkStatus| link.reachable && link.lag_bytes == 0 && link.lead_bytes == 0;
@@ -100,7 +101,10 @@ pub fn describe(
         |site: &Site| site.members().filter(|&(node, _)| roster.presence(node) != Presence::Up).count() < 2;
     let shortages = Census::of_active(cx, roster, Presence::Up).shortages(cx, roster, cut);
     let due = due(cx, roster, sites, (&written, &catch_up.goal), &held_back, &needs);
-    let missing = absent(cx, sites, &written, due.iter().map(|(&lane, &end)| (lane, 0..end)).collect());
+    let mut missing = absent(cx, sites, &written, due.iter().map(|(&lane, &end)| (lane, 0..end)).collect());
+    // The bytes that only a held-back log names are listed with that log.
+    let late: LaneRanges = late.hopeless.values().flat_map(LaneRanges::iter).collect();
+    missing.extend(listed(census::gone(cx, roster).without(&late).iter()));
     let strays = held_beyond(roster, &written).into_iter().filter(|it| it.1.author().site == cx.me.site);
     let before_strays =
         strays.map(|(_, lane, end)| (lane, due.get(&lane).map_or(0, |&due| due.min(end))..end));
@@ -119,6 +123,7 @@ pub fn describe(
             && sites.others.values().all(|other| other.complete && other.cut.covers(cut))
             && is_complete(cx, roster, cut)
             && missing.is_empty()
+            && census::lacks(cx, roster, cut).is_empty()
             && cut.covers(&cx.floor.pledge.bar)
             && cx.topology.sites.iter().all(heard),
         nodes: nodes(cx, roster),
