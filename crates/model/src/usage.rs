@@ -38,8 +38,8 @@ pub struct Usage {
     pub bytes: u64,
     /// Where they are, if that was asked and there was room to list them.
     pub ranges: Option<Listed>,
-    /// The same, but for the blocks that only late records name.
-    pub without_late: Option<Listed>,
+    /// Those of them that the site's cut shows, if that was asked.
+    pub shown: Option<Listed>,
     /// The end of the last record in each lane that has named a block there.
     pub named_by: BTreeMap<LaneId, Offset>,
 }

@@ -14,9 +14,9 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use plait_model::Retained;
 use plait_model::topology::Lost;
-use plait_model::usage::{Region, Survey};
+use plait_model::usage::{Listed, Region, Survey};
+use plait_model::{Ranges, Retained};
 
 pub use self::census::Census;
 use self::pass::Pass;
@@ -41,8 +41,9 @@ pub struct Inquiry<'a> {
 impl Inquiry<'_> {
     /// Gives `survey` its second lists. That takes a pass of its own, which leaves nothing behind.
     pub fn list_again(&self, survey: &mut Survey) -> Result<()> {
-        for (region, found) in Pass::over(self, &mut Census::new(self))?.into_survey() {
-            survey.entry(region).and_modify(|usage| usage.without_late = found.ranges);
+        let mut found = Pass::over(self, &mut Census::new(self))?.into_survey();
+        for (region, usage) in survey {
+            usage.shown = found.remove(region).map_or(Some(Listed::new(&Ranges::default())), |it| it.ranges);
         }
         Ok(())
     }

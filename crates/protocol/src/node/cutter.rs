@@ -228,11 +228,10 @@ impl Cutter {
             }
             Errand::Lasting(message) if from.site != cx.me.site => self.lasting(cx, from, message),
             Errand::Lasting(_) => {}
-            Errand::Flush { id, position, losses, via } if from.site != cx.me.site => {
+            Errand::Flush { id, position, losses, via } => {
                 self.flushes.ask(cx, self.round.round, (from, position, id), losses, via);
                 self.wanted |= self.base.contains(position);
             }
-            Errand::Flush { .. } => {}
             Errand::Floor(account) => self.surveyor.account(cx, from.site, *account),
             Errand::Status(id) => {
                 self.status_calls.add(cx.now, self.round.round, from, id);
@@ -276,7 +275,6 @@ impl Cutter {
         let scene = Scene {
             roster: &self.roster,
             sites: &self.sites,
-            late: &self.late,
             cut: &cut,
             base: &self.base,
             round: self.round,
@@ -303,7 +301,6 @@ impl Cutter {
         let scene = Scene {
             roster: &self.roster,
             sites: &self.sites,
-            late: &self.late,
             cut: &cut,
             base: &self.base,
             round: self.round,
@@ -451,7 +448,7 @@ impl Cutter {
         }
         self.extend(cx);
         self.sites.recall(&mut self.base);
-        self.hollow = self.checks.has_hollow_copies(&self.roster);
+        self.hollow = self.checks.has_hollow_copies(cx, &self.roster);
         self.wanted |=
             is_sure && self.flushes.judge(cx, &self.roster, &mut self.checks, round.round, &self.base);
         self.progressed = self.proposed.as_ref().is_none_or(|(_, cut)| *cut != self.base);
@@ -505,7 +502,7 @@ impl Cutter {
             had_shown,
         );
         // A site that waits cannot sweep.
-        let has_late = |theirs: &Cut| !is_waiting && self.late.waiting.keys().any(|&it| theirs.contains(it));
+        let has_late = |theirs: &Cut| !is_waiting && self.late.waiting.iter().any(|&it| theirs.contains(it));
         adoption::adopt(cx, &self.sites, &mut base, ready, has_late);
         if late::takes_unseen(&self.base, &base, &by_lane) {
             self.checks.doubt(cx.next_id());
@@ -515,7 +512,7 @@ impl Cutter {
             self.catch_up.lets_pass(cx, bearer) || had_shown(position) || is_shown_elsewhere()
         });
         let is_barred =
-            |position| self.late.waiting.contains_key(&position) || self.barred.contains(&position);
+            |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
         let cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, is_barred);
         self.late.note_taken(cx, &mut self.checks, &cut);
         self.base = Arc::new(cut);

@@ -22,10 +22,10 @@ pub struct Thinning {
     pub checking: LaneRanges,
     /// Batches that lack bytes which another holder may have.
     pub sought: LaneRanges,
-    /// Those of them in which only late records name those bytes, by the last sweep.
-    pub sought_for_late: LaneRanges,
     /// Bytes that no holder has.
     pub gone: LaneRanges,
+    /// See [`crate::wire::round::Card::excused`].
+    pub excused: LaneRanges,
     /// The sought batches of the last sweep, each whole, so that a repair can begin and end at them.
     pub hollow: LaneRanges,
 }
@@ -44,6 +44,7 @@ impl Thinning {
     /// The range may lack bytes that records name.
     pub fn doubt(&mut self, lane: LaneId, range: Range<Offset>) {
         self.is_thinned = true;
+        self.excused.remove(lane, range.clone());
         self.unchecked.insert(lane, range);
     }
 
@@ -53,9 +54,14 @@ impl Thinning {
         !self.checking.is_empty()
     }
 
+    pub fn has_unchecked(&self) -> bool {
+        !self.unchecked.is_empty() || !self.checking.is_empty()
+    }
+
     /// The disk no longer holds the range.
     pub fn forget(&mut self, lane: LaneId, range: Range<Offset>) {
-        for ranges in [&mut self.unchecked, &mut self.checking, &mut self.sought, &mut self.gone] {
+        let Self { unchecked, checking, sought, gone, excused, hollow, .. } = self;
+        for ranges in [unchecked, checking, sought, gone, excused, hollow] {
             ranges.remove(lane, range.clone());
         }
     }
@@ -65,9 +71,9 @@ impl Thinning {
         self.unchecked.iter().chain(self.checking.iter()).chain(self.sought.iter()).collect()
     }
 
-    /// Those that count all the same, until the cut takes a late record.
-    pub fn only_late(&self) -> LaneRanges {
-        self.sought_for_late.clone().without(&self.unchecked).without(&self.checking)
+    /// Those, and the bytes that are gone.
+    pub fn lacks(&self) -> LaneRanges {
+        self.in_doubt().iter().chain(self.gone.iter()).collect()
     }
 
     /// What to store. It names the copies that it speaks for, since others may reach the disk before the next does.

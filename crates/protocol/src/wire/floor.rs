@@ -9,7 +9,7 @@ use std::{
 use plait_model::ranges::LaneRanges;
 use plait_model::retained::Claim;
 use plait_model::status::FloorHold;
-use plait_model::{Cut, LaneId, LogId, NodeId, Offset, Retained};
+use plait_model::{Cut, LaneId, NodeId, Offset, Retained};
 use serde::{Deserialize, Serialize};
 
 use super::TopologyStamp;
@@ -98,29 +98,10 @@ pub struct Revision {
     pub oldest: u64,
     pub retained: Arc<Retained>,
     pub permit: Arc<Permit>,
-    pub late: Latecomers,
-}
-
-/// The late records of a revision that wait for their bytes. No flush needs those.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Latecomers {
-    /// Where the first begins in each log.
-    pub logs: Vec<(LaneId, LogId, Offset)>,
-    /// The places of their snapshots among the kept cuts.
-    pub snapshots: Vec<usize>,
-}
-
-impl Revision {
-    /// What it would retain but for its late records.
-    pub fn without_late(&self) -> Retained {
-        let mut retained = Retained::clone(&self.retained);
-        for &(lane, log, from) in &self.late.logs {
-            Arc::make_mut(&mut retained.horizon).lanes.entry(lane).or_default().held.insert(log, from);
-        }
-        let shown =
-            retained.kept.iter().enumerate().filter(|(place, _)| !self.late.snapshots.contains(place));
-        Retained { kept: Arc::new(shown.map(|(_, kept)| kept.clone()).collect()), ..retained }
-    }
+    /// It covers the parts of the site's cut of which no live node has a copy with its bytes.
+    pub lacked: Arc<LaneRanges>,
+    /// If there are any: what the site would retain for its cut and that cut's snapshots alone. No flush needs more.
+    pub shown: Option<Arc<Retained>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -118,7 +118,7 @@ pub struct Poll {
     pub revision: u64,
     /// A flush or a log waits for the holders to sweep.
     pub awaits_sweeps: bool,
-    /// The site may lack bytes that its records name, so its own flushes wait.
+    /// The site may lack bytes that its records name, so its own flushes need its cutter's word too.
     pub hollow: bool,
 }
 
@@ -259,10 +259,10 @@ pub struct Card {
     pub holdings: BTreeMap<LaneId, Ranges>,
     /// The thinned copies that may lack bytes which records name.
     pub in_doubt: LaneRanges,
-    /// Those of them that lack only what late records name, by the revision of its last sweep.
-    pub only_late: LaneRanges,
     /// Named bytes that it lacks, and has found at no holder.
     pub gone: LaneRanges,
+    /// The parts of those two in which it has all that the cut showed at the revision of its last sweep.
+    pub excused: LaneRanges,
     /// The whole batches in which its last sweep missed bytes that another holder may have.
     pub hollow: LaneRanges,
 }

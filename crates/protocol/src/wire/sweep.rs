@@ -10,6 +10,8 @@ use plait_model::usage::{Listed, Region, Survey, Usage};
 use plait_model::{LaneId, Offset, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::Now;
+
 /// The same for every shard, and repeated until each has answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
@@ -22,8 +24,8 @@ pub struct Question {
     pub lanes: BTreeSet<LaneId>,
     /// The regions whose blocks should be listed, and not only counted.
     pub listed: BTreeSet<Region>,
-    /// The holder lacks bytes, and wants those regions listed without the late records too.
-    pub sets_late_apart: bool,
+    /// The holder lacks bytes, and wants to know too which of them the revision's cut shows.
+    pub asks_what_shows: bool,
     pub haste: Haste,
 }
 
@@ -47,13 +49,28 @@ pub enum Sweep {
     /// Asks another holder for data that this one lacks.
     Seek {
         id: u64,
+        asked: Now,
         lack: Lack,
     },
-    /// The batches in which it has any of that, thinned to it, each with its start.
-    Refill {
-        id: u64,
-        batches: Vec<(Offset, Bytes)>,
-    },
+    Refill(Refill),
+}
+
+/// Answers [`Sweep::Seek`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refill {
+    pub id: u64,
+    pub asked: Now,
+    pub lane: LaneId,
+    /// The batches in which the holder has any of the data, thinned to it, each with its start.
+    pub batches: Vec<(Offset, Bytes)>,
+    /// It has no more of that.
+    pub is_all: bool,
+}
+
+impl Refill {
+    pub fn bytes(&self) -> usize {
+        self.batches.iter().map(|(_, bytes)| bytes.len()).sum()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,12 +88,12 @@ impl Sweep {
     /// About how many bytes it holds in a queue.
     pub fn weight(&self) -> usize {
         let bytes = |usage: &Usage| {
-            16 + usage.ranges.iter().chain(&usage.without_late).map(Listed::bytes).sum::<usize>()
+            16 + usage.ranges.iter().chain(&usage.shown).map(Listed::bytes).sum::<usize>()
         };
         match self {
             Sweep::Ask(_, question) => 16 * (question.lanes.len() + question.listed.len()),
             Sweep::Answer { finding: Finding::Found { survey, .. }, .. } => survey.values().map(bytes).sum(),
-            Sweep::Refill { batches, .. } => batches.iter().map(|(_, bytes)| bytes.len()).sum(),
+            Sweep::Refill(refill) => refill.bytes(),
             Sweep::Answer { .. } | Sweep::Seek { .. } => 0,
         }
     }

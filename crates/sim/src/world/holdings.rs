@@ -35,12 +35,6 @@ impl World {
             .collect()
     }
 
-    pub(crate) fn held_anywhere(&self, lane: LaneId) -> Ranges {
-        let disks = self.nodes().into_iter().map(|node| &self.hosts[&node].disk);
-        let held = disks.filter_map(|disk| disk.held().remove(&lane));
-        held.flat_map(|ranges| ranges.iter().collect::<Vec<_>>()).collect()
-    }
-
     /// The parts of `bytes` that no disk has, sound or not.
     pub fn nowhere(&self, lane: LaneId, bytes: Range<Offset>) -> Ranges {
         let disks: Vec<_> = self.nodes().iter().map(|node| self.hosts[node].disk.contents()).collect();

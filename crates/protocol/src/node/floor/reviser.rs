@@ -5,15 +5,21 @@
 
 use std::sync::Arc;
 
+use plait_model::ranges::LaneRanges;
 use plait_model::retained::Kept;
-use plait_model::{Cut, LaneCut, LaneId, LogId, Offset, Retained};
+use plait_model::{Cut, LaneCut, Retained};
 
 use super::abandoned;
 use super::catalog::CatalogRead;
 use super::scene::Scene;
 use crate::node::context::Context;
+use crate::node::pace::Every;
+use crate::node::round::census;
 use crate::node::round::checks::Checks;
-use crate::wire::floor::{Latecomers, Permit, Revision};
+use crate::wire::floor::{Permit, Revision};
+
+/// A revision joins the ranges that a lane lacks when they are more.
+const MOST_LACKED: usize = 4096;
 
 struct Draft {
     id: u64,
@@ -23,7 +29,8 @@ struct Draft {
     /// The snapshots are read at the floor, then at the site's cut with and without the logs that it holds back.
     unread: Vec<CatalogRead>,
     read: Vec<Vec<Kept>>,
-    late: Vec<(LaneId, LogId, Offset)>,
+    cut: Arc<Cut>,
+    lacked: Arc<LaneRanges>,
 }
 
 pub struct Reviser {
@@ -32,6 +39,8 @@ pub struct Reviser {
     pub heard: Arc<Cut>,
     pub current: Option<Arc<Revision>>,
     draft: Option<Draft>,
+    /// Paces the revisions that only follow what the site lacks.
+    following: Every,
 }
 
 fn join(cut: &mut Arc<Cut>, other: &Cut) {
@@ -40,10 +49,16 @@ fn join(cut: &mut Arc<Cut>, other: &Cut) {
     }
 }
 
+fn lacked(cx: &Context, scene: &Scene) -> LaneRanges {
+    let mut lacked = census::uncopied(cx, scene.roster, scene.base);
+    lacked.coarsen(MOST_LACKED);
+    lacked
+}
+
 impl Reviser {
     pub fn new(cx: &Context) -> Self {
         let floor = &cx.floor.pledge.retained.floor;
-        Self { own: floor.clone(), heard: floor.clone(), current: None, draft: None }
+        Self { own: floor.clone(), heard: floor.clone(), current: None, draft: None, following: Every::default() }
     }
 
     /// A node of the site has this floor.
@@ -97,18 +112,21 @@ impl Reviser {
             permit,
             unread,
             read: Vec::new(),
-            late: scene.late.logs(),
+            cut: scene.base.clone(),
+            lacked: lacked(cx, scene).into(),
         });
     }
 
     /// Begins a revision without an agreement, if the holders need one. `promised` is the site's last promise.
     pub fn check(&mut self, cx: &mut Context, scene: &Scene, checks: &Checks, promised: Option<&Cut>) {
-        let is_wanted = self.current.as_ref().map_or(0, |it| it.id) < checks.wanted();
+        let is_wanted = self.current.as_ref().map_or(0, |it| it.id) < checks.wanted()
+            || (self.following.due(cx.now, cx.survey_period() * 2)
+                && self.current.as_ref().is_some_and(|it| *it.lacked != lacked(cx, scene)));
         // A floor that the site has promised usually follows by agreement, and with a permit.
         let takes_word = checks.are_awaited(cx.now) || !promised.is_some_and(|bar| bar.covers(&self.heard));
         // A silent site may have thinned copies by a floor that nobody else remembers. The bar covers that.
         let takes_bar = cx.other_sites().any(|site| !scene.sites.is_reachable(cx.now, site.id))
-            && checks.has_hollow_copies(scene.roster);
+            && checks.has_hollow_copies(cx, scene.roster);
         let floors = [(&cx.floor.pledge.bar, takes_bar), (&self.heard, takes_word), (&self.own, true)];
         let fits = |floor: &Cut| scene.base.covers(floor) && floor.covers(&self.own);
         let Some(floor) = floors.iter().find(|it| it.1 && fits(it.0)).map(|it| it.0.clone()) else { return };
@@ -130,25 +148,26 @@ impl Reviser {
             draft.read.push(read.advance(cx)?);
             draft.unread.pop();
         }
-        let Draft { id, floor, horizon, permit, mut read, late, .. } = self.draft.take()?;
+        let Draft { id, floor, horizon, permit, mut read, cut, lacked, .. } = self.draft.take()?;
         let before = self.before(cx);
         let mut kept = read.remove(0);
         // One that was deleted before any revision kept it stays gone, even while its deletion is held back.
         let is_left = |it: &Kept| before.has(it) || read[0].contains(it);
         kept.retain(is_left);
-        let at_floor = kept.len();
         for present in read.iter().flatten().filter(|it| !it.cut.covers(&floor) && is_left(it)) {
             if !kept.contains(present) {
                 kept.push(present.clone());
             }
         }
-        let is_unshown = |&place: &usize| read.last().is_some_and(|shown| !shown.contains(&kept[place]));
-        let late = Latecomers { logs: late, snapshots: (at_floor..kept.len()).filter(is_unshown).collect() };
+        let shown = (!lacked.is_empty()).then(|| {
+            let kept = read.last().into_iter().flatten().filter(|it| is_left(it)).cloned().collect();
+            Arc::new(Retained { floor: cut.clone(), horizon: cut, kept: Arc::new(kept) })
+        });
         let kept = if kept == *before.kept { before.kept.clone() } else { kept.into() };
         let retained = Arc::new(Retained { floor, horizon, kept });
         let follows = |it: &&Arc<Revision>| retained.follows(&it.retained) && !retained.resumes(&it.retained);
         let oldest = self.current.as_ref().filter(follows).map_or(id, |it| it.oldest);
         let permit = if !permit.processes.is_empty() && checks.permit(id) { permit } else { Arc::default() };
-        Some(self.current.insert(Arc::new(Revision { term, id, oldest, retained, permit, late })).clone())
+        Some(self.current.insert(Arc::new(Revision { term, id, oldest, retained, permit, lacked, shown })).clone())
     }
 }

@@ -5,6 +5,7 @@
 //! is lost, late or repeated, a restart and an empty disk all cost only time.
 
 mod refill;
+mod supplier;
 mod surveyor;
 mod sweeper;
 
@@ -14,7 +15,7 @@ use std::time::Duration;
 use plait_model::usage::Survey;
 use plait_model::{NodeId, Retained, ShardId};
 
-use self::refill::Supplier;
+use self::supplier::Supplier;
 use self::surveyor::Surveyor;
 use self::sweeper::Sweeper;
 use super::context::Context;
@@ -50,8 +51,8 @@ impl Reclaimer {
                 }
             }
             Sweep::Answer { id, shard, finding } => self.sweeper.answered(cx, id, shard, finding),
-            Sweep::Seek { id, lack } => self.supplier.asked(cx, (from, id), lack),
-            Sweep::Refill { id, batches } => self.sweeper.seeker.answered(cx, id, batches),
+            Sweep::Seek { id, asked, lack } => self.supplier.asked(cx, from, (id, asked), lack),
+            Sweep::Refill(refill) => self.sweeper.seeker.answered(cx, refill),
         }
     }
 
@@ -67,6 +68,7 @@ impl Reclaimer {
         for &(shard, _) in replicas.iter().filter(|(_, ready)| *ready) {
             self.surveyors.entry(shard).or_insert_with(|| Surveyor::new(cx.now, shard)).tick(cx);
         }
+        self.supplier.release(cx);
         self.sweeper.tick(cx);
     }
 }

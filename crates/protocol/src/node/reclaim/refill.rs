@@ -1,51 +1,86 @@
 //! Fetches the bytes that records name and a disk lacks, from any holder at any site.
+//!
+//! It asks for as much at a time as comes within a second, and keeps an answer however late that is.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use plait_model::batch::Batch;
-use plait_model::disk::{Job, JobId, Lack};
-use plait_model::{LaneId, NodeId, Offset, Ranges};
+use plait_model::disk::Lack;
+use plait_model::{LaneId, NodeId, Ranges};
 
 use crate::node::context::Context;
-use crate::node::lane::RUN_BYTES;
 use crate::wire::peer::{Channel, Message, RequestId};
-use crate::wire::round::Presence;
-use crate::wire::sweep::Sweep;
+use crate::wire::sweep::{Refill, Sweep};
 use crate::{Now, ms};
 
-/// One sweep fetches this many runs of batches, each of about a megabyte at most.
-const AT_ONCE: usize = 32;
-const ANSWER_WITHIN: Duration = ms(3000);
+/// The most searches at a time, each for about a megabyte at most.
+pub const MOST_AT_ONCE: usize = 32;
+/// No search begins while this much waits for the disk, or this long after the sweep that found its lack.
+const MOST_FOUND: usize = 32 << 20;
+const BEGIN_WITHIN: Duration = ms(2000);
+const PROMPTLY: Duration = ms(1000);
+const LEAST_PATIENCE: Duration = ms(3000);
 
 struct Search {
     lack: Lack,
     /// The holders that have yet to be asked, the best last.
     holders: Vec<NodeId>,
-    /// Each holder so far has answered.
+    /// Each holder so far has given all that it has.
     is_thorough: bool,
     /// No other can be hidden.
     sees_all: bool,
-    overdue: Now,
 }
 
 #[derive(Default)]
 pub struct Seeker {
-    searches: BTreeMap<RequestId, Search>,
-    /// Thinned batches that wait for the next sweep to store them.
-    pub found: BTreeMap<LaneId, Vec<Batch>>,
+    /// What is not sought yet, the first last, and until when a search for it may begin.
+    waiting: (Vec<Lack>, Now),
+    /// Each with when its holder was asked.
+    searches: BTreeMap<RequestId, (Search, Now)>,
+    /// How many more than one may be under way.
+    window: usize,
+    /// What the last answer took.
+    latency: Duration,
+    /// Thinned batches that wait for the next sweep to store them, and their size.
+    found: (BTreeMap<LaneId, Vec<Batch>>, usize),
+    /// Bytes have been found, or found to be gone, since the last sweep.
+    pub has_news: bool,
 }
 
 impl Seeker {
-    pub fn is_idle(&self) -> bool {
-        self.searches.is_empty()
+    /// Whether it has begun all searches that it will, and has no answers to expect in a moment.
+    pub fn is_idle(&self, now: Now) -> bool {
+        now >= self.waiting.1 || (self.waiting.0.is_empty() && self.searches.is_empty())
+    }
+
+    pub fn take_found(&mut self) -> BTreeMap<LaneId, Vec<Batch>> {
+        self.has_news = false;
+        std::mem::take(&mut self.found).0
     }
 
     /// Those that are known to be gone come last, and the rest take turns, so that none keeps another out.
     pub fn seek(&mut self, cx: &mut Context, mut lacks: Vec<Lack>) {
-        lacks.sort_by_cached_key(|lack| (is_gone(cx, lack), cx.random()));
-        for lack in lacks.into_iter().take(if cx.disk.is_full() { 0 } else { AT_ONCE }) {
+        // A full disk only finds out whether the bytes still exist.
+        lacks.retain(|lack| !(cx.disk.is_full() && is_on_offer(cx, lack)));
+        lacks.sort_by_cached_key(|lack| (!is_gone(cx, lack), cx.random()));
+        let gone = lacks.partition_point(|lack| is_gone(cx, lack));
+        lacks.drain(..gone.saturating_sub(MOST_AT_ONCE));
+        self.waiting = (lacks, cx.now + BEGIN_WITHIN);
+        self.begin_some(cx);
+    }
+
+    fn begin_some(&mut self, cx: &mut Context) {
+        if cx.now >= self.waiting.1 || self.found.1 >= MOST_FOUND {
+            self.waiting.0.clear();
+        }
+        while self.searches.len() <= self.window
+            && let Some(lack) = self.waiting.0.pop()
+        {
+            let is_same = |it: &Search| it.lack.lane == lack.lane && it.lack.batches == lack.batches;
+            if self.searches.values().any(|(search, _)| is_same(search)) {
+                continue;
+            }
             let holders = cx
                 .directory
                 .holders(lack.lane)
@@ -53,10 +88,8 @@ impl Seeker {
             let (mut holders, absent): (Vec<_>, Vec<_>) =
                 holders.map(|(node, _)| node).partition(|&node| cx.directory.is_up(node));
             holders.sort_by_key(|&node| (node.site == cx.me.site, node.number ^ cx.me.number));
-            let is_heard = |site| cx.directory.contacts().get(&site).is_some_and(|it| it.reachable);
-            let sees_all = absent.iter().all(|&node| cx.directory.presence(node) == Presence::Gone)
-                && cx.other_sites().all(|site| is_heard(site.id));
-            self.go_on(cx, Search { lack, holders, is_thorough: true, sees_all, overdue: cx.now });
+            let sees_all = absent.is_empty() && knows_every_card(cx);
+            self.go_on(cx, Search { lack, holders, is_thorough: true, sees_all });
         }
     }
 
@@ -65,40 +98,72 @@ impl Seeker {
         if bytes.is_empty() {
         } else if let Some(holder) = search.holders.pop() {
             let id = cx.next_id();
-            cx.send_on(holder, Channel::Bulk, Message::Sweep(Sweep::Seek { id, lack: search.lack.clone() }));
-            self.searches.insert(id, Search { overdue: cx.now + ANSWER_WITHIN, ..search });
+            let seek = Sweep::Seek { id, asked: cx.now, lack: search.lack.clone() };
+            cx.send_on(holder, Channel::Bulk, Message::Sweep(seek));
+            self.searches.insert(id, (search, cx.now));
         } else if search.is_thorough
             && (search.sees_all || was_sought_in_vain(cx, &search.lack))
             && !is_gone(cx, &search.lack)
         {
             tracing::warn!(%lane, ?batches, bytes = bytes.bytes(), "a record names bytes that no holder has");
             cx.disk.thinning.gone.extend(bytes.iter().map(|range| (*lane, range)));
-            if !self.found.contains_key(lane) {
-                cx.disk.thinning.sought.remove(*lane, batches.clone());
-            }
-            cx.save_pledge();
+            self.has_news = true;
         }
     }
 
-    pub fn answered(&mut self, cx: &mut Context, id: RequestId, batches: Vec<(Offset, Bytes)>) {
-        let Some(mut search) = self.searches.remove(&id) else { return };
-        let Lack { lane, bytes: lacking, .. } = &mut search.lack;
+    pub fn answered(&mut self, cx: &mut Context, Refill { id, asked, lane, batches, is_all }: Refill) {
+        let mut search = self.searches.remove(&id).map(|(search, _)| search);
+        // Only an answer with data says anything of the link. One to an earlier process may seem to be from later.
+        if !batches.is_empty() && asked <= cx.now {
+            self.latency = cx.now - asked;
+        }
+        self.window = match cx.now < asked + PROMPTLY {
+            true => (self.window + 1).min(MOST_AT_ONCE - 1),
+            false => self.window / 2,
+        };
         for (start, bytes) in batches {
-            match Batch::parse_shipped(&bytes, *lane, start) {
-                Ok(batch) => {
-                    *lacking = lacking.without(&batch.remains().ranges);
-                    add(self.found.entry(*lane).or_default(), batch);
-                }
-                Err(_) => search.is_thorough = false,
+            let batch = Batch::parse_shipped(&bytes, lane, start).ok();
+            if let Some(search) = &mut search {
+                search.is_thorough &= batch.is_some();
+                batch.iter().for_each(|it| search.lack.bytes = search.lack.bytes.without(&it.remains().ranges));
+            }
+            let is_wanted = |it: &Batch| cx.disk.holds(lane, &(it.header.start..it.header.end()));
+            if let Some(batch) = batch.filter(|it| is_wanted(it) && !cx.disk.is_exhausted()) {
+                (self.found.1, self.has_news) = (self.found.1 + bytes.len(), true);
+                add(self.found.0.entry(lane).or_default(), batch);
             }
         }
-        self.go_on(cx, search);
+        if let Some(search) = search {
+            self.go_on(cx, Search { is_thorough: search.is_thorough && is_all, ..search });
+        }
+        self.begin_some(cx);
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        let overdue: Vec<_> = self.searches.extract_if(.., |_, search| search.overdue <= cx.now).collect();
-        overdue.into_iter().for_each(|(_, search)| self.go_on(cx, Search { is_thorough: false, ..search }));
+        let patience = LEAST_PATIENCE.max(self.latency * 3);
+        let overdue: Vec<_> = self.searches.extract_if(.., |_, it| it.1 + patience <= cx.now).collect();
+        for (_, (search, _)) in overdue {
+            self.window /= 2;
+            self.go_on(cx, Search { is_thorough: false, ..search });
+        }
+        self.begin_some(cx);
     }
+}
+
+/// Whether a live holder says that it has the bytes.
+fn is_on_offer(cx: &Context, lack: &Lack) -> bool {
+    cx.directory.holders(lack.lane).any(|(node, held)| {
+        let copies = held.without(&cx.directory.listings()[&node].card.lacks(lack.lane));
+        node != cx.me && cx.directory.is_up(node) && copies.covers(&lack.batches)
+    })
+}
+
+/// Whether every site is heard, and each of its nodes has said what it holds. After a site's restart, those that
+/// have yet to start are listed with empty cards.
+fn knows_every_card(cx: &Context) -> bool {
+    let has_spoken = |node| cx.directory.listings().get(&node).is_some_and(|it| !it.card.lanes.is_empty());
+    cx.other_sites().all(|site| cx.directory.contacts().get(&site.id).is_some_and(|it| it.reachable))
+        && cx.topology.live_sites().flat_map(|site| site.member_ids()).all(has_spoken)
 }
 
 /// A disk takes one form of each batch at a time, and several holders may each have a part of it.
@@ -121,51 +186,6 @@ fn was_sought_in_vain(cx: &Context, lack: &Lack) -> bool {
 
 pub fn is_gone(cx: &Context, lack: &Lack) -> bool {
     lack.bytes.iter().all(|range| cx.disk.thinning.gone.of(lack.lane).covers(&range))
-}
-
-struct Supply {
-    asker: (NodeId, RequestId),
-    /// It has read the batches before these.
-    lack: Lack,
-    batches: Vec<(Offset, Bytes)>,
-}
-
-/// Answers other holders' searches.
-#[derive(Default)]
-pub struct Supplier(BTreeMap<JobId, Supply>);
-
-impl Supplier {
-    pub fn asked(&mut self, cx: &mut Context, asker: (NodeId, RequestId), lack: Lack) {
-        self.read_on(cx, Supply { asker, lack, batches: Vec::new() });
-    }
-
-    fn read_on(&mut self, cx: &mut Context, supply: Supply) {
-        let (Lack { lane, batches, .. }, (to, id)) = (&supply.lack, supply.asker);
-        match cx.disk.held.get(lane).and_then(|held| held.within(batches.clone()).next()) {
-            Some(range) => {
-                let id = cx.next_id();
-                cx.submit(Job::ReadBatches { id, lane: *lane, range, budget: RUN_BYTES });
-                self.0.insert(id, supply);
-            }
-            None => {
-                cx.send_on(to, Channel::Bulk, Message::Sweep(Sweep::Refill { id, batches: supply.batches }))
-            }
-        }
-    }
-
-    /// A read that fails goes unanswered, since the bytes may yet be there.
-    pub fn read(&mut self, cx: &mut Context, job: JobId, batches: &[Batch]) {
-        let (Some(mut supply), Some(last)) = (self.0.remove(&job), batches.last()) else { return };
-        for batch in batches {
-            let unwanted: Ranges = supply.lack.bytes.gaps(batch.header.data());
-            let wanted = batch.remains().without(&unwanted);
-            if !wanted.ranges.is_empty() {
-                supply.batches.push((batch.header.start, Batch::thinned(&batch.outline(), &wanted).bytes));
-            }
-        }
-        supply.lack.batches.start = last.header.end();
-        self.read_on(cx, supply);
-    }
 }
 
 #[cfg(test)]

@@ -133,7 +133,7 @@ impl Surveyor {
         let (id, retained, topology) = (cx.next_id(), basis.retained.clone(), cx.topology.clone());
         let listed = questions.values().flat_map(|question| question.listed.iter().copied()).collect();
         let without_late =
-            questions.values().any(|it| it.sets_late_apart).then(|| basis.without_late().into());
+            basis.shown.clone().filter(|_| questions.values().any(|it| it.asks_what_shows));
         let job = IndexJob::Survey { id, retained, horizon, topology, listed, without_late };
         cx.outputs.push(Output::Index(self.shard, job));
         self.running = Some(Pass { id, began: cx.now, revision: basis.id, questions });
@@ -160,10 +160,10 @@ impl Surveyor {
 fn part_for(question: &Question, survey: &Survey) -> Survey {
     let of_lane = |&lane| survey.range(Region { lane, number: 0 }..=Region { lane, number: u64::MAX });
     let usage = |(&region, usage): (&Region, &Usage)| {
-        let [ranges, without_late] = [&usage.ranges, &usage.without_late]
-            .map(|list| list.as_ref().filter(|_| question.listed.contains(&region)).cloned());
+        let ranges = usage.ranges.as_ref().filter(|_| question.listed.contains(&region)).cloned();
+        let shown = usage.shown.as_ref().filter(|_| question.asks_what_shows).cloned();
         (usage.bytes > 0).then(|| {
-            (region, Usage { bytes: usage.bytes, ranges, without_late, named_by: usage.named_by.clone() })
+            (region, Usage { bytes: usage.bytes, ranges, shown, named_by: usage.named_by.clone() })
         })
     };
     question.lanes.iter().flat_map(of_lane).filter_map(usage).collect()

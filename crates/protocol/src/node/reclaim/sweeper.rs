@@ -50,7 +50,6 @@ struct Tally {
     used: u64,
     /// `None` if a shard has blocks that it did not list.
     blocks: Option<Vec<Listed>>,
-    without_late: Option<Vec<Listed>>,
     /// A record that the last sweep had not met may name a block that has been freed here.
     is_named_anew: bool,
     /// A record that is lost, or that a retired site left stranded, may name it. Only some replicas have those,
@@ -73,6 +72,8 @@ struct Asking {
     /// The shards that have yet to answer, and whom to ask.
     awaited: BTreeMap<ShardId, (NodeId, Reminders)>,
     tallies: BTreeMap<Region, Tally>,
+    /// What the revision's cut shows in the regions where the holder may lack bytes, while all shards have said.
+    shown: BTreeMap<Region, Vec<Listed>>,
     /// No answer has gone by an earlier revision than the holder's.
     exact: bool,
 }
@@ -82,8 +83,7 @@ struct Freeing {
     job: JobId,
     revision: Arc<Revision>,
     checked: LaneRanges,
-    /// What is in use but for the late records, where the shards have said.
-    without_late: BTreeMap<LaneId, Judged>,
+    shown: BTreeMap<Region, Vec<Listed>>,
 }
 
 #[derive(Default)]
@@ -119,6 +119,31 @@ fn regions_of(ranges: &LaneRanges) -> impl Iterator<Item = Region> {
     ranges.iter().flat_map(|(lane, range)| Region::split(lane, range)).map(|(region, _)| region)
 }
 
+/// Where the disk has all that is `shown`, given that it is `lacking` nothing else of what it has `checked`.
+fn sufficient(
+    cx: &Context,
+    shown: BTreeMap<Region, Vec<Listed>>,
+    checked: &LaneRanges,
+    lacking: &[Lack],
+) -> LaneRanges {
+    let (mut sufficient, mut unshown) = (LaneRanges::default(), LaneRanges::default());
+    for (region @ Region { lane, .. }, lists) in shown {
+        let unused = Judged(vec![(region.range(), lists)]).unused();
+        let judged = if unused.covers(&region.range()) { &unused } else { checked.of(lane) };
+        sufficient.extend(judged.within(region.range()).map(|range| (lane, range)));
+        unshown.extend(unused.iter().map(|range| (lane, range)));
+    }
+    for lack in lacking {
+        let needed = lack.bytes.without(&unshown.of(lack.lane).within(lack.batches.clone()).collect());
+        if needed.iter().all(|range| cx.disk.thinning.gone.of(lack.lane).covers(&range)) {
+            needed.iter().for_each(|range| sufficient.remove(lack.lane, range));
+        } else {
+            sufficient.remove(lack.lane, lack.batches.clone());
+        }
+    }
+    sufficient.without(&cx.disk.thinning.unchecked)
+}
+
 impl Sweeper {
     pub fn new(cx: &Context) -> Self {
         Self { floor: cx.floor.pledge.retained.floor.clone(), ..Self::default() }
@@ -145,16 +170,16 @@ impl Sweeper {
         // The copies that a revived snapshot puts in doubt are checked only by a revision that keeps it.
         let is_outdated =
             |it: &Revision| cx.floor.latest.as_ref().is_some_and(|latest| latest.oldest > it.id);
-        let is_idle = self.freeing.is_none() && self.seeker.is_idle();
+        let is_idle = self.freeing.is_none() && self.seeker.is_idle(cx.now);
         let Some(revision) = revision.filter(|it| is_idle && !is_outdated(it)) else { return };
-        let is_hurried = cx.floor.is_awaited || self.asks_again || !self.seeker.found.is_empty();
+        let is_hurried = cx.floor.is_awaited || self.asks_again || self.seeker.has_news;
         if self.asked.is_some_and(|at| cx.now < at + if is_hurried { HURRIED } else { interval(cx) }) {
             return;
         }
         self.asked = Some(cx.now);
         let haste = match () {
             () if is_hurried => Haste::Awaited,
-            () if is_scarce(cx) => Haste::Scarce,
+            () if is_scarce(cx) || cx.disk.thinning.has_unchecked() => Haste::Scarce,
             () => Haste::None,
         };
         self.asking.take_if(|asking| {
@@ -183,7 +208,7 @@ impl Sweeper {
                 && cx.now < settled.at + LIST_AGAIN_AFTER
         });
         let mut doubtful = self.named_anew.clone();
-        doubtful.extend(regions_of(&cx.disk.thinning.in_doubt()).chain(regions_of(&cx.disk.thinning.gone)));
+        doubtful.extend(regions_of(&cx.disk.thinning.lacks()));
         let is_unsettled = |region: &Region| may_free(cx, revision) && !self.settled.contains_key(region);
         let mut due: Vec<_> =
             tallies.keys().copied().filter(|it| doubtful.contains(it) || is_unsettled(it)).collect();
@@ -206,7 +231,6 @@ impl Sweeper {
                     held: 0,
                     used: 0,
                     blocks: Some(Vec::new()),
-                    without_late: Some(Vec::new()),
                     is_named_anew: false,
                     is_named_by_a_loss: false,
                 };
@@ -237,13 +261,16 @@ impl Sweeper {
             Some((shard, (cx.pick(&ready)?, Reminders::default())))
         };
         let awaited = ShardId::all(layout).map(choose).collect::<Option<_>>()?;
+        let lacks = revision.shown.as_ref().map(|_| cx.disk.thinning.lacks()).unwrap_or_default();
+        let shown: BTreeMap<_, _> = regions_of(&lacks).map(|region| (region, Vec::new())).collect();
+        let above_floor = shown.keys().filter(|region| !tallies.contains_key(region)).take(MOST_LISTED);
         let question = Arc::new(Question {
             id: cx.next_id(),
             term: revision.term,
             revisions: earliest..=revision.id,
-            lanes: tallies.keys().map(|region| region.lane).collect(),
-            listed: BTreeSet::from_iter(due),
-            sets_late_apart: !revision.late.logs.is_empty() && !cx.disk.thinning.sought.is_empty(),
+            lanes: tallies.keys().chain(shown.keys()).map(|region| region.lane).collect(),
+            listed: due.into_iter().chain(above_floor.copied()).collect(),
+            asks_what_shows: !shown.is_empty(),
             haste,
         });
         Some(Asking {
@@ -252,6 +279,7 @@ impl Sweeper {
             since: cx.disk.thinning.horizon.clone(),
             awaited,
             tallies,
+            shown,
             exact: true,
         })
     }
@@ -283,7 +311,8 @@ impl Sweeper {
         }
     }
 
-    fn conclude(&mut self, cx: &mut Context, Asking { question, revision, tallies, exact, .. }: Asking) {
+    fn conclude(&mut self, cx: &mut Context, asking: Asking) {
+        let Asking { question, revision, tallies, shown, exact, .. } = asking;
         let (floor, permitted) = (&revision.retained.floor, may_free(cx, &revision));
         assert!(
             cx.is_caught_up() && cx.floor.pledge.retained.floor.covers(floor),
@@ -301,8 +330,7 @@ impl Sweeper {
             let spared = revision.permit.spared.upto(lane);
             Unnamed { lane, ranges, spared, young: floor.upto(lane), patience, checked, refills }
         };
-        let mut without_late = BTreeMap::<LaneId, Judged>::new();
-        for (region, Tally { held, used, blocks, is_named_by_a_loss, without_late: shown, .. }) in tallies {
+        for (region, Tally { held, used, blocks, is_named_by_a_loss, .. }) in tallies {
             let (lane, Range { start, end }) = (region.lane, region.range());
             let thinned = start..end.min(self.floor.upto(lane));
             let is_named_anew = self.named_anew.contains(&region);
@@ -331,10 +359,6 @@ impl Sweeper {
             if is_named_anew || is_doubted {
                 unnamed.checked.insert(stretch.clone());
             }
-            // An earlier revision's late records may be in the cut by now.
-            if let Some(shown) = shown.filter(|_| exact && question.sets_late_apart) {
-                without_late.entry(lane).or_default().0.push((stretch.clone(), shown));
-            }
             unnamed.ranges.0.push((stretch, blocks));
         }
         // Above the floor a copy should have all of its data.
@@ -347,7 +371,9 @@ impl Sweeper {
                     .insert(range.start.max(floor.upto(lane))..range.end);
             }
         }
-        for (lane, refills) in std::mem::take(&mut self.seeker.found) {
+        for (lane, refills) in self.seeker.take_found() {
+            // They may have died while they were on their way.
+            refills.iter().for_each(|batch| self.unsettle(lane, batch.header.start..batch.header.end()));
             lanes.entry(lane).or_insert_with(|| new(lane)).refills = refills;
         }
         // Copies that came after the question may have been thinned by a later floor.
@@ -360,7 +386,9 @@ impl Sweeper {
         }
         let job = cx.next_id();
         cx.submit(Job::Free { id: job, lanes: lanes.into_values().collect(), permitted });
-        self.freeing = Some(Freeing { job, revision, checked, without_late });
+        // An earlier revision's cut may have shown less.
+        let shown = if exact { shown } else { BTreeMap::new() };
+        self.freeing = Some(Freeing { job, revision, checked, shown });
     }
 
     /// `total` is how much the disk has freed of all that it holds.
@@ -371,7 +399,7 @@ impl Sweeper {
         put_off: Vec<(LaneId, Range<Offset>)>,
         (total, lacking): (u64, Vec<Lack>),
     ) {
-        let Some(Freeing { revision, checked, without_late, .. }) = self.freeing.take_if(|it| it.job == id)
+        let Some(Freeing { revision, checked, shown, .. }) = self.freeing.take_if(|it| it.job == id)
         else {
             return;
         };
@@ -383,20 +411,14 @@ impl Sweeper {
             .collect();
         let absent: LaneRanges =
             lacking.iter().flat_map(|it| it.bytes.iter().map(|range| (it.lane, range))).collect();
-        let unshown: BTreeMap<_, _> = without_late.iter().map(|(&lane, it)| (lane, it.unused())).collect();
-        let is_needed = |lack: &&Lack| {
-            unshown.get(&lack.lane).is_none_or(|it| {
-                !lack.bytes.without(it).without(cx.disk.thinning.gone.of(lack.lane)).is_empty()
-            })
-        };
-        let needed = lacking.iter().filter(is_needed).map(|it| (it.lane, it.batches.clone())).collect();
+        let sufficient = sufficient(cx, shown, &checked, &lacking);
         let thinning = &mut cx.disk.thinning;
-        thinning.sought_for_late = sought.clone().without(&sought.clone().without(&checked)).without(&needed);
         thinning.sought = std::mem::take(&mut thinning.sought).without(&checked);
         thinning.sought.extend(sought.iter());
         thinning.hollow = sought;
         thinning.gone = std::mem::take(&mut thinning.gone).without(&checked.clone().without(&absent));
         thinning.checking = std::mem::take(&mut thinning.checking).without(&checked);
+        thinning.excused = thinning.lacks().without(&thinning.lacks().without(&sufficient));
         thinning.horizon = revision.retained.horizon.clone();
         thinning.is_thinned |= total > 0;
         if thinning.is_thinned {
@@ -422,15 +444,17 @@ impl Asking {
             (is_retired && end > floor.upto(lane)) || topology.lost.iter().any(|it| it.lane == lane)
         };
         for (region, usage) in survey {
+            match usage.shown {
+                Some(list) => self.shown.get_mut(&region).into_iter().for_each(|it| it.push(list.clone())),
+                None => _ = self.shown.remove(&region),
+            }
             let Some(tally) = self.tallies.get_mut(&region) else { continue };
             tally.used += usage.bytes;
             tally.is_named_by_a_loss |= usage.named_by.iter().any(may_be_lost);
             tally.is_named_anew |= usage.named_by.iter().any(|(&lane, &end)| end > self.since.upto(lane));
-            for lists in [(&mut tally.blocks, usage.ranges), (&mut tally.without_late, usage.without_late)] {
-                match lists {
-                    (Some(blocks), Some(ranges)) => blocks.push(ranges),
-                    (blocks, _) => *blocks = None,
-                }
+            match (&mut tally.blocks, usage.ranges) {
+                (Some(blocks), Some(ranges)) => blocks.push(ranges),
+                (blocks, _) => *blocks = None,
             }
         }
     }

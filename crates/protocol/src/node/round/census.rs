@@ -131,13 +131,18 @@ impl Census {
 }
 
 /// The parts of `cut` of which no live node of the site has a copy, and that are not declared lost.
-pub fn lacks(cx: &Context, roster: &Roster, cut: &Cut) -> LaneRanges {
+pub fn uncopied(cx: &Context, roster: &Roster, cut: &Cut) -> LaneRanges {
     let census = Census::whole(roster, |node| roster.presence(node) == Presence::Up);
     let mut lacks = LaneRanges::default();
     for (&lane, cut) in &cut.lanes {
         lacks.extend(census.gaps(cx, lane, 0..cut.upto, usize::MAX).iter().map(|gap| (lane, gap)));
     }
     lacks
+}
+
+/// The same, but for bytes that are nowhere and that the cut does not show. Nobody can wait for those.
+pub fn lacks(cx: &Context, roster: &Roster, cut: &Cut) -> LaneRanges {
+    uncopied(cx, roster, cut).without(&nowhere(roster).without(&gone(cx, roster)))
 }
 
 /// The named bytes that a node of the site has sought everywhere in vain, and that no other has got since.
@@ -152,9 +157,11 @@ fn nowhere(roster: &Roster) -> LaneRanges {
     gone
 }
 
-/// Those of them that are not declared lost.
+/// Those of them that the cut may show, and that are not declared lost.
 pub fn gone(cx: &Context, roster: &Roster) -> LaneRanges {
-    nowhere(roster).without(&cx.topology.lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect())
+    let cards = roster.reports().filter_map(|(node, _)| Some(&roster.listing(node)?.card));
+    let excused = cards.flat_map(|card| card.excused.iter()).collect();
+    nowhere(roster).without(&excused).without(&cx.topology.lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect())
 }
 
 /// Tells nodes to copy what the site is short of. Nodes that are only briefly down still count.

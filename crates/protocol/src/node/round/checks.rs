@@ -27,8 +27,8 @@ pub enum Wanted {
     All,
     /// Not those that are gone from every site.
     Extant,
-    /// Nor those that only late records name, which the cut holds back.
-    Shown,
+    /// Those that some cut after this moment shows. The rest are deleted, replaced or held back there.
+    ShownAfter(Moment),
 }
 
 pub struct Checks {
@@ -86,16 +86,6 @@ impl Checks {
         roster.reports().any(|(node, _)| !(self.is_checked(roster, node, since) && is_clear(node)))
     }
 
-    /// The node's copies that may lack what the cut named at `since`.
-    fn in_doubt(&self, roster: &Roster, node: NodeId, since: Moment) -> LaneRanges {
-        match roster.listing(node).map(|it| &it.card) {
-            Some(card) if !card.only_late.is_empty() && self.is_checked(roster, node, since) => {
-                card.in_doubt.clone().without(&card.only_late)
-            }
-            card => card.map(|card| card.in_doubt.clone()).unwrap_or_default(),
-        }
-    }
-
     /// The `counted` nodes' copies that have the `wanted` bytes of all that was named at `since`.
     pub fn copies(
         &self,
@@ -107,11 +97,12 @@ impl Checks {
         let mut census = Census::of(roster, |node| counted(node) && self.is_checked(roster, node, since));
         census.narrow(|node, lane, held: &mut Ranges| {
             let Some(card) = roster.listing(node).map(|it| &it.card) else { return };
-            let in_doubt = card.in_doubt.of(lane);
             let lacking = match wanted {
-                Wanted::All => in_doubt.iter().chain(card.gone.of(lane).iter()).collect(),
-                Wanted::Extant => in_doubt.clone(),
-                Wanted::Shown => in_doubt.without(card.only_late.of(lane)),
+                Wanted::Extant => card.in_doubt.of(lane).clone(),
+                Wanted::ShownAfter(moment) if self.is_checked(roster, node, moment) => {
+                    card.lacks(lane).without(card.excused.of(lane))
+                }
+                Wanted::All | Wanted::ShownAfter(_) => card.lacks(lane),
             };
             lacking.iter().for_each(|range| held.remove(range));
         });
@@ -120,19 +111,15 @@ impl Checks {
 
     /// Whether the site may show records whose bytes only another site has. What its sessions write may depend on
     /// those, and so would not outlast that site.
-    pub fn has_hollow_copies(&self, roster: &Roster) -> bool {
-        let in_doubt = |node| self.in_doubt(roster, node, self.doubted);
-        let mut hollow = LaneRanges::default();
-        roster.attendees.keys().for_each(|&node| hollow.extend(in_doubt(node).iter()));
+    pub fn has_hollow_copies(&self, cx: &Context, roster: &Roster) -> bool {
+        let cards = roster.attendees.keys().filter_map(|&node| Some(&roster.listing(node)?.card));
+        let mut hollow: LaneRanges = cards.flat_map(|it| it.in_doubt.iter().chain(it.gone.iter())).collect();
         if hollow.is_empty() {
             return false;
         }
-        for &node in roster.attendees.keys() {
-            let in_doubt = in_doubt(node);
-            for (lane, held) in roster.holdings(node) {
-                held.without(in_doubt.of(lane)).iter().for_each(|sound| hollow.remove(lane, sound));
-            }
-        }
+        let copies = roster.attendees.keys().flat_map(|&node| roster.copies(node));
+        copies.for_each(|(lane, copy)| copy.iter().for_each(|range| hollow.remove(lane, range)));
+        cx.topology.lost.iter().for_each(|lost| hollow.remove(lost.lane, lost.range.clone()));
         !hollow.is_empty()
     }
 }

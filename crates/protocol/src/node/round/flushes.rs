@@ -1,4 +1,4 @@
-//! Other sites' flushes. One is done when a stored cut covers it and this site holds a copy of all of
+//! Other sites' flushes, and the site's own while it may lack bytes. One is done when a stored cut covers it and this site holds a copy of all of
 //! that cut now, with the bytes that its records name.
 
 use std::collections::BTreeMap;
@@ -25,8 +25,8 @@ struct Ask {
     /// Only reports to later rounds show what the site holds now.
     round: u64,
     losses: u32,
-    /// The cut's last doubt when it first covered the flush.
-    doubted: Option<Moment>,
+    /// The cut's last doubt when it first covered the flush, and when that was.
+    covered: Option<(Moment, Moment)>,
     asked: Now,
     /// The last neighbour that passed it on.
     via: Option<NodeId>,
@@ -45,7 +45,7 @@ pub struct Flushes(BTreeMap<Flush, Ask>);
 
 impl Flushes {
     pub fn ask(&mut self, cx: &Context, round: u64, flush: Flush, losses: u32, via: NodeId) {
-        let new = Ask { round, losses, doubted: None, asked: cx.now, via: None, is_done: false };
+        let new = Ask { round, losses, covered: None, asked: cx.now, via: None, is_done: false };
         let ask = self.0.entry(flush).or_insert(new);
         (ask.asked, ask.via) = (cx.now, Some(via).filter(|&via| via != cx.me).or(ask.via));
     }
@@ -68,15 +68,20 @@ impl Flushes {
             return false;
         }
         let (mut verdicts, mut wants_round) = (BTreeMap::new(), false);
+        let now = cx.next_id();
         for (&(_, position, _), ask) in &mut self.0 {
             if !cut.contains(position) {
                 continue;
             }
-            let since = *ask.doubted.get_or_insert(checks.doubted);
-            ask.is_done = *verdicts.entry((ask.round, ask.losses, since)).or_insert_with(|| {
-                let copies = checks.copies(roster, since, Wanted::Shown, |node| ask.counts(roster, node));
+            let (since, covered) = *ask.covered.get_or_insert((checks.doubted, now));
+            ask.is_done = *verdicts.entry((ask.round, ask.losses, covered)).or_insert_with(|| {
+                let wanted = Wanted::ShownAfter(covered);
+                let copies = checks.copies(roster, since, wanted, |node| ask.counts(roster, node));
                 let holds = copies.holds(cx, cut, ask.losses as usize);
-                if !holds && round > ask.round && checks.are_pending(roster, since) {
+                if holds || round <= ask.round {
+                } else if checks.has_hollow_copies(cx, roster) {
+                    checks.await_sweeps(cx.now, covered);
+                } else if checks.are_pending(roster, since) {
                     checks.await_sweeps(cx.now, since);
                 }
                 holds

@@ -7,7 +7,7 @@
 //! taken without them if another site has published it, or another log depends on it: the sites would otherwise differ,
 //! or that log wait, for good.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::ranges::LaneRanges;
 use plait_model::{Cut, LaneId, LogId, Offset, Position};
@@ -21,8 +21,8 @@ use crate::wire::round::{NeedKind, Offer, Presence};
 pub struct Late {
     /// The ends of the late needs. Each has the moment by which the cut had passed it, holding its log back.
     seen: BTreeMap<Position, Option<Moment>>,
-    /// Those that wait for their bytes, and where each begins.
-    pub waiting: BTreeMap<Position, Offset>,
+    /// Those that wait for their bytes.
+    pub waiting: BTreeSet<Position>,
     /// The bytes that they name and no holder at any site has, for each log.
     pub hopeless: BTreeMap<(LaneId, LogId), LaneRanges>,
 }
@@ -76,7 +76,7 @@ impl Late {
             {
                 continue;
             }
-            self.waiting.insert(position, need.from);
+            self.waiting.insert(position);
             if is_hopeless {
                 self.hopeless.entry((lane, *log)).or_default().extend(lacking.iter());
             } else if let Some(since) = since.filter(|&since| checks.are_pending(roster, since)) {
@@ -90,13 +90,6 @@ impl Late {
         if self.seen.keys().any(|&position| cut.contains(position)) {
             checks.doubt(cx.next_id());
         }
-    }
-
-    /// Where the first that waits begins in each log.
-    pub fn logs(&self) -> Vec<(LaneId, LogId, Offset)> {
-        let mut logs: Vec<_> = self.waiting.iter().map(|(at, &from)| (at.lane, at.log, from)).collect();
-        logs.dedup_by_key(|&mut (lane, log, _)| (lane, log));
-        logs
     }
 }
 

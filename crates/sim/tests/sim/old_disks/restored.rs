@@ -70,7 +70,10 @@ fn a_write_that_depends_on_a_rename_whose_bytes_went_with_its_site_shows_all_the
         sim.sleep(AGES * 2).await;
         assert_eq!(read(sim, HOME, "h").await.unwrap(), "written after reading it");
         let status = sim.status_of(SiteId(0)).await.unwrap();
-        assert!(status.caught_up && status.gone_bytes > 0, "{status:?}");
+        assert!(!status.caught_up && !status.missing.is_empty() && status.gone_bytes > 0, "{status:?}");
+        sim.declare_lost(&status).await;
+        sim.sleep(SOON).await;
+        assert!(sim.status_of(SiteId(0)).await.unwrap().caught_up);
     });
 }
 

@@ -36,7 +36,7 @@ fn a_published_rename_that_comes_back_without_its_bytes_is_reported_and_holds_no
             let outcome = async |reader| {
                 let g = open(sim, reader).await.get("g").await;
                 let is_gone = sim.status_of(reader.site).await.unwrap().gone_bytes > 0;
-                assert_eq!(matches!(g, Err(plait_client::Error::Unavailable(_))), is_gone, "{g:?}");
+                assert_eq!(matches!(g, Err(plait_client::Error::Lost(_))), is_gone, "{g:?}");
                 g.ok()
             };
             let g = outcome(HOME).await;
@@ -91,13 +91,15 @@ fn a_holder_that_cannot_ask_every_site_takes_anothers_word_that_bytes_are_gone()
 }
 
 #[test]
-fn bytes_that_only_a_silent_site_may_have_hold_up_flushes_until_it_is_retired() {
+fn bytes_that_only_a_silent_site_may_have_hold_up_flushes_until_they_are_declared_lost() {
     after_a_rename_came_back(false, async |sim| {
         sim.world().destroy_site(SiteId(2));
         sim.sleep(AGES).await;
         let is_held_up = flush_a_write(sim).await.is_err();
         sim.retire(SiteId(2)).await;
         sim.sleep(AGES).await;
+        assert_eq!(flush_a_write(sim).await.is_err(), is_held_up, "the cut shows bytes that no site has");
+        sim.declare_lost(&sim.status_of(HOME.site).await.unwrap()).await;
         flush_a_write(sim).await.unwrap();
         is_held_up
     });
