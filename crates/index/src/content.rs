@@ -178,6 +178,6 @@ impl Reader<'_> {
             }
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok(Moved { through: version.floor, seen: seen.into_values().collect() })
+        Ok(Moved { through: version.floor.max(version.hollow_put), seen: seen.into_values().collect() })
     }
 }

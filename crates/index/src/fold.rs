@@ -90,6 +90,17 @@ impl Shape {
             && (self.regular || matches!(change, Change::SetAttrs { .. }))
     }
 
+    /// Whether the change would only put other bytes in the place of a regular file's.
+    pub fn is_replaced_by(&self, change: &Change) -> bool {
+        match change {
+            Change::Put { .. } => self.regular,
+            Change::WriteAt { offset, pieces } => {
+                self.regular && offset.saturating_add(Piece::total_size(pieces)) <= self.size
+            }
+            _ => false,
+        }
+    }
+
     /// `None` for a change that has nothing to do with the bytes.
     pub fn apply(&mut self, key: OrderKey, change: &Change) -> Option<Edit> {
         let end = if self.regular { self.size } else { 0 };

@@ -80,7 +80,7 @@ impl Descent {
                 found.start.positions.extend(record.positions());
                 found.last_rename.get_or_insert(key);
             } else if !found.start.mask.hides(key) {
-                if fold::resets(&record.change) {
+                if fold::resets(&record.change) && !record.is_hollow {
                     found.start.floor = Some(key);
                 }
                 if let Some((born, seen)) = record.to_file.zip(record.seen.clone()) {

@@ -11,7 +11,7 @@ use plait_model::codec::{self, Damaged};
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::stencil::Stencil;
 use plait_model::topology::Lost;
-use plait_model::{Block, Change, Cut, OrderKey, Piece, Position, View, late};
+use plait_model::{Block, Change, Cut, OrderKey, Piece, Position, View, late, limits};
 
 use crate::error::Result;
 use crate::key;
@@ -80,6 +80,10 @@ pub struct Record {
     /// In a late file, the [`key::partner`] of each copy.
     pub partners: Vec<Position>,
     pub in_parts: bool,
+    /// It names bytes that are not to be had, so it takes no other version's place. See [`Self::look_for`].
+    pub is_hollow: bool,
+    /// Some of its pieces are runs of zeros. That too is known only after a look.
+    pub is_sparse: bool,
 }
 
 impl Record {
@@ -109,6 +113,8 @@ impl Record {
             resent: Vec::new(),
             partners: Vec::new(),
             in_parts: flag == IN_PARTS,
+            is_hollow: false,
+            is_sparse: false,
         };
         record.change.pieces().iter().all(is_sound).then_some(record)
     }
@@ -161,6 +167,20 @@ impl Record {
     /// How many bytes the operation carries.
     pub fn size(&self) -> u64 {
         Piece::total_size(self.change.pieces())
+    }
+
+    /// Finds out whether it is hollow: whether `is_absent` holds for a block that it names.
+    pub fn look_for(&mut self, table: &dyn Table, name: &[u8], is_absent: impl Fn(Block) -> bool) -> Result<()> {
+        let (mut is_hollow, mut is_sparse, mut pieces) = (false, false, 0);
+        self.pieces(table, name, 0..self.size(), |_, piece| {
+            pieces += 1;
+            is_hollow |= piece.block().is_some_and(&is_absent);
+            is_sparse |= piece.block().is_none();
+            true
+        })?;
+        // The other parts of a rename that is too long for one record would land in the earlier version.
+        (self.is_hollow, self.is_sparse) = (is_hollow && pieces < limits::PIECES, is_sparse);
+        Ok(())
     }
 
     /// Gives `take` each block that it names, and the bytes of the operation that come from there.
@@ -236,6 +256,11 @@ pub fn is_lost(lost: &[Lost], position: Position) -> bool {
     lost.iter().any(|lost| lost.lane == position.lane && lost.range.contains(&last))
 }
 
+pub fn has_lost_bytes(lost: &[Lost], block: Block) -> bool {
+    let Range { start, end } = block.range();
+    lost.iter().any(|lost| lost.lane == block.lane && lost.range.start < end && start < lost.range.end)
+}
+
 /// The operations of one path, newest first.
 pub struct Records<'a, 'b> {
     cursor: &'a mut Cursor<'b>,
@@ -278,7 +303,7 @@ impl<'a, 'b> Records<'a, 'b> {
                 record.partners.extend(partner);
             } else {
                 let decoded = self.cursor.row().and_then(|(_, value)| Record::decode(key, position, value));
-                record = decoded.map(|record| record.with(partner));
+                record = decoded.map(|record| self.less_lost(record.with(partner))).transpose()?;
             }
             self.rows += 1;
             self.cursor.advance()?;
@@ -289,11 +314,24 @@ impl<'a, 'b> Records<'a, 'b> {
         }
     }
 
-    /// The next row, if it counts and is a put. It stays the next row.
+    /// An append whose bytes are lost adds none. Any other such record is hollow.
+    fn less_lost(&self, mut record: Record) -> Result<Record> {
+        if !self.sight.lost.is_empty() {
+            record.look_for(self.cursor.table(), self.name, |block| has_lost_bytes(self.sight.lost, block))?;
+            if let (Change::Append { pieces }, true) = (&mut record.change, record.is_hollow) {
+                pieces.clear();
+                (record.in_parts, record.is_hollow) = (false, false);
+            }
+        }
+        Ok(record)
+    }
+
+    /// The next row, if it counts and is a put that decides all. It stays the next row.
     pub fn peek_put(&self) -> Result<Option<Record>> {
         let row = self.peek()?.filter(|&(_, position)| self.sight.has(position)).zip(self.cursor.row());
         let record = row.and_then(|((key, position), (_, value))| Record::decode(key, position, value));
-        Ok(record.filter(|record| matches!(record.change, Change::Put { .. })))
+        let put = record.filter(|record| matches!(record.change, Change::Put { .. }));
+        Ok(put.map(|put| self.less_lost(put)).transpose()?.filter(|put| !put.is_hollow))
     }
 
     /// The next operation that counts.

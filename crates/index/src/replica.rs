@@ -7,6 +7,7 @@ use parking_lot::{Mutex, RwLock};
 use plait_model::activity::Notes;
 use plait_model::change::Verb;
 use plait_model::query::{Answer, Ask, Detail, Query};
+use plait_model::ranges::LaneRanges;
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
 use plait_model::{Cut, LaneId, Offset, Path, Position, Retained, View, deep, entry, limits};
@@ -298,15 +299,16 @@ impl Replica {
         lost: &[Lost],
         listed: &BTreeSet<Region>,
     ) -> Result<Option<(Survey, bool)>> {
-        self.survey_twice((retained, None), horizon, lost, listed)
+        self.survey_twice((retained, None), horizon, (lost, &Arc::default()), listed)
     }
 
-    /// The same, with second lists by `without_late`, which retains no more.
+    /// The same for a site that has `lacked` bytes: no record that names those supersedes another. It gives second
+    /// lists by `shown`, which retains no more.
     pub fn survey_twice(
         &self,
-        (retained, without_late): (&Arc<Retained>, Option<&Arc<Retained>>),
+        (retained, shown): (&Arc<Retained>, Option<&Arc<Retained>>),
         horizon: &Arc<Cut>,
-        lost: &[Lost],
+        (lost, lacked): (&[Lost], &Arc<LaneRanges>),
         listed: &BTreeSet<Region>,
     ) -> Result<Option<(Survey, bool)>> {
         let mut census = self.census.lock();
@@ -318,12 +320,12 @@ impl Replica {
         }
         self.recent.forget_below(&retained.floor);
         let (table, dir, tuning) = (&*self.table, self.dir.as_deref(), &self.tuning);
-        let inquiry = Inquiry { table, frontier: self.frontier(), retained, lost, listed, dir, tuning };
+        let inquiry = Inquiry { table, frontier: self.frontier(), retained, lost, lacked, listed, dir, tuning };
         let census = &mut *census;
         let mut answer = || {
             let (mut survey, had_dead) = inquiry.answer(census, &self.pruned)?;
-            if let Some(retained) = without_late {
-                Inquiry { retained, frontier: inquiry.frontier.clone(), ..inquiry }
+            if let Some(retained) = shown {
+                Inquiry { retained, frontier: inquiry.frontier.clone(), lacked: &Arc::default(), ..inquiry }
                     .list_again(&mut survey)?;
             }
             Ok(Some((survey, had_dead)))

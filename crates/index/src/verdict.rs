@@ -76,7 +76,7 @@ impl Descent {
         let applies = Some(*key) > self.base && (is_rename || !self.mask.hides(*key));
         let mut decides = 0..0;
         match change {
-            _ if !applies => {}
+            _ if !applies || record.is_hollow => {}
             Change::MovedAway(moved) => {
                 self.mask.add(*key, moved);
                 self.base = self.mask.through;

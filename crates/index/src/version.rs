@@ -83,6 +83,10 @@ pub struct Version {
     pub state: State,
     /// No record below this key matters: it is a put or a delete, or a rename took everything up to it.
     pub floor: Option<OrderKey>,
+    /// The last put above that whose bytes are lost. A rename takes it along, whether or not it applies.
+    pub hollow_put: Option<OrderKey>,
+    /// The first record that may have left a hole. It is known only while something is lost.
+    pub first_hole: Option<OrderKey>,
     pub mask: Mask,
     /// The key and the [`Record::seen`] of each truncation that has one and is void.
     pub emptied: Vec<(OrderKey, Arc<Vec<Position>>)>,
@@ -104,6 +108,9 @@ impl Version {
     /// Applies a record that is above all applied so far and is neither masked nor a rename.
     pub fn push(&mut self, mut record: Record, tuning: &Tuning) {
         debug_assert!(!matches!(record.change, Change::MovedAway(_)));
+        if record.is_hollow && matches!(record.change, Change::Put { .. }) {
+            self.hollow_put = Some(record.key);
+        }
         if self.is_void(&record, &self.state.shape) {
             if record.seen.is_some() {
                 self.positions.extend(record.positions());
@@ -116,6 +123,9 @@ impl Version {
             self.close_segment();
         }
         if let Some(edit) = self.state.apply(record.key, &mut record.change) {
+            if record.is_sparse || edit.written.start > edit.was {
+                self.first_hole.get_or_insert(record.key);
+            }
             self.overwrites += usize::from(!edit.only_extends());
             self.tail_touched.add(&edit.erased);
             self.tail_touched.add(&edit.written);
@@ -139,9 +149,14 @@ impl Version {
         self.floor > Some(born) || self.mask.hides(born)
     }
 
-    /// Whether the record came through an open file that is not the one in `shape`. It then counts for nothing.
+    /// Whether the record came through an open file that is not the one in `shape`, or would put lost bytes in the
+    /// place of that one's. It then counts for nothing.
     pub fn is_void(&self, record: &Record, shape: &Shape) -> bool {
+        // Lost bytes must not read as zeros.
+        let may_bare_a_hole =
+            || record.change.has_offset() && self.first_hole.is_some_and(|hole| hole < record.key);
         record.to_file.is_some_and(|born| !shape.admits(born, &record.change, &self.mask))
+            || (record.is_hollow && shape.is_replaced_by(&record.change) && !may_bare_a_hole())
     }
 
     fn close_segment(&mut self) {

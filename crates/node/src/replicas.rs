@@ -202,9 +202,9 @@ fn run(slot: &Slot, job: IndexJob) -> Result<Option<IndexOutcome>, Error> {
                 .filter(|answers| !matches!(answers, Err(Error::Behind | Error::Expired | Error::NoRoom)));
             IndexOutcome::Answered { asker, answers: answers.transpose()? }
         }
-        IndexJob::Survey { id, retained, horizon, topology, listed, without_late } => {
+        IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown } => {
             let survey = |replica: &Replica| {
-                replica.survey_twice((&retained, without_late.as_ref()), &horizon, &topology.lost, &listed)
+                replica.survey_twice((&retained, shown.as_ref()), &horizon, (&topology.lost, &lacked), &listed)
             };
             let found = slot.try_read().and_then(|replica| replica.as_ref().map(survey));
             let found = found.filter(|found| !matches!(found, Err(Error::NoRoom)));

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use plait_model::ranges::LaneRanges;
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
 use plait_model::{Block, Change, LaneId, Offset, Position, Retained};
@@ -38,6 +39,7 @@ pub struct Census {
     frontier: Frontier,
     retained: Arc<Retained>,
     lost: Vec<Lost>,
+    lacked: Arc<LaneRanges>,
     ledger: Ledger,
     suspects: Suspects,
     /// The last record of each lane that has named a block in each region.
@@ -58,6 +60,7 @@ impl Census {
             frontier: Frontier::new(),
             retained: inquiry.retained.clone(),
             lost: inquiry.lost.to_vec(),
+            lacked: inquiry.lacked.clone(),
             ledger: Ledger::new(Scratch::new(dir, budget)),
             suspects: Suspects::new(Scratch::new(dir, budget)),
             named_by: FxHashMap::default(),
@@ -86,6 +89,7 @@ impl Census {
             || retained.kept != self.retained.kept
             || !retained.abandoned().eq(self.retained.abandoned())
             || lost != self.lost
+            || *inquiry.lacked != self.lacked
         {
             return Ok(None);
         }
@@ -141,6 +145,7 @@ impl Census {
                 let is_new = new.get(&lane).is_some_and(|&(from, to)| from < end && end <= to);
                 if let Some(record) = is_new.then(|| Record::decode(order, position, value)).flatten() {
                     let record = record.with(key::partner(key));
+                    let record = inquiry.examine(&trail.name, record)?;
                     let enter = &mut |at, block: Block| {
                         self.blocks += 1;
                         for (region, _) in Region::split(block.lane, block.range()) {
@@ -193,6 +198,7 @@ impl Census {
         let mut awaited = Vec::new();
         while let Some((key, value)) = cursor.row() {
             if let Some((record, position)) = Record::in_row(key, value)? {
+                let record = inquiry.examine(name, record)?;
                 let matters = judge.matters(name, &record, position);
                 let counts = matters
                     && !inquiry.retained.is_abandoned(position)

@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
+use plait_model::ranges::LaneRanges;
 use plait_model::topology::Lost;
 use plait_model::usage::{Listed, Region, Survey};
 use plait_model::{Ranges, Retained};
@@ -22,6 +23,7 @@ pub use self::census::Census;
 use self::pass::Pass;
 pub use self::pruned::Pruned;
 use crate::error::{Error, Result};
+use crate::record::{self, Record};
 use crate::table::{Frontier, Table};
 use crate::tuning::Tuning;
 
@@ -32,6 +34,8 @@ pub struct Inquiry<'a> {
     pub frontier: Frontier,
     pub retained: &'a Arc<Retained>,
     pub lost: &'a [Lost],
+    /// The site may lack the bytes in these.
+    pub lacked: &'a Arc<LaneRanges>,
     pub listed: &'a BTreeSet<Region>,
     /// Where a census may keep what does not fit in memory.
     pub dir: Option<&'a Path>,
@@ -39,6 +43,17 @@ pub struct Inquiry<'a> {
 }
 
 impl Inquiry<'_> {
+    /// Readies a record to be judged. A site gives up no version for one whose bytes it lacks.
+    fn examine(&self, name: &[u8], mut record: Record) -> Result<Record> {
+        if !self.lost.is_empty() || !self.lacked.is_empty() {
+            record.look_for(self.table, name, |block| {
+                self.lacked.of(block.lane).bytes_within(block.range()) > 0
+                    || record::has_lost_bytes(self.lost, block)
+            })?;
+        }
+        Ok(record)
+    }
+
     /// Gives `survey` its second lists. That takes a pass of its own, which leaves nothing behind.
     pub fn list_again(&self, survey: &mut Survey) -> Result<()> {
         let mut found = Pass::over(self, &mut Census::new(self))?.into_survey();

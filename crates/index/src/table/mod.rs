@@ -136,6 +136,10 @@ impl<'a> Cursor<'a> {
         Ok(Self { table, scan: table.scan(from.min(&to), &to, None)?, to })
     }
 
+    pub fn table(&self) -> &'a dyn Table {
+        self.table
+    }
+
     /// The rows of one path.
     pub fn name(table: &'a dyn Table, name: &[u8]) -> Result<Self> {
         Self::name_from(table, name, name)

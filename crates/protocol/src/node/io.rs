@@ -7,6 +7,7 @@ use bytes::Bytes;
 use plait_model::access::{Credential, Policy, Right};
 use plait_model::disk::{self, Recovered};
 use plait_model::query::{Answer, Ask};
+use plait_model::ranges::LaneRanges;
 use plait_model::usage::{Region, Survey};
 use plait_model::{Container, Cut, LaneId, NodeId, Offset, Retained, ShardId, Time, Topology, View};
 use serde::Serialize;
@@ -150,8 +151,10 @@ pub enum IndexJob {
         horizon: Arc<Cut>,
         topology: Arc<Topology>,
         listed: BTreeSet<Region>,
+        /// No record that names bytes in these supersedes another.
+        lacked: Arc<LaneRanges>,
         /// The blocks are listed by this too, which prunes nothing.
-        without_late: Option<Arc<Retained>>,
+        shown: Option<Arc<Retained>>,
     },
     /// Fails the replica if these losses bring back records that it has pruned. Otherwise it has no outcome.
     CheckLosses(Arc<Topology>),

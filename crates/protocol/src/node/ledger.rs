@@ -55,8 +55,13 @@ impl Ledger {
     }
 
     /// A full disk still takes other sites' data until this, because their deletes come behind it.
-    pub fn is_exhausted(&self) -> bool {
-        self.has_less_than(4)
+    pub fn takes_foreign(&self, bytes: u64) -> bool {
+        !self.would_have_less_than(4, if self.is_full() { bytes } else { 0 })
+    }
+
+    /// And their records until this, whether or not anything waits for them.
+    pub fn takes_any_records(&self) -> bool {
+        !self.has_less_than(8)
     }
 
     /// What is left then is for the site's own deletes.
@@ -65,7 +70,11 @@ impl Ledger {
     }
 
     fn has_less_than(&self, parts_of_reserve: u64) -> bool {
-        self.space.is_some_and(|space| space.free < RESERVE.min(space.total / 8) / parts_of_reserve)
+        self.would_have_less_than(parts_of_reserve, 0)
+    }
+
+    fn would_have_less_than(&self, parts_of_reserve: u64, after: u64) -> bool {
+        self.space.is_some_and(|space| space.free < after + RESERVE.min(space.total / 8) / parts_of_reserve)
     }
 
     /// The node has stood still until now. Others should not hand its work back before it has run for a while.

@@ -37,11 +37,12 @@ impl<F: Fn(LaneId, &Range<Offset>) -> bool> Has for F {}
 impl Oracle {
     /// The blocks of the record that a reader gets bytes from, if `shown` is all else that there is.
     pub(super) fn live_blocks(&self, op: OpId, record: &Record, shown: &OpSet) -> Vec<Block> {
-        let left = self.files.state(&record.path, |other| other == op || shown.has(other)).left_of(op);
+        let left_in = |path| self.files.state(path, |other| other == op || shown.has(other)).left_of(op);
+        let left: Vec<_> = self.files.places(&record.path, op).map(left_in).collect();
         let mut at = 0;
         let is_left = |piece: &&plait_model::Piece| {
             at += piece.size();
-            left.bytes_within(at - piece.size()..at) > 0
+            left.iter().any(|left| left.bytes_within(at - piece.size()..at) > 0)
         };
         record.pieces.iter().filter(is_left).filter_map(|piece| piece.block()).collect()
     }
@@ -57,6 +58,41 @@ impl Oracle {
                     || self.live_blocks(op, record, shown).into_iter().all(has_block))
         };
         self.history.ops[op].attempts.iter().any(|it| it.complete && !it.lost && it.records.iter().all(has))
+    }
+
+    /// The same for a site that must outlast the others. A write supersedes nothing there unless the site `has_had`
+    /// its bytes too.
+    fn outlasts(&self, op: OpId, shown: &OpSet, has: impl Has, has_had: impl Has) -> bool {
+        let is_at_hand = |block: &Block| has(block.lane, &block.range());
+        let keeps = |record: &Record| {
+            let mut solid = shown.clone();
+            loop {
+                let live = self.live_blocks(op, record, &solid);
+                if !live.iter().all(|it| is_at_hand(it) || self.is_declared(it.lane, it.offset)) {
+                    return false;
+                }
+                let is_hollow = |&other: &OpId| {
+                    let attempts = self.history.ops[other].attempts.iter();
+                    let mut copies =
+                        attempts.flat_map(|it| &it.records).filter(|it| it.path == record.path).peekable();
+                    let lacks = |block: &Block| !has_had(block.lane, &block.range());
+                    copies.peek().is_some()
+                        && copies.all(|it| self.live_blocks(other, it, &solid).iter().any(lacks))
+                };
+                let writers = self.files.state(&record.path, |it| it == op || solid.has(it));
+                let hollow: Vec<_> = writers.writers().filter(|&it| it != op).filter(is_hollow).collect();
+                if hollow.is_empty() {
+                    return true;
+                }
+                solid.retain(|it| !hollow.contains(&it));
+            }
+        };
+        let is_kept = |record: &Record| {
+            has(record.at.lane, &(record.at.end - 1..record.at.end))
+                && (record.blocks().all(|it| is_at_hand(&it)) || keeps(record))
+        };
+        let mut attempts = self.history.ops[op].attempts.iter();
+        attempts.any(|it| it.complete && !it.lost && it.records.iter().all(is_kept))
     }
 
     /// All that any of these sites has ever taken into a cut.
@@ -91,7 +127,8 @@ impl Oracle {
         move |op, flusher| {
             sites.iter().filter(|(site, _)| *site != flusher).any(|(site, shown)| {
                 let has = |lane, range: &_| self.disks.holders(lane, range).any(|node| node.site == *site);
-                self.is_whole(op, shown, has, has)
+                let has_had = |lane, range: &_| self.disks.seemed_to_have(*site, lane, range, Now::ZERO);
+                self.outlasts(op, shown, has, has_had)
             })
         }
     }
@@ -118,8 +155,7 @@ impl Oracle {
         let lacking = |site: SiteId| {
             let shown = self.reached(|it| it == site);
             let has = |lane, range: &_| self.disks.seemed_to_have(site, lane, range, began);
-
-            let lacking = ops.iter().find(|&&op| !self.is_whole(op, &shown, has, has));
+            let lacking = ops.iter().find(|&&op| !self.outlasts(op, &shown, has, has));
             lacking.map(|&op| (site, self.history.ops[op].key))
         };
         let others = self.sites.iter().chain(&self.destroyed).filter(|&&site| site != flusher);
@@ -177,11 +213,11 @@ impl Oracle {
             for (name, cut) in snapshots.iter().filter(|(_, cut)| !record.lost && cut.contains(record.at)) {
                 assert!(!needs(&self.passed(cut)), "freed: {what}, which the snapshot {name:?} shows");
             }
-            if !is_live {
-                is_undone |= needs(&shown);
+            if !is_live && needs(&shown) {
+                is_undone = true;
                 continue;
             }
-            let was_safe = self.confirmed.acknowledged.has(op);
+            let was_safe = is_live && self.confirmed.acknowledged.has(op);
             assert!(!was_safe || is_safe(op), "kept: {what}, the last copy for the acknowledged {key:?}");
             for &(_, flusher) in self.confirmed.flushed.range((op, SiteId(0))..=(op, SiteId(u8::MAX))) {
                 assert!(is_flushed(op, flusher), "flush: {what}, and no other site has the flushed {key:?}");
@@ -231,6 +267,11 @@ impl Oracle {
         self.disks.present.entry(node).or_default().rot(lane, range);
         self.disks.damaged = Some(self.now);
         self.review_confirmed();
+    }
+
+    /// The node has been told that this batch is damaged.
+    pub fn found_damage(&mut self, node: NodeId, lane: LaneId, range: Range<Offset>) {
+        self.disks.present.entry(node).or_default().find_damage(lane, range, self.now);
     }
 
     /// The simulator has taken the node's disk away, and given it `other` or none.

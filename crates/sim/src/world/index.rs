@@ -59,12 +59,12 @@ impl Indexes {
                     }
                 }
             }
-            IndexJob::Survey { id, retained, horizon, topology, listed, without_late } => {
+            IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown } => {
                 let survey = |replica: &Replica| {
                     replica.survey_twice(
-                        (&retained, without_late.as_ref()),
+                        (&retained, shown.as_ref()),
                         &horizon,
-                        &topology.lost,
+                        (&topology.lost, &lacked),
                         &listed,
                     )
                 };

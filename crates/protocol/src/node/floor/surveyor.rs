@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use plait_model::retained::Pledge;
 use plait_model::status::{FloorHold, FloorStatus, HoldCause};
 use plait_model::topology::Site;
 use plait_model::{Cut, NodeId, Retained, SiteId};
@@ -114,12 +113,9 @@ impl Surveyor {
         survey.into_iter().chain(revision).chain(awaited).collect()
     }
 
-    /// What a full site lacks for the next floor, if it has written anything since the last. That is mostly deletes.
+    /// What a full site lacks for the next floor.
     fn awaited_ends(&self, cx: &Context, scene: &Scene) -> Option<Arc<Cut>> {
-        let Pledge { bar, retained } = &cx.floor.pledge;
-        let has_deletes =
-            bar.lanes.differing(&retained.floor.lanes).any(|(lane, _)| lane.author().site == cx.me.site);
-        let agreement = self.agreement.as_ref().filter(|it| has_deletes && !scene.cut.reaches(&it.ends))?;
+        let agreement = self.agreement.as_ref().filter(|it| !scene.cut.reaches(&it.ends))?;
         cx.is_full(cx.me.site).then(|| agreement.ends.clone().into())
     }
 

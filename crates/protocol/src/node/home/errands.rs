@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use plait_model::status::Status;
-use plait_model::{CutName, Position, Topology};
+use plait_model::{CutName, Position, SiteId, Topology};
 
 use crate::node::caller::{self, Caller};
 use crate::node::context::{Context, stamp};
@@ -35,6 +35,8 @@ enum Task {
         marks: Vec<CutName>,
         /// Another site has it all.
         is_confirmed: bool,
+        /// So does this one, by its cutter's word. That is asked only while the site may lack bytes.
+        is_whole_here: Option<bool>,
     },
     Status(RequestId),
     /// Waits for a round that begins later. Until then the node's reports carry the operator's word.
@@ -57,6 +59,11 @@ pub struct Errands {
 
 fn ask(cx: &mut Context, voter: Option<&Voter>, task: &Task, retry: bool) {
     match *task {
+        Task::Flush { id, position, losses, is_confirmed: true, .. } => {
+            if let Some(cutter) = voter.filter(|voter| voter.site_is_hollow()).and_then(Voter::cutter) {
+                cx.send_errand(cutter, Errand::Flush { id, position, losses, via: cutter });
+            }
+        }
         Task::Flush { id, position, losses, .. } => {
             // A light log's flush that takes long may be waiting for what the session wrote in bulk before.
             if position.lane.is_bulk() || retry {
@@ -113,7 +120,7 @@ impl Errands {
                 cx,
                 None,
                 caller,
-                Task::Flush { id, position, losses, marks, is_confirmed: false },
+                Task::Flush { id, position, losses, marks, is_confirmed: false, is_whole_here: None },
             );
         };
         cx.finish(caller, Err(Error::Flush(failure.into())));
@@ -172,10 +179,12 @@ impl Errands {
         }
     }
 
-    pub fn flushed(&mut self, cx: &mut Context, flushed: RequestId) {
+    pub fn flushed(&mut self, cx: &mut Context, by: SiteId, flushed: RequestId) {
         for waiting in self.waiting.values_mut() {
-            if let Task::Flush { id, is_confirmed, .. } = &mut waiting.task {
-                *is_confirmed |= *id == flushed;
+            if let Task::Flush { id, is_confirmed, is_whole_here, .. } = &mut waiting.task
+                && *id == flushed
+            {
+                if by == cx.me.site { *is_whole_here = Some(true) } else { *is_confirmed = true }
             }
         }
         self.has_confirmed = true;
@@ -184,13 +193,20 @@ impl Errands {
 
     /// Ends the confirmed flushes, once this site too is known to have the bytes that they depend on.
     pub fn advance(&mut self, cx: &mut Context, voter: &Voter) {
-        if !self.has_confirmed || voter.site_is_hollow() {
+        if !self.has_confirmed {
             return;
+        }
+        for Waiting { task, .. } in self.waiting.values_mut().filter(|_| voter.site_is_hollow()) {
+            if let Task::Flush { is_confirmed: true, is_whole_here: unasked @ None, .. } = task {
+                *unasked = Some(false);
+                ask(cx, Some(voter), task, false);
+            }
         }
         let known = cx.cuts.known.clone();
         let is_done = |task: &Task| {
-            matches!(task, Task::Flush { position, marks, is_confirmed: true, .. }
-                if known.contains(*position) || marks.iter().all(|&mark| known.covers_name(mark)))
+            matches!(task, Task::Flush { position, marks, is_confirmed: true, is_whole_here, .. }
+                if (*is_whole_here == Some(true) || !voter.site_is_hollow())
+                    && (known.contains(*position) || marks.iter().all(|&mark| known.covers_name(mark))))
         };
         self.finish_where(cx, is_done, || Value::Nothing);
         self.has_confirmed =

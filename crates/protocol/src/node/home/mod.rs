@@ -241,7 +241,7 @@ impl Home {
         match message {
             Message::Answered { id, answers } => self.reads.answered(cx, from, id, answers),
             Message::Fetched { id, blocks } => self.reads.fetched(cx, from, id, blocks),
-            Message::Flushed(id) if from.site != cx.me.site => self.errands.flushed(cx, id),
+            Message::Flushed(id) => self.errands.flushed(cx, from.site, id),
             Message::Roundup(answer) => {
                 self.gatherings.receive(cx, from, &answer);
                 self.locks.rounded_up(cx, from, &answer);

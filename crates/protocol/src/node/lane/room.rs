@@ -1,9 +1,10 @@
 //! What a disk that is nearly exhausted still takes.
 //!
 //! A delete frees nothing until every site has it, and it follows all that its site wrote before. Two full sites
-//! would each wait for the other to make room. So they take each other's batches hollow: the records without
-//! the data. A full site takes any site's so, as far as the floor waits for its renames. Sweeps fetch what is still
-//! named once there is room.
+//! would each wait for the other to make room, and a small site would never hear that a large one has deleted what
+//! filled it. So a full site takes other sites' batches hollow: the records without the data. Those are no copies
+//! (`round/census.rs`), and the site keeps the versions that they replace. Sweeps fetch what is still named once there
+//! is room.
 
 use std::borrow::Cow;
 
@@ -24,11 +25,13 @@ pub fn store(cx: &mut Context, batches: &[Batch]) {
 pub fn fitted<'a>(cx: &Context, batches: &'a [Batch]) -> Option<Cow<'a, [Batch]>> {
     let Header { lane, start, .. } = batches.first()?.header;
     let site = lane.author().site;
-    if !cx.disk.is_exhausted() || site == cx.me.site || batches.iter().all(|it| it.header.data_len == 0) {
+    let data = batches.iter().map(|it| u64::from(it.header.data_len)).sum();
+    if site == cx.me.site || data == 0 || cx.disk.takes_foreign(data) {
         return Some(batches.into());
     }
     let hollow = |batch: &Batch| Batch::thinned(&batch.outline(), &Remains::default());
     // A site that still takes data could send records without end, which would use up the reserve.
     let is_awaited = start < cx.floor.awaited_ends.upto(lane) && !cx.disk.is_at_its_last();
-    (is_awaited || cx.is_full(site)).then(|| batches.iter().map(hollow).collect())
+    let is_welcome = cx.disk.takes_any_records() && cx.is_full(cx.me.site);
+    (is_awaited || is_welcome || cx.is_full(site)).then(|| batches.iter().map(hollow).collect())
 }

@@ -13,13 +13,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plait_model::usage::Survey;
-use plait_model::{NodeId, Retained, ShardId};
+use plait_model::{NodeId, ShardId};
 
 use self::supplier::Supplier;
 use self::surveyor::Surveyor;
 use self::sweeper::Sweeper;
 use super::context::Context;
 use crate::ms;
+use crate::wire::floor::Revision;
 use crate::wire::sweep::Sweep;
 
 /// The time from one sweep to the next.
@@ -28,8 +29,12 @@ fn interval(cx: &Context) -> Duration {
 }
 
 /// Whether more can be dead by one than by the other.
-fn differ(a: &Retained, b: &Retained) -> bool {
-    a.floor.lanes != b.floor.lanes || a.kept != b.kept || !a.abandoned().eq(b.abandoned())
+fn differ(one: &Revision, other: &Revision) -> bool {
+    let (a, b) = (&one.retained, &other.retained);
+    a.floor.lanes != b.floor.lanes
+        || a.kept != b.kept
+        || !a.abandoned().eq(b.abandoned())
+        || one.lacked != other.lacked
 }
 
 pub struct Reclaimer {

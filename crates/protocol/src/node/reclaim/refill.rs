@@ -128,7 +128,7 @@ impl Seeker {
                 batch.iter().for_each(|it| search.lack.bytes = search.lack.bytes.without(&it.remains().ranges));
             }
             let is_wanted = |it: &Batch| cx.disk.holds(lane, &(it.header.start..it.header.end()));
-            if let Some(batch) = batch.filter(|it| is_wanted(it) && !cx.disk.is_exhausted()) {
+            if let Some(batch) = batch.filter(|it| is_wanted(it) && cx.disk.takes_foreign(self.found.1 as u64)) {
                 (self.found.1, self.has_news) = (self.found.1 + bytes.len(), true);
                 add(self.found.0.entry(lane).or_default(), batch);
             }

@@ -80,7 +80,7 @@ impl Surveyor {
         if self.running.is_some() || cx.now < self.rested[haste as usize] {
             return;
         }
-        let has_news = self.last.as_ref().is_none_or(|last| differ(&revision.retained, &last.retained));
+        let has_news = self.last.as_ref().is_none_or(|last| differ(&revision, last));
         let is_due = cx.now > self.rested[0] + interval(cx) * UNASKED && (!self.is_pruned || has_news);
         // The others wait for a revision that is on its way here, or for the node to follow their cutter.
         let is_hopeless = |question: &Question| {
@@ -132,9 +132,9 @@ impl Surveyor {
         let horizon = furthest.unwrap_or(&basis).retained.horizon.clone();
         let (id, retained, topology) = (cx.next_id(), basis.retained.clone(), cx.topology.clone());
         let listed = questions.values().flat_map(|question| question.listed.iter().copied()).collect();
-        let without_late =
+        let shown =
             basis.shown.clone().filter(|_| questions.values().any(|it| it.asks_what_shows));
-        let job = IndexJob::Survey { id, retained, horizon, topology, listed, without_late };
+        let job = IndexJob::Survey { id, retained, horizon, topology, listed, lacked: basis.lacked.clone(), shown };
         cx.outputs.push(Output::Index(self.shard, job));
         self.running = Some(Pass { id, began: cx.now, revision: basis.id, questions });
         self.last = Some(basis);

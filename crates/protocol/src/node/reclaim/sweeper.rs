@@ -239,7 +239,7 @@ impl Sweeper {
         }
         let (due, thinning) = (self.due(cx, &revision, &tallies), &cx.disk.thinning);
         let swept = self.swept.as_ref().filter(|it| it.term == revision.term).map(|it| it.id);
-        let has_deaths = self.freed_by.as_ref().is_none_or(|last| differ(retained, &last.retained));
+        let has_deaths = self.freed_by.as_ref().is_none_or(|last| differ(&revision, last));
         let has_work = (may_free(cx, &revision)
             && (has_deaths || tallies.len() > self.settled.len())
             && !tallies.is_empty())
@@ -319,7 +319,7 @@ impl Sweeper {
             "a node frees only below its floor"
         );
         assert!(revision.retained.horizon.reaches(floor), "the shards have every record below the floor");
-        let has_deaths = self.freed_by.as_ref().is_none_or(|last| differ(&revision.retained, &last.retained));
+        let has_deaths = self.freed_by.as_ref().is_none_or(|last| differ(&revision, last));
         if exact && permitted {
             self.freed_by = Some(revision.clone());
         }

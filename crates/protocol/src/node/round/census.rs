@@ -157,11 +157,13 @@ fn nowhere(roster: &Roster) -> LaneRanges {
     gone
 }
 
-/// Those of them that the cut may show, and that are not declared lost.
+/// Those of them that are not declared lost, if the cut may show any. The others are of versions that come to light
+/// once those are.
 pub fn gone(cx: &Context, roster: &Roster) -> LaneRanges {
     let cards = roster.reports().filter_map(|(node, _)| Some(&roster.listing(node)?.card));
     let excused = cards.flat_map(|card| card.excused.iter()).collect();
-    nowhere(roster).without(&excused).without(&cx.topology.lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect())
+    let lost = cx.topology.lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect();
+    Some(nowhere(roster).without(&lost)).filter(|it| !it.clone().without(&excused).is_empty()).unwrap_or_default()
 }
 
 /// Tells nodes to copy what the site is short of. Nodes that are only briefly down still count.
