@@ -170,7 +170,12 @@ impl Record {
     }
 
     /// Finds out whether it is hollow: whether `is_absent` holds for a block that it names.
-    pub fn look_for(&mut self, table: &dyn Table, name: &[u8], is_absent: impl Fn(Block) -> bool) -> Result<()> {
+    pub fn look_for(
+        &mut self,
+        table: &dyn Table,
+        name: &[u8],
+        is_absent: impl Fn(Block) -> bool,
+    ) -> Result<()> {
         let (mut is_hollow, mut is_sparse, mut pieces) = (false, false, 0);
         self.pieces(table, name, 0..self.size(), |_, piece| {
             pieces += 1;
@@ -317,7 +322,8 @@ impl<'a, 'b> Records<'a, 'b> {
     /// An append whose bytes are lost adds none. Any other such record is hollow.
     fn less_lost(&self, mut record: Record) -> Result<Record> {
         if !self.sight.lost.is_empty() {
-            record.look_for(self.cursor.table(), self.name, |block| has_lost_bytes(self.sight.lost, block))?;
+            record
+                .look_for(self.cursor.table(), self.name, |block| has_lost_bytes(self.sight.lost, block))?;
             if let (Change::Append { pieces }, true) = (&mut record.change, record.is_hollow) {
                 pieces.clear();
                 (record.in_parts, record.is_hollow) = (false, false);

@@ -320,7 +320,8 @@ impl Replica {
         }
         self.recent.forget_below(&retained.floor);
         let (table, dir, tuning) = (&*self.table, self.dir.as_deref(), &self.tuning);
-        let inquiry = Inquiry { table, frontier: self.frontier(), retained, lost, lacked, listed, dir, tuning };
+        let inquiry =
+            Inquiry { table, frontier: self.frontier(), retained, lost, lacked, listed, dir, tuning };
         let census = &mut *census;
         let mut answer = || {
             let (mut survey, had_dead) = inquiry.answer(census, &self.pruned)?;

@@ -204,7 +204,12 @@ fn run(slot: &Slot, job: IndexJob) -> Result<Option<IndexOutcome>, Error> {
         }
         IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown } => {
             let survey = |replica: &Replica| {
-                replica.survey_twice((&retained, shown.as_ref()), &horizon, (&topology.lost, &lacked), &listed)
+                replica.survey_twice(
+                    (&retained, shown.as_ref()),
+                    &horizon,
+                    (&topology.lost, &lacked),
+                    &listed,
+                )
             };
             let found = slot.try_read().and_then(|replica| replica.as_ref().map(survey));
             let found = found.filter(|found| !matches!(found, Err(Error::NoRoom)));

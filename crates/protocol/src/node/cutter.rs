@@ -511,8 +511,7 @@ impl Cutter {
             let is_shown_elsewhere = || cx.cuts.elsewhere.0.values().any(|cut| cut.contains(position));
             self.catch_up.lets_pass(cx, bearer) || had_shown(position) || is_shown_elsewhere()
         });
-        let is_barred =
-            |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
+        let is_barred = |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
         let cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, is_barred);
         self.late.note_taken(cx, &mut self.checks, &cut);
         self.base = Arc::new(cut);

@@ -87,9 +87,8 @@ pub enum Finding {
 impl Sweep {
     /// About how many bytes it holds in a queue.
     pub fn weight(&self) -> usize {
-        let bytes = |usage: &Usage| {
-            16 + usage.ranges.iter().chain(&usage.shown).map(Listed::bytes).sum::<usize>()
-        };
+        let bytes =
+            |usage: &Usage| 16 + usage.ranges.iter().chain(&usage.shown).map(Listed::bytes).sum::<usize>();
         match self {
             Sweep::Ask(_, question) => 16 * (question.lanes.len() + question.listed.len()),
             Sweep::Answer { finding: Finding::Found { survey, .. }, .. } => survey.values().map(bytes).sum(),

@@ -68,6 +68,9 @@ impl Oracle {
                 Some(end) => assert_eq!(end, header.end(), "one author: two batches at {header:?}"),
             }
         }
+        if !self.lost.is_empty() {
+            self.note_lost_bytes();
+        }
     }
 
     pub fn copies_due(&self, site: SiteId, lane: LaneId) -> usize {

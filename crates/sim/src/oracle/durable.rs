@@ -1,6 +1,6 @@
 //! Nothing that was confirmed is given up. An injected fault may take the last copy of something. A node never may.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -269,11 +269,6 @@ impl Oracle {
         self.review_confirmed();
     }
 
-    /// The node has been told that this batch is damaged.
-    pub fn found_damage(&mut self, node: NodeId, lane: LaneId, range: Range<Offset>) {
-        self.disks.present.entry(node).or_default().find_damage(lane, range, self.now);
-    }
-
     /// The simulator has taken the node's disk away, and given it `other` or none.
     pub(super) fn swap_disk(&mut self, node: NodeId, other: Option<Contents>) {
         let former = self.disks.present.remove(&node).unwrap_or_default();
@@ -281,6 +276,23 @@ impl Oracle {
         self.disks.former.push((node, former, self.now));
         self.disks.damaged = Some(self.now);
         self.review_confirmed();
+    }
+
+    /// Tells the model of the files which records name bytes that are declared lost.
+    pub(super) fn note_lost_bytes(&mut self) {
+        let is_lost = |block: Block| {
+            let Range { start, end } = block.range();
+            self.lost.iter().any(|it| it.lane == block.lane && it.range.start < end && start < it.range.end)
+        };
+        let paths = |test: &dyn Fn(&Record) -> bool| {
+            let mut paths = BTreeMap::<_, Vec<_>>::new();
+            let records = self.history.records().filter(|(_, it)| !it.lost && test(it));
+            records.for_each(|(op, it)| paths.entry(op).or_default().push(it.path.clone()));
+            paths
+        };
+        let hollow = paths(&|record| record.blocks().any(is_lost));
+        let sparse = paths(&|record| record.pieces.iter().any(|it| it.size() > 0 && it.block().is_none()));
+        (self.files.hollow, self.files.sparse) = (hollow, sparse);
     }
 
     /// An operator has declared ranges lost, which excuses nothing that a flush still covers.

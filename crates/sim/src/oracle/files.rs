@@ -63,6 +63,29 @@ pub struct State<'a> {
 }
 
 impl State<'_> {
+    /// What is left of an effect whose bytes are lost. It takes the place of no bytes that the file has.
+    fn without_lost_bytes<'a>(
+        &self,
+        effect: &'a Effect,
+        is_sparse: impl Fn(OpId) -> bool,
+    ) -> Option<&'a Effect> {
+        static NOTHING: Effect = Effect::Append(Bytes::new());
+        let size_before = |at| State { writes: self.writes[..at].to_vec(), ..State::default() }.bytes().len();
+        let leaves_hole = |(at, &(_, op, effect)): (usize, &(_, _, &Effect))| match effect {
+            Effect::WriteAt(end, _) | Effect::Truncate(end) => *end > size_before(at),
+            _ => is_sparse(op),
+        };
+        let inner = if let Effect::ToFile(_, inner) = effect { inner } else { effect };
+        match inner {
+            Effect::Append(_) => Some(&NOTHING),
+            Effect::Put(_) if !self.writes.is_empty() => None,
+            Effect::WriteAt(offset, data) if offset + data.len() <= self.bytes().len() => {
+                self.writes.iter().enumerate().any(leaves_hole).then_some(effect)
+            }
+            _ => Some(effect),
+        }
+    }
+
     /// `None` unless the file exists.
     pub fn summary(&self) -> Option<Summary> {
         let (born, last) = (Some(self.writes.first()?.0), self.writes.last()?.0);
@@ -162,6 +185,9 @@ pub struct Files {
     departures: BTreeMap<Path, Vec<(OrderKey, OrderKey)>>,
     /// By the late file that keeps them.
     late: BTreeMap<Path, Vec<Late>>,
+    /// The paths at which each operation names bytes that are declared lost, and those where it has holes.
+    pub hollow: BTreeMap<OpId, Vec<Path>>,
+    pub sparse: BTreeMap<OpId, Vec<Path>>,
 }
 
 /// A rename or a copy, of a file or a directory.
@@ -270,19 +296,32 @@ impl Files {
     }
 
     pub fn state_at(&self, path: &Path, view: &OpSet) -> State<'_> {
-        Self::fold(self.shown(path, |op, at| view.has_at(op, at)))
+        self.fold(path, self.shown(path, |op, at| view.has_at(op, at)))
     }
 
     pub fn state(&self, path: &Path, shows: impl Fn(OpId) -> bool) -> State<'_> {
-        Self::fold(self.shown(path, |op, _| shows(op)))
+        self.fold(path, self.shown(path, |op, _| shows(op)))
     }
 
-    fn fold(entries: Vec<(OrderKey, OpId, &Entry)>) -> State<'_> {
+    fn fold<'a>(&self, path: &Path, entries: Vec<(OrderKey, OpId, &'a Entry)>) -> State<'a> {
         let is_moved = |key| entries.iter().any(|(.., entry)| entry.moves(key));
         let mut state = State::default();
         for &(key, op, entry) in entries.iter().filter(|&&(key, ..)| !is_moved(key)) {
             let Entry::Effect(effect, attrs) = entry else { continue };
             let began = state.writes.first().map(|&(key, ..)| key);
+            if let Effect::ToFile(born, _) = effect
+                && (began.is_none_or(|began| began > *born) || is_moved(*born))
+            {
+                continue;
+            }
+            let effect = match self.hollow.get(&op) {
+                Some(paths) if paths.contains(path) || !matches!(effect, Effect::Put(_)) => {
+                    let is_sparse = |op| self.sparse.get(&op).is_some_and(|paths| paths.contains(path));
+                    let Some(effect) = state.without_lost_bytes(effect, is_sparse) else { continue };
+                    effect
+                }
+                _ => effect,
+            };
             match effect {
                 Effect::Delete => {
                     let hides = state.delete.is_some() || began.is_some();
@@ -291,11 +330,7 @@ impl Files {
                 Effect::Put(_) => {
                     state = State { writes: vec![(key, op, effect)], attrs: Some(attrs), ..State::default() };
                 }
-                Effect::ToFile(born, effect) => {
-                    if began.is_some_and(|began| began <= *born) && !is_moved(*born) {
-                        state.writes.push((key, op, effect));
-                    }
-                }
+                Effect::ToFile(_, effect) => state.writes.push((key, op, effect)),
                 Effect::SetAttrs(..) if began.is_none() => state.idle.push(key),
                 _ => {
                     state.attrs = state.attrs.or(began.is_none().then_some(attrs));
@@ -310,7 +345,7 @@ impl Files {
     pub fn evident(&self, path: &Path, view: &OpSet) -> Vec<OpId> {
         let state = self.state_at(path, view);
         let matters = |&(_, rename, entry): &(_, OpId, &Entry)| {
-            let without = || Self::fold(self.shown(path, |op, at| view.has_at(op, at) && op != rename));
+            let without = || self.fold(path, self.shown(path, |op, at| view.has_at(op, at) && op != rename));
             matches!(entry, Entry::MovedAway(..))
                 && view.has(rename)
                 && !without().writers().eq(state.writers())

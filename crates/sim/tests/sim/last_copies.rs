@@ -3,7 +3,6 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use plait_client::Error;
 use plait_model::SiteId;
 use plait_protocol::wire::peer::{Errand, Message, Run};
 use plait_protocol::wire::sweep::Sweep;
@@ -132,7 +131,7 @@ fn a_write_behind_a_rename_whose_bytes_are_freed_shows_once_those_are_declared_l
         sim.declare_lost(&sim.status_of(HOME.site).await.unwrap()).await;
         let reader = open(sim, HOME).await;
         sees(sim, &reader, "behind", "is sound").await;
-        assert!(matches!(reader.get("g").await, Err(Error::Lost(_))));
+        assert_eq!(text(&reader, "g").await.unwrap(), "good");
         // The batch that had those bytes is still repaired.
         restart_with(sim, node(0, 2), None);
     });

@@ -58,7 +58,13 @@ fn lacked(cx: &Context, scene: &Scene) -> LaneRanges {
 impl Reviser {
     pub fn new(cx: &Context) -> Self {
         let floor = &cx.floor.pledge.retained.floor;
-        Self { own: floor.clone(), heard: floor.clone(), current: None, draft: None, following: Every::default() }
+        Self {
+            own: floor.clone(),
+            heard: floor.clone(),
+            current: None,
+            draft: None,
+            following: Every::default(),
+        }
     }
 
     /// A node of the site has this floor.
@@ -168,6 +174,10 @@ impl Reviser {
         let follows = |it: &&Arc<Revision>| retained.follows(&it.retained) && !retained.resumes(&it.retained);
         let oldest = self.current.as_ref().filter(follows).map_or(id, |it| it.oldest);
         let permit = if !permit.processes.is_empty() && checks.permit(id) { permit } else { Arc::default() };
-        Some(self.current.insert(Arc::new(Revision { term, id, oldest, retained, permit, lacked, shown })).clone())
+        Some(
+            self.current
+                .insert(Arc::new(Revision { term, id, oldest, retained, permit, lacked, shown }))
+                .clone(),
+        )
     }
 }

@@ -125,10 +125,14 @@ impl Seeker {
             let batch = Batch::parse_shipped(&bytes, lane, start).ok();
             if let Some(search) = &mut search {
                 search.is_thorough &= batch.is_some();
-                batch.iter().for_each(|it| search.lack.bytes = search.lack.bytes.without(&it.remains().ranges));
+                batch
+                    .iter()
+                    .for_each(|it| search.lack.bytes = search.lack.bytes.without(&it.remains().ranges));
             }
             let is_wanted = |it: &Batch| cx.disk.holds(lane, &(it.header.start..it.header.end()));
-            if let Some(batch) = batch.filter(|it| is_wanted(it) && cx.disk.takes_foreign(self.found.1 as u64)) {
+            if let Some(batch) =
+                batch.filter(|it| is_wanted(it) && cx.disk.takes_foreign(self.found.1 as u64))
+            {
                 (self.found.1, self.has_news) = (self.found.1 + bytes.len(), true);
                 add(self.found.0.entry(lane).or_default(), batch);
             }
@@ -190,6 +194,7 @@ pub fn is_gone(cx: &Context, lack: &Lack) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use plait_model::Offset;
     use plait_model::batch::HEADER;
 
     use super::*;

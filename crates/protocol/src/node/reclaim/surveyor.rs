@@ -132,9 +132,9 @@ impl Surveyor {
         let horizon = furthest.unwrap_or(&basis).retained.horizon.clone();
         let (id, retained, topology) = (cx.next_id(), basis.retained.clone(), cx.topology.clone());
         let listed = questions.values().flat_map(|question| question.listed.iter().copied()).collect();
-        let shown =
-            basis.shown.clone().filter(|_| questions.values().any(|it| it.asks_what_shows));
-        let job = IndexJob::Survey { id, retained, horizon, topology, listed, lacked: basis.lacked.clone(), shown };
+        let shown = basis.shown.clone().filter(|_| questions.values().any(|it| it.asks_what_shows));
+        let job =
+            IndexJob::Survey { id, retained, horizon, topology, listed, lacked: basis.lacked.clone(), shown };
         cx.outputs.push(Output::Index(self.shard, job));
         self.running = Some(Pass { id, began: cx.now, revision: basis.id, questions });
         self.last = Some(basis);
@@ -162,9 +162,8 @@ fn part_for(question: &Question, survey: &Survey) -> Survey {
     let usage = |(&region, usage): (&Region, &Usage)| {
         let ranges = usage.ranges.as_ref().filter(|_| question.listed.contains(&region)).cloned();
         let shown = usage.shown.as_ref().filter(|_| question.asks_what_shows).cloned();
-        (usage.bytes > 0).then(|| {
-            (region, Usage { bytes: usage.bytes, ranges, shown, named_by: usage.named_by.clone() })
-        })
+        (usage.bytes > 0)
+            .then(|| (region, Usage { bytes: usage.bytes, ranges, shown, named_by: usage.named_by.clone() }))
     };
     question.lanes.iter().flat_map(of_lane).filter_map(usage).collect()
 }

@@ -399,8 +399,7 @@ impl Sweeper {
         put_off: Vec<(LaneId, Range<Offset>)>,
         (total, lacking): (u64, Vec<Lack>),
     ) {
-        let Some(Freeing { revision, checked, shown, .. }) = self.freeing.take_if(|it| it.job == id)
-        else {
+        let Some(Freeing { revision, checked, shown, .. }) = self.freeing.take_if(|it| it.job == id) else {
             return;
         };
         put_off.into_iter().for_each(|(lane, range)| self.unsettle(lane, range));

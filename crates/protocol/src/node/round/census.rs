@@ -163,7 +163,9 @@ pub fn gone(cx: &Context, roster: &Roster) -> LaneRanges {
     let cards = roster.reports().filter_map(|(node, _)| Some(&roster.listing(node)?.card));
     let excused = cards.flat_map(|card| card.excused.iter()).collect();
     let lost = cx.topology.lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect();
-    Some(nowhere(roster).without(&lost)).filter(|it| !it.clone().without(&excused).is_empty()).unwrap_or_default()
+    Some(nowhere(roster).without(&lost))
+        .filter(|it| !it.clone().without(&excused).is_empty())
+        .unwrap_or_default()
 }
 
 /// Tells nodes to copy what the site is short of. Nodes that are only briefly down still count.

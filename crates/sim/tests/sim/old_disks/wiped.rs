@@ -34,17 +34,17 @@ fn a_published_rename_that_comes_back_without_its_bytes_is_reported_and_holds_no
             sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
             sim.sleep(SOON).await;
             let outcome = async |reader| {
-                let g = open(sim, reader).await.get("g").await;
+                let g = read(sim, reader, "g").await.unwrap();
                 let is_gone = sim.status_of(reader.site).await.unwrap().gone_bytes > 0;
-                assert_eq!(matches!(g, Err(plait_client::Error::Lost(_))), is_gone, "{g:?}");
-                g.ok()
+                assert!(!is_gone || g == "good", "{g:?}");
+                (g, is_gone)
             };
             let g = outcome(HOME).await;
             assert_eq!(outcome(node(1, 1)).await, g);
-            GONE.set(GONE.get() + u32::from(g.is_none()));
+            GONE.set(GONE.get() + u32::from(g.1));
             publish(sim, node(1, 1), "g", "again").await;
             space_is_freed(sim, node(1, 1)).await;
-            assert_eq!(outcome(HOME).await, Some(Some("again".into())));
+            assert_eq!(outcome(HOME).await, ("again".into(), false));
         });
     }
     assert!(GONE.get() > 0, "every disk with the rename had its bytes too");
