@@ -80,7 +80,8 @@ impl Reader {
     }
 
     pub(crate) async fn locate_many(&self, names: &[Name]) -> Result<Vec<Result<Place>>> {
-        match self.locate_plain(names).await? {
+        let plain = self.at_one_view(|view| async move { view.locate_plain(names).await });
+        match plain.await? {
             Some(places) => Ok(places.into_iter().map(Ok).collect()),
             None => self.fixed().await?.follow_links(names).await,
         }
@@ -149,31 +150,30 @@ impl Reader {
     ) -> Result<Vec<Result<Content>>> {
         let names: Vec<_> =
             names.into_iter().map(|name| read_name(name.as_ref(), Last::Follow)).collect::<Result<_>>()?;
+        let names = &names;
+        self.at_one_view(|view| async move { view.fetch_names(names, offset, len).await }).await
+    }
+
+    async fn fetch_names(
+        &self,
+        names: &[Name],
+        offset: u64,
+        len: Option<u64>,
+    ) -> Result<Vec<Result<Content>>> {
         let paths: Vec<_> = names.iter().map(|name| name.path.clone()).collect();
-        let mut view = self.clone();
-        loop {
-            let mut contents = view.read_many(paths.clone(), offset, len).await?;
-            for (content, name) in contents.iter_mut().zip(&names) {
-                content.take_if(|content| content.stat.is_dir() || !name.ends_at(&content.stat));
-            }
-            let missed = names.iter().zip(&contents).filter(|(_, content)| content.is_none());
-            let missed: Vec<_> = missed.map(|(name, _)| name.clone()).collect();
-            let places = if missed.is_empty() { Vec::new() } else { view.locate_many(&missed).await? };
-            let files: Vec<_> =
-                places.into_iter().zip(&missed).map(|(place, name)| file(place, name)).collect();
-            let more: Vec<_> = files.iter().flatten().cloned().collect();
-            if !more.is_empty() && !view.is_fixed() {
-                view = view.fixed().await?;
-                continue;
-            }
-            let more = if more.is_empty() { Vec::new() } else { view.read_many(more, offset, len).await? };
-            let mut more = more.into_iter();
-            let mut rest =
-                files.into_iter().map(|file| file.and_then(|_| more.next().flatten().ok_or_else(unexpected)));
-            return contents
-                .into_iter()
-                .map(|hit| hit.map(Ok).or_else(|| rest.next()).ok_or_else(unexpected))
-                .collect();
+        let mut contents = self.read_many(paths, offset, len).await?;
+        for (content, name) in contents.iter_mut().zip(names) {
+            content.take_if(|content| content.stat.is_dir() || !name.ends_at(&content.stat));
         }
+        let missed = names.iter().zip(&contents).filter(|(_, content)| content.is_none());
+        let missed: Vec<_> = missed.map(|(name, _)| name.clone()).collect();
+        let places = if missed.is_empty() { Vec::new() } else { self.locate_many(&missed).await? };
+        let files: Vec<_> = places.into_iter().zip(&missed).map(|(place, name)| file(place, name)).collect();
+        let more: Vec<_> = files.iter().flatten().cloned().collect();
+        let more = if more.is_empty() { Vec::new() } else { self.read_many(more, offset, len).await? };
+        let mut more = more.into_iter();
+        let mut rest =
+            files.into_iter().map(|file| file.and_then(|_| more.next().flatten().ok_or_else(unexpected)));
+        contents.into_iter().map(|hit| hit.map(Ok).or_else(|| rest.next()).ok_or_else(unexpected)).collect()
     }
 }

@@ -30,6 +30,8 @@ struct Link {
     site: String,
     /// The front one is tried next.
     nodes: VecDeque<String>,
+    /// Those that it has lately left. Nodes that are cut off from the rest name each other, so these keep their places.
+    left: Vec<String>,
     /// A session moves to a nearer node only once, in case that node is failing.
     settled: bool,
 }
@@ -41,8 +43,14 @@ pub async fn run(port: Arc<Port>, config: ClientConfig) {
     let host = host_name();
     nodes.sort_by_key(|address| address.rsplit_once(':').is_none_or(|(name, _)| name != host));
     let dialer = Dialer::new(&config.identity);
-    let mut link =
-        Link { port: port.clone(), dialer, site: config.site, nodes: nodes.into(), settled: false };
+    let mut link = Link {
+        port: port.clone(),
+        dialer,
+        site: config.site,
+        nodes: nodes.into(),
+        left: Vec::new(),
+        settled: false,
+    };
     link.run().await;
 }
 
@@ -88,6 +96,10 @@ impl Link {
             if began.elapsed() > 2 * LONGEST_DIAL {
                 (dial_limit, failures) = (FIRST_DIAL, 0);
             }
+            if failures == 0 || self.nodes.iter().all(|node| self.left.contains(node)) {
+                self.left.clear();
+            }
+            self.left.push(address);
             // Try each node at once, then back off.
             failures += 1;
             let laps = (failures / (self.nodes.len() + 1)).min(10) as u32;
@@ -172,7 +184,7 @@ impl Link {
     fn obey_signals(&mut self) -> bool {
         for signal in self.port.take_signals() {
             let Signal::Nodes { nodes, nearer } = signal else { return false };
-            for address in nodes.into_iter().rev() {
+            for address in nodes.into_iter().rev().filter(|address| !self.left.contains(address)) {
                 self.nodes.retain(|known| *known != address);
                 self.nodes.push_front(address);
             }

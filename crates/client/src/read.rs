@@ -1,13 +1,14 @@
 //! Reads. Each call or iterator sees one view, however many requests it takes.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use plait_model::query::{Detail, File, Stat};
-use plait_model::{Deps, Path, View, limits};
+use plait_model::{CutName, Deps, Path, Position, View, limits};
 use plait_protocol::Error;
 use plait_protocol::session::Lease;
 use plait_protocol::wire::client::{At, Content, Read, Response, Value};
@@ -29,7 +30,12 @@ pub struct Reader {
     /// The cut of a fixed early view, of which `view` is only the published part.
     early: Option<EarlyCut>,
     pub(crate) lease: Option<Lease>,
+    /// The views that its responses came from, during [`Self::at_one_view`].
+    seen: Option<Arc<Mutex<Vec<ViewName>>>>,
 }
+
+/// A published cut, and the session's own writes beyond it.
+type ViewName = (Option<CutName>, Vec<Position>);
 
 /// A file's bytes in order, in chunks of a few MiB.
 pub struct Download {
@@ -48,7 +54,7 @@ impl Reader {
 
     /// At a view that a snapshot keeps.
     pub(crate) fn kept(session: &Session, view: View) -> Self {
-        Self { session: session.clone(), view: Some(view), early: None, lease: None }
+        Self { session: session.clone(), view: Some(view), early: None, lease: None, seen: None }
     }
 
     /// The fixed view, unless it is an early one. Its string opens the same view at any site.
@@ -80,7 +86,10 @@ impl Reader {
     }
 
     async fn finish(&mut self, calling: Calling) -> Result<Value> {
-        let Response { value, view, early, .. } = calling.await?;
+        let Response { value, view, early, mark, ahead, .. } = calling.await?;
+        if let Some(seen) = &self.seen {
+            seen.lock().unwrap_or_else(PoisonError::into_inner).push((mark, ahead));
+        }
         if let Some(view) = view.filter(|_| self.view.is_none()) {
             *self = Self::pinned_early(&self.session, view, early);
         }
@@ -98,6 +107,21 @@ impl Reader {
     pub async fn fixed(&self) -> Result<Self> {
         let mut reader = self.clone();
         reader.pin().await.map(|()| reader)
+    }
+
+    /// Makes several reads that all see one view. They are made again, at a fixed one, if the session's view has
+    /// moved among them.
+    pub async fn at_one_view<T, F: Future<Output = Result<T>>>(&self, read: impl Fn(Self) -> F) -> Result<T> {
+        if self.is_fixed() || self.seen.is_some() {
+            return read(self.clone()).await;
+        } else if !self.session.is_early() {
+            let seen = Arc::default();
+            let result = read(Self { seen: Some(Arc::clone(&seen)), ..self.clone() }).await;
+            if seen.lock().unwrap_or_else(PoisonError::into_inner).is_sorted_by(|one, next| one == next) {
+                return result;
+            }
+        }
+        read(self.fixed().await?).await
     }
 
     /// Asks about `paths` a page at a time, all at one view.
@@ -361,6 +385,7 @@ impl Session {
             view: self.0.snapshot.get().map(|(_, view)| view.clone()),
             early: None,
             lease: None,
+            seen: None,
         }
     }
 
@@ -383,6 +408,12 @@ impl Session {
         let mut reader = Reader::pinned(self, view);
         self.port().act(Machine::renew_leases_now);
         reader.request(Read::Nothing).await.map(|_| reader)
+    }
+
+    /// Makes later views include all that the site has published by now. It waits for a round of the site.
+    pub async fn refresh(&self) -> Result<()> {
+        let early = self.is_early().then(EarlyCut::default);
+        self.call(read_call(At::Latest, Read::Nothing, early, None)).await.map(drop)
     }
 
     /// [`Reader::get`] at the latest view.

@@ -13,8 +13,8 @@ impl Session {
     /// Names the site's present cut, with all that the session has written and seen in it.
     /// No data is read or copied.
     ///
-    /// If another session gives the same name before either sees the other's, both snapshots stay. The
-    /// earlier has the name, and the later is called `NAME~ID`.
+    /// If another session gives the same name before either sees the other's, both snapshots stay, and each
+    /// is called `NAME~ID`.
     pub async fn create_snapshot(&self, name: &str) -> Result<Snapshot> {
         let folder = Snapshot::folder(&self.0.container, Some(name)).map_err(Error::Invalid)?;
         self.check_writable()?;
@@ -23,6 +23,7 @@ impl Session {
             self.token().await?;
         }
         self.publish().await?;
+        self.refresh().await?;
         if !self.snapshots_named(Some(name)).await?.is_empty() {
             return Err(Error::SnapshotExists(self.describe(name)));
         }
@@ -30,8 +31,8 @@ impl Session {
             self.call(Call::Read { at: At::Published(Deps::default()), read: Read::View }).await?;
         let cut = published.view.ok_or_else(unexpected)?.cut;
         let lease = Some(self.lease(Some(cut)));
-        let key = self.port().inspect(Machine::last_key);
-        let record = folder.join(format!("{:016x}", key.session ^ key.time))?;
+        let record =
+            folder.join(format!("{:016x}", self.port().act(|machine, _| machine.unique_number())))?;
         let edits = vec![Edit { path: record.clone(), change: Change::Delete }];
         self.queue(Draft { edits, lease, snapshot: true, ..Draft::default() }).await?.await?;
         let mut made = self.snapshots_named(Some(name)).await?.into_iter();
@@ -40,6 +41,7 @@ impl Session {
 
     /// The container's snapshots, oldest first.
     pub async fn snapshots(&self) -> Result<Vec<Snapshot>> {
+        self.refresh().await?;
         self.snapshots_named(None).await
     }
 
@@ -48,7 +50,7 @@ impl Session {
         Ok(Reader::kept(self, self.snapshot_view(name).await?))
     }
 
-    /// Deletes every snapshot that the session sees under `name`, or the one that is called `NAME~ID`.
+    /// Deletes the snapshot with this name.
     pub async fn delete_snapshot(&self, name: &str) -> Result<()> {
         self.check_writable()?;
         let delete = |snapshot: Snapshot| Edit { path: snapshot.record, change: Change::Delete };
@@ -71,11 +73,22 @@ impl Session {
         Ok(self.find_snapshots(name).await?.swap_remove(0).cut.into())
     }
 
-    /// At least one, oldest first.
+    /// At least one, oldest first. A name that several have means the session's own, since any other would be a guess.
     async fn find_snapshots(&self, name: &str) -> Result<Vec<Snapshot>> {
+        self.refresh().await?;
         let given = name.split_once('~').map_or(name, |(given, _)| given);
         let mut found = self.snapshots_named(Some(given)).await?;
         found.retain(|snapshot| given == name || snapshot.full_name() == name);
+        let me = self.port().inspect(Machine::last_key).session;
+        if found.iter().any(|snapshot| snapshot.created.session == me) {
+            found.retain(|snapshot| snapshot.created.session == me);
+        } else if found.len() > 1 {
+            let names = found.iter().map(Snapshot::full_name).collect::<Vec<_>>().join(", ");
+            let name = self.describe(name);
+            return Err(Error::Invalid(format!(
+                "several snapshots were made as {name}: give one of {names}"
+            )));
+        }
         if found.is_empty() { Err(Error::NoSnapshot(self.describe(name))) } else { Ok(found) }
     }
 

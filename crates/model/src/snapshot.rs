@@ -16,7 +16,7 @@ const LONGEST_NAME: usize = 128;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Snapshot {
     pub container: Container,
-    /// As it was given, with `~ID` added if an earlier snapshot has that name too.
+    /// As it was given, with `~ID` added if another snapshot has that name too.
     pub name: String,
     pub created: OrderKey,
     pub cut: Arc<Cut>,
@@ -64,9 +64,11 @@ impl Snapshot {
     pub fn of_records(records: impl IntoIterator<Item = Stat>) -> Vec<Snapshot> {
         let mut all: Vec<_> = records.into_iter().filter_map(Self::of_record).collect();
         all.sort_by_key(|snapshot| snapshot.created);
-        let mut taken = std::collections::BTreeSet::new();
+        let given = |snapshot: &Snapshot| (snapshot.container.clone(), snapshot.name.clone());
+        let mut counts = std::collections::BTreeMap::<_, usize>::new();
+        all.iter().for_each(|snapshot| *counts.entry(given(snapshot)).or_default() += 1);
         for snapshot in &mut all {
-            if !taken.insert((snapshot.container.clone(), snapshot.name.clone())) {
+            if counts[&given(snapshot)] > 1 {
                 snapshot.name = snapshot.full_name();
             }
         }

@@ -106,7 +106,7 @@ pub async fn serve(
                     source.request(now, &request);
                     let may_cut = output.has_room() && matches!(request, Request::Call { .. });
                     match container.as_ref().filter(|_| may_cut).and_then(|it| Some((it, shared.at_hand()?))) {
-                        Some((container, local)) => match local.shortcut().take(&local, conn, container, request) {
+                        Some((container, local)) => match local.shortcut().take(&local, now - shared.epoch, conn, container, request) {
                             Taken::Answered(reply) => push(&mut output, &mut meter, reply)?,
                             Taken::Passed(input) => inputs.extend(sides::offer(shared, local.shortcut(), input, &replier)),
                         },

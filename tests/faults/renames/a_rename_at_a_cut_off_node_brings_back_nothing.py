@@ -1,4 +1,3 @@
-# xfail
 """One node of three loses its links to the other two, and clients can still reach it. A job then moves each
 `draft` to `final`, corrects `final` and publishes that. Ten seconds later other sessions, open since before,
 try the same rename, as a retry would. `draft` is long gone, so each must fail, and `final` must keep the

@@ -1,4 +1,3 @@
-# xfail
 """Jobs at Brisk poll status files with `get`. One of Brisk's three nodes loses its links to all other nodes,
 while clients still reach all three. A job at Arden then rewrites the files and flushes. Brisk's majority goes
 on and shows them, and remote readers see new data within seconds. So within 20 s each poller must get the new

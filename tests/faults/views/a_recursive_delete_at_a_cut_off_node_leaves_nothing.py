@@ -1,4 +1,3 @@
-# xfail
 """A small site keeps its index in one shard. One node of three loses its links to the other two, and clients
 can still reach it. A job publishes a second file in each of many folders. Ten seconds later other sessions,
 open since before, delete one folder each with `recursive=True`. A delete that succeeds must leave no file

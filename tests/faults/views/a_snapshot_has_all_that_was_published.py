@@ -1,13 +1,10 @@
-# xfail
 """A driver keeps a session open while its site of five nodes is split into two and three. A step publishes
 its result on the side of the majority. Ten seconds later the driver makes a snapshot. That must fail, or have
 the result. The control has no split."""
 
 import sys
 import time
-from pathlib import Path
 
-sys.path[:0] = [str(place) for place in Path(__file__).resolve().parents[1:3]]
 from rig import at, attempt, check, dev, refused, threads, up, verdict
 
 up("--node-links", nodes=5)

@@ -1,4 +1,3 @@
-# xfail
 """Two sites that cannot hear each other each make a snapshot called "freeze", and both are told that it
 worked. After the link is back, each creator's name for its snapshot must still give its bytes, or fail; and
 one creator's delete by that name must not destroy the other's snapshot, which is then opened by `NAME~ID`. In
@@ -6,9 +5,7 @@ the control the names differ."""
 
 import sys
 import time
-from pathlib import Path
 
-sys.path[:0] = [str(place) for place in Path(__file__).resolve().parents[1:3]]
 from rig import at, attempt, check, dev, refused, up, verdict
 
 up(sites="arden,brisk")

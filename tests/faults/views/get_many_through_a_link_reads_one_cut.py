@@ -1,4 +1,3 @@
-# xfail
 """A writer makes `run/data` and then the marker `done`, and later removes the marker and then the data, again
 and again. So no cut has the marker without the data. Readers ask for both in one `get_many`, and name the
 data through the link `current`. No answer may have the marker and lack the data. The control names the data
@@ -6,9 +5,7 @@ without the link."""
 
 import sys
 import time
-from pathlib import Path
 
-sys.path[:0] = [str(place) for place in Path(__file__).resolve().parents[1:3]]
 from rig import at, attempt, check, now, parallel, refused, up, verdict
 
 up(nodes=3)

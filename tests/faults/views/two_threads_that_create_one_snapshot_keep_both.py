@@ -1,4 +1,3 @@
-# xfail
 """Two threads share a session, and create a snapshot of one name at the same moment, while another process
 keeps writing. One may be refused. Each that succeeds must have a snapshot of its own, or at least one whose
 bytes never change. Control: each thread has its own session."""

@@ -25,6 +25,8 @@ pub struct Floor {
     pub revision: Option<Arc<Revision>>,
     /// That cutter has no later one, so the bar covers every floor that the site knows.
     pub(super) is_current: bool,
+    /// The site cannot have gone on far without the node.
+    pub(super) is_recent: bool,
     /// A flush or a log waits for the site's holders to sweep.
     pub is_awaited: bool,
     /// The floor waits for the records up to here, even at a site that has no room for their data.
@@ -58,6 +60,7 @@ impl Floor {
             latest: None,
             revision: None,
             is_current: false,
+            is_recent: false,
             is_awaited: false,
             awaited_ends: Arc::default(),
             saving: VecDeque::new(),
@@ -132,7 +135,9 @@ impl Floor {
     /// Puts back the lanes that a session's cut leaves out.
     pub fn restore(&self, cut: &mut Arc<Cut>) -> Result<(), Error> {
         if cut.retired != 0 {
-            let failure = || if self.is_current { self.expired("the view") } else { behind() };
+            let failure = || {
+                if self.is_current && self.is_recent { self.expired("the view") } else { behind() }
+            };
             *cut = self.pledge.restore(cut).ok_or_else(failure)?.into();
         }
         Ok(())

@@ -18,6 +18,11 @@ impl<W> Session<W> {
         (!is_recent && self.ended.is_none()).then_some(Call::Time { is_first: self.timed.is_none() })
     }
 
+    /// A number that neither this session nor, in all likelihood, another has had.
+    pub fn unique_number(&mut self) -> u64 {
+        self.id ^ self.past.stamp(0)
+    }
+
     /// A node that reaches no partner, or whose disk is full or stuck, refuses to tell the time, which
     /// tells it from one that is only slow.
     pub(super) fn test_node(&mut self, now: Now) {

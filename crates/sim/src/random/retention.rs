@@ -15,11 +15,11 @@ pub async fn call(stage: &Stage, client: &Client, file: &str, other: &str) -> Re
             Err(Error::Unavailable(_)) if client.has_read_ahead() => Ok(()),
             result => result.map(drop),
         },
-        3..6 => match session.snapshot(&name).await {
+        3..6 => match by_name(&name, async |name| session.snapshot(name).await).await {
             Err(Error::Unavailable(_)) if client.awaits_a_backlog() => Ok(()),
             snapshot => may_expire(client.get_many(&snapshot?, &[file, other]).await.map(drop)),
         },
-        6 => match session.delete_snapshot(&name).await {
+        6 => match by_name(&name, async |name| session.delete_snapshot(name).await).await {
             Err(Error::Unavailable(_)) if client.awaits_a_backlog() => Ok(()),
             result => result,
         },
@@ -34,6 +34,16 @@ pub async fn call(stage: &Stage, client: &Client, file: &str, other: &str) -> Re
             client.rename(file, other).await
         }
         _ => Ok(()),
+    }
+}
+
+/// A name that means several snapshots is refused with their full names, of which this takes the first.
+async fn by_name<T>(name: &str, call: impl AsyncFn(&str) -> Result<T>) -> Result<T> {
+    match call(name).await {
+        Err(Error::Invalid(ref text)) if let Some((_, names)) = text.split_once("give one of ") => {
+            call(names.split_once(", ").expect("it names several").0).await
+        }
+        result => result,
     }
 }
 

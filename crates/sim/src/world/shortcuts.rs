@@ -77,7 +77,9 @@ impl World {
         let Some((shortcut, container)) = self.shortcut(home).zip(container) else {
             return Taken::Passed(Input::Request(conn, request));
         };
-        let mut taken = self.at_hand(home, home, |local| shortcut.take(local, conn, &container, request));
+        let now = self.now() - self.hosts[&home].process.as_ref().map_or(self.now(), |it| it.started);
+        let mut taken =
+            self.at_hand(home, home, |local| shortcut.take(local, now, conn, &container, request));
         while let Taken::Passed(Input::Unfinished(read)) = taken {
             let help =
                 shortcut.favour(&read).and_then(|(helper, favour)| self.ask_favour(home, helper, favour));

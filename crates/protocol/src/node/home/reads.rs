@@ -99,6 +99,8 @@ pub struct Reads {
     pub abridger: Abridger,
     asker: Asker,
     fetcher: Fetcher,
+    /// One of those is waiting for a round that has not been asked for.
+    wants_round: bool,
     /// What the parked reads were last tried against.
     tried: (Option<CutName>, Option<u64>, u64),
     /// Whether the subscriptions need another lap of turns, and who is next in the one under way.
@@ -151,6 +153,10 @@ impl Reads {
         } else if !reading.choose_view(cx, voter) {
             self.budgets.release(&mut reading);
             cx.await_lanes(reading.awaited_positions());
+            if cx.is_caught_up() && reading.needs_a_round(cx, voter) {
+                self.wants_round = true;
+                cx.wake_now();
+            }
             let waiting = if reading.is_subscription() { &mut self.subscribed } else { &mut self.parked };
             waiting.insert(reading.caller, reading);
             return false;
@@ -376,22 +382,25 @@ impl Reads {
     }
 
     /// Tells the owner of a newer cut, topology or layout for its shortcut.
-    fn renew_shortcut(&mut self, cx: &mut Context) {
+    fn renew_shortcut(&mut self, cx: &mut Context, voter: &Voter) {
         let shards = self.shards(cx);
         let Some((name, cut)) = cx.cuts.published.as_ref().filter(|_| cx.floor.is_readable()) else { return };
         let revision = cx.directory.revision;
         let last = self.shortcut.as_ref().filter(|it| it.1 == revision).map(|it| &it.0);
-        if last.is_none_or(|last| last.name != *name) {
-            let shortcut = Arc::new(Shortcut::new(cx, (*name, cut.clone()), shards, last.map(Arc::as_ref)));
+        let until = voter.recent_until(cx);
+        if last.is_none_or(|last| last.name != *name || last.until < until) {
+            let last = last.map(Arc::as_ref);
+            let shortcut = Arc::new(Shortcut::new(cx, (*name, cut.clone()), until, shards, last));
             self.shortcut = Some((shortcut.clone(), revision));
             cx.outputs.push(Output::Shortcut(shortcut));
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, voter: &Voter, keepers: &mut Keepers) {
+    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter, keepers: &mut Keepers) {
+        cx.floor.is_recent = cx.now < voter.recent_until(cx);
         cx.floor.note_published(cx.cuts.published.as_ref().map(|(_, cut)| cut));
         self.end_expired(cx);
-        self.renew_shortcut(cx);
+        self.renew_shortcut(cx, voter);
         let state = (cx.cuts.published.as_ref().map(|&(name, _)| name), voter.served(), cx.lookout.revision);
         if std::mem::replace(&mut self.tried, state) != state {
             self.turn_due = true;
@@ -401,6 +410,9 @@ impl Reads {
         }
         self.take_turns(cx, voter);
         self.admit(cx, voter);
+        if std::mem::take(&mut self.wants_round) {
+            voter.draw_ticket(cx);
+        }
         self.asker.send(cx, keepers);
     }
 

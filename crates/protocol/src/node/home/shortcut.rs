@@ -1,7 +1,7 @@
 //! Small reads that a node can answer from what it and its neighbours have at hand, on any thread and without
 //! the state machine. They take the same steps as any other read, and are handed over at the first that needs more.
 //!
-//! A shortcut may be old. Any published cut will do for a session that has had a view, if it covers that one.
+//! A shortcut may be a little old. Any recent cut will do for a session that has had a view, if it covers that one.
 
 use std::fmt;
 use std::sync::Arc;
@@ -41,6 +41,8 @@ pub trait Local {
 pub struct Shortcut {
     pub(super) name: CutName,
     cut: Arc<Cut>,
+    /// When the cut stops being recent.
+    pub(super) until: Now,
     /// The cuts that a favour may name.
     known: Vec<(CutName, Arc<Cut>)>,
     shards: u16,
@@ -83,19 +85,27 @@ impl Shortcut {
     pub(super) fn new(
         cx: &Context,
         (name, cut): (CutName, Arc<Cut>),
+        until: Now,
         shards: u16,
         last: Option<&Self>,
     ) -> Self {
         let neighbours = last.map_or_else(|| Neighbours::new(cx, shards).into(), |it| it.neighbours.clone());
         let known = cx.cuts.newest().take(KNOWN_CUTS).collect();
-        Self { name, cut, known, shards, topology: cx.topology.clone(), neighbours }
+        Self { name, cut, until, known, shards, topology: cx.topology.clone(), neighbours }
     }
 
     /// Takes a request of the session that the node has on `conn`, in `container`.
-    pub fn take(&self, local: &impl Local, conn: ConnId, container: &Container, request: Request) -> Taken {
+    pub fn take(
+        &self,
+        local: &impl Local,
+        now: Now,
+        conn: ConnId,
+        container: &Container,
+        request: Request,
+    ) -> Taken {
         match request {
             Request::Call { id, basis, call: Call::Read { at: At::Latest, read } }
-                if !basis.fresh && is_small(&read) =>
+                if now < self.until && !basis.fresh && is_small(&read) =>
             {
                 let mut reading = Box::new(Reading::new(
                     (conn, id),

@@ -17,6 +17,9 @@ use crate::wire::peer::Message;
 use crate::wire::round::*;
 use crate::{Error, Now};
 
+/// A ticket that has waited this long says nothing more of when its round began.
+const TICKET_LASTS: Duration = Duration::from_secs(60);
+
 /// The way back to a cutter.
 #[derive(Clone, Copy)]
 pub struct Route {
@@ -71,6 +74,8 @@ pub struct Voter {
     served: Option<Ticket>,
     /// The last ticket that the cutter has been told of. Later callers share one that it has not.
     sent: Ticket,
+    /// When those that are not served yet were sent.
+    sent_at: VecDeque<(Ticket, Now)>,
     followed: Option<Followed>,
     may_nudge: bool,
     /// An operator is vouching for the site's disks.
@@ -98,6 +103,7 @@ impl Voter {
             drawn: first_ticket,
             served: None,
             sent: first_ticket,
+            sent_at: VecDeque::new(),
             followed: None,
             may_nudge: false,
             is_vouched: false,
@@ -161,6 +167,16 @@ impl Voter {
         self.informed_at.is_some_and(|at| cx.now < at + within)
     }
 
+    /// Whether it has all that was published by `time`.
+    pub fn is_informed_of(&self, time: Now) -> bool {
+        self.informed_at > Some(time)
+    }
+
+    /// Until when its published cut is recent enough for a read, without further word from a majority.
+    pub fn recent_until(&self, cx: &Context) -> Now {
+        self.informed_at.map_or(Now::ZERO, |at| at + cx.pace.suspicion * 2)
+    }
+
     /// Whether the site may lack bytes that the records of this node's cuts name.
     pub fn site_is_hollow(&self) -> bool {
         self.hollow_in.is_some()
@@ -195,7 +211,11 @@ impl Voter {
         self.served
     }
 
-    fn want(&mut self) -> Option<Want> {
+    fn want(&mut self, now: Now) -> Option<Want> {
+        if self.drawn > self.sent {
+            while self.sent_at.pop_front_if(|&mut (_, at)| at + TICKET_LASTS < now).is_some() {}
+            self.sent_at.push_back((self.drawn, now));
+        }
         self.sent = self.drawn;
         (!self.is_served(self.drawn)).then_some(Want { ticket: self.drawn, admit: !self.counts() })
     }
@@ -206,7 +226,7 @@ impl Voter {
             && (self.drawn > self.sent || (news && self.may_nudge))
         {
             self.may_nudge = false;
-            cx.send(cutter, Message::ToCutter(ToCutter::Nudge(self.want())));
+            cx.send(cutter, Message::ToCutter(ToCutter::Nudge(self.want(cx.now))));
         }
     }
 
@@ -299,7 +319,7 @@ impl Voter {
             has_data: self.has_data(),
             is_vouched: self.is_vouched,
             policy: poll.policy.is_some_and(|digest| digest != cx.policy_digest).then(|| cx.policy.clone()),
-            want: self.want(),
+            want: self.want(cx.now),
             wants_outlook: cx.lookout.is_wanted(cx.now),
             known: (!cutter_has_it).then(|| cx.cuts.known.clone()),
             elsewhere: (!cutter_has_it).then(|| cx.cuts.elsewhere.clone()),
@@ -368,6 +388,9 @@ impl Voter {
         // An earlier round may have counted on what this node's last process had stored.
         if (self.counts() || ticket.is_some()) && cx.cuts.publish(name) {
             self.served = self.served.max(ticket);
+            while let Some((_, at)) = self.sent_at.pop_front_if(|&mut (it, _)| Some(it) <= ticket) {
+                self.informed_at = self.informed_at.max(Some(at));
+            }
             cx.wake_now();
         } else if cx.cuts.get(name).is_none() {
             route.direct().send(cx, ToCutter::LacksCut);

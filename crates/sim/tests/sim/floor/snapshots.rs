@@ -40,9 +40,13 @@ fn two_snapshots_that_get_one_name_at_once_both_stay() {
         }
         sim.world().heal(apart);
         sim.sleep(AGES).await;
-        for Client { session, .. } in &clients {
+        let other = open(sim, node(0, 0)).await.session;
+        assert!(matches!(other.snapshot("s").await, Err(Error::Invalid(_))));
+        assert!(matches!(other.delete_snapshot("s").await, Err(Error::Invalid(_))));
+        for (Client { session, .. }, own) in clients.iter().zip(["earlier", "later"]) {
+            assert_eq!(text_at(&session.snapshot("s").await.unwrap(), "f").await.unwrap(), own);
             let names: Vec<_> = session.snapshots().await.unwrap().into_iter().map(|it| it.name).collect();
-            assert!(names.len() == 2 && names[0] == "s" && names[1].starts_with("s~"), "{names:?}");
+            assert!(names.len() == 2 && names.iter().all(|name| name.starts_with("s~")), "{names:?}");
             for (name, data) in names.iter().zip(["earlier", "later"]) {
                 assert_eq!(text_at(&session.snapshot(name).await.unwrap(), "f").await.unwrap(), data);
             }

@@ -29,9 +29,19 @@ impl Reading {
         }
     }
 
+    /// Whether the site may have published much more than the node knows of, or anything for a call that is
+    /// to catch its session up.
+    pub fn needs_a_round(&self, cx: &Context, voter: &Voter) -> bool {
+        match (&self.at, &self.read) {
+            (At::Pinned(_), _) | (At::Published(_), Read::Nothing) => false,
+            (At::Latest, Read::Nothing) => !voter.is_informed_of(self.since),
+            _ => self.since >= voter.recent_until(cx),
+        }
+    }
+
     /// Fixes the view, unless no published cut is recent enough yet.
     pub fn choose_view(&mut self, cx: &Context, voter: &Voter) -> bool {
-        if !cx.is_caught_up() {
+        if !cx.is_caught_up() || self.needs_a_round(cx, voter) {
             return false;
         } else if let Some(least) = self.early.as_ref().map(Sighting::least) {
             return self.choose_early_view(cx, voter, &least);
