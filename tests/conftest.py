@@ -1,10 +1,12 @@
 """Fixtures. `./test.sh python` builds the binary and the module that they use."""
 
 import contextlib
+import gc
 import os
 import shutil
 import uuid
 
+import plait
 import pytest
 
 pytest.register_assert_rewrite("harness", "mounts")
@@ -13,6 +15,12 @@ from harness import BINARY, Cluster, run  # noqa: E402
 from mounts import mounted  # noqa: E402
 
 os.environ.pop("PLAIT_CONFIG", None)
+
+
+def pytest_sessionfinish():
+    """Tests drop files on purpose, which would fail the process at its exit."""
+    gc.collect()
+    plait._native.settle(None)
 
 
 @pytest.fixture(scope="session")

@@ -500,7 +500,6 @@ def test_zarr_reads_no_zeros_for_what_it_cannot_reach(fs, container):
     task = pickle.dumps(zarr.open_array(f"plait://{container}@v0/z", mode="r"))
     session.delete_snapshot("v0")
     session.publish()
-    fs.session(f"{container}@v0").close()  # As in a new process.
     with pytest.raises(plait.NoSnapshotError):
         pickle.loads(task)[:]
     session.symlink("/scratch/chunk", "z/c/0")

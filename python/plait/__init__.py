@@ -8,10 +8,11 @@ Calls block, release the GIL, can be interrupted, and are safe from several thre
 """
 
 from ._native import VERSION as __version__
+from ._native import Follower
 from ._reading import View
 from ._records import Event, Snapshot, Stat
 from ._session import Session, connect
-from ._streams import Follower, Writer
+from ._streams import Writer
 from .errors import (
     ArgumentTypeError,
     ClosedError,

@@ -2,12 +2,18 @@
 
 import dis
 import functools
+import sys
 from collections.abc import Iterator
 from types import CodeType, FrameType
+
+IS_KNOWN = sys.implementation.name == "cpython" and sys.version_info < (3, 16)
+"""Whether the tests have held this module to this Python's compiler."""
 
 _ENDS_HANDLER = {"POP_EXCEPT", "RAISE_VARARGS", "RERAISE"}
 _ALWAYS_JUMPS = {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT"}
 _CLEAN_UP = {"close", "flush", "detach", "tell", "__exit__", "__del__"}
+_WRITES = {"write", "writelines", "writerow", "writerows", "print"}
+_ONLY_DROPS = ("POP_EXCEPT", "POP_TOP", "RERAISE", "RAISE_VARARGS", "STORE_FAST", "STORE_NAME", "DELETE_")
 
 
 @functools.lru_cache(maxsize=256)
@@ -50,6 +56,31 @@ def will_raise(error: BaseException) -> bool:
     return _ends(error) == {"RAISE_VARARGS"}
 
 
+@functools.lru_cache(maxsize=256)
+def _callee(code: CodeType, offset: int) -> object:
+    steps, at = _steps(code, offset)
+    call = steps[at].positions
+    if "CALL" not in steps[at].opname or not call or call.col_offset is None:
+        return None
+    # In the source, what is called starts where the call does, and ends before it.
+    for step in reversed(steps[:at]):
+        place = step.positions
+        starts_alike = place and (place.lineno, place.col_offset) == (call.lineno, call.col_offset)
+        if starts_alike and place != call and step.opname != "PUSH_NULL":
+            return step.argval if step.opname.startswith("LOAD_") else None
+    return None
+
+
+def callee(frame: FrameType) -> object:
+    """The last name of what the frame is calling, if it has one."""
+    return _callee(frame.f_code, frame.f_lasti)
+
+
+def only_drops(frame: FrameType) -> bool:
+    """Whether the frame is at a step that can run nothing but destructors."""
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith(_ONLY_DROPS)
+
+
 def _passes_arguments(frame: FrameType) -> bool:
     steps, at = _steps(frame.f_code, frame.f_lasti)
     return "CALL" in steps[at].opname and (bool(steps[at].arg) or steps[at].opname == "CALL_FUNCTION_EX")
@@ -62,10 +93,8 @@ def _cleans_up(frame: FrameType) -> bool:
     return (
         frame.f_code.co_name in _CLEAN_UP
         or steps[at].opname == "WITH_EXCEPT_START"
-        or (steps[at].arg == 2 and [step.argrepr for step in before] == ["None"] * 3)
-        or any(
-            step.opname in ("LOAD_METHOD", "LOAD_ATTR") and step.argval in _CLEAN_UP for step in before[-1:]
-        )
+        or [step.argrepr for step in before] == ["None"] * 3
+        or callee(frame) in _CLEAN_UP
     )
 
 
@@ -78,3 +107,8 @@ def _up_to_handler(frame: FrameType | None, error: BaseException) -> Iterator[Fr
 def brings_data(caller: FrameType, error: BaseException) -> bool:
     """Whether a call from `caller` is a new write by the handler of `error`, and not a wrapper's clean-up."""
     return _passes_arguments(caller) and not any(map(_cleans_up, _up_to_handler(caller, error)))
+
+
+def writes(caller: FrameType, error: BaseException) -> bool:
+    """Like `brings_data`, for a call that may be anything: only the usual ways to write text count."""
+    return callee(caller) in _WRITES and brings_data(caller, error)

@@ -1,11 +1,25 @@
 """A session's connection, which a forked child replaces with one of its own."""
 
 import os
-import threading
 import weakref
+from collections.abc import Callable
+from typing import TypeVar
 
 from . import _native
-from .errors import ClosedError
+from ._forks import Lock
+from .errors import ClosedError, ExpiredError, NotFoundError
+
+T = TypeVar("T")
+
+
+def same_snapshot(reopen: Callable[[], T], cut_of: Callable[[T], str], cut: str) -> T:
+    """Opens again what was at `cut`. A snapshot's name may be gone by now, or mean another."""
+    try:
+        if cut_of(opened := reopen()) == cut:
+            return opened
+    except NotFoundError:
+        pass  # zarr would take it for a chunk that was never written.
+    raise ExpiredError("the snapshot that the parent process had open was deleted")
 
 
 class Link:
@@ -17,7 +31,9 @@ class Link:
         self._opening = (config, container, timeout, early)
         self._connection = _native.Connection(*self._opening, None, after)
         self._past: _native.Past | None = None
-        self._lock = threading.RLock()
+        self.cut = self._connection.latest().cut()
+        """Empty unless the session is on a snapshot."""
+        self._lock = Lock()
         self.closed = False
         _links.add(weakref.ref(self, _links.discard))
 
@@ -25,9 +41,13 @@ class Link:
         if self.closed:
             raise ClosedError("the session is closed")
         if not self._connection.is_ours():
-            with self._lock:
+            with self._lock():
                 if not self._connection.is_ours():
-                    self._connection = _native.Connection(*self._opening, self._past, None)
+                    self._connection = same_snapshot(
+                        lambda: _native.Connection(*self._opening, self._past, None),
+                        lambda it: it.latest().cut(),
+                        self.cut,
+                    )
         return self._connection
 
     def close(self, wait: bool) -> None:
@@ -43,9 +63,6 @@ class Link:
         if self._connection.is_ours():
             self._past = self._connection.bequest()
 
-    def inherit(self) -> None:
-        self._lock = threading.RLock()
-
 
 # Not a WeakSet, whose iteration fails if another thread adds to it.
 _links: set["weakref.ref[Link]"] = set()
@@ -60,9 +77,4 @@ def _before_fork() -> None:
         link.bequeath()
 
 
-def _in_child() -> None:
-    for link in _live():
-        link.inherit()
-
-
-os.register_at_fork(before=_before_fork, after_in_child=_in_child)
+os.register_at_fork(before=_before_fork)

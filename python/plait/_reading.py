@@ -6,11 +6,11 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from typing import Self
 
-from . import _args, _native
+from . import _args, _forks, _native
 from ._args import Path
+from ._link import same_snapshot
 from ._records import Stat, decode
 from ._saving import check_metadata
-from ._streams import Batched
 from .errors import ClosedError, InvalidError, NotFoundError
 
 
@@ -45,8 +45,7 @@ class Reading(ABC):
 
     def chunks(self, path: Path, offset: int = 0, length: int | None = None) -> Iterator[bytes]:
         """Like `get`, a few MiB at a time."""
-        chunks = self._reader().chunks(_args.path(path), *_args.span(offset, length))
-        return Batched(lambda: [chunk] if (chunk := chunks.next()) else [])
+        return self._reader().chunks(_args.path(path), *_args.span(offset, length))
 
     def download(self, path: Path, local: Path, *, lose_metadata: bool = False) -> None:
         """Makes `local` a copy of a file or directory of any size, with its modes, links and mtimes."""
@@ -81,12 +80,10 @@ class Reading(ABC):
         A flat listing has the files and directories in it. A recursive one has all files, and the
         directories that were made explicitly. Raises FileNotFoundError if the container was never written to.
         """
-        listing, first = self._reader().list(_args.path(prefix), bool(recursive))
-        if not first:
-            del listing
-            self._check_known()
-            return Batched(builtins.list)
-        return Batched(listing.next_page, first)
+        if listing := self._reader().list(_args.path(prefix), bool(recursive)):
+            return listing
+        self._check_known()
+        return _native.Items()
 
 
 class View(Reading):
@@ -100,6 +97,8 @@ class View(Reading):
         self._reopen = reopen
         self._fixed: _native.Reader | None = reader
         self._cut = reader.cut()
+        self._lock = _forks.Lock()
+        _forks.keep_in_children(self)
 
     @property
     def cut(self) -> str:
@@ -112,12 +111,18 @@ class View(Reading):
         reader = self._fixed
         if reader is None:
             raise ClosedError("the view is closed")
-        if not reader.is_ours():
-            reader = self._fixed = self._reopen(self)
-        return reader
+        return reader if reader.is_ours() else self._lease_again()
+
+    def _lease_again(self) -> _native.Reader:
+        with self._lock():
+            if self._fixed and not self._fixed.is_ours():
+                self._fixed = same_snapshot(lambda: self._reopen(self), _native.Reader.cut, self._cut)
+            return self._reader()
 
     def close(self) -> None:
-        self._fixed = None
+        with self._lock():
+            self._fixed = None
+        _forks.release(self)
 
     def __enter__(self) -> Self:
         return self

@@ -4,12 +4,43 @@ Text wrappers, compressors, `fsspec.open` and pandas all close a file without sa
 on its way, and so do finalisers.
 """
 
+import os
 import sys
 import warnings
+from collections import defaultdict
+from collections.abc import Callable
 from types import FrameType
+from typing import TypeVar, cast
 
+from . import _handlers, _native
+from ._forks import Lock
 from ._handlers import brings_data, is_passing, will_raise
 from .errors import Error, LocalError
+
+Method = TypeVar("Method", bound=Callable[..., object])
+
+_dropped: dict[str, list[int]] = defaultdict(list)
+"""The debts of each name that was not saved, with nobody to raise to."""
+
+
+def watched(method: Method) -> Method:
+    """For a method that loses bytes if it is cut short.
+
+    If that happens under the `close` of a wrapper of `io`, that hides the exception while it closes the file.
+    """
+    return cast(Method, _native.Watched(method))
+
+
+def passes_for_seekable() -> bool:
+    """The `seekable` of a file that is written in order.
+
+    `TextIOWrapper` asks only a seekable file whether it is at the start, where a byte order mark belongs.
+    Python code that asks means to seek.
+    """
+    caller = sys._getframe(1).f_back
+    while caller and caller.f_code.co_name == "seekable":
+        caller = caller.f_back
+    return not caller or _handlers.callee(caller) != "seekable"
 
 
 def _finaliser() -> int | None:
@@ -21,7 +52,8 @@ def _finaliser() -> int | None:
 
 
 def warn_unsaved(name: str, why: str) -> None:
-    """For a finaliser, which has nobody to raise to."""
+    """For a finaliser, which has nobody to raise to. Unless it saves `name`, the process will fail."""
+    _dropped[name].append(_native.owe(repr(name)))
     warnings.warn(f"the write to {name!r} was not saved: {why}", RuntimeWarning, stacklevel=2)
 
 
@@ -35,25 +67,56 @@ class Attempt:
     """One atomic write, from its opening to its close."""
 
     def __init__(self, name: str) -> None:
-        self._name = name
+        self._name, self._pid = name, os.getpid()
         # Clean-up code may make a whole write of its own.
         error = sys.exception()
         self._failure, self._finaliser = error if error and is_passing(error) else None, _finaliser()
         self._written_during = error
-        self.dropped = False
+        self.dropped = self.is_handed_over = False
+        # Not every file that is left open is finalised.
+        self._debt = _native.owe(repr(name))
 
     def note_write(self) -> None:
-        """For `write`, and for `closed`, which the wrappers of `io` read at each write that they buffer."""
+        """For `write`."""
         error = sys.exception()
         if error and error is not self._written_during and brings_data(sys._getframe(2), error):
             self._written_during = error
 
+    def note_look(self) -> None:
+        """For `closed`, which the wrappers of `io` read at each write that they buffer."""
+        error = sys.exception()
+        if error and error is not self._written_during and _handlers.writes(sys._getframe(2), error):
+            self._written_during = error
+
+    def hand_over(self) -> None:
+        """Another object may save the file."""
+        self.is_handed_over = True
+        self.end()
+
+    def end(self, is_saved: bool = False) -> None:
+        """The caller knows what became of the write."""
+        _native.settle(self._debt)
+        for debt in _dropped.pop(self._name, ()) if is_saved else ():
+            _native.settle(debt)
+
     def is_good(self) -> bool:
         """Whether a close by the caller should save the write. If not, it has said why."""
-        if self.dropped or _finaliser() not in (None, self._finaliser):
-            warn_unsaved(self._name, "the file was dropped without close()")
+        closer = sys._getframe(1).f_back
+        # A destructor in C++ has no frame of its own.
+        if (
+            self.dropped
+            or _finaliser() not in (None, self._finaliser)
+            or (closer and _handlers.only_drops(closer))
+        ):
+            if self._pid == os.getpid():  # Or it is the parent's to save.
+                warn_unsaved(self._name, "the file was dropped without close()")
             return False
         error = sys.exception()
+        if error and not _handlers.IS_KNOWN:
+            raise Error(
+                f"the write to {self._name!r} was not saved, since on this Python Plait cannot tell whether "
+                f"{type(error).__name__} cut it short; if it is whole, close the file outside any handler"
+            )
         if error is None or error is self._failure:
             return True
         if not is_passing(error):
@@ -72,7 +135,8 @@ class Attempt:
     def fail(self, cause: BaseException) -> None:
         """Makes the loss known, also where `cause` would pass for success."""
         message = f"the write to {self._name!r} was cut short, and was not saved"
-        if isinstance(cause, GeneratorExit) or (isinstance(cause, SystemExit) and not cause.code):
+        ends = GeneratorExit | StopIteration | StopAsyncIteration
+        if isinstance(cause, ends) or (isinstance(cause, SystemExit) and not cause.code):
             raise Error(message)
         cause.add_note(message)
 
@@ -81,6 +145,9 @@ class SavedOnClose:
     """For a file object that is saved by a deliberate close, and by nothing else."""
 
     _attempt: Attempt | None = None
+    _lock = Lock()
+    _cut: BaseException | None = None
+    """What ended a `watched` method."""
 
     def _save(self) -> None:
         raise NotImplementedError
@@ -89,19 +156,34 @@ class SavedOnClose:
         """Closes the file, whether or not it was saved."""
         raise NotImplementedError
 
+    def _check_whole(self) -> None:
+        if self._cut and not isinstance(self._cut, Exception):
+            raise self._cut  # No error may take the place of a Ctrl-C.
+        if self._cut:
+            raise Error("an earlier write to this file was cut short, so it is not saved") from self._cut
+
     def close(self) -> None:
         """Saves the file, unless an exception has cut the write short."""
-        attempt, self._attempt = self._attempt, None
-        try:
-            if attempt and attempt.is_good():
-                self._save()
-        finally:
-            self._release()
+        with self._lock():
+            attempt, self._attempt, is_saved = self._attempt, None, False
+            try:
+                if attempt and attempt.is_good():
+                    self._check_whole()
+                    self._save()
+                    is_saved = True
+            finally:
+                if attempt:
+                    attempt.end(is_saved)
+                self._release()
+                self._cut = None
 
     def discard(self) -> None:
         """Closes the file, and leaves the old one as it was."""
-        self._attempt = None
-        self._release()
+        with self._lock():
+            attempt, self._attempt = self._attempt, None
+            if attempt:
+                attempt.end()
+            self._release()
 
     def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
         if error and (attempt := self._attempt):

@@ -11,10 +11,11 @@ from typing import Any, Self
 from . import _args, _native
 from ._args import Data, Path
 from ._link import Link
+from ._native import Follower
 from ._reading import Reading, View
 from ._records import Event, Occupant, Place, Purpose, Snapshot, decode
 from ._saving import check_metadata
-from ._streams import Batched, Follower, Writer
+from ._streams import Writer
 from .errors import ConfigError, Error, InvalidError, IsDirectoryError, NotFoundError, _from_errno
 
 
@@ -167,10 +168,7 @@ class Session(Reading):
 
     def mkdir(self, path: Path, mode: int | None = None) -> None:
         """Makes a directory that exists even while it is empty. One that is there keeps its attributes."""
-        bits, place = _args.mode(mode), self._place(path, "directory")
-        meta = place.stat.meta if place.stat else None
-        attrs = _args.attrs("directory", meta, place.mode if bits is None else bits)
-        self._link.connection().write(_args.path(place.path), attrs, b"")
+        self._link.connection().mkdir(_args.path(path), _args.mode(mode))
 
     def symlink(self, target: Path, path: Path) -> None:
         """Makes `path` a symbolic link to `target`. The order is that of `os.symlink`."""
@@ -263,15 +261,14 @@ class Session(Reading):
         """
         quiet = _args.seconds(timeout)
         start = None if since is None else self.view(since)._reader()
-        watch = self._link.connection().watch(_args.path(prefix), start)
-        return Batched(lambda: watch.next_batch(quiet))
+        return self._link.connection().watch(_args.path(prefix), start, quiet)
 
     def follow(self, path: Path, timeout: float | None = None) -> Follower:
         """A file from its start, then each append exactly once. It ends after `timeout` quiet seconds.
 
         It waits for a missing file, and starts over when the file is replaced.
         """
-        return Follower(self._link.connection().follow(_args.path(path)), _args.seconds(timeout))
+        return self._link.connection().follow(_args.path(path), _args.seconds(timeout))
 
     def status(self) -> dict[str, Any]:
         """The site's account of itself, as `plait status --json` prints it."""

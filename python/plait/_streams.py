@@ -1,67 +1,12 @@
-"""Iterators and writers. Unlike a generator, an iterator here carries on after an exception."""
+"""A session's writer."""
 
 import io
-import threading
-from collections import deque
-from collections.abc import Callable, Iterator
-from typing import Any, TypeVar
+from typing import Any
 
 from . import _args, _native
-from ._saving import Attempt, SavedOnClose
+from ._forks import Lock
+from ._saving import Attempt, SavedOnClose, passes_for_seekable, watched
 from .errors import ClosedError
-
-T = TypeVar("T")
-
-
-class Batched(Iterator[T]):
-    """The items of successive batches, until an empty one. Threads may share it."""
-
-    def __init__(self, fetch: Callable[[], list[T]], first: list[T] | None = None) -> None:
-        self._fetch: Callable[[], list[T]] | None = fetch
-        self._ready = deque(first or ())
-        self._lock = threading.RLock()
-
-    def __next__(self) -> T:
-        try:
-            return self._ready.popleft()
-        except IndexError:
-            pass
-        try:
-            return self._refill()
-        except BaseException as error:
-            # An exception that is kept must not keep the iterator, whose view holds back freeing.
-            del self
-            raise error.with_traceback(None)  # noqa: B904
-
-    def _refill(self) -> T:
-        with self._lock:
-            if not self._ready and self._fetch:
-                self._ready.extend(self._fetch())
-            if not self._ready:
-                self._fetch = None
-                raise StopIteration
-            return self._ready.popleft()
-
-    def close(self) -> None:
-        """Ends the iteration."""
-        self._fetch = None
-        self._ready = deque()
-
-
-class Follower(Batched[bytes]):
-    """A growing file's bytes."""
-
-    restarts: int
-    """How often the file was replaced or removed. The chunk after a rise is from the file's start."""
-
-    def __init__(self, follow: _native.Follow, quiet: float) -> None:
-        def fetch() -> list[bytes]:
-            while (chunk := follow.next(quiet)) == b"":
-                self.restarts += 1
-            return [] if chunk is None else [chunk]
-
-        super().__init__(fetch)
-        self.restarts = 0
 
 
 class Writer(SavedOnClose, io.BufferedIOBase):
@@ -71,6 +16,7 @@ class Writer(SavedOnClose, io.BufferedIOBase):
     """
 
     def __init__(self, upload: _native.Upload, name: str) -> None:
+        self._lock = Lock()
         self._upload: _native.Upload | None = upload
         self._size = 0
         self._attempt = Attempt(name)
@@ -78,20 +24,27 @@ class Writer(SavedOnClose, io.BufferedIOBase):
     def writable(self) -> bool:
         return True
 
+    def seekable(self) -> bool:
+        return passes_for_seekable()
+
+    @watched
     def write(self, data: Any, /) -> int:
-        if self._upload is None:
-            raise ClosedError("the writer is closed")
-        if self._attempt:
-            self._attempt.note_write()
-        chunk = _args.data(data)
-        self._upload.write(chunk)
-        self._size += len(chunk)
-        return len(chunk)
+        with self._lock():
+            if self._upload is None:
+                raise ClosedError("the writer is closed")
+            self._check_whole()
+            if self._attempt:
+                self._attempt.note_write()
+            chunk = _args.data(data)
+            self._upload.write(chunk)
+            self._size += len(chunk)
+            return len(chunk)
 
     @property
+    @watched
     def closed(self) -> bool:
         if self._attempt:
-            self._attempt.note_write()
+            self._attempt.note_look()
         return super().closed
 
     def tell(self) -> int:

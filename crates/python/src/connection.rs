@@ -15,9 +15,10 @@ use pyo3::types::{PyBytes, PyIterator};
 
 use crate::blocking::{Owned, block, duration, runtime};
 use crate::errors::Raise;
+use crate::items::{Follower, Items, Source};
 use crate::reader::Reader;
 use crate::records::{self, Record};
-use crate::streams::{Appender, Follow, Occupant, Upload, Watch};
+use crate::streams::{Appender, Occupant, Upload};
 
 /// A long `put_many` lets other threads and signal handlers run after this many bytes, which it may
 /// have had to compress. A file counts as 4 KiB at least.
@@ -203,6 +204,22 @@ impl Connection {
         block(py, self.0.get(py)?.remove_seen(view.inner(py)?, path))
     }
 
+    fn mkdir(&self, py: Python<'_>, path: &[u8], mode: Option<u16>) -> PyResult<()> {
+        let session = self.0.get(py)?;
+        block(py, async {
+            let place = session.place(path, Purpose::Directory).await?;
+            // A put would undo the changes to it that this session has not seen.
+            match place.stat.filter(|dir| dir.last.is_some() && !dir.hides_file()) {
+                Some(_) if mode.is_none() => Ok(()),
+                Some(_) => session.set_attrs(&place.path, mode, None, BTreeMap::new()).await,
+                None => {
+                    let attrs = Attrs { kind: Kind::Directory, mode, ..Attrs::default() };
+                    session.start(&place.path, Write::Put(attrs), Bytes::new()).await?.await
+                }
+            }
+        })
+    }
+
     fn truncate(&self, py: Python<'_>, path: &[u8], size: u64) -> PyResult<()> {
         block(py, self.0.get(py)?.truncate(path, size))
     }
@@ -315,18 +332,20 @@ impl Connection {
         block(py, self.0.get(py)?.delete_snapshot(name))
     }
 
-    fn watch(&self, py: Python<'_>, prefix: &[u8], since: Option<&Reader>) -> PyResult<Watch> {
+    fn watch(&self, py: Python<'_>, prefix: &[u8], since: Option<&Reader>, quiet: f64) -> PyResult<Items> {
         let session = self.0.get(py)?;
         let watch =
             block(py, async { session.watch(session.latest().locate(prefix, Last::Follow).await?.path) })?;
-        Ok(Watch::new(match since.map(|since| since.view(py)).transpose()?.flatten() {
+        let watch = match since.map(|since| since.view(py)).transpose()?.flatten() {
             Some(view) => watch.since(view),
             None => watch,
-        }))
+        };
+        Ok(Items::new(Source::Watch(watch, duration(quiet))))
     }
 
-    fn follow(&self, py: Python<'_>, path: &[u8]) -> PyResult<Follow> {
-        block(py, self.0.get(py)?.follow_name(path)).map(Follow::new)
+    fn follow(&self, py: Python<'_>, path: &[u8], quiet: f64) -> PyResult<Py<Follower>> {
+        let source = Source::Follow(block(py, self.0.get(py)?.follow_name(path))?, duration(quiet));
+        Py::new(py, PyClassInitializer::from(Items::new(source)).add_subclass(Follower))
     }
 
     fn status_json(&self, py: Python<'_>) -> PyResult<String> {

@@ -4,12 +4,15 @@
 mod blocking;
 mod connection;
 mod errors;
+mod items;
 mod reader;
 mod records;
 mod streams;
+mod unsaved;
 mod version;
 
 use std::ffi::OsString;
+use std::path::PathBuf;
 
 use pyo3::prelude::*;
 
@@ -19,16 +22,28 @@ fn run_command(py: Python<'_>, program: OsString, program_args: Vec<OsString>, a
     py.detach(|| plait_cli::run_as(plait_cli::Program::new(program).with_args(program_args), args))
 }
 
+/// Refuses a local path that is a link which a download may have left.
+#[pyfunction]
+fn check_local_links(py: Python<'_>, path: PathBuf) -> PyResult<()> {
+    plait_transfer::own_links(&path).map(drop).map_err(|error| errors::Raise::raise(error, py))
+}
+
 #[pymodule(gil_used = true)]
 mod _native {
     #[pymodule_export]
+    use super::check_local_links;
+    #[pymodule_export]
     use super::connection::{Config, Connection, Past};
+    #[pymodule_export]
+    use super::items::{Follower, Items};
     #[pymodule_export]
     use super::reader::Reader;
     #[pymodule_export]
     use super::run_command;
     #[pymodule_export]
-    use super::streams::{Appender, Chunks, Follow, Listing, Upload, Watch};
+    use super::streams::{Appender, Upload};
+    #[pymodule_export]
+    use super::unsaved::{Watched, owe, settle};
     #[pymodule_export]
     use super::version::Version;
 

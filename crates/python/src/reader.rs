@@ -10,8 +10,8 @@ use pyo3::types::PyBytes;
 
 use crate::blocking::{Owned, block};
 use crate::errors::Raise;
+use crate::items::{Items, Source};
 use crate::records::{self, Record};
-use crate::streams::{Chunks, Listing};
 use crate::version::{self, Version};
 
 pub fn slices<'a>(paths: &'a [Bound<'_, PyBytes>]) -> Vec<&'a [u8]> {
@@ -141,13 +141,8 @@ impl Reader {
         stats.into_iter().map(|stat| stat.map(|stat| records::stat(py, stat)).transpose()).collect()
     }
 
-    /// The listing, and its first page, which fixes the cut.
-    fn list<'py>(
-        &self,
-        py: Python<'py>,
-        prefix: &[u8],
-        recursive: bool,
-    ) -> PyResult<(Listing, Vec<Record<'py>>)> {
+    /// It has its first page, which fixes the cut. `None` if that is empty.
+    fn list(&self, py: Python<'_>, prefix: &[u8], recursive: bool) -> PyResult<Option<Items>> {
         let reader = self.0.get(py)?;
         let (listing, page) = block(py, async {
             let mut listing = reader.list(prefix, recursive)?;
@@ -164,12 +159,12 @@ impl Reader {
             }
             Ok((listing, page))
         })?;
-        let page = page.into_iter().map(|stat| records::stat(py, stat)).collect::<PyResult<_>>()?;
-        Ok((Listing::new(listing), page))
+        Ok((!page.is_empty()).then(|| Items::after(page, Some(Source::Listing(listing)))))
     }
 
-    fn chunks(&self, py: Python<'_>, path: &[u8], offset: u64, length: Option<u64>) -> PyResult<Chunks> {
-        block(py, self.0.get(py)?.open(path, offset, length)).map(Chunks::new)
+    fn chunks(&self, py: Python<'_>, path: &[u8], offset: u64, length: Option<u64>) -> PyResult<Items> {
+        block(py, self.0.get(py)?.open(path, offset, length))
+            .map(|download| Items::new(Source::Chunks(Ok(download))))
     }
 
     /// Gives a warning for the caller, if there is one.

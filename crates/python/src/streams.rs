@@ -1,103 +1,16 @@
-//! Reads and writes that take several calls. Threads that share one take turns.
+//! Writes that take several calls. Threads that share one take turns.
 
-use futures::TryStreamExt;
-use plait_client::{Attrs, Bytes, Download, Error, Followed, Path, Purpose, Session, Write};
+use plait_client::{Attrs, Bytes, Error, Path, Purpose, Session, Write};
 use plait_model::limits;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
 use tokio::sync::Mutex;
 
-use crate::blocking::{Owned, block, duration};
-use crate::records::{self, Record};
+use crate::blocking::{Owned, block};
 
 type Shared<T> = Owned<Mutex<T>>;
 
 fn shared<T>(value: T) -> Shared<T> {
     Owned::new(Mutex::new(value))
-}
-
-#[pyclass(frozen, module = "plait._native")]
-pub struct Listing(Shared<plait_client::Listing>);
-
-impl Listing {
-    pub fn new(listing: plait_client::Listing) -> Self {
-        Self(shared(listing))
-    }
-}
-
-#[pymethods]
-impl Listing {
-    /// Empty at the end.
-    fn next_page<'py>(&self, py: Python<'py>) -> PyResult<Vec<Record<'py>>> {
-        let listing = self.0.get(py)?;
-        let page = block(py, async { listing.lock().await.next_page().await })?;
-        page.into_iter().map(|stat| records::stat(py, stat)).collect()
-    }
-}
-
-#[pyclass(frozen, module = "plait._native")]
-pub struct Watch(Shared<plait_client::Watch>);
-
-impl Watch {
-    pub fn new(watch: plait_client::Watch) -> Self {
-        Self(shared(watch))
-    }
-}
-
-#[pymethods]
-impl Watch {
-    /// Empty if nothing changed for `quiet` seconds.
-    fn next_batch<'py>(&self, py: Python<'py>, quiet: Option<f64>) -> PyResult<Vec<Record<'py>>> {
-        let watch = self.0.get(py)?;
-        let events =
-            block(py, async { watch.lock().await.next_batch(quiet.map(duration)).await })?.into_iter();
-        events.map(|event| records::event(py, event)).collect()
-    }
-}
-
-#[pyclass(frozen, module = "plait._native")]
-pub struct Follow(Shared<plait_client::Follow>);
-
-impl Follow {
-    pub fn new(follow: plait_client::Follow) -> Self {
-        Self(shared(follow))
-    }
-}
-
-#[pymethods]
-impl Follow {
-    /// Empty when the file starts over; `None` if nothing changed for `quiet` seconds.
-    fn next<'py>(&self, py: Python<'py>, quiet: Option<f64>) -> PyResult<Option<Bound<'py, PyBytes>>> {
-        let follow = self.0.get(py)?;
-        let followed = block(py, async { follow.lock().await.next(quiet.map(duration)).await })?;
-        Ok(followed.map(|followed| match followed {
-            Followed::Data(data) => PyBytes::new(py, &data),
-            Followed::Restart => PyBytes::new(py, b""),
-        }))
-    }
-}
-
-/// After an error it only repeats that error, so that a retry cannot skip bytes.
-#[pyclass(frozen, module = "plait._native")]
-pub struct Chunks(Shared<Result<Download, Error>>);
-
-impl Chunks {
-    pub fn new(download: Download) -> Self {
-        Self(shared(Ok(download)))
-    }
-}
-
-#[pymethods]
-impl Chunks {
-    fn next<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyBytes>>> {
-        let download = self.0.get(py)?;
-        let chunk = block(py, async {
-            let mut download = download.lock().await;
-            let chunk = download.as_mut().map_err(|error| error.clone())?.chunks.try_next().await;
-            chunk.inspect_err(|error| *download = Err(error.clone()))
-        });
-        Ok(chunk?.map(|chunk| PyBytes::new(py, &chunk)))
-    }
 }
 
 #[pyclass(frozen, module = "plait._native")]

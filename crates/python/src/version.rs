@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::blocking::{Owned, block, runtime};
+use crate::errors::Raise;
 
 /// A file is idle when its lease has been renewed this often since the last read: after a minute, by default.
 const IDLE_RENEWALS: u32 = 12;
@@ -32,7 +33,25 @@ enum Source {
     Unleased(View),
 }
 
+/// Where the version is, as plain data that a forked child may use.
+#[derive(Clone)]
+enum Whereabouts {
+    Cut(String),
+    Copied(Arc<File>),
+}
+
+impl From<&Source> for Whereabouts {
+    fn from(source: &Source) -> Self {
+        match source {
+            Source::Leased(view) => Self::Cut(view.view().map(View::to_string).unwrap_or_default()),
+            Source::Unleased(view) => Self::Cut(view.to_string()),
+            Source::Copied(file) => Self::Copied(file.clone()),
+        }
+    }
+}
+
 struct Kept {
+    whereabouts: Arc<std::sync::Mutex<Whereabouts>>,
     session: Session,
     stat: Stat,
     /// With the time of the last read.
@@ -46,6 +65,11 @@ pub fn identity(stat: &Stat) -> String {
 
 fn local(error: std::io::Error) -> Error {
     Error::Local(format!("the temporary copy of an open file failed: {error}"))
+}
+
+fn read_copy(file: &File, size: u64, offset: u64, len: u64) -> Result<Bytes> {
+    let mut data = vec![0; len.min(size.saturating_sub(offset)) as usize];
+    file.read_exact_at(&mut data, offset).map_err(local).map(|()| data.into())
 }
 
 impl Kept {
@@ -64,10 +88,7 @@ impl Kept {
         };
         match source {
             Source::Leased(view) => Ok(view.read(&self.stat.path, offset, Some(len)).await?.data),
-            Source::Copied(file) => {
-                let mut data = vec![0; len.min(self.stat.size.saturating_sub(offset)) as usize];
-                file.read_exact_at(&mut data, offset).map_err(local).map(|()| data.into())
-            }
+            Source::Copied(file) => read_copy(&file, self.stat.size, offset, len),
             Source::Unleased(_) => unreachable!("it has just been leased"),
         }
     }
@@ -106,6 +127,8 @@ impl Kept {
             let (Source::Leased(view), read) = self.source.lock().await.clone() else { continue };
             // After an error it stays as it is until the next time.
             if let Ok(Some(next)) = self.successor(&view, read.elapsed() >= self.idle_time()).await {
+                let whereabouts = Whereabouts::from(&next);
+                *self.whereabouts.lock().expect("no holder panics") = whereabouts;
                 self.source.lock().await.0 = next;
             }
         }
@@ -113,17 +136,30 @@ impl Kept {
 }
 
 #[pyclass(frozen, module = "plait._native")]
-pub struct Version(Owned<(Arc<Kept>, JoinSet<()>)>);
+pub struct Version {
+    kept: Owned<(Arc<Kept>, JoinSet<()>)>,
+    whereabouts: Arc<std::sync::Mutex<Whereabouts>>,
+    size: u64,
+}
 
 impl Version {
     /// `stat` is of the fixed `view`.
     pub fn new(py: Python<'_>, view: Reader, stat: Stat) -> PyResult<Self> {
-        let session = view.session().clone();
-        let kept =
-            Arc::new(Kept { session, stat, source: Mutex::new((Source::Leased(view), Instant::now())) });
+        let (session, size, source) = (view.session().clone(), stat.size, Source::Leased(view));
+        let whereabouts = Arc::new(std::sync::Mutex::new(Whereabouts::from(&source)));
+        let source = Mutex::new((source, Instant::now()));
+        let kept = Arc::new(Kept { whereabouts: whereabouts.clone(), session, stat, source });
         let mut tending = JoinSet::new();
         tending.spawn_on(kept.clone().tend(), runtime(py)?.handle());
-        Ok(Self(Owned::new((kept, tending))))
+        Ok(Self { kept: Owned::new((kept, tending)), whereabouts, size })
+    }
+
+    fn whereabouts(&self, py: Python<'_>) -> PyResult<Whereabouts> {
+        match self.whereabouts.try_lock() {
+            Ok(whereabouts) => Ok(whereabouts.clone()),
+            // In a forked child its holder is gone, so that raises.
+            Err(_) => Ok(self.kept.get(py)?.0.whereabouts.lock().expect("no holder panics").clone()),
+        }
     }
 }
 
@@ -131,10 +167,21 @@ impl Version {
 impl Version {
     /// False in a forked child.
     fn is_ours(&self) -> bool {
-        self.0.is_ours()
+        self.kept.is_ours()
+    }
+
+    /// The newest cut that is known to show it. `None` once it is in a temporary file, which a child may read too.
+    fn cut(&self, py: Python<'_>) -> PyResult<Option<String>> {
+        Ok(if let Whereabouts::Cut(cut) = self.whereabouts(py)? { Some(cut) } else { None })
     }
 
     fn read<'py>(&self, py: Python<'py>, offset: u64, length: u64) -> PyResult<Bound<'py, PyBytes>> {
-        Ok(PyBytes::new(py, &block(py, self.0.get(py)?.0.read(offset, length))?))
+        let data = match self.whereabouts(py)? {
+            Whereabouts::Copied(file) => {
+                py.detach(|| read_copy(&file, self.size, offset, length)).map_err(|error| error.raise(py))?
+            }
+            Whereabouts::Cut(_) => block(py, self.kept.get(py)?.0.read(offset, length))?,
+        };
+        Ok(PyBytes::new(py, &data))
     }
 }

@@ -1,8 +1,11 @@
 """`plait://CONTAINER/PATH` for fsspec, and so for pandas, pyarrow, Dask and zarr."""
 
-from ._cached import guard_cached_writes
+from . import _cached, _wrappers
 from ._system import PlaitFileSystem
 
 __all__ = ["PlaitFileSystem"]
 
-guard_cached_writes()
+_cached.guard_cached_writes()
+_wrappers.write_text_through()
+_wrappers.close_below_archives()
+_wrappers.remove_keys_literally()

@@ -53,20 +53,31 @@ class Base(AbstractFileSystem):
         """
         return self._sessions.on(container)
 
-    def _locate(self, name: str) -> tuple[SharedSession, str]:
+    def _split(self, name: str) -> tuple[str, str]:
         name = self._strip_protocol(name)
         container, _, path = name.partition("/")
-        return self._sessions.on(container), f"{path}/" if path and isinstance(name, DirectoryName) else path
+        return container, f"{path}/" if path and isinstance(name, DirectoryName) else path
+
+    def _locate(self, name: str) -> tuple[SharedSession, str]:
+        container, path = self._split(name)
+        return self._sessions.on(container), path
 
     def _grouped(self, names: Iterable[str]) -> dict[SharedSession, dict[str, str]]:
         """For each container's session, the path that each name has there."""
-        groups: dict[SharedSession, dict[str, str]] = defaultdict(dict)
+        groups: dict[str, dict[str, str]] = defaultdict(dict)
         for name in names:
-            session, path = self._locate(name)
-            groups[session][name] = path
-        return groups
+            container, path = self._split(name)
+            groups[container][name] = path
+        return {self._sessions.on(container): group for container, group in groups.items()}
 
     def _settle(self, session: SharedSession) -> None:
         if self._flush:
             Session.flush(session, self._timeout)  # Only its own writes.
         session.publish()
+
+
+def is_ours(fs: object) -> bool:
+    """Whether it is Plait's file system, or a chain of wrappers around that."""
+    while fs is not None and not isinstance(fs, Base):
+        fs = getattr(fs, "fs", None) or getattr(fs, "sync_fs", None)
+    return fs is not None

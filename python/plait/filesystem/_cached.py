@@ -1,36 +1,117 @@
-"""Writes through `simplecache::`, which uploads its local file at any close, even after a failure."""
+"""Writes through `simplecache::`, which uploads its local files at any close, even after a failure."""
 
 import contextlib
+import os
 from typing import Any
 
-from fsspec.implementations.cached import LocalTempFile
+from fsspec.implementations import cached
 
-from .._saving import Attempt
-from ._base import Base
+from .._forks import Lock
+from .._saving import Attempt, SavedOnClose, watched
+from ._base import is_ours
+from ._compression import wrap_compressors
+from ._transaction import complete
+
+_Plain: Any = cached.LocalTempFile
+
+
+class CachedFile(SavedOnClose, _Plain):
+    """Unless it is uploaded, its local file goes, or reads through the cache would show that."""
+
+    is_complete = was_dropped = _is_uploaded = _is_removed = False
+    closed: bool = True
+
+    def __init__(self, *args: Any, **options: Any) -> None:
+        wrap_compressors()
+        self._lock = Lock()
+        super().__init__(*args, **options)
+        self._attempt = Attempt(self.path)
+
+    def __enter__(self) -> Any:
+        return self
+
+    def __iter__(self) -> Any:
+        return iter(self.fh)
+
+    def __reduce__(self) -> Any:
+        # The copy writes on, and saves the file.
+        self.fh.flush()
+        if attempt := self._attempt:
+            attempt.hand_over()
+        return super().__reduce__()
+
+    @watched
+    def write(self, data: Any) -> int:
+        self._check_whole()
+        if self._attempt:
+            self._attempt.note_write()
+        return int(self.fh.write(data))
+
+    def _save(self) -> None:
+        self.fh.close()
+        self.closed = self.is_complete = True
+        if self.autocommit:
+            self.commit()
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        self.was_dropped = not self.closed
+        if self._attempt and self._attempt.is_handed_over:
+            self._attempt, self.is_complete = None, True
+        super()._dealloc_warn(wrapper)
+
+    def _release(self) -> None:
+        if "fh" not in vars(self):
+            return
+        self.closed = True
+        with contextlib.suppress(OSError):
+            self.fh.close()
+        # Only once, since the next writer of the path takes the same name.
+        if not (self.is_complete or self._is_uploaded or self._is_removed):
+            self._is_removed = True
+            with contextlib.suppress(FileNotFoundError):
+                os.remove(self.fn)
+
+    def commit(self) -> None:
+        self.close()
+        if self.is_complete and not self._is_uploaded:
+            try:
+                super().commit()
+                self._is_uploaded = True
+            except BaseException:
+                self.discard()
+                raise
+
+    def discard(self) -> None:
+        self.is_complete = False
+        super().discard()
+
+
+def _new_file(kind: type, fs: object = None, *_: Any, **__: Any) -> Any:
+    return object.__new__(CachedFile if kind is _Plain and is_ours(fs) else kind)
 
 
 def guard_cached_writes() -> None:
     """Leaves other file systems' files alone."""
-    begin, commit = LocalTempFile.__init__, LocalTempFile.commit
+    commit_many = cached.WholeFileCacheFileSystem.commit_many
+    complete_plainly = cached.WriteCachedTransaction.complete
 
-    def guarded_begin(self: LocalTempFile, *args: Any, **options: Any) -> None:
-        begin(self, *args, **options)
-        is_ours = isinstance(getattr(self.fs, "fs", self.fs), Base)
-        self.plait_attempt = Attempt(self.path) if is_ours else None
-
-    def guarded_commit(self: LocalTempFile) -> None:
-        attempt = vars(self).get("plait_attempt")
+    def commit_each(self: Any, files: list[Any]) -> None:
+        if not is_ours(self):
+            commit_many(self, files)
+            return
         with contextlib.ExitStack() as unsaved:
-            unsaved.callback(self.discard)
-            if attempt and not attempt.is_good():
-                return
-            unsaved.pop_all()
-        commit(self)
+            for file in files:
+                unsaved.callback(file.discard)
+            for file in files:
+                file.commit()
+                # fsspec keeps no copy of these.
+                if file.is_complete:
+                    with contextlib.suppress(FileNotFoundError):
+                        os.remove(file.fn)
 
-    def write(self: LocalTempFile, data: Any) -> int:
-        if attempt := vars(self).get("plait_attempt"):
-            attempt.note_write()
-        return int(self.fh.write(data))
+    def complete_checked(self: Any, commit: bool = True) -> None:
+        complete(self, commit) if is_ours(self.fs) else complete_plainly(self, commit)
 
-    LocalTempFile.write = write
-    LocalTempFile.__init__, LocalTempFile.commit = guarded_begin, guarded_commit
+    _Plain.__new__ = staticmethod(_new_file)
+    cached.WholeFileCacheFileSystem.commit_many = commit_each
+    cached.WriteCachedTransaction.complete = complete_checked

@@ -10,21 +10,25 @@ from collections.abc import Callable
 from typing import Any
 
 from fsspec.compression import compr, register_compression
-from fsspec.spec import AbstractBufferedFile
 
-from ._files import AppendFile, ReadFile, WriteFile
+from .._forks import Lock
+from .._saving import SavedOnClose, watched
+from ._files import AppendFile, ReadFile
 
 
 class CompressedFile(io.BufferedIOBase):
-    def __init__(self, compressor: Any, file: AbstractBufferedFile) -> None:
+    _cut: BaseException | None = None
+
+    def __init__(self, compressor: Any, file: Any) -> None:
         self._compressor, self._file = compressor, file
-        self._attempt = file._attempt if isinstance(file, WriteFile) else None
+        self._attempt = file._attempt if isinstance(file, SavedOnClose) else None
+        self._lock = Lock()
 
     def readable(self) -> bool:
         return bool(self._file.readable())
 
     def seekable(self) -> bool:
-        return self.readable() and bool(self._compressor.seekable())
+        return bool(self._file.seekable() and self._compressor.seekable())
 
     def writable(self) -> bool:
         return bool(self._file.writable())
@@ -41,30 +45,37 @@ class CompressedFile(io.BufferedIOBase):
     def seek(self, offset: int, whence: int = 0, /) -> int:
         return int(self._compressor.seek(offset, whence))
 
+    @watched
     def write(self, data: Any, /) -> int:
         if self._attempt:
             self._attempt.note_write()
-        self._compressor.write(data)
+        with self._lock():
+            self._compressor.write(data)
         return memoryview(data).nbytes
 
+    @watched
     def flush(self) -> None:
-        self._compressor.flush()
+        with self._lock():
+            self._compressor.flush()
 
     def tell(self) -> int:
         return int(self._compressor.tell())
 
     @property
+    @watched
     def closed(self) -> bool:
         if self._attempt:
-            self._attempt.note_write()
+            self._attempt.note_look()
         return bool(self._compressor.closed)
 
     def close(self) -> None:
-        with self._file:
+        with self._lock(), self._file:
             self._compressor.close()
+            if self._cut and isinstance(self._file, SavedOnClose):
+                self._file._cut = self._cut
 
     def _dealloc_warn(self, wrapper: object) -> None:
-        if isinstance(self._file, WriteFile | AppendFile):
+        if isinstance(self._file, SavedOnClose | AppendFile):
             self._file._dealloc_warn(wrapper)
 
     def __del__(self) -> None:
@@ -81,10 +92,10 @@ class _Closing:
         self._codec = codec
 
     def __call__(self, file: Any, *args: Any, **options: Any) -> Any:
-        if not isinstance(file, ReadFile | WriteFile | AppendFile):
+        if not isinstance(file, ReadFile | SavedOnClose | AppendFile):
             return self._codec(file, *args, **options)
         with contextlib.ExitStack() as on_failure:
-            on_failure.enter_context(file)
+            on_failure.push(file.__exit__)
             wrapped = CompressedFile(self._codec(file, *args, **options), file)
             on_failure.pop_all()
         return wrapped

@@ -2,14 +2,16 @@
 
 import contextlib
 import io
+import sys
 from typing import Any, NamedTuple
 
 from fsspec.spec import AbstractBufferedFile
 
-from .. import _args, _native
+from .. import _args, _forks, _native
+from .._handlers import is_passing
 from .._records import Stat
-from .._saving import Attempt, SavedOnClose, warn_unsaved
-from ..errors import ClosedError, Error, ExpiredError, IsDirectoryError
+from .._saving import Attempt, SavedOnClose, passes_for_seekable, warn_unsaved, watched
+from ..errors import EndedNoSpaceError, Error, ExpiredError, IsDirectoryError, NoSpaceError, QuotaError
 from ._base import Base
 from ._listings import MISSING, describe
 
@@ -22,10 +24,14 @@ class Pin(NamedTuple):
 
     cut: str
     identity: str
+    carried: tuple[Stat, bytes] | None = None
+    """The version itself, where no lease keeps it."""
 
 
 def _take(fs: Base, name: str, pin: Pin | None) -> tuple[Stat, Pin, bytes | _native.Version]:
     """The present version of a file, or the pinned one."""
+    if pin and pin.carried:
+        return pin.carried[0], pin._replace(carried=None), pin.carried[1]
     session, path = fs._locate(name)
 
     def at(cut: str | None) -> tuple[Stat, Pin, bytes | _native.Version]:
@@ -49,36 +55,57 @@ class ReadFile(AbstractBufferedFile):
     _source: bytes | _native.Version = b""
 
     def __init__(self, fs: Base, name: str, pin: Pin | None = None, **options: Any) -> None:
+        self._lock = _forks.Lock()
         stat, self._pin, self._source = _take(fs, name, pin)
         try:
+            self._stat = stat
             self._details, self._options = describe(stat, name), options
             super().__init__(fs, name, "rb", **{**options, "size": stat.size})
         except BaseException:
             self._source = b""
             raise
+        if isinstance(self._source, _native.Version):
+            _forks.keep_in_children(self)
+
+    def _lease_again(self) -> None:
+        with self._lock():
+            source = self._source
+            if isinstance(source, _native.Version) and not source.is_ours() and (cut := source.cut()):
+                self._source = _take(self.fs, self.path, self._pin._replace(cut=cut))[2]
+
+    def read(self, length: int | None = -1) -> bytes:
+        with self._lock():
+            return bytes(super().read(length))
 
     def _fetch_range(self, start: int, end: int) -> bytes:
-        if isinstance(self._source, _native.Version) and not self._source.is_ours():
-            self._source = _take(self.fs, self.path, self._pin)[2]
+        self._lease_again()
         if isinstance(self._source, bytes):
             return self._source[start:end]
         return self._source.read(start, max(0, end - start))
 
     def readline(self, size: int | None = -1) -> bytes:
-        start = self.tell()
-        line: bytes = super().readline()[: None if size is None or size < 0 else size]
-        self.seek(start + len(line))
-        return line
+        with self._lock():
+            start = self.tell()
+            line: bytes = super().readline()[: None if size is None or size < 0 else size]
+            self.seek(start + len(line))
+            return line
 
     def readlines(self, hint: int = -1) -> list[bytes]:
         return io.IOBase.readlines(self, hint) if hint > 0 else io.BytesIO(self.read()).readlines()
 
     def close(self) -> None:
-        super().close()
-        self._source = b""
+        with self._lock():
+            super().close()
+            self._source = b""
+        _forks.release(self)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _reopen, (self.fs, self.path, self._pin, self.tell(), self._options)
+        pin, source = self._pin, self._source
+        if isinstance(source, _native.Version) and (cut := source.cut()):
+            pin = pin._replace(cut=cut)
+        elif not self.closed:
+            pin = pin._replace(carried=(self._stat, self._fetch_range(0, self.size)))
+        return _reopen, (self.fs, self.path, pin, self.tell(), self._options)
 
 
 def _reopen(fs: Base, name: str, pin: Pin, position: int, options: dict[str, Any]) -> ReadFile:
@@ -91,12 +118,14 @@ class WriteFile(SavedOnClose, AbstractBufferedFile):
     """Replaces the file atomically when it is closed or, in a transaction, committed."""
 
     _upload: _native.Upload | None = None
+    buffer: io.BytesIO
     _is_closed = True
     is_complete = False
     """It was closed after a good write."""
     was_dropped = False
 
     def __init__(self, fs: Base, name: str, mode: str, bits: int | None = None, **options: Any) -> None:
+        self._lock = _forks.Lock()
         self.session, path = fs._locate(name)
         is_new = mode == "xb"
         self.place = self.session._new_place(path) if is_new else self.session._place(path, "file")
@@ -106,28 +135,46 @@ class WriteFile(SavedOnClose, AbstractBufferedFile):
         self._attempt = Attempt(name)
 
     @property
+    @watched
     def closed(self) -> bool:
         if self._attempt:
-            self._attempt.note_write()
+            self._attempt.note_look()
         return self._is_closed
 
     @closed.setter
     def closed(self, value: bool) -> None:
         self._is_closed = value
 
-    def write(self, data: Any) -> int:
-        if self._attempt:
-            self._attempt.note_write()
-        return int(super().write(data))
+    def seekable(self) -> bool:
+        return passes_for_seekable()
 
-    def _upload_chunk(self, final: bool = False) -> None:
-        if self._upload is None:
-            raise ClosedError("the file is closed")
-        self._upload.write(self.buffer.getvalue())
+    @watched
+    def write(self, data: Any) -> int:
+        with self._lock():
+            if self._is_closed or self.forced:
+                raise ValueError("I/O operation on closed file.")
+            self._check_whole()
+            if self._attempt:
+                self._attempt.note_write()
+            count = self.buffer.write(data)
+            self.loc += count
+            if self.buffer.tell() >= self.blocksize:
+                self.flush()
+            return count
+
+    @watched
+    def flush(self, force: bool = False) -> None:
+        with self._lock():
+            if self._is_closed or self._upload is None:
+                raise ValueError("Flush on closed file")
+            self.forced |= force
+            if force or self.buffer.tell() >= self.blocksize:
+                # A signal handler may write while this waits.
+                full, self.buffer = self.buffer, io.BytesIO()
+                self._upload.write(full.getvalue())
 
     def _save(self) -> None:
-        if not self.forced:
-            self.flush(force=True)
+        self.flush(force=True)
         self.is_complete = True
         if self.autocommit:
             self.commit()
@@ -163,31 +210,81 @@ class WriteFile(SavedOnClose, AbstractBufferedFile):
 class AppendFile(AbstractBufferedFile):
     """Makes one append, which followers see at once, of each flush and of each full block."""
 
-    _was_dropped = False
+    buffer: io.BytesIO
+    _was_dropped = _is_unsettled = False
+    _is_in_doubt = False
+    """An append has ended with an error after which it may or may not take effect."""
 
     def __init__(self, fs: Base, name: str, **options: Any) -> None:
+        self._lock = _forks.Lock()
         self._session, path = fs._locate(name)
         self._append, size = self._session._open_append(path)
         super().__init__(fs, name, "ab", **options)
         # As for a local file, the position starts at the end, which tells a writer to leave out its header.
         self.loc = size
+        self._is_sending = False
+
+    def seekable(self) -> bool:
+        return passes_for_seekable()
+
+    def write(self, data: Any) -> int:
+        with self._lock():
+            if self.closed:
+                raise ValueError("I/O operation on closed file.")
+            self._check_sure()
+            held = self.buffer.tell()
+            count = self.buffer.write(data)
+            if self.buffer.tell() >= self.blocksize:
+                try:
+                    self._send()
+                except (NoSpaceError, QuotaError):
+                    # A write that is refused has changed nothing, and the caller may repeat it.
+                    self.buffer.truncate(self.buffer.seek(held))
+                    raise
+            self.loc += count
+            return count
+
+    def _check_sure(self) -> None:
+        if self._is_in_doubt and not self._is_sending:
+            raise Error(f"an earlier append to {self.path!r} failed, and may be missing; open the file again")
+
+    def _send(self) -> None:
+        # A signal handler may write while this waits. Its bytes go next.
+        while self.buffer.tell() and not self._is_sending:
+            try:
+                self._is_sending = self._is_in_doubt = self._is_unsettled = True
+                full, self.buffer = self.buffer, io.BytesIO()
+                self._append(full.getvalue())
+                self._is_in_doubt = False
+            except (NoSpaceError, QuotaError) as error:
+                if not isinstance(error, EndedNoSpaceError):
+                    full.write(self.buffer.getvalue())
+                    self.buffer, self._is_in_doubt = full, False
+                raise
+            finally:
+                self._is_sending = False
 
     def flush(self, force: bool = False) -> None:
-        if self.closed:
-            raise ValueError("Flush on closed file")
-        self.forced = force
-        data = self.buffer.getvalue()
-        self.buffer.seek(0)
-        self.buffer.truncate()
-        try:
-            if data:
-                self._append(data)
-            if force:
-                self.fs._settle(self._session)
-        except Error as error:
-            if not self._was_dropped:
-                raise
-            warn_unsaved(self.path, str(error))
+        with self._lock():
+            if self.closed:
+                raise ValueError("Flush on closed file")
+            try:
+                # An exception that is on its way has told the caller already.
+                if self._is_in_doubt and (passing := sys.exception()) and is_passing(passing):
+                    return
+                self._check_sure()
+                self._send()
+                if force or self._is_unsettled:
+                    self.fs._settle(self._session)
+                    self._is_unsettled = False
+            except Error as error:
+                if not self._was_dropped:
+                    raise
+                warn_unsaved(self.path, str(error))
+
+    def close(self) -> None:
+        with self._lock():
+            super().close()
 
     def _dealloc_warn(self, _wrapper: object) -> None:
         self._was_dropped = True

@@ -100,6 +100,11 @@ class Listings(Base):
         )
         return {name: found[name] for name in names} if detail else names
 
+    def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
+        if {"", ".", ".."} & set(self._strip_protocol(path).split("/")):
+            raise InvalidError(f"bad pattern {path!r}: a part is empty, '.' or '..'")
+        return super().glob(path, maxdepth, **options)
+
     def walk(
         self,
         path: str,

@@ -4,7 +4,8 @@ from typing import Any
 
 from fsspec.mapping import FSMap
 
-from ._base import Base
+from ._base import is_ours
+from ._patterns import literally
 
 
 class PlaitMap(FSMap):
@@ -23,11 +24,20 @@ class PlaitMap(FSMap):
             raise KeyError(key)
         self.fs.rm_file(self._key_to_str(key))
 
+    def getitems(self, keys: Any, on_error: str = "raise") -> Any:
+        with literally():
+            return super().getitems(keys, on_error)
+
+    def delitems(self, keys: Any) -> None:
+        with literally():
+            super().delitems(keys)
+
     def clear(self) -> None:
         if "/" not in self.root:
             self.fs.rm(self.root, recursive=True)  # It refuses to empty a container.
         self.fs.makedirs(self.root, exist_ok=True)
-        self.fs.rm(self.fs.ls(self.root, detail=False), recursive=True)
+        with literally():
+            self.fs.rm(self.fs.ls(self.root, detail=False), recursive=True)
         self.fs.makedirs(self.root, exist_ok=True)
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -35,7 +45,7 @@ class PlaitMap(FSMap):
 
 
 def _new_map(kind: type[FSMap], root: str = "", fs: object = None, *_: Any, **__: Any) -> FSMap:
-    return object.__new__(PlaitMap if kind is FSMap and isinstance(fs, Base) else kind)
+    return object.__new__(PlaitMap if kind is FSMap and is_ours(fs) else kind)
 
 
 # `fsspec.get_mapper` asks no file system for its mapping. Other file systems keep theirs.

@@ -1,7 +1,10 @@
 """Which paths a caller's names stand for. A name that exists is never a pattern."""
 
+import contextlib
 import errno
 import os
+from collections.abc import Iterator
+from contextvars import ContextVar
 from glob import escape, has_magic
 from typing import Any
 
@@ -11,13 +14,25 @@ from ..errors import NotFoundError, _from_errno
 from ._base import DirectoryName
 from ._listings import check_depth
 
+_is_literal = ContextVar("is_literal", default=False)
+
+
+@contextlib.contextmanager
+def literally() -> Iterator[None]:
+    """Within it no name is a pattern, also below fsspec's wrappers. It is for the keys of a store."""
+    token = _is_literal.set(True)
+    try:
+        yield
+    finally:
+        _is_literal.reset(token)
+
 
 def is_one(names: Any) -> bool:
     return isinstance(names, str | os.PathLike)
 
 
 def _is_pattern(fs: Any, name: str) -> bool:
-    return has_magic(name) and not fs.lexists(str(name))
+    return has_magic(name) and not _is_literal.get() and not fs.lexists(str(name))
 
 
 def ends_in_slash(name: Any) -> bool:
@@ -65,13 +80,15 @@ def named(fs: Any, name: str) -> dict[str, str]:
     """What a move or a delete may touch, each with the name that it would have in another directory.
 
     zarr and mappings delete keys that may be missing, so `s[1]` and `HLA-A*02` must match no neighbour. Only
-    a part that starts with `*` is a pattern.
+    a part that starts with `*`, and names nothing, is a pattern.
     """
     name = fs._strip_protocol(name)
     parts = name.split("/")
     if not _is_pattern(fs, name):
         return {name + "/" * ends_in_slash(name): parts[-1]}
     wild = [number for number, part in enumerate(parts) if part.startswith("*")]
+    while wild and fs.lexists("/".join(parts[: wild[0] + 1])):
+        del wild[0]
     pattern = "/".join(part if number in wild else escape(part) for number, part in enumerate(parts))
     matches = fs.glob(pattern + "/" * ends_in_slash(name)) if wild else []
     if not matches and pattern != name:

@@ -2,12 +2,14 @@
 
 import os
 from collections import defaultdict
+from pathlib import Path
 from typing import Any, TypeAlias
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike
 
+from .. import _native
 from ..errors import Error, IsDirectoryError
 from ._files import ReadFile
 from ._listings import MISSING, Listings
@@ -54,7 +56,7 @@ class Reads(Listings):
         found: dict[tuple[str, tuple[Bound, Bound]], bytes | None] = {}
         for bounds, names in by_range.items():
             if (span := _span(*bounds)) and not options.get("compression"):
-                for session, group in self._grouped(it for it in names if self._locate(it)[1]).items():
+                for session, group in self._grouped(it for it in names if self._split(it)[1]).items():
                     contents = session.get_many(group.values(), *span)
                     found.update(zip(((name, bounds) for name in group), contents, strict=True))
 
@@ -106,11 +108,17 @@ class Reads(Listings):
         **options: Any,
     ) -> None:
         pairs = pair_up(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
+        if is_one(lpath):
+            top = Path(LocalFileSystem._strip_protocol(lpath))
+            for folder in {above for name in pairs[1] for above in Path(name).parents}:
+                if folder.is_relative_to(top):
+                    _native.check_local_links(str(folder))
         super().get(*pairs, callback=callback, **options)
 
     def get_file(self, rpath: str, lpath: Any = None, *args: Any, **options: Any) -> None:
         """A new local file is no easier to read than the original."""
         if lpath is not None and not isfilelike(lpath) and not options.get("outfile"):
+            _native.check_local_links(os.fsdecode(lpath))
             stat = self._stat(rpath, follow=True)
             if not stat.is_dir and not os.path.lexists(lpath):
                 os.makedirs(os.path.dirname(os.path.abspath(lpath)), exist_ok=True)

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from .. import _args
 from .._reading import View
 from .._session import Session, load_config
-from ..errors import NoSnapshotError, NotFoundError
+from ..errors import ExpiredError, NoSnapshotError, NotFoundError
 
 
 class SharedSession(Session):
@@ -20,6 +20,15 @@ class SharedSession(Session):
 
     def flush(self, timeout: float | None = 30.0) -> None:
         self.flush_site(timeout)
+
+    def _is_current(self) -> bool:
+        """False once it is closed, or its snapshot has lost its name."""
+        if self.closed or not self._link.cut:
+            return not self.closed
+        try:
+            return self._link.connection().snapshot(self.container.partition("@")[2]).cut() == self._link.cut
+        except (NotFoundError, ExpiredError):
+            return False
 
     def _open_append(self, path: str) -> tuple[Callable[[bytes], None], int]:
         """A call that appends to the file, which is created if missing, and the file's size."""
@@ -62,7 +71,7 @@ class Sessions:
     def on(self, container: str) -> SharedSession:
         key = (self._config, self._after, self._timeout, container)
         session = _shared.get(key)
-        if session is None or session.closed:
+        if session is None or not session._is_current():
             opened = self._connect(container)
             if session is not None:
                 _shared[key] = opened

@@ -6,15 +6,44 @@ from typing import Any
 from fsspec.transaction import Transaction
 
 from ..errors import InvalidError
+from ._files import WriteFile
 
 
 def refuse_nesting() -> InvalidError:
     return InvalidError("this file system is in a transaction already")
 
 
-class CheckedTransaction(Transaction):
-    """Commits nothing if any file is unfinished, or if the files cannot all have their paths."""
+def complete(transaction: Transaction, commit: bool) -> None:
+    """Commits nothing if any file is unfinished, or if the files cannot all have their paths.
 
+    The transaction ends whatever happens, or the file system would hold back all later writes for good.
+    """
+    fs, files = transaction.fs, list(transaction.files)
+    fs._intrans, fs._transaction, transaction.fs = False, None, None
+    transaction.files.clear()
+    try:
+        if commit:
+            _check(files)
+            for file in files:
+                file.commit()
+    finally:
+        for file in files:
+            file.discard()
+
+
+def _check(files: list[Any]) -> None:
+    paths = defaultdict(list)
+    for file in files:
+        # A wrapper may still hold the last of its bytes.
+        if not file.closed or (file.was_dropped and not file.is_complete):
+            raise InvalidError(f"{file.path!r} was not closed, so the transaction saved nothing")
+        if file.is_complete and isinstance(file, WriteFile):
+            paths[file.session].append(file.place.path)
+    for session, group in paths.items():
+        session._places(group, "file")
+
+
+class CheckedTransaction(Transaction):
     _is_entered = False
 
     def __enter__(self) -> Any:
@@ -24,21 +53,4 @@ class CheckedTransaction(Transaction):
         return super().__enter__()
 
     def complete(self, commit: bool = True) -> None:
-        try:
-            if commit:
-                self._check()
-        except BaseException:
-            super().complete(commit=False)
-            raise
-        super().complete(commit)
-
-    def _check(self) -> None:
-        paths = defaultdict(list)
-        for file in self.files:
-            # A wrapper may still hold the last of its bytes.
-            if not file.closed or (file.was_dropped and not file.is_complete):
-                raise InvalidError(f"{file.path!r} was not closed, so the transaction saved nothing")
-            if file.is_complete:
-                paths[file.session].append(file.place.path)
-        for session, group in paths.items():
-            session._places(group, "file")
+        complete(self, commit)

@@ -1,6 +1,7 @@
 """Writing files and making directories. Each call looks first, to follow links and refuse the wrong kind."""
 
 import errno
+import io
 import os
 import stat
 import time
@@ -41,6 +42,13 @@ class Writes(Reads):
     ) -> Any:
         # fsspec looks the name up only once the file is open.
         compression = get_compression(self._strip_protocol(path), compression)
+        if "b" not in mode:
+            text = {key: options.pop(key) for key in ("encoding", "errors", "newline") if key in options}
+            binary = self.open(
+                path, mode.replace("t", "") + "b", block_size, cache_options, compression, **options
+            )
+            # One that holds bytes back can lose some of them when threads share it.
+            return io.TextIOWrapper(binary, write_through=True, **text)
         return super().open(path, mode, block_size, cache_options, compression, **options)
 
     def _open(self, path: str, mode: str = "rb", **options: Any) -> ReadFile | WriteFile | AppendFile:

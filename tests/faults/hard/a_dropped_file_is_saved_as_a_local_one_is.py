@@ -1,4 +1,3 @@
-# xfail
 """A program writes `json.dump(x, fs.open(path, "w"))`, or closes fsspec's zip file system over a `plait://`
 URL, and exits 0. With fsspec's local file system both files are saved. With Plait they must be saved too, or
 the program must fail. The control closes the files."""

@@ -1,4 +1,3 @@
-# xfail
 """pandas writes a table as UTF-16, and appends to one in UTF-8 with a signature, as for Excel. Read back,
 each must have the values that the same calls give on a local disk, unless the write was refused. The control
 uses plain UTF-8."""

@@ -1,4 +1,3 @@
-# xfail
 """A job appends lines to a log through fsspec. The site is full for a while, so one `flush` fails with "no
 space". The job waits for room and flushes again, as it would on a local disk. That and `close` may fail too,
 but if both succeed, the log must have every line. With `control`, the site does not fill up."""

@@ -1,4 +1,3 @@
-# xfail
 """A write through `simplecache::plait://` fails halfway: in the `with` block of `fsspec.open_files`, with a
 text file that is then dropped unclosed, or in a transaction that goes on without it. The old files must stay.
 The control leaves out `simplecache::`."""

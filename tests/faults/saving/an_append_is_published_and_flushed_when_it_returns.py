@@ -1,4 +1,3 @@
-# xfail
 """With fsspec, each write is published before it returns, and `flush=True` also puts it on another site's
 disk. In mode "ab", each `flush()` is one write. So once it has returned, another session at the site must see
 the line, and the line must outlast the loss of the site; cut off from the others, it must raise. The control

@@ -1,4 +1,3 @@
-# xfail
 """A program replaces a text file with `with fs.open(path, "w") as f: f.write(text)`, plain or compressed, and
 is interrupted at a random moment. A timer stands for the user, with Python's own handler for Ctrl-C. The file
 must then be the old one or the whole new one. The control sets no timer."""

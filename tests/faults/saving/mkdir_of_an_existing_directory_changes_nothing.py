@@ -1,4 +1,4 @@
-# xfail
+# also: site
 """Two sites show a directory. While they are cut off from each other, one makes it private and labels it. A
 step at the other then makes sure that it exists, with `Session.mkdir`, of which the manual says that a
 directory "that is there keeps its attributes". After the heal the directory must be private and labelled.

@@ -1,4 +1,3 @@
-# xfail
 """A program copies an iterator into a file in a `with` block, until `next` raises StopIteration, which it
 catches outside the block. The manual says that StopIteration is no failure. The file must be saved, or the
 program must be told by an error. The control catches StopIteration inside the block."""

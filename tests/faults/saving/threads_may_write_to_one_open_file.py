@@ -1,4 +1,3 @@
-# xfail
 """Four threads write whole lines to one file that fsspec has opened with "wb", as they may with its local
 file system. If no call raises, the saved file must have each line once. The control puts a lock around each
 write."""

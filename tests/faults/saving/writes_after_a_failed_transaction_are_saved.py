@@ -1,4 +1,3 @@
-# xfail
 """With fsspec 2026.7.0, which Plait's package admits, a transaction's commit fails: another process has
 created its "x" file first. The program catches that and goes on. Its later, ordinary writes must be saved or
 raise. In the control nobody takes the name. The script installs that fsspec with pip into its own folder,

@@ -1,4 +1,3 @@
-# xfail
 """A zarr group has an array for each reference name of a SAM file: "chr1", "chr2", and "*" for unmapped
 reads. The user fills the array "*", of which one chunk is all zeros. As on a local disk, the other arrays
 must keep their values; the write may be refused. The same holds for making the array "*1", a star allele,

@@ -1,4 +1,3 @@
-# xfail
 """A thread of a program waits in a `watch`, while the program forks. In the child, the iterator must raise
 `ClosedError`, as the manual says, or at least end somehow: its time-out is 5 s. Control: no thread is inside
 the iterator at the fork."""

@@ -1,4 +1,4 @@
-# xfail
+# also: fork
 """A program opens a file of 1 MiB through fsspec, and keeps it open. Someone replaces the file, and the
 retention window passes. The open file still reads its version. A pickled copy, as Dask sends one to a worker,
 must read it too. Variant `fork`: a forked child reads the open file. Control: nobody replaces the file."""

@@ -1,4 +1,3 @@
-# xfail
 """A program opens a view and forks a worker, which will read it later. The parent closes its own handle.
 Someone deletes the file, and the retention window passes. The child never closed its view, and runs all the
 time, so it must still read the file. With `control`, the child has read something before the parent

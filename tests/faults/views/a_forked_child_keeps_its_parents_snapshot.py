@@ -1,4 +1,3 @@
-# xfail
 """A program opens a snapshot, and later starts worker processes by fork. Meanwhile someone has deleted the
 snapshot, or has given its name to a new one. The child's views and sessions carry on from the parent's: it
 must read the parent's bytes or get an error, and never other data, nor zarr's zeros for "no such chunk". The

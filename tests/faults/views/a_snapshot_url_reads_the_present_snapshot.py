@@ -1,4 +1,3 @@
-# xfail
 """A long-lived process, such as a notebook or a Dask worker, reads `plait://c@nightly/...`. Someone deletes
 that snapshot and makes a new one of the same name. fsspec caches nothing: a file opened afterwards must come
 from the new snapshot, as `plait cat` does, and the URL must keep working. In the control the process has not

@@ -1,4 +1,3 @@
-# xfail
 """A user presses Ctrl-C while reading `chunks`, `follow`, `list` or `watch`, and then goes on with the same
 iterator, as in a notebook. Iterators survive `KeyboardInterrupt`: they must give everything, or else raise,
 and never skip in silence. Each is consumed by `list.extend`, so the user's own code can drop nothing. The

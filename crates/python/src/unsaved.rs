@@ -1,0 +1,105 @@
+//! What Python code cannot do itself about a write that may not be saved.
+
+use std::collections::BTreeMap;
+use std::ffi::{c_int, c_void};
+use std::io::Write;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, Once};
+use std::{process, ptr};
+
+use pyo3::exceptions::PyTypeError;
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyDict, PyTuple, PyType};
+
+/// A method that leaves any exception that ends it, except a `TypeError`, in its object's `_cut`.
+///
+/// A `try` in the method would miss an interrupt that lands on its first instruction.
+#[pyclass(frozen, module = "plait._native")]
+pub struct Watched(Py<PyAny>);
+
+#[pymethods]
+impl Watched {
+    #[new]
+    fn new(method: Py<PyAny>) -> Self {
+        Self(method)
+    }
+
+    fn __get__<'py>(
+        this: Bound<'py, Self>,
+        object: Option<Bound<'py, PyAny>>,
+        _class: Option<Bound<'py, PyAny>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        static METHOD: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+        match object {
+            Some(object) => METHOD.import(this.py(), "types", "MethodType")?.call1((this, object)),
+            None => Ok(this.into_any()),
+        }
+    }
+
+    /// Its name and its text are the method's.
+    fn __getattr__(&self, py: Python<'_>, name: &str) -> PyResult<Py<PyAny>> {
+        self.0.getattr(py, name)
+    }
+
+    #[pyo3(signature = (*args, **options))]
+    fn __call__<'py>(
+        &self,
+        args: &Bound<'py, PyTuple>,
+        options: Option<&Bound<'py, PyDict>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let py = args.py();
+        self.0.bind(py).call(args, options).or_else(|error| {
+            if !error.is_instance_of::<PyTypeError>(py) {
+                args.get_item(0)?.setattr(intern!(py, "_cut"), error.value(py))?;
+            }
+            Err(error)
+        })
+    }
+}
+
+/// The process and the name of each. Only a holder of the GIL waits for this lock, so it is free at a fork.
+static OWED: Mutex<BTreeMap<u64, (u32, String)>> = Mutex::new(BTreeMap::new());
+
+unsafe extern "C" {
+    fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    fn exit(status: c_int) -> !;
+}
+
+/// Runs after the interpreter's last finaliser, so it cuts nothing short.
+extern "C" fn fail_if_owing(status: c_int, _: *mut c_void) {
+    let Ok(owed) = OWED.try_lock() else { return };
+    let mut names = owed.values().filter(|(pid, _)| *pid == process::id()).map(|(_, name)| name);
+    if let Some(first) = names.next().filter(|_| status == 0) {
+        let more = match names.count() {
+            0 => String::new(),
+            count => format!(" and {count} more"),
+        };
+        let _ = writeln!(std::io::stderr(), "plait: not saved, for want of a close(): {first}{more}");
+        // SAFETY: glibc lets a handler call it. The other handlers still run, and the last status counts.
+        unsafe { exit(1) }
+    }
+}
+
+/// Until [`settle`] is given the result, the process does not exit with 0.
+#[pyfunction]
+pub fn owe(name: String) -> u64 {
+    static NEXT: AtomicU64 = AtomicU64::new(0);
+    static HANDLER: Once = Once::new();
+    // SAFETY: Python never unloads a module, so the handler stays valid.
+    HANDLER.call_once(|| _ = unsafe { on_exit(fail_if_owing, ptr::null_mut()) });
+    let debt = NEXT.fetch_add(1, Relaxed);
+    OWED.lock().expect("no holder panics").insert(debt, (process::id(), name));
+    debt
+}
+
+/// `None` settles all.
+#[pyfunction]
+pub fn settle(debt: Option<u64>) {
+    let mut owed = OWED.lock().expect("no holder panics");
+    match debt {
+        Some(debt) => drop(owed.remove(&debt)),
+        None => owed.clear(),
+    }
+}

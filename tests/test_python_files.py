@@ -1,0 +1,219 @@
+"""Python's open files under interrupts, threads, caches and refusals. They hang on the interpreter's ways."""
+
+import contextlib
+import gzip
+import io
+import subprocess
+import sys
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import plait
+import pytest
+from harness import noise
+from test_fsspec_safety import OLD, OPENERS, every_opener, fs, name, plain, read, write  # noqa: F401
+
+# ruff: noqa: F811
+
+
+@every_opener
+@pytest.mark.filterwarnings(
+    "ignore:.*dropped without close", "ignore::pytest.PytestUnraisableExceptionWarning"
+)
+def test_an_interrupt_at_any_call_leaves_the_old_file_or_the_new(fs, name, how):
+    def interrupt(frame, event, _):
+        nonlocal left
+        if event == "call" and frame.f_code.co_name in ("write", "flush", "closed", "close", "__exit__"):
+            left -= 1
+            if left == -1:
+                raise KeyboardInterrupt
+
+    for calls in range(1000):
+        fs.pipe(name, OLD)
+        left = calls
+        with contextlib.suppress(KeyboardInterrupt):
+            try:
+                with OPENERS[how](fs, name) as file:
+                    write(file, "whole")
+                    sys.setprofile(interrupt)
+            finally:
+                sys.setprofile(None)
+        assert fs.cat(name) == OLD or read(fs, name, how) == b"whole"
+        if left >= 0:
+            break
+    assert calls and read(fs, name, how) == b"whole"
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_threads_share_a_text_file(fs, container, mode, compression):
+    lines = [noise(100, number).hex() + "\n" for number in range(8000)]
+    with (
+        fs.open(f"{container}/f", mode, 50_000, compression=compression) as file,
+        ThreadPoolExecutor(8) as pool,
+    ):
+        list(pool.map(lambda start: file.writelines(lines[start::8]), range(8)))
+    with fs.open(f"{container}/f", compression=compression) as file, ThreadPoolExecutor(8) as pool:
+        assert sorted(pool.map(lambda _: file.read(201).decode(), lines)) == sorted(lines)
+
+
+@every_opener
+def test_a_look_at_closed_is_no_write(fs, name, how):
+    file = plain(OPENERS[how](fs, name))
+    with pytest.raises(KeyError, match="not saved"):
+        try:
+            write(file, "half")
+            raise KeyError
+        except KeyError:
+            if hasattr(file, "closed") and not getattr(file, "closed", True):
+                type(file).close(file)
+            raise
+    assert fs.cat(name) == OLD
+
+
+@every_opener
+def test_an_unknown_python_saves_nothing_beside_an_exception(fs, name, how, monkeypatch):
+    monkeypatch.setattr(plait._handlers, "IS_KNOWN", False)
+    with pytest.raises((plait.Error, KeyError), match="not saved"), OPENERS[how](fs, name) as file:
+        write(file, "half")
+        raise KeyError
+    assert fs.cat(name) == OLD
+    with OPENERS[how](fs, name) as file:
+        write(file, "whole")
+    assert read(fs, name, how) == b"whole"
+
+
+@pytest.mark.parametrize(
+    "program, code",
+    [
+        ("fs.open(name, 'w').write('x')", 1),
+        ("file = fs.open(name, 'wb')", 1),
+        ("file = fs.open(name, 'wb'); sys.exit(3)", 3),
+        ("fsspec.open('simplecache::plait://' + name, 'w').open().write('x')", 1),
+        ("fs.open(name, 'w').write('x'); fs.write_text(name, 'again')", 0),
+        ("fs.open(name, 'wb').discard()", 0),
+        ("file = fs.open(name, 'wb'); atexit.register(file.close)", 0),
+        ("file = fs.open(name, 'wb'); os.fork() or sys.exit(); file.close(); sys.exit(os.wait()[1] >> 8)", 0),
+    ],
+)
+def test_a_process_that_leaves_a_file_unsaved_fails(fs, name, program, code):
+    start = f"import atexit, fsspec, os, sys; fs, name = fsspec.filesystem('plait'), {name!r}; "
+    done = subprocess.run([sys.executable, "-c", start + program], capture_output=True, text=True)
+    assert (done.returncode, "plait: not saved" in done.stderr) == (code, code == 1), done.stderr
+
+
+def test_closing_a_zip_file_system_saves_it(fs, name):
+    archive = fsspec.filesystem("zip", fo=f"plait://{name}", mode="w")
+    archive.pipe_file("a", b"x")
+    archive.close()
+    assert zipfile.ZipFile(io.BytesIO(fs.cat(name))).read("a") == b"x"
+
+
+def test_good_writes_through_a_cache_are_saved(fs, container):
+    names = [f"{container}/{number}" for number in range(4)]
+    with fsspec.open_files([f"simplecache::plait://{it}" for it in names[:2]], "wb") as files:
+        for file in files:
+            file.write(b"new")
+    cached = fsspec.filesystem("simplecache", fs=fs)
+    with cached.transaction:
+        cached.pipe(names[2], b"new")
+        with cached.open(names[3], "w", compression="gzip") as file:
+            file.write("new")
+        assert fs.find(container) == names[:2]
+    assert [*map(fs.cat, names[:3]), gzip.decompress(fs.cat(names[3]))] == [b"new"] * 4
+
+
+def test_a_cache_shows_nothing_that_was_not_saved(cluster, fs, container, name):
+    cached = fsspec.filesystem("simplecache", fs=fs)
+    with pytest.raises(KeyError), cached.transaction:
+        cached.pipe(name, b"rolled back")
+        raise KeyError
+    assert cached.cat(name) == OLD
+    cluster.admin("quota", container, "--bytes", "1KiB")
+    with pytest.raises(plait.QuotaError), cached.transaction:
+        cached.pipe(name, noise(5000))
+    assert (cached.cat(name), cached._intrans) == (OLD, False)
+
+
+def test_writes_after_a_failed_commit_are_saved(fs, container):
+    with pytest.raises(FileExistsError), fs.transaction:
+        fs.pipe_file(f"{container}/f", b"loser", mode="create")
+        fs.session(container).put("f", b"winner")
+    fs.pipe(f"{container}/g", b"later")
+    assert fs.session(container).get_many(["f", "g"]) == [b"winner", b"later"]
+
+
+def test_a_refused_append_is_kept_once(cluster, fs, container):
+    cluster.admin("quota", container, "--bytes", "1KiB")
+    first, second = noise(2000), noise(9000, 1)
+    with fs.open(f"{container}/log", "ab", block_size=8000) as file:
+        file.write(first)
+        for call in file.flush, lambda: file.write(second):
+            with pytest.raises(plait.QuotaError):
+                call()
+        cluster.admin("quota", container, "--bytes", "1MiB")
+        file.write(second)
+    assert fs.cat(f"{container}/log") == first + second
+
+
+def test_nothing_passes_an_append_that_may_be_missing(fs, name):
+    def fail(_):
+        raise plait.UnavailableError("no answer")
+
+    file = fs.open(name, "ab")
+    file.write(b"one")
+    append, file._append = file._append, fail
+    with pytest.raises(plait.UnavailableError):
+        file.flush()
+    file._append = append
+    for call in file.flush, lambda: file.write(b"two"), file.close:
+        with pytest.raises(plait.Error, match="may be missing"):
+            call()
+    assert fs.cat(name) == OLD
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-8-sig"])
+def test_a_text_file_has_one_byte_order_mark(fs, container, encoding):
+    for mode in "wa":
+        with fs.open(f"{container}/f", mode, encoding=encoding) as file:
+            if file.seekable():  # An `assert` would be rewritten.
+                raise AssertionError
+            file.write(mode)
+        with fsspec.open(f"plait://{container}/g", "a", encoding=encoding) as file:
+            file.write(mode)
+    assert fs.cat(f"{container}/f") == fs.cat(f"{container}/g") == "wa".encode(encoding)
+
+
+def test_a_mappers_keys_are_no_patterns(fs, container):
+    store = fs.get_mapper(f"{container}/d")
+    store["chr1"] = b"kept"
+    store.delitems(["*", "*1"])
+    assert (store.getitems(["chr?"], on_error="omit"), dict(store)) == ({}, {"chr1": b"kept"})
+
+
+def test_a_star_that_exists_is_no_pattern(fs, container):
+    fs.pipe({f"{container}/*/meta": b"", f"{container}/chr1/chunk": b"kept"})
+    with contextlib.suppress(FileNotFoundError):
+        fs.rm(f"{container}/*/chunk")
+    assert fs.cat(f"{container}/chr1/chunk") == b"kept"
+
+
+@pytest.mark.parametrize("pattern", ["d//*.txt", "*//a.txt", "*/./a.txt", "*/../d/a.txt"])
+def test_glob_refuses_what_exists_refuses(fs, container, pattern):
+    fs.pipe(f"{container}/d/a.txt", b"")
+    with pytest.raises(plait.InvalidError):
+        fs.glob(f"{container}/{pattern}")
+
+
+def test_get_follows_no_link_that_a_download_left(fs, container, tmp_path):
+    (outside := tmp_path / "outside").mkdir()
+    session = fs.session(container)
+    session.symlink(outside, "first/d")
+    session.symlink(outside / "f", "first/f")
+    session.download("first", tmp_path / "out")
+    fs.pipe({f"{container}/second/d/f": b"new", f"{container}/f": b"new"})
+    for source in "second/", "f":
+        with pytest.raises(plait.LocalError):
+            fs.get(f"{container}/{source}", f"{tmp_path}/out/", recursive=True)
+    assert not list(outside.iterdir())
