@@ -48,3 +48,7 @@ A traceback keeps its frames' files, and a large one's lease stopped freeing in 
 A handler ran while the interrupted call's future stood still, perhaps holding the rename's lock. Spawning only renames
 would leave the locks of writers and iterators, and a handler may also wait for another thread. Any call that lasts over
 50 ms now continues on a thread of its own while handlers run.
+
+## Since
+A process that drops a file [now fails](bugs/a_dropped_file_is_saved_as_a_local_one_is.md), and the reading of handlers
+[fails safe](bugs/a_close_that_cleans_up_saves_nothing.md).

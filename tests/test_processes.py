@@ -91,7 +91,7 @@ def test_forking_while_other_threads_are_in_calls(arden):
 def python(cluster, container, script):
     opening = f"import os, plait, signal, sys, threading\ns = plait.connect(None, {container!r})\n"
     environment = {**os.environ, "PLAIT_CONFIG": str(cluster.config("arden"))}
-    command = [sys.executable, "-c", opening + script]
+    command = [sys.executable, "-W", "ignore:This process:DeprecationWarning", "-c", opening + script]
     done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=PATIENCE)
     assert (done.returncode, done.stderr) == (0, "")
     return done.stdout

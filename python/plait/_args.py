@@ -6,6 +6,7 @@ import os
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, TypeAlias
 
+from . import _native
 from .errors import ArgumentTypeError, InvalidError
 
 Path: TypeAlias = str | bytes | os.PathLike[str] | os.PathLike[bytes]
@@ -49,21 +50,32 @@ def paths(values: Iterable[Path]) -> list[bytes]:
 
 def data(value: Data) -> bytes:
     """Any other buffer is copied, since its owner could change it while the call waits."""
-    if isinstance(value, bytes):
-        return value
+    return value if isinstance(value, bytes) else bytes(check_data(value))
+
+
+def check_data(value: Data) -> memoryview:
     try:
-        return bytes(memoryview(value))
+        return memoryview(value)
     except (TypeError, ValueError):
         raise _wrong_type("data", "a bytes-like object", value) from None
 
 
-def files(pairs: Iterable[tuple[Path, Data]] | Mapping[Any, Data]) -> Iterator[tuple[bytes, bytes]]:
+def _pairs(pairs: Iterable[tuple[Path, Data]] | Mapping[Any, Data]) -> Iterator[tuple[bytes, Data]]:
     for pair in _iterate("files", pairs.items() if isinstance(pairs, Mapping) else pairs):
         try:
             name, content = pair
         except (TypeError, ValueError):
             raise _wrong_type("each file", "a (path, data) pair", pair) from None
-        yield path(name), data(content)
+        yield path(name), content
+
+
+def files(pairs: Iterable[tuple[Path, Data]] | Mapping[Any, Data]) -> Iterator[tuple[bytes, bytes]]:
+    """What is in memory already is checked first, so that a bad item changes nothing."""
+    if isinstance(pairs, dict | list | tuple):
+        for name, content in _pairs(pairs):
+            _native.check_path(name)
+            check_data(content)
+    return ((name, data(content)) for name, content in _pairs(pairs))
 
 
 def integer(name: str, value: int, least: int = 0, most: int = 2**63 - 1) -> int:

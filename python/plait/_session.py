@@ -167,7 +167,7 @@ class Session(Reading):
         self._link.connection().copy(_args.path(src), _args.path(dst))
 
     def mkdir(self, path: Path, mode: int | None = None) -> None:
-        """Makes a directory that exists even while it is empty. One that is there keeps its attributes."""
+        """Makes a directory that exists even while it is empty. One that is there takes only `mode`."""
         self._link.connection().mkdir(_args.path(path), _args.mode(mode))
 
     def symlink(self, target: Path, path: Path) -> None:

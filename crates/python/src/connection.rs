@@ -151,6 +151,7 @@ impl Connection {
     fn delete_many(&self, py: Python<'_>, paths: Vec<Bound<'_, PyBytes>>) -> PyResult<()> {
         let (session, paths) = (self.0.get(py)?, crate::reader::slices(&paths));
         block(py, async {
+            let paths = paths.into_iter().map(Path::file).collect::<Result<Vec<_>, _>>()?;
             let mut queued = VecDeque::new();
             for path in paths {
                 queued.push_back(session.start_change(path, Change::Delete).await?);

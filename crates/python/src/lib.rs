@@ -16,22 +16,28 @@ use std::path::PathBuf;
 
 use pyo3::prelude::*;
 
+use crate::errors::Raise;
+
 /// Runs the `plait` command. `program` and `program_args` start another one.
 #[pyfunction]
 fn run_command(py: Python<'_>, program: OsString, program_args: Vec<OsString>, args: Vec<OsString>) -> u8 {
     py.detach(|| plait_cli::run_as(plait_cli::Program::new(program).with_args(program_args), args))
 }
 
+/// Refuses what cannot be a file's path.
+#[pyfunction]
+fn check_path(py: Python<'_>, path: &[u8]) -> PyResult<()> {
+    plait_client::Path::file(path).map(drop).map_err(|error| plait_client::Error::from(error).raise(py))
+}
+
 /// Refuses a local path that is a link which a download may have left.
 #[pyfunction]
 fn check_local_links(py: Python<'_>, path: PathBuf) -> PyResult<()> {
-    plait_transfer::own_links(&path).map(drop).map_err(|error| errors::Raise::raise(error, py))
+    plait_transfer::own_links(&path).map(drop).map_err(|error| error.raise(py))
 }
 
 #[pymodule(gil_used = true)]
 mod _native {
-    #[pymodule_export]
-    use super::check_local_links;
     #[pymodule_export]
     use super::connection::{Config, Connection, Past};
     #[pymodule_export]
@@ -46,6 +52,8 @@ mod _native {
     use super::unsaved::{Watched, owe, settle};
     #[pymodule_export]
     use super::version::Version;
+    #[pymodule_export]
+    use super::{check_local_links, check_path};
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -113,8 +113,15 @@ impl Reader {
         let last = if follow { Last::Follow } else { Last::Keep };
         let reader = self.0.get(py)?;
         let stat = block(py, async {
-            let mut stat = reader.find(path, last).await?;
-            reader.add_entry_times(std::slice::from_mut(&mut stat)).await.map(|()| stat)
+            match reader.find(path, last).await? {
+                stat if !stat.is_dir() => Ok(stat),
+                // Its time takes another read, of the same view.
+                _ => {
+                    let view = reader.fixed().await?;
+                    let mut stat = view.find(path, last).await?;
+                    view.add_entry_times(std::slice::from_mut(&mut stat)).await.map(|()| stat)
+                }
+            }
         });
         records::stat(py, stat?)
     }
@@ -126,7 +133,11 @@ impl Reader {
     ) -> PyResult<Vec<Option<Record<'py>>>> {
         let (reader, paths) = (self.0.get(py)?, slices(&paths));
         let stats = block(py, async {
-            let found = reader.find_many(paths, Last::Keep).await?;
+            let (mut reader, mut found) = (reader.clone(), reader.find_many(&paths, Last::Keep).await?);
+            if found.iter().flatten().any(|stat| stat.is_dir()) {
+                reader = reader.fixed().await?;
+                found = reader.find_many(&paths, Last::Keep).await?;
+            }
             let mut stats = found.into_iter().map(if_any).collect::<Result<Vec<_>, _>>()?;
             let mut dirs: Vec<_> = stats.iter().flatten().filter(|stat| stat.is_dir()).cloned().collect();
             reader.add_entry_times(&mut dirs).await?;

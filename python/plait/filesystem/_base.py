@@ -64,11 +64,14 @@ class Base(AbstractFileSystem):
 
     def _grouped(self, names: Iterable[str]) -> dict[SharedSession, dict[str, str]]:
         """For each container's session, the path that each name has there."""
+        return {self._sessions.on(container): group for container, group in self._by_container(names).items()}
+
+    def _by_container(self, names: Iterable[str]) -> dict[str, dict[str, str]]:
         groups: dict[str, dict[str, str]] = defaultdict(dict)
         for name in names:
             container, path = self._split(name)
             groups[container][name] = path
-        return {self._sessions.on(container): group for container, group in groups.items()}
+        return groups
 
     def _settle(self, session: SharedSession) -> None:
         if self._flush:

@@ -9,6 +9,7 @@ from fsspec.spec import AbstractBufferedFile
 
 from .. import _args, _forks, _native
 from .._handlers import is_passing
+from .._reading import View
 from .._records import Stat
 from .._saving import Attempt, SavedOnClose, passes_for_seekable, warn_unsaved, watched
 from ..errors import EndedNoSpaceError, Error, ExpiredError, IsDirectoryError, NoSpaceError, QuotaError
@@ -28,6 +29,11 @@ class Pin(NamedTuple):
     """The version itself, where no lease keeps it."""
 
 
+def _take_at(view: View, path: str) -> tuple[Stat, Pin, bytes | _native.Version]:
+    stat, identity, source = view._reader().version(_args.path(path), SMALL)
+    return stat, Pin(view.cut, identity), source
+
+
 def _take(fs: Base, name: str, pin: Pin | None) -> tuple[Stat, Pin, bytes | _native.Version]:
     """The present version of a file, or the pinned one."""
     if pin and pin.carried:
@@ -36,8 +42,7 @@ def _take(fs: Base, name: str, pin: Pin | None) -> tuple[Stat, Pin, bytes | _nat
 
     def at(cut: str | None) -> tuple[Stat, Pin, bytes | _native.Version]:
         with session.view(cut, fs._timeout) as view:
-            stat, identity, source = view._reader().version(_args.path(path), SMALL)
-            return stat, Pin(view.cut, identity), source
+            return _take_at(view, path)
 
     try:
         return at(pin.cut if pin else None)
@@ -54,9 +59,11 @@ class ReadFile(AbstractBufferedFile):
 
     _source: bytes | _native.Version = b""
 
-    def __init__(self, fs: Base, name: str, pin: Pin | None = None, **options: Any) -> None:
+    def __init__(
+        self, fs: Base, name: str, pin: Pin | None = None, view: View | None = None, **options: Any
+    ) -> None:
         self._lock = _forks.Lock()
-        stat, self._pin, self._source = _take(fs, name, pin)
+        stat, self._pin, self._source = _take_at(view, fs._split(name)[1]) if view else _take(fs, name, pin)
         try:
             self._stat = stat
             self._details, self._options = describe(stat, name), options

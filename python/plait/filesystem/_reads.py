@@ -1,5 +1,6 @@
 """Reading files."""
 
+import contextlib
 import os
 from collections import defaultdict
 from pathlib import Path
@@ -10,6 +11,7 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike
 
 from .. import _native
+from .._reading import View
 from ..errors import Error, IsDirectoryError
 from ._files import ReadFile
 from ._listings import MISSING, Listings
@@ -26,14 +28,15 @@ class Reads(Listings):
     ) -> list[str]:
         return expand(self, path, recursive, maxdepth)
 
-    def cat_file(self, path: str, start: Bound = None, end: Bound = None, **options: Any) -> bytes:
+    def cat_file(
+        self, path: str, start: Bound = None, end: Bound = None, view: View | None = None, **options: Any
+    ) -> bytes:
         if options.get("compression"):
-            with self.open(path, **options) as unpacked:
+            with self.open(path, view=view, **options) as unpacked:
                 return bytes(unpacked.read()[start:end])
-        session, inner = self._locate(path)
-        if inner and (span := _span(start, end)):
-            return session.get(inner, *span)
-        with ReadFile(self, path) as file:
+        if (inner := self._split(path)[1]) and (span := _span(start, end)):
+            return (view or self._locate(path)[0]).get(inner, *span)
+        with ReadFile(self, path, view=view) as file:
             return bytes(file._fetch_range(*slice(start, end).indices(file.size)[:2]))
 
     def cat_ranges(
@@ -45,7 +48,7 @@ class Reads(Listings):
         on_error: str = "return",
         **options: Any,
     ) -> list[bytes | Error]:
-        """Files of one container that want the same range are read in one batch."""
+        """Files of one container are read at one cut, and those that want the same range in one batch."""
         starts, ends = (
             bound if isinstance(bound, list) else [bound] * len(paths) for bound in (starts, ends)
         )
@@ -54,23 +57,28 @@ class Reads(Listings):
         for name, bounds in wanted:
             by_range[bounds].append(name)
         found: dict[tuple[str, tuple[Bound, Bound]], bytes | None] = {}
-        for bounds, names in by_range.items():
-            if (span := _span(*bounds)) and not options.get("compression"):
-                for session, group in self._grouped(it for it in names if self._split(it)[1]).items():
-                    contents = session.get_many(group.values(), *span)
-                    found.update(zip(((name, bounds) for name in group), contents, strict=True))
+        with contextlib.ExitStack() as stack:
+            views = {it.container: stack.enter_context(it.view()) for it in self._grouped(paths)}
+            for bounds, names in by_range.items():
+                if (span := _span(*bounds)) and not options.get("compression"):
+                    for container, group in self._by_container(
+                        it for it in names if self._split(it)[1]
+                    ).items():
+                        contents = views[container].get_many(group.values(), *span)
+                        found.update(zip(((name, bounds) for name in group), contents, strict=True))
 
-        def outcome(name: str, bounds: tuple[Bound, Bound]) -> bytes | Error:
-            try:
-                content = found.get((name, bounds))
-                return self.cat_file(name, *bounds, **options) if content is None else content
-            except NO_FILE as error:
-                # Callers take an error that is returned or omitted for a missing file.
-                if on_error == "raise":
-                    raise
-                return error
+            def outcome(name: str, bounds: tuple[Bound, Bound]) -> bytes | Error:
+                try:
+                    if (content := found.get((name, bounds))) is not None:
+                        return content
+                    return self.cat_file(name, *bounds, view=views[self._split(name)[0]], **options)
+                except NO_FILE as error:
+                    # Callers take an error that is returned or omitted for a missing file.
+                    if on_error == "raise":
+                        raise
+                    return error
 
-        return [outcome(*item) for item in wanted]
+            return [outcome(*item) for item in wanted]
 
     def cat(
         self,

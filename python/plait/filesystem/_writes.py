@@ -68,6 +68,8 @@ class Writes(Reads):
         self, path: str | dict[str, Data], value: Any = None, mode: str = "overwrite", **options: Any
     ) -> None:
         files = path if isinstance(path, dict) else {path: value}
+        for content in files.values():
+            _args.check_data(content)
         if self._intrans or mode != "overwrite" or options.get("compression"):
             for name, content in files.items():
                 with self.open(name, _open_mode(mode), **options) as file:

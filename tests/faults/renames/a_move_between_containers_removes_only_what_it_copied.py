@@ -1,4 +1,3 @@
-# xfail
 """A job logs through fsspec's mode "ab" in a directory that another process moves to another container. `mv`
 between containers removes only what it copied: each line whose `flush()` returned must be at the new place or
 at the old one. In the control the job appends by path, with `Session.append`."""

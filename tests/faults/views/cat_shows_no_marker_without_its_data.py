@@ -1,4 +1,3 @@
-# xfail
 """A writer replaces `table`, and then makes a marker for that version. A reader polls both with one
 `fs.cat([...], on_error="omit")`. A read comes from one cut: an answer with the marker must have that version
 of the table, or a later one. A local disk gives that too, since the marker is read first. The control polls

@@ -124,7 +124,11 @@ impl Command {
         let (view, top) = self.source(&source, from).await?;
         let to = target(session, to, (!top.is_dir()).then(|| remote::file_name(&from.path))).await?;
         let is_live = within && self.cut.is_none();
-        let overlaps = top.path.below(&to).is_some() || to.below(&top.path).is_some();
+        let real = match self.delete && is_live {
+            true => session.latest().locate(&to, Last::Follow).await?.path,
+            false => to.clone(),
+        };
+        let overlaps = top.path.below(&real).is_some() || real.below(&top.path).is_some();
         ensure!(
             !(self.delete && is_live && overlaps),
             "with --delete, neither of SRC and DST may hold the other"
