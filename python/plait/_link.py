@@ -26,8 +26,16 @@ class Link:
     """In a child, the first use opens a new session that carries on from what the parent had seen."""
 
     def __init__(
-        self, config: _native.Config, container: str, timeout: float, early: bool, after: str | None
+        self,
+        config: _native.Config,
+        container: str,
+        timeout: float,
+        early: bool,
+        after: str | None,
+        is_shared: bool,
     ) -> None:
+        """A shared one has no owner to open another when it ends, so it does that itself."""
+        self._is_shared = is_shared
         self._opening = (config, container, timeout, early)
         self._connection = _native.Connection(*self._opening, None, after)
         self._past: _native.Past | None = None
@@ -40,15 +48,19 @@ class Link:
     def connection(self) -> _native.Connection:
         if self.closed:
             raise ClosedError("the session is closed")
-        if not self._connection.is_ours():
+        if self._is_spent():
             with self._lock():
-                if not self._connection.is_ours():
+                if self._is_spent():
+                    self.bequeath()
                     self._connection = same_snapshot(
                         lambda: _native.Connection(*self._opening, self._past, None),
                         lambda it: it.latest().cut(),
                         self.cut,
                     )
         return self._connection
+
+    def _is_spent(self) -> bool:
+        return not self._connection.is_ours() or (self._is_shared and self._connection.has_ended())
 
     def close(self, wait: bool) -> None:
         self.closed = True

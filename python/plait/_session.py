@@ -16,7 +16,7 @@ from ._reading import Reading, View
 from ._records import Event, Occupant, Place, Purpose, Snapshot, decode
 from ._saving import check_metadata
 from ._streams import Writer
-from .errors import ConfigError, Error, InvalidError, IsDirectoryError, NotFoundError, _from_errno
+from .errors import ConfigError, Error, InvalidError, IsDirectoryError, _from_errno
 
 
 def connect(
@@ -54,6 +54,7 @@ class Session(Reading):
     """
 
     site: str
+    _is_shared = False
 
     def __init__(
         self,
@@ -66,7 +67,7 @@ class Session(Reading):
         self.site = config.site
         self.container = _args.text("container", container)
         token = None if after is None else _args.text("token", after)
-        self._link = Link(config, container, _args.seconds(timeout), bool(early), token)
+        self._link = Link(config, container, _args.seconds(timeout), bool(early), token, self._is_shared)
 
     def _reader(self) -> _native.Reader:
         return self._link.connection().latest()
@@ -185,11 +186,7 @@ class Session(Reading):
     ) -> None:
         """Changes the given attributes of a file, if it exists. A None in `meta` removes that key."""
         changes = _args.mode(mode), _args.mtime(mtime_ns), _args.meta(meta, removable=True)
-        try:
-            found = self.stat(path, follow_symlinks=True)
-        except NotFoundError:
-            return
-        self._link.connection().set_attrs(_args.path(found.path), *changes)
+        self._link.connection().set_attrs(_args.path(path), *changes)
 
     def flush(self, timeout: float | None = 30.0) -> None:
         """Waits until all that the session has written and seen is on disk at another site too.

@@ -116,6 +116,10 @@ impl Connection {
         self.0.is_ours()
     }
 
+    fn has_ended(&self, py: Python<'_>) -> PyResult<bool> {
+        Ok(self.0.get(py)?.has_ended())
+    }
+
     fn bequest(&self, py: Python<'_>) -> PyResult<Past> {
         Ok(Past(self.0.get(py)?.bequest()))
     }
@@ -127,7 +131,7 @@ impl Connection {
 
     /// Each file is queued as soon as the iterator gives it, so a slow producer delays none.
     fn put_many(&self, py: Python<'_>, files: Bound<'_, PyIterator>) -> PyResult<()> {
-        let (session, mut queued) = (self.0.get(py)?, VecDeque::<Pending>::new());
+        let (session, mut queued) = (&self.0.get(py)?.in_order(), VecDeque::<Pending>::new());
         let mut unyielded = 0;
         for file in files {
             let (path, data): (Bound<'_, PyBytes>, Bound<'_, PyBytes>) = file?.extract()?;
@@ -149,7 +153,7 @@ impl Connection {
     }
 
     fn delete_many(&self, py: Python<'_>, paths: Vec<Bound<'_, PyBytes>>) -> PyResult<()> {
-        let (session, paths) = (self.0.get(py)?, crate::reader::slices(&paths));
+        let (session, paths) = (self.0.get(py)?.in_order(), crate::reader::slices(&paths));
         block(py, async {
             let paths = paths.into_iter().map(Path::file).collect::<Result<Vec<_>, _>>()?;
             let mut queued = VecDeque::new();
@@ -233,7 +237,7 @@ impl Connection {
         mtime: Option<i64>,
         meta: BTreeMap<String, Option<String>>,
     ) -> PyResult<()> {
-        block(py, self.0.get(py)?.set_attrs(path, mode, mtime, meta))
+        block(py, self.0.get(py)?.change_attrs(path, mode, mtime, meta))
     }
 
     fn rename(&self, py: Python<'_>, src: &[u8], dst: &[u8]) -> PyResult<()> {

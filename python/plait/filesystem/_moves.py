@@ -9,7 +9,7 @@ from .._session import Session
 from ..errors import InvalidError, _from_errno
 from ._listings import check_depth
 from ._patterns import ends_in_slash, is_one, named, pair_up
-from ._sessions import SharedSession
+from ._sessions import SharedSession, above_all
 from ._writes import Writes
 
 
@@ -90,7 +90,7 @@ class Moves(Writes):
                 yield given, top, True
                 continue
             for source, name in matches.items():
-                if not any(above in matches for above in _above(source.rstrip("/"))):
+                if not any(above in matches for above in above_all(source.rstrip("/"))):
                     yield source, f"{top}/{name}" if name else top, False
 
     def _is_folder(self, name: str) -> bool:
@@ -163,16 +163,11 @@ class Moves(Writes):
             self._settle(session)
 
 
-def _above(path: str) -> Iterator[str]:
-    while path := path.rpartition("/")[0]:
-        yield path
-
-
 def _down_to(session: SharedSession, top: str, depth: int) -> list[str]:
     """`top` and what lies at most `depth` below it, except the directories of anything deeper."""
     paths = [top, *(stat.path for stat in session.list(top, recursive=True))]
     deep = {path for path in paths if path.count("/") > top.count("/") + depth}
-    kept = deep | {above for path in deep for above in _above(path)}
+    kept = deep | {above for path in deep for above in above_all(path)}
     return [path for path in reversed(paths) if path not in kept]
 
 
@@ -187,6 +182,6 @@ def _check_apart(moves: list[Move]) -> None:
     for end in ends:
         if end in seen:
             raise InvalidError(f"the move uses {end!r} twice")
-        if outer := next((above for above in _above(end) if above in all_ends), None):
+        if outer := next((above for above in above_all(end) if above in all_ends), None):
             raise InvalidError(f"the move takes both {outer!r} and {end!r}, which is inside it")
         seen.add(end)

@@ -2,7 +2,7 @@
 
 import os
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from .. import _args
 from .._reading import View
@@ -14,6 +14,8 @@ class SharedSession(Session):
     """A file system's session. Its token and its flush cover the container's other writers at this site too,
     since a library such as Dask spreads one job's writes over many processes.
     """
+
+    _is_shared = True
 
     def token(self) -> str:
         return self.site_token()
@@ -41,8 +43,28 @@ class SharedSession(Session):
         self._link.connection().copy_from(view._reader(), _args.path(source), _args.path(target))
 
     def _remove_seen(self, view: View, path: str) -> None:
-        """Removes a file or a tree as `view` shows it, and no write that the view lacks."""
-        self._link.connection().remove_seen(view._reader(), _args.path(path))
+        """Removes a file or a tree as `view` shows it, and no write that the view lacks.
+
+        A file that has changed since stays whole, so that a writer who has it open can go on.
+        """
+        top = view.stat(path)
+        seen = list(view.list(path, recursive=True)) if top.is_dir else [top]
+        present = self.stat_many(stat.path for stat in seen)
+        kept = {
+            old.path for old, new in zip(seen, present, strict=True) if new and not old.is_dir and new != old
+        }
+        holders = {above for changed in kept for above in above_all(changed)}
+        ahead = [path]
+        while ahead:
+            if (path := ahead.pop()) in holders:
+                ahead.extend(stat.path for stat in view.list(path))
+            elif path not in kept:
+                self._link.connection().remove_seen(view._reader(), _args.path(path))
+
+
+def above_all(path: str) -> Iterator[str]:
+    while path := path.rpartition("/")[0]:
+        yield path
 
 
 _Key = tuple[str | None, str | None, float, str]

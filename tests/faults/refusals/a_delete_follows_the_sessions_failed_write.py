@@ -1,4 +1,3 @@
-# xfail
 """A job's `put_many` raises: its generator fails, or it times out while two nodes are paused. The job cleans
 up in the same session with `delete("out", recursive=True)`, or takes a file's permissions away with
 `set_attrs`, and that call succeeds. A write that raised may still take effect, but only before the session's

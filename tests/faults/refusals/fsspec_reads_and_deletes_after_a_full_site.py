@@ -1,4 +1,3 @@
-# xfail
 """Six programs write through fsspec until the site is full, and get "no space". Reads and deletes must go on:
 each program must then be able to read its files and to remove one, at the latest on the third try, or through
 a new file system object. It tries up to six clusters. In the control the programs stop before the site is

@@ -1,4 +1,4 @@
-# xfail
+# also: full
 """A user sets the mode and a metadata key of a directory that exists through its files. `stat` in the same
 session must show them, or `set_attrs` must raise. Variant: `full` (a key of a file that has nearly 1 MiB of
 metadata gets a longer value; it must then have the new value, or the call must raise and leave the old one).
