@@ -144,6 +144,13 @@ def test_writes_after_a_failed_commit_are_saved(fs, container):
     assert fs.session(container).get_many(["f", "g"]) == [b"winner", b"later"]
 
 
+def test_a_transaction_saves_a_compressed_file(fs, name):
+    with fs.transaction:
+        fs.write_text(name, "new", compression="gzip")
+        assert fs.cat(name) == OLD
+    assert gzip.decompress(fs.cat(name)) == b"new"
+
+
 def test_a_refused_append_is_kept_once(cluster, fs, container):
     cluster.admin("quota", container, "--bytes", "1KiB")
     first, second = noise(2000), noise(9000, 1)

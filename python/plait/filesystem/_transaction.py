@@ -6,6 +6,7 @@ from typing import Any
 from fsspec.transaction import Transaction
 
 from ..errors import InvalidError
+from ._compression import CompressedFile
 from ._files import WriteFile
 
 
@@ -18,7 +19,11 @@ def complete(transaction: Transaction, commit: bool) -> None:
 
     The transaction ends whatever happens, or the file system would hold back all later writes for good.
     """
-    fs, files = transaction.fs, list(transaction.files)
+    # Older releases of fsspec list the compressor, and not the file below it.
+    fs, files = (
+        transaction.fs,
+        [it._file if isinstance(it, CompressedFile) else it for it in transaction.files],
+    )
     fs._intrans, fs._transaction, transaction.fs = False, None, None
     transaction.files.clear()
     try:
