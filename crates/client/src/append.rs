@@ -35,13 +35,24 @@ impl Session {
 }
 
 impl Appender {
-    /// One atomic append. [`Error::Stale`] once the site knows that the file was replaced, deleted or renamed.
+    /// One atomic append. [`Error::Stale`] once the site knows that the file was replaced, deleted or renamed,
+    /// unless the rename took this append along.
     pub async fn append(&self, data: impl Into<Bytes>) -> Result<()> {
         let write = Write::ToFile { born: self.born, offset: None };
-        self.session.start(&self.path, write, data).await?.await?;
-        match self.session.latest().stat_many([&self.path]).await?.pop().flatten() {
-            Some(found) if found.lineage.continues(self.born) => Ok(()),
-            _ => Err(Error::Stale(self.path.clone())),
+        if self.has_file().await? {
+            let pending = self.session.start(&self.path, write, data).await?;
+            let key = pending.key();
+            pending.await?;
+            self.session.meet_renames(&self.path).await;
+            if self.has_file().await? || self.session.was_carried(&self.path, self.born, key).await? {
+                return Ok(());
+            }
         }
+        Err(Error::Stale(self.path.clone()))
+    }
+
+    async fn has_file(&self) -> Result<bool> {
+        let found = self.session.latest().stat_many([&self.path]).await?.pop().flatten();
+        Ok(found.is_some_and(|found| found.lineage.continues(self.born)))
     }
 }

@@ -179,7 +179,7 @@ impl Session {
     }
 
     /// [`Self::rename`] by the rules of `rename(2)`: a directory replaces only an empty directory, and nothing
-    /// else replaces one.
+    /// else replaces one. It also takes along what this site's writers have had confirmed through open files.
     pub async fn mv(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
         let (from, to) = (from.as_ref(), to.as_ref());
         // Where a file is, all above it are directories, so a new name beside it needs no look.
@@ -193,14 +193,15 @@ impl Session {
                 is_link = stat.kind == Kind::Symlink;
                 if is_link { Err(unexpected()) } else { Ok(()) }
             };
-            match self.relocate(from, to, Relocation::RenameIfFile, unless_link).await {
+            match self.rename_with_writers([from, to], Relocation::RenameIfFile, false, unless_link).await {
                 Ok(None) => {}
                 Err(_) if is_link => {}
                 outcome => return outcome.map(drop),
             }
         }
         let (from, to) = self.ends(from, to, Last::Keep).await?;
-        self.rename(from.path, to.path).await
+        let ends = [from.path.as_bytes(), to.path.as_bytes()];
+        self.rename_with_writers(ends, Relocation::Rename, from.is_dir(), |_| Ok(())).await.map(drop)
     }
 
     /// [`Self::copy`] by the rules of [`Self::mv`], except that a link at `to` stands for its target unless

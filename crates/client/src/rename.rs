@@ -1,14 +1,19 @@
 //! Renames and copies: they read a view, then write records that name the same stored bytes.
 
+mod late;
 mod parts;
 
+use std::collections::BTreeSet;
+
 use plait_model::change::{Moved, meta_bytes};
+use plait_model::late::Departure;
 use plait_model::query::{Detail, File, Stat};
-use plait_model::{Change, OrderKey, Path, Piece, limits};
+use plait_model::{Change, OrderKey, Path, Piece, limits, path};
 use plait_protocol::Error;
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::{Edit, Read};
 
+pub use self::late::Taken;
 use crate::port::unexpected;
 use crate::{Reader, Result, Session, gate};
 
@@ -76,6 +81,24 @@ impl Plan {
         Ok(())
     }
 
+    /// Gives those of `dirs` a departure that have no record yet. It takes nothing, but it dates the parent, and
+    /// tells programs that are inside that the directory has gone.
+    fn leave_implicit(&mut self, mut dirs: BTreeSet<Vec<u8>>) -> Result<()> {
+        self.drafts
+            .iter()
+            .flat_map(|draft| &draft.edits)
+            .for_each(|edit| _ = dirs.remove(edit.path.as_bytes()));
+        for dir in dirs {
+            if self.room == 0 {
+                self.drafts.push(Draft::default());
+                self.room = DRAFT_BYTES;
+            }
+            let departure = Departure { is_last: true, ..Departure::default() };
+            self.push(Path::file(dir)?, Change::Departed(departure.into()))?;
+        }
+        Ok(())
+    }
+
     /// The entries' records are new at the target, so each directory takes its time along.
     async fn keep_dir_times(mut self, view: &Reader) -> Result<Self> {
         let mut dirs: Vec<_> = self.dirs.iter().map(|(dir, ..)| dir.clone()).collect();
@@ -131,22 +154,27 @@ async fn plan(
         None if target.is_some() => plan.push(to.clone(), Change::Delete)?,
         None => {}
     }
-    let mut count = 0;
+    let (mut count, mut dirs) = (0, BTreeSet::new());
     while let Some(file) = child {
         count += 1;
         if count > limits::RENAME {
             return Err(Error::Invalid(format!("one rename or copy may take {} files", limits::RENAME)));
         }
         let target = to.join(file.stat.path.below(from).unwrap_or_default())?;
+        let above = path::ancestors(file.stat.path.as_bytes());
+        for dir in above.take_while(|dir| !keep_source && dir.len() >= from.as_bytes().len()) {
+            if !dirs.insert(dir.to_vec()) {
+                break;
+            }
+        }
         each(&file.stat)?;
         plan.add(view, file, target, keep_source).await?;
         child = children.next_file().await?;
     }
-    if moves_implicit {
-        // These take nothing, and date the two parents.
-        for end in [from].into_iter().chain(target.is_none().then_some(to)) {
-            plan.push(end.clone(), Change::MovedAway(Moved::default()))?;
-        }
+    plan.leave_implicit(dirs)?;
+    if moves_implicit && target.is_none() {
+        // It takes nothing, and dates the parent.
+        plan.push(to.clone(), Change::MovedAway(Moved::default()))?;
     }
     plan.keep_dir_times(view).await
 }
@@ -173,7 +201,8 @@ impl Reader {
 
 impl Session {
     /// Moves a file or a directory atomically, as the session's view shows it, and replaces a file at
-    /// the target. A concurrent write that the view lacks stays at the old path.
+    /// the target. A concurrent write that the view lacks stays at the old path or, if it came through an open file,
+    /// in a [late file](plait_model::late) beside it.
     pub async fn rename(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
         self.rename_each(from, to, |_| {}).await.map(drop)
     }
@@ -257,15 +286,20 @@ impl Session {
         }
         let parts = drafts.iter().filter(|draft| draft.part > 0).count();
         let timeout = self.0.timeout.saturating_mul(1 + (drafts.len() / 256 + parts / 2) as u32);
-        let shut = self.0.gate.shut().await;
+        let pending = self.queue_whole(drafts, timeout).await?;
+        drop(hold);
+        let key = pending.key();
+        pending.await.map(|()| Some(key))
+    }
+
+    /// Queues one atomic change.
+    async fn queue_whole(&self, drafts: Vec<Draft>, timeout: std::time::Duration) -> Result<crate::Pending> {
+        let _shut = self.0.gate.shut().await;
         // A change in several parts may follow nothing that is unacknowledged.
         if drafts.len() > 1 {
             self.port().drain(self.0.timeout).await?;
         }
-        let pending = self.queue_now(drafts, timeout);
-        drop((hold, shut));
-        let key = pending.key();
-        pending.await.map(|()| Some(key))
+        Ok(self.queue_now(drafts, timeout))
     }
 }
 

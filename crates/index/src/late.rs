@@ -4,12 +4,13 @@
 //! row at the position of each, and counts only in views that have both. So all replicas agree at every view.
 
 use plait_model::change::Verb;
-use plait_model::late::{Departure, Writes};
-use plait_model::{Change, OrderKey, Piece, Position, codec};
+use plait_model::late::{Departure, Fate, Writes};
+use plait_model::{Change, OrderKey, Piece, Position, Time, codec};
 use rustc_hash::FxHashMap;
 
 use crate::error::Result;
 use crate::fold::Mask;
+use crate::history::Reader;
 use crate::key;
 use crate::record::{self, Record};
 use crate::table::{Cursor, Rows, Table};
@@ -33,6 +34,7 @@ pub struct Kept {
 
 /// One whole departure.
 struct Rename {
+    time: Time,
     mask: Mask,
     began: OrderKey,
     opening: OrderKey,
@@ -46,12 +48,10 @@ impl Rename {
     /// The one that `last` ends, if it does.
     fn ended_by((key, position, last): &Part, parts: &[Part]) -> Option<Self> {
         let (began, opening, mut mask) = (last.began, last.opening, Mask::default());
-        let is_own = |(other, at, part): &&Part| {
-            other.time == key.time && at.same_log(position) && part.began == began
-        };
+        let is_own = |(other, at, part): &&Part| other <= key && at.same_log(position) && part.began == began;
         last.is_last.then(|| {
             parts.iter().filter(is_own).for_each(|(key, _, part)| mask.add(*key, &part.moved));
-            Self { mask, began, opening, position: *position }
+            Self { time: key.time, mask, began, opening, position: *position }
         })
     }
 
@@ -83,6 +83,62 @@ fn departure(change: &[u8]) -> Option<Departure> {
     } else {
         None
     }
+}
+
+fn late_name(old: &[u8], writes: Writes, time: Time) -> Vec<u8> {
+    let container = key::container_of(old);
+    [container, &[0], writes.path(container, key::path_of(old), time).as_bytes(), &[0]].concat()
+}
+
+/// The path's departures above `low` that the view has.
+fn renames(reader: Reader, name: &[u8], low: OrderKey) -> Result<Vec<Rename>> {
+    let mut parts = stored_parts(reader.table, name, low)?;
+    parts.retain(|&(_, position, _)| reader.sight.has(position));
+    Ok(parts.iter().filter_map(|part| Rename::ended_by(part, &parts)).collect())
+}
+
+pub fn fate(
+    reader: Reader,
+    name: &[u8],
+    born: OrderKey,
+    write: Option<OrderKey>,
+    decided_by: &mut Vec<Position>,
+) -> Result<Fate> {
+    let all = renames(reader, name, born)?;
+    decided_by.extend(all.iter().map(|rename| rename.position));
+    let Some(write) = write else {
+        return if all.is_empty() { removal(reader, name, born, decided_by) } else { Ok(Fate::Renamed) };
+    };
+    for rename in all.iter().filter(|rename| rename.began <= born && rename.mask.hides(born)) {
+        if rename.mask.hides(write) {
+            return Ok(Fate::Carried);
+        }
+        for writes in Writes::ALL {
+            let fetches = renames(reader, &late_name(name, writes, rename.time), write)?;
+            if let Some(fetch) = fetches.iter().find(|fetch| fetch.mask.hides(write)) {
+                decided_by.push(fetch.position);
+                return Ok(Fate::Carried);
+            }
+        }
+    }
+    Ok(if all.is_empty() { Fate::Stays } else { Fate::Renamed })
+}
+
+fn removal(reader: Reader, name: &[u8], born: OrderKey, decided_by: &mut Vec<Position>) -> Result<Fate> {
+    let mut cursor = Cursor::name(reader.table, name)?;
+    while let Some((row, value)) = cursor.row() {
+        if key::is_record(row) {
+            let (key, position) = key::parse_record(row)?;
+            if key <= born {
+                break;
+            } else if record::verb(value) == Some(Verb::Delete) && reader.sight.has(position) {
+                decided_by.push(position);
+                return Ok(Fate::Deleted);
+            }
+        }
+        cursor.advance()?;
+    }
+    Ok(Fate::Stays)
 }
 
 /// Finds the late writes that one feed brings about.
@@ -173,9 +229,7 @@ impl Finder<'_> {
             return;
         }
         let writes = if change.has_offset() { Writes::Placed } else { Writes::Appended };
-        let container = key::container_of(old);
-        let path = writes.path(container, key::path_of(old), rename.began);
-        let (name, change) = ([container, &[0], path.as_bytes(), &[0]].concat(), codec::encode(&change));
+        let (name, change) = (late_name(old, writes, rename.time), codec::encode(&change));
         for [position, partner] in [positions, [positions[1], positions[0]]] {
             let mut row = name.clone();
             key::push_late_record(&mut row, key, position, partner);

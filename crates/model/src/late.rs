@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Moved, OrderKey, Path, limits, path};
+use crate::{Moved, OrderKey, Path, Time, limits, path};
 
 /// Only their owner may use them, since the file may have been private.
 pub const MODE: u16 = 0o600;
@@ -15,15 +15,26 @@ const NAME: usize = 255;
 const DIGITS: usize = 16;
 
 /// A file's or a directory's leaving of its path.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departure {
     pub moved: Moved,
     /// The operation that began the file.
     pub began: OrderKey,
     /// Its [`Lineage::opening`](crate::query::Lineage::opening).
     pub opening: OrderKey,
-    /// A file with very many writers leaves in several records, which have one time.
+    /// A file with very many writers leaves in several records of one log.
     pub is_last: bool,
+}
+
+/// What has become of a file or a directory since it began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Stays,
+    /// Said only when no write is asked about.
+    Deleted,
+    Renamed,
+    /// It was renamed, and the write that was asked about went along, at once or from its late file.
+    Carried,
 }
 
 /// Each has a late file of its own, because an append has no offset.
@@ -43,9 +54,9 @@ impl Writes {
         }
     }
 
-    /// Where they are kept for the file that `began` at `old`: beside it, or as little above as leaves room.
-    pub fn path(self, container: &[u8], old: &[u8], began: OrderKey) -> Path {
-        let ending = format!("{}{:016x}-{:016x}", self.label(), began.time, path::hash(container, old));
+    /// Where those are kept that the rename from `old` at this `time` missed: beside it, or as little above as leaves room.
+    pub fn path(self, container: &[u8], old: &[u8], time: Time) -> Path {
+        let ending = format!("{}{time:016x}-{:016x}", self.label(), path::hash(container, old));
         let name = old.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
         let mut starts = path::ancestors(old).map(|dir| dir.len() + 1);
         let start = starts.find(|start| start + ending.len() <= limits::PATH).unwrap_or(0);
@@ -72,8 +83,8 @@ mod tests {
     fn a_late_file_has_a_name_that_fits_and_the_shard_of_its_old_path() {
         let deep = "d/".repeat(limits::PATH / 2 - 1) + "ff";
         for old in ["log", "run/log", &"é".repeat(400), &deep] {
-            let late = Writes::Appended.path(b"c", old.as_bytes(), OrderKey { time: 7, session: 1 });
-            let again = Writes::Placed.path(b"c", late.as_bytes(), OrderKey { time: 8, session: 1 });
+            let late = Writes::Appended.path(b"c", old.as_bytes(), 7);
+            let again = Writes::Placed.path(b"c", late.as_bytes(), 8);
             for late in [late, again] {
                 assert_eq!(path::hash("c", late.as_bytes()), path::hash("c", old.as_bytes()));
                 let late = str::from_utf8(late.as_bytes()).unwrap();

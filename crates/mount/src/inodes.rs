@@ -15,6 +15,7 @@ use plait_model::{OrderKey, SessionId};
 use rustc_hash::FxHashMap;
 
 use crate::backlog::Edit;
+use crate::cache::Asked;
 use crate::errors::{Result, ensure};
 use crate::predict::{UNSTAMPED, is_same_file, predict, stamp};
 use crate::scratch::{Scratch, ScratchDir};
@@ -67,6 +68,10 @@ pub struct Inode {
     pub is_amended: bool,
     /// When a write may next ask the site whether someone has. `None` while one does.
     pub check_at: Option<Instant>,
+    /// For its last write that the session has stamped: the path, where the file there began, and the key.
+    pub last_write: Option<(Path, OrderKey, OrderKey)>,
+    /// For an implicit directory: it is the one that was there at this key, and still was at that answer.
+    pub anchor: Option<(OrderKey, Option<Asked>)>,
 }
 
 impl Inode {
@@ -91,6 +96,8 @@ impl Inode {
             begun: 0,
             is_amended: false,
             check_at: Some(Instant::now() + CHECK_EVERY),
+            last_write: None,
+            anchor: None,
         }
     }
 
@@ -301,7 +308,7 @@ impl Inodes {
                 // Someone else has written to it, and programs that have it open go on to see that.
                 inode.twins.drain(..).for_each(|twin| _ = self.by_path.remove(&twin.path));
             }
-            // It may come back, with programs still inside.
+            // It may come back, with programs still inside. The volume tells it from a successor.
             None if inode.stat.is_dir() => {}
             _ => return self.detach(path, |_| Link::Stale),
         }
@@ -358,6 +365,7 @@ impl Inodes {
             let Some(inode) = self.by_number.get_mut(&ino) else { continue };
             // The rename's own record has all that was written.
             inode.is_amended &= !inode.twins.is_empty();
+            inode.anchor = inode.stat.is_dir().then_some((key, None));
             let Some(name) = inode.name_mut(&old) else { continue };
             self.by_path.remove(&old);
             self.by_path.insert(path.clone(), ino);

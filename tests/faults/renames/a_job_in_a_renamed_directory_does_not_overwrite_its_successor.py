@@ -1,4 +1,3 @@
-# xfail
 """A slow job works in the directory `run`. Another mount at the site moves that aside, makes a new `run`, and
 saves a result in it. Seconds later the old job writes `result` in its own working directory. That write must
 go to the moved directory, as on a local disk, or fail, as with `ESTALE`. It must not replace the file in the

@@ -1,4 +1,4 @@
-# xfail
+# also: option
 """A program appends to a file and closes it. Then a program in another mount at the site renames the file.
 The closed write must be in some file afterwards, unless a call failed. By default three of the site's five
 nodes are down meanwhile. Variant: `option` (all nodes are up, and the mounts have `--no-close-to-open`).

@@ -1,4 +1,5 @@
-# xfail
+# also: partition
+# also: mount
 """Jobs at two sites start one log at about the same time: one with `append`, the other by opening it in mode
 "ab". The log is renamed before the first site's line has crossed the link. Later, when its site shows all of
 that, the second job appends again through its open file. Each of those appends must be in some file, or

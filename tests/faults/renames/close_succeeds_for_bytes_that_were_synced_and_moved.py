@@ -1,4 +1,3 @@
-# xfail
 """A job under `plait run` appends to a file and calls `fsync`. Another mount at the site renames the file,
 with all those bytes. The job writes no more and closes it. Nothing is void, so `close` and `plait run` must
 succeed. Control: no rename."""

@@ -1,4 +1,6 @@
-# xfail
+# also: delete
+# also: sites
+# also: sites delete
 """A file has mode 600. At one healthy site, a program in one mount renames it, while a program in another
 writes it anew, with O_CREAT, O_TRUNC and mode 600. Nobody ever asks for another mode, so no file may be more
 open than 600 afterwards. Variants: `delete` (the file is removed), and `sites` (the two work at sites that

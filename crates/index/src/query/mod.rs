@@ -23,7 +23,7 @@ use crate::history::Reader;
 use crate::recent::Recent;
 use crate::record::Sight;
 use crate::table::Cursor;
-use crate::{key, voided};
+use crate::{key, late, voided};
 
 pub fn answer(
     now: Reader,
@@ -76,6 +76,13 @@ pub fn answer(
                 Found::EntryTimes(dirs.iter().map(entries).collect::<Result<_>>()?)
             }
             Query::Voided => Found::Voided(voided::list(now.table, now.sight.view.cut.time)?),
+            &Query::Fate { ref path, born, write } => Found::Fate(late::fate(
+                now,
+                &key::name(container, path.as_bytes()),
+                born,
+                write,
+                &mut decided_by,
+            )?),
             Query::Written => {
                 let prefix = key::below(container, b"");
                 Found::Written(Cursor::range(now.table, &prefix, key::past(&prefix))?.row().is_some())

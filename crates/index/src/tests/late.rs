@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use plait_model::late::{self, Departure, Writes};
-use plait_model::query::Detail;
+use plait_model::late::{self, Departure, Fate, Writes};
+use plait_model::query::{Detail, Found, Query};
 use plait_model::{Change, Cut, LaneCut, LaneId, Moved, OrderKey, Position, codec};
 
 use super::open_files::{key, orders};
@@ -13,8 +13,8 @@ use crate::Replica;
 
 const BORN: OrderKey = OrderKey { time: 1, session: 0 };
 
-fn late_path(writes: Writes) -> String {
-    String::from_utf8(writes.path(CONTAINER.as_bytes(), b"f", BORN).as_bytes().into()).unwrap()
+fn late_path(writes: Writes, renamed: u64) -> String {
+    String::from_utf8(writes.path(CONTAINER.as_bytes(), b"f", renamed).as_bytes().into()).unwrap()
 }
 
 fn departure(seen: &[OrderKey], opening: OrderKey, is_last: bool) -> Change {
@@ -41,7 +41,7 @@ fn a_late_file_depends_on_the_view_and_not_on_the_order_of_arrival() {
         (key(4, 3), put(vec![data(300, 4)])),
         (key(5, 4), append(400, 4).to_file(BORN)),
     ];
-    let name = late_path(Writes::Appended);
+    let name = late_path(Writes::Appended, 3);
     let expected = |has: usize| {
         let blocks = [(2, 200), (16, 400)].into_iter().filter(|(bit, _)| has & bit != 0 && has & 4 != 0);
         Some(blocks.map(|(_, id)| id).collect::<Vec<u64>>()).filter(|blocks| !blocks.is_empty())
@@ -98,8 +98,8 @@ fn only_what_the_rename_lacks_of_its_own_file_is_late() {
     script.write(0, 8, "f", append(500, 4));
     script.write(1, 9, "f", append(600, 4).to_file(key(8, 0)));
     assert_eq!(script.now().blocks("f"), Some(vec![500, 600]));
-    assert_eq!(script.now().blocks(&late_path(Writes::Appended)), None);
-    let placed = script.now().file(&late_path(Writes::Placed), Detail::Layout).0.unwrap();
+    assert_eq!(script.now().blocks(&late_path(Writes::Appended, 7)), None);
+    let placed = script.now().file(&late_path(Writes::Placed, 7), Detail::Layout).0.unwrap();
     assert_eq!((placed.stat.size, rig::blocks(&rig::bytes(&placed.pieces))), (14, vec![400, 410, 420]));
 }
 
@@ -115,11 +115,37 @@ fn late_bytes_stay_until_their_late_file_goes_though_the_rename_was_pruned() {
     assert_eq!(ids(&script, &retained(&script.cut, &[])), [200]);
     script.write(1, 5, "f", append(300, 4).to_file(BORN));
     assert_eq!(ids(&script, &retained(&script.cut, &[])), [200, 300]);
-    let (name, snapshot) = (late_path(Writes::Appended), script.cut.clone());
+    let (name, snapshot) = (late_path(Writes::Appended, 3), script.cut.clone());
     assert_eq!(script.now().blocks(&name), Some(vec![200, 300]));
     script.write(0, 6, &name, Change::Delete);
     assert_eq!(ids(&script, &retained(&script.cut, &[&snapshot])), [200, 300]);
     assert_eq!(ids(&script, &retained(&script.cut, &[])), [0; 0]);
+}
+
+#[test]
+fn a_write_is_carried_if_its_rename_took_it_at_once_or_from_the_late_file() {
+    let mut script = Script::new(Replica::in_memory());
+    let fate = |script: &Script, born, write| match script
+        .now()
+        .ask(Query::Fate { path: rig::path("f"), born, write })
+        .found
+    {
+        Found::Fate(fate) => fate,
+        other => panic!("{other:?}"),
+    };
+    let writes = [key(2, 1), key(4, 1)];
+    let fates = |script: &Script| writes.map(|write| fate(script, BORN, Some(write)));
+    script.write(0, 1, "f", put(Vec::new()));
+    script.write(1, 2, "f", append(100, 4).to_file(BORN));
+    script.write(1, 4, "f", append(200, 4).to_file(BORN));
+    assert_eq!(fates(&script), [Fate::Stays; 2]);
+    script.write(2, 3, "f", departure(&writes[..1], BORN, true));
+    assert_eq!(fates(&script), [Fate::Carried, Fate::Renamed]);
+    script.write(2, 5, &late_path(Writes::Appended, 3), departure(&writes[1..], BORN, true));
+    assert_eq!(fates(&script), [Fate::Carried; 2]);
+    script.write(0, 7, "f", Change::Delete);
+    let since = [BORN, key(6, 0), key(8, 0)].map(|since| fate(&script, since, None));
+    assert_eq!(since, [Fate::Renamed, Fate::Deleted, Fate::Stays]);
 }
 
 #[test]

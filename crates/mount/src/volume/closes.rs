@@ -104,6 +104,15 @@ impl Volume {
         Ok(())
     }
 
+    /// Comes after [`Self::catch_up`], before a rename. Without the panel's word only the whole site can tell
+    /// what others have closed.
+    pub(super) async fn catch_up_unless_told(&self) -> Result<()> {
+        if self.closes.as_ref().is_none_or(|closes| closes.overdue.load(Relaxed) > 0) {
+            self.session.await_site().await.map_err(errno)?;
+        }
+        Ok(())
+    }
+
     /// Covers the writes that the session has taken so far.
     pub(super) async fn announce(&self, path: &Path) -> Result<()> {
         self.ask_panel(|| self.session.announce(path)).await

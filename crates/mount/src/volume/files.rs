@@ -292,18 +292,36 @@ impl Volume {
         }
     }
 
-    /// Refuses the file's further writes if someone else has ended it, since those so far may be void.
+    /// Refuses the file's further writes if someone else has ended it, unless that was a rename which took all so far.
     async fn confirm(&self, ino: u64) -> Result<()> {
         let _paths = self.paths.read().await;
         self.node_or_last(ino).await?;
+        let last_write = match self.state.lock().inodes.get(ino)? {
+            Inode { link: Link::Stale, refused: None, last_write, .. } => last_write.clone(),
+            _ => return Ok(()),
+        };
+        if let Some((path, born, key)) = last_write
+            && self.session.was_carried(&path, born, key).await.map_err(errno)?
+        {
+            return Ok(());
+        }
         let state = &mut *self.state.lock();
         let inode = state.inodes.get(ino)?;
-        if matches!(inode.link, Link::Stale) && inode.refused.is_none() {
+        if inode.refused.is_none() {
             inode.refused = Some(Errno::ESTALE);
             let path = inode.stat.path.clone();
             state.note_stale(path);
         }
         Ok(())
+    }
+
+    /// Makes the next look at the file show the renames that its announced writes came too late for. A renamer
+    /// announces and looks in the same order, so it finds those writes if this does not find the rename.
+    async fn meet_renames(&self, ino: u64) -> Result<()> {
+        let _paths = self.paths.read().await;
+        let Some(path) = self.path_of(ino)? else { return Ok(()) };
+        self.state.lock().cache.doubt(&path);
+        self.catch_up(&path, self.node_or_last(ino)).await
     }
 
     /// No write waits for this. If it fails, `fsync` and `close` ask again.
@@ -416,18 +434,18 @@ impl OpenFile {
             self.volume.settle_claim(self.ino).await;
             self.volume.announce_file(self.ino).await
         };
-        let (synced, announced) = futures::join!(self.save(), announcing);
-        synced.and(announced)
+        let ((), announced) = futures::join!(self.volume.acknowledged(self.written()?), announcing);
+        self.check_saved().await.and(announced)
     }
 
     fn written(&self) -> Result<u64> {
         Ok(self.volume.state.lock().inodes.get(self.ino)?.written)
     }
 
-    async fn save(&self) -> Result<()> {
-        self.volume.acknowledged(self.written()?).await;
+    async fn check_saved(&self) -> Result<()> {
         self.volume.settle_claim(self.ino).await;
         if self.volume.state.lock().inodes.get(self.ino).map(|it| it.is_amended && it.refused.is_none())? {
+            self.volume.meet_renames(self.ino).await?;
             self.volume.confirm(self.ino).await?;
         }
         self.volume.state.lock().inodes.get(self.ino)?.refused.map_or(Ok(()), Err)?;

@@ -13,6 +13,7 @@ mod names;
 mod pages;
 mod pump;
 mod space;
+mod successors;
 #[cfg(test)]
 mod tests;
 mod xattrs;
@@ -179,9 +180,9 @@ impl Volume {
     /// Brings the inode at `path` up to date, and in the same step gives `then` what is there.
     async fn look<T>(&self, path: &Path, then: impl FnOnce(&mut Inodes, Option<Stat>) -> T) -> Result<T> {
         if let Some(found) = self.cached(path) {
-            let inodes = &mut self.state.lock().inodes;
-            if inodes.stat_at(path) == found.as_ref() {
-                return Ok(then(inodes, found));
+            let state = &mut *self.state.lock();
+            if state.inodes.stat_at(path) == found.as_ref() && !self.may_have_double(state, path) {
+                return Ok(then(&mut state.inodes, found));
             }
         }
         let mut turn = self.turns.take(path).await;
@@ -190,6 +191,9 @@ impl Volume {
         }
         let (asked, known) = (Instant::now(), self.state.lock().inodes.at(path));
         let found = self.stat(path).await?;
+        if let Some((ino, found)) = known.zip(found.as_ref()) {
+            self.yield_to_successor(ino, found).await?;
+        }
         turn.share(asked, found.clone());
         let inodes = &mut self.state.lock().inodes;
         if let Some(ino) = known {

@@ -5,7 +5,7 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use fuser::{AccessFlags, Errno, RenameFlags};
-use plait_client::{Attrs, Error, Kind, Path, Stat};
+use plait_client::{Attrs, Error, Kind, Path, Stat, Taken};
 use plait_model::OrderKey;
 
 use super::fence::Intent;
@@ -44,6 +44,8 @@ impl Volume {
         };
         if !is_settled {
             self.catch_up(&path, look()).await?;
+            // That may have shown that the directory has gone.
+            self.child(parent, name, AccessFlags::X_OK).await?;
         }
         let node = self.node_at(&path).await?.ok_or(missing)?;
         let state = &mut *self.state.lock();
@@ -60,6 +62,7 @@ impl Volume {
     pub(super) async fn node_at(&self, path: &Path) -> Result<Option<Node>> {
         let remember = |inodes: &mut Inodes, found: Option<Stat>| {
             let (ino, inode) = inodes.remember(&found?);
+            self.anchor(inode);
             Some(Node { ino, links: inode.links(), stat: inodes.stat_at(path)?.clone() })
         };
         self.look(path, remember).await
@@ -181,6 +184,7 @@ impl Volume {
         let (_, to) = self.child(to.0, to.1, AccessFlags::W_OK).await?;
         // Only what the view has is moved.
         futures::try_join!(self.catch_up(&from, async {}), self.catch_up(&to, async {}))?;
+        self.catch_up_unless_told().await?;
         let is_dir = self.stat(&from).await?.ok_or(Errno::ENOENT)?.is_dir();
         if is_dir {
             self.catch_up_everywhere().await?;
@@ -199,7 +203,9 @@ impl Volume {
         self.admit(Intent::Change).await?;
         // Once begun it runs to its end, even if the caller gives up: the inodes must follow their files.
         let renaming = tokio::spawn(async move {
+            let mut taken = Taken::default();
             let renamed = self.session.rename_each(&from, &to, |moved| {
+                taken.note(moved);
                 // An open file that someone else has replaced must not follow the replacement.
                 let inodes = &mut self.state.lock().inodes;
                 if let Some(ino) =
@@ -212,21 +218,35 @@ impl Volume {
             if let Some(claim) = claim {
                 renamed = claim.release().await.and(renamed);
             }
-            {
+            let key = {
                 let (_alone, mut state) = (alone, self.state.lock());
                 state.cache.moved(&from, &to);
                 if is_dir || renamed.is_err() {
                     state.cache.clear(last);
                 }
-                renamed.map_err(errno)?.into_iter().for_each(|key| state.inodes.rename(&from, &to, key));
-            }
-            match (is_dir, is_exclusive) {
+                renamed.map_err(errno)?.inspect(|&key| state.inodes.rename(&from, &to, key))
+            };
+            let announced = match (is_dir, is_exclusive) {
                 (true, _) => futures::try_join!(self.announce_dir(&from), self.announce_dir(&to)).map(drop),
                 (false, true) => self.announce(&from).await,
                 (false, false) => futures::try_join!(self.announce(&from), self.announce(&to)).map(drop),
+            };
+            if let Some(key) = key {
+                self.fetch_late([&from, &to], is_dir, key, taken).await;
             }
+            announced
         });
         renaming.await.unwrap_or(Err(Errno::EIO))
+    }
+
+    /// Ends an announced rename, with the writes that others had confirmed before they could know of it. If that
+    /// fails they stay in late files.
+    async fn fetch_late(&self, ends @ [from, _]: [&Path; 2], is_dir: bool, key: OrderKey, taken: Taken) {
+        _ = if is_dir { self.catch_up_everywhere().await } else { self.catch_up(from, async {}).await };
+        for changed in self.session.fetch_late(ends, key, taken).await {
+            self.state.lock().cache.doubt_name(&changed);
+            _ = self.announce(&changed).await;
+        }
     }
 
     /// A name that the inode still has.

@@ -189,7 +189,12 @@ impl Volume {
         if let Some(code) = stopped {
             self.lose(&mut sent, "an earlier write was refused".into(), code);
         } else {
+            let mode =
+                sent.witness.ino().and_then(|ino| Some(self.state.lock().inodes.get(ino).ok()?.stat.mode));
             let started = match (&sent.witness, edit) {
+                (_, Edit::Rewrite) if let Some(mode) = mode => {
+                    session.start_change(&path, Change::RewriteAs { mode }).await
+                }
                 (Witness::Nobody, Edit::Put(Attrs { kind: Kind::Directory, mtime: Some(mtime), .. }, _)) => {
                     session.start_keeping_dir(&path, mtime).await
                 }
@@ -200,6 +205,9 @@ impl Volume {
                     let key = sent.pending.insert(started).key();
                     let State { cache, inodes, backlog, .. } = &mut *self.state.lock();
                     cache.stamp(&path, seq, key);
+                    if let Some(inode) = sent.witness.ino().and_then(|ino| inodes.get(ino).ok()) {
+                        inode.last_write = Some((path.clone(), born.unwrap_or(key), key));
+                    }
                     if changes_names {
                         cache.name_changed(&path, key.time);
                     }

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use plait_model::access::{Allowance, Policy, Quota, SessionKey, Usage, Voucher};
 use plait_model::change::Payload;
+use plait_model::late::Fate;
 use plait_model::page::Pages;
 use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat, Voided};
 use plait_model::retained::Claim;
@@ -192,6 +193,12 @@ pub enum Read {
     EntryTimes(Vec<Path>),
     /// The files that lost writes lately, in all containers that the credentials can read.
     Voided,
+    /// What became of what began at `born`, and of a write to it.
+    Fate {
+        path: Path,
+        born: plait_model::OrderKey,
+        write: Option<plait_model::OrderKey>,
+    },
     /// The layout of `from`, unless either path may be a directory's. That is all that a file's rename needs.
     PlainLayout {
         from: Path,
@@ -372,4 +379,5 @@ pub enum Value {
     Written(bool),
     EntryTimes(Vec<Entries>),
     Voided(Vec<Voided>),
+    Fate(Fate),
 }

@@ -218,7 +218,8 @@ impl Files {
         if began <= *born && moved.passes(*born) && !moved.passes(key) {
             let entry =
                 Entry::Effect(Effect::clone(effect), Attrs { mode: Some(late::MODE), ..Attrs::default() });
-            let path = writes.path(crate::users::container().as_str().as_bytes(), old.as_bytes(), began);
+            let path =
+                writes.path(crate::users::container().as_str().as_bytes(), old.as_bytes(), renamed.time);
             self.entries.entry(path.clone()).or_default();
             self.late.entry(path).or_default().push(Late { old: old.clone(), key, write, rename, entry });
         }
@@ -291,7 +292,6 @@ impl Files {
             }
         }
         shown.sort_by_key(|&(key, ..)| key);
-        shown.dedup_by_key(|&mut (key, ..)| key);
         shown
     }
 

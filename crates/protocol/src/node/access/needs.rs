@@ -66,6 +66,7 @@ fn of_read(read: &Read) -> Need {
         | Read::Changes { .. }
         | Read::Growth { .. }
         | Read::Written
+        | Read::Fate { .. }
         | Read::EntryTimes(_) => Need::Read,
     }
 }

@@ -1,0 +1,33 @@
+//! What became of a file or a directory that a program still uses.
+
+use plait_model::late::Fate;
+use plait_model::{OrderKey, Path};
+use plait_protocol::wire::client::{At, Call, Read, Value};
+
+use crate::port::{Machine, unexpected};
+use crate::{Result, Session};
+
+impl Session {
+    /// Whether a rename took this write along with the file that began at `born`.
+    pub async fn was_carried(&self, path: &Path, born: OrderKey, write: OrderKey) -> Result<bool> {
+        Ok(self.fate(path, born, Some(write)).await? == Fate::Carried)
+    }
+
+    /// What has happened to the directory at `path` after `since`, whatever is there now.
+    pub async fn fate_of_dir(&self, path: &Path, since: OrderKey) -> Result<Fate> {
+        self.fate(path, since, None).await
+    }
+
+    /// No lower than the key of anything that the session has seen or written.
+    pub fn highest_key(&self) -> OrderKey {
+        OrderKey { session: u64::MAX, ..self.port().inspect(Machine::last_key) }
+    }
+
+    async fn fate(&self, path: &Path, born: OrderKey, write: Option<OrderKey>) -> Result<Fate> {
+        let read = Read::Fate { path: path.clone(), born, write };
+        match self.call(Call::Read { at: At::Latest, read }).await?.value {
+            Value::Fate(fate) => Ok(fate),
+            _ => Err(unexpected()),
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Within a site, a rename fetches the writes that it missed from their [late files](plait_model::late).
+//!
+//! A writer and a renamer each announce what they did, and only then look for the other. So either the writer
+//! learns of the rename before it confirms, or the renamer finds the write. If neither can ask, the late file stays.
+
+use std::time::Duration;
+
+use plait_model::late::{self, Writes};
+use plait_model::query::{File, Stat};
+use plait_model::{Change, Kind, OrderKey, Path, Piece, limits, path};
+use plait_protocol::session::Draft;
+use plait_protocol::wire::client::Edit;
+
+use super::{Relocation, parts};
+use crate::{Result, Session};
+
+/// How long a call waits for a word that decides only in which file a write ends up.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The regular files that a rename takes.
+#[derive(Default)]
+pub struct Taken(Vec<Path>);
+
+impl Taken {
+    pub fn note(&mut self, stat: &Stat) {
+        // What is late at a file that an earlier rename left behind may be meant for the one that it took.
+        self.0.extend((stat.kind == Kind::File && stat.lineage.taken.is_none()).then(|| stat.path.clone()));
+    }
+}
+
+/// A directory's rename is announced under the outermost directory above it.
+fn outermost(path: &Path) -> Path {
+    path::ancestors(path.as_bytes()).last().and_then(|top| Path::file(top).ok()).unwrap_or(path.clone())
+}
+
+async fn if_prompt<T>(call: impl Future<Output = Result<T>>) {
+    _ = tokio::time::timeout(PATIENCE, call).await;
+}
+
+/// The changes that repeat a late file's writes. Each has one run of its pieces.
+fn repeats(writes: Writes, pieces: Vec<Piece>) -> Vec<Change> {
+    if writes == Writes::Appended {
+        return vec![Change::Append { pieces }];
+    }
+    let mut end = 0;
+    let runs = pieces.chunk_by(|a, b| a.block().is_some() == b.block().is_some());
+    let write = |run: &[Piece]| {
+        let offset = end;
+        end += Piece::total_size(run);
+        run[0].block().map(|_| Change::WriteAt { offset, pieces: run.into() })
+    };
+    runs.filter_map(write).collect()
+}
+
+impl Session {
+    /// For a writer of `path`: tells renamers of its writes, and makes later views have the renames that missed them.
+    pub(crate) async fn meet_renames(&self, path: &Path) {
+        if_prompt(async {
+            self.announce(path).await?;
+            futures::try_join!(self.await_announced(path), self.await_announced(&outermost(path)))
+        })
+        .await;
+    }
+
+    /// Makes later views have the writes that were confirmed at or below `path`.
+    async fn meet_writers(&self, path: &Path, is_dir: bool) {
+        match is_dir {
+            true => if_prompt(self.await_site()).await,
+            false => if_prompt(self.await_announced(path)).await,
+        }
+    }
+
+    /// A rename that takes along all that the site's writers have had confirmed through open files.
+    pub(crate) async fn rename_with_writers(
+        &self,
+        [from, to]: [&[u8]; 2],
+        kind: Relocation,
+        is_dir: bool,
+        mut each: impl FnMut(&Stat) -> Result<()>,
+    ) -> Result<Option<OrderKey>> {
+        self.check_writable()?;
+        let (from, to, mut taken) = (Path::dir(from)?, Path::dir(to)?, Taken::default());
+        self.meet_writers(&from, is_dir).await;
+        let each = |stat: &Stat| each(stat).map(|()| taken.note(stat));
+        let key = self.relocate(from.as_bytes(), to.as_bytes(), kind, each).await?;
+        if let Some(key) = key {
+            if_prompt(self.announce(&if is_dir { outermost(&from) } else { from.clone() })).await;
+            self.meet_writers(&from, is_dir).await;
+            self.fetch_late([&from, &to], key, taken).await;
+        }
+        Ok(key)
+    }
+
+    /// Moves the late writes that the view shows to the files that the rename with this key made, and gives those
+    /// files and the late ones. The rename has succeeded whatever happens here, and the writes are in one or the other.
+    pub async fn fetch_late(&self, ends: [&Path; 2], key: OrderKey, taken: Taken) -> Vec<Path> {
+        let mut changed = Vec::new();
+        if let Err(error) = self.fetch_each(ends, key, taken, &mut changed).await {
+            tracing::warn!("writes that the rename of {:?} missed may stay in late files: {error}", ends[0]);
+        }
+        changed
+    }
+
+    async fn fetch_each(
+        &self,
+        [from, to]: [&Path; 2],
+        key: OrderKey,
+        Taken(files): Taken,
+        changed: &mut Vec<Path>,
+    ) -> Result<()> {
+        let container = self.0.container.as_str().as_bytes();
+        let late_of =
+            |old: &Path| Writes::ALL.map(|writes| (writes, writes.path(container, old.as_bytes(), key.time)));
+        let mut found = match &files[..] {
+            [] => Vec::new(),
+            [file] => Vec::from_iter(
+                self.latest().stat_many(late_of(file).map(|it| it.1)).await?.into_iter().flatten(),
+            ),
+            _ => self.latest().list(from, true)?.collect().await?,
+        };
+        found.retain(|stat| late::hash_in(stat.path.as_bytes()).is_some());
+        for file in files.iter().take_while(|_| !found.is_empty()) {
+            for (writes, late) in late_of(file) {
+                if found.iter().any(|stat| stat.path == late) {
+                    let target = file.below(from).map_or(Ok(to.clone()), |rest| to.join(rest))?;
+                    changed.extend([late.clone(), target.clone()]);
+                    self.fetch(writes, late, target, key).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// One atomic change, or none if the target has gone or the writes are too many for that.
+    async fn fetch(&self, writes: Writes, late: Path, target: Path, born: OrderKey) -> Result<()> {
+        let view = self.view().await?;
+        let (Some(file), Some(now)) =
+            (view.layout(late.clone()).await?, view.stat_many([&target]).await?.pop().flatten())
+        else {
+            return Ok(());
+        };
+        let File { stat, pieces, moved, vouchers } = view.whole_layout(file).await?;
+        // Writes at an offset must not come to lie over later ones.
+        let is_untouched = now.last.is_some_and(|last| last.time == born.time);
+        let is_few = pieces.len() <= limits::PIECES;
+        let (changes, mut vouchers) = (repeats(writes, pieces), vouchers.into_iter());
+        let Ok([departure]) = <[_; 1]>::try_from(parts::departures(&stat, moved)) else { return Ok(()) };
+        if now.lineage.born != Some(born)
+            || (writes == Writes::Placed && !is_untouched)
+            || !is_few
+            || !(1..=u8::MAX.into()).contains(&changes.len())
+        {
+            return Ok(());
+        }
+        let draft = |(change, part): (Change, u8)| Draft {
+            vouchers: vouchers
+                .by_ref()
+                .take(change.pieces().iter().filter_map(Piece::block).count())
+                .collect(),
+            edits: vec![Edit { path: target.clone(), change: change.to_file(born) }],
+            lease: view.lease.clone(),
+            part,
+            ..Draft::default()
+        };
+        let mut drafts: Vec<_> = changes.into_iter().zip(0..).map(draft).collect();
+        drafts[0].edits.push(Edit { path: late, change: departure });
+        self.queue_whole(drafts, self.0.timeout).await?.await
+    }
+}

@@ -1,0 +1,179 @@
+"""A rename deletes nothing that was written through an open file, and a directory that has gone has no heir."""
+
+import errno
+import os
+import shutil
+import threading
+from unittest import mock
+
+import fsspec
+import plait
+import pytest
+from conftest import running
+from harness import eventually
+from mounts import mounted, opened
+
+APPEND = os.O_WRONLY | os.O_CREAT | os.O_APPEND
+
+
+@pytest.fixture(scope="module")
+def own_cluster(tmp_path_factory):
+    with running(tmp_path_factory.mktemp("two"), "--sites", "arden,brisk") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def unsure(cluster, container, tmp_path):
+    """A mount whose exit code depends on whether a race gave one of its writers `ESTALE`."""
+    with mounted(cluster, "arden", container, tmp_path / "unsure", code=mock.ANY) as top:
+        yield top
+
+
+def token(top):
+    return os.getxattr(top, "user.plait.token").decode()
+
+
+def files(session):
+    session.wait_for(session.site_token())
+    return {it.path: session.get(it.path) for it in session.list(recursive=True) if not it.is_dir}
+
+
+@pytest.mark.parametrize(
+    "flags, label, kept", [(APPEND, "appends", b"late"), (os.O_WRONLY, "writes", b"\0\0late")]
+)
+def test_what_another_sites_rename_missed_is_in_a_late_file(
+    own_cluster, container, tmp_path, flags, label, kept
+):
+    far = own_cluster.connect("brisk", container)
+    far.put("d/log", b"first")
+    with mounted(own_cluster, "arden", container, tmp_path / "m", "--after", far.token()) as top:
+        own_cluster.dev("partition", "arden")
+        try:
+            far.rename("d", "e")
+            far.put("d/log", b"successor")
+            with opened(top / "d/log", flags) as file:
+                os.lseek(file, 2, os.SEEK_SET)
+                os.write(file, b"late")
+        finally:
+            own_cluster.dev("heal")
+        far.wait_for(token(top))
+        (late,) = (it for it in far.list("d") if it.path.startswith(f"d/log.late-{label}-"))
+        assert files(far) == {"d/log": b"successor", "e/log": b"first", late.path: kept}
+        assert late.mode == 0o600
+        eventually((top / late.path).exists)
+        (top / late.path).rename(top / "found")
+        far.wait_for(token(top))
+        assert files(far) == {"d/log": b"successor", "e/log": b"first", "found": kept}
+
+
+@pytest.mark.parametrize("renamer", ["mount", "python"])
+@pytest.mark.parametrize("writer", ["mount", "python"])
+def test_within_a_site_each_confirmed_line_is_once_in_a_rotated_log(
+    cluster, container, arden, mount, unsure, writer, renamer
+):
+    system = fsspec.filesystem("plait", config=cluster.config("arden"), skip_instance_cache=True)
+    here, there, confirmed = unsure, mount(), []
+
+    def write():
+        for number in range(300):
+            try:
+                with (
+                    open(here / "log", "ab")
+                    if writer == "mount"
+                    else system.open(f"{container}/log", "ab") as log
+                ):
+                    log.write(b"%d\n" % number)
+                confirmed.append(b"%d" % number)
+            except OSError as error:
+                assert error.errno == errno.ESTALE
+
+    (thread := threading.Thread(target=write)).start()
+    rotations = 0
+    while thread.is_alive():
+        try:
+            name = f"log.{rotations}"
+            (there / "log").rename(there / name) if renamer == "mount" else arden.rename("log", name)
+            rotations += 1
+        except FileNotFoundError:
+            pass
+        thread.join(0.02)
+    lines = [line for path, data in files(arden).items() if ".late-" not in path for line in data.split()]
+    assert rotations and confirmed
+    assert set(confirmed) <= set(lines) and len(lines) == len(set(lines))
+
+
+def test_a_file_closes_well_if_a_rename_took_all_its_writes(mount, arden):
+    top = mount()
+    arden.put("out", b"first")
+    eventually((top / "out").exists)
+    with opened(top / "out", APPEND) as file:
+        os.write(file, b" and last")
+        eventually(lambda: arden.get("out") == b"first and last")
+        arden.rename("out", "moved")
+        eventually(lambda: not (top / "out").exists())
+    assert files(arden) == {"moved": b"first and last"}
+
+
+def test_an_append_to_a_file_that_is_known_to_be_renamed_stores_nothing(cluster, container, arden):
+    system = fsspec.filesystem("plait", config=cluster.config("arden"), skip_instance_cache=True)
+    file = system.open(f"{container}/log", "ab")
+    file.write(b"first")
+    file.flush()
+    arden.rename("log", "log.1")
+    eventually(lambda: not system.exists(f"{container}/log"))
+    file.write(b"second")
+    with pytest.raises(plait.StaleError):
+        file.close()
+    assert files(arden) == {"log.1": b"first"}
+
+
+@pytest.mark.parametrize("inside", ["run", "run/sub"])
+@pytest.mark.parametrize("how", ["renamed", "removed", "implicit", "implicit before", "implicit after"])
+def test_a_program_in_a_directory_that_has_gone_leaves_its_successor_alone(mount, arden, how, inside):
+    here, there = mount(), mount()
+
+    def make(is_implicit, data):
+        if is_implicit:
+            arden.put(f"{inside}/result", data)
+        else:
+            (there / inside).mkdir(parents=True)
+            (there / inside / "result").write_bytes(data)
+
+    def shows(top, data):
+        return (top / inside / "result").exists() and (top / inside / "result").read_bytes() == data
+
+    make(how in ("implicit", "implicit before"), b"old")
+    eventually(lambda: shows(here, b"old") and shows(there, b"old"))
+    with opened(here / inside, os.O_PATH) as folder:
+        shutil.rmtree(there / "run") if how == "removed" else (there / "run").rename(there / "run.old")
+        arden.wait_for(token(there))
+        make(how in ("implicit", "implicit after"), b"new")
+        eventually(lambda: shows(there, b"new"))
+        arden.wait_for(arden.site_token())
+        os.getxattr(here, f"user.plait.after.{arden.token()}")
+        with pytest.raises(OSError) as raised:
+            os.open("result", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, dir_fd=folder)
+        assert raised.value.errno in (errno.ESTALE, errno.ENOENT)
+        assert shows(here, b"new")
+
+
+def test_two_sites_that_make_one_directory_share_it(own_cluster, container, tmp_path):
+    with (
+        mounted(own_cluster, "arden", container, tmp_path / "a") as here,
+        mounted(own_cluster, "brisk", container, tmp_path / "b") as there,
+    ):
+        own_cluster.dev("partition", "arden")
+        try:
+            for top in (here, there):
+                (top / "out").mkdir()
+                (top / "out" / top.name).touch()
+            folders = [os.open(top / "out", os.O_PATH) for top in (here, there)]
+        finally:
+            own_cluster.dev("heal")
+        try:
+            eventually(lambda: all(len(os.listdir(top / "out")) == 2 for top in (here, there)))
+            for folder in folders:
+                assert os.stat("a", dir_fd=folder) and os.stat("b", dir_fd=folder)
+        finally:
+            for folder in folders:
+                os.close(folder)
