@@ -12,7 +12,7 @@ Only the last was built.
 | --- | --- |
 | Inode numbers, with names that point to them | Every look-up would ask two shards, and a create would write two records. |
 | A write names its file's put | A file that two appenders create side by side has no put, and each would void the other. |
-| A write follows a rename | The new path is in another shard, which would need the old path's records. |
+| A write follows a rename | The new path is in another shard, which would need the old path's records. Such writes were void at first, and are now kept in [late files](late-files.md). |
 | **A write names the operation that began its file, and applies if the file there began no later** | Chosen. |
 
 "No later" is what keeps both appenders: each names its own first write, and the file began with the earlier. A put or a delete
@@ -46,7 +46,7 @@ A put that is still on its way may sort between the file's beginning and those a
 | --- | --- |
 | Truncate by path, or name the last write seen as the beginning | Either empties the file of that late put. |
 | Mask the appends, as a rename does | The mask takes a replay of the whole history each time, and would end the file for all who have it open. |
-| **The truncation names the positions that a `stat` of the file rests on, and those appends lose their bytes even if it is void** | Chosen. |
+| **The truncation names the positions that a `stat` of the file rests on, and those appends lose their bytes even if it is void** | Chosen, and [replaced in 0.5.0](bugs/a_void_truncation_destroys_nothing.md). |
 
 It costs the mount one round trip. The fold does nothing more unless the truncation is void. Writes at an offset were included at first:
 the model test showed that taking one away uncovers bytes that it had let be freed. So `write_at`'s bytes stay until the path is put, deleted or opened with `O_TRUNC`.
