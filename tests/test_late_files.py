@@ -1,4 +1,4 @@
-"""A rename deletes nothing that was written through an open file, and a directory that has gone has no heir."""
+"""A rename deletes no write through an open file, and a directory that has gone is not its successor."""
 
 import errno
 import os

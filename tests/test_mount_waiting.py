@@ -1,6 +1,5 @@
 """What a mount waits for: files that another mount has closed, and tokens."""
 
-import contextlib
 import errno
 import os
 import subprocess
@@ -88,8 +87,7 @@ def test_a_new_name_has_what_another_mount_has_just_closed(mount, move, write, e
 
 def test_a_rename_takes_along_what_another_mount_has_just_synced(cluster, container, mount, tmp_path):
     second = mount()
-    # Closing a written file that someone else has renamed fails, and so does that mount.
-    with mounted(cluster, "arden", container, tmp_path / "m", code=1) as first:
+    with mounted(cluster, "arden", container, tmp_path / "m") as first:
         for number in range(ROUNDS):
             create(first / "f", b"old")
             assert (second / "f").read_bytes() == b"old"
@@ -100,8 +98,7 @@ def test_a_rename_takes_along_what_another_mount_has_just_synced(cluster, contai
                 os.rename(second / "f", second / str(number))
                 assert (second / str(number)).read_bytes() == b"oldnew"
             finally:
-                with contextlib.suppress(OSError):
-                    os.close(file)
+                os.close(file)
 
 
 def test_a_rename_takes_along_the_mode_that_another_mount_has_just_set(mount):
