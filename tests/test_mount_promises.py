@@ -112,18 +112,22 @@ def test_appends_from_two_sites_are_all_kept_whole(mount):
 
 
 @pytest.mark.parametrize("size", [100, 3 << 20])
-def test_an_open_file_keeps_its_bytes_when_another_mount_replaces_it(mount, size):
-    here, there, old = mount(), mount(), noise(size)
+def test_an_open_file_keeps_its_bytes_when_another_mount_replaces_it(
+    cluster, container, mount, tmp_path, size
+):
+    here, old = mount(), noise(size)
     (here / "f").write_bytes(old)
-    eventually(lambda: (there / "f").exists() and (there / "f").stat().st_size == size)
-    with opened(there / "f") as file:
+    with mounted(cluster, "arden", container, tmp_path, code=1) as there:
+        eventually(lambda: (there / "f").exists() and (there / "f").stat().st_size == size)
+        file = os.open(there / "f", os.O_RDWR)
         (here / "new").write_text("new")
         (here / "new").rename(here / "f")
         eventually(lambda: (there / "f").read_bytes() == b"new")
         assert os.read(file, size) == old
-        with pytest.raises(OSError) as raised:
-            os.write(file, b"would vanish")
-        assert raised.value.errno == errno.ESTALE
+        for call, *args in ((os.write, b"would vanish"), (os.close,)):
+            with pytest.raises(OSError) as raised:
+                call(file, *args)
+            assert raised.value.errno == errno.ESTALE
 
 
 def test_a_file_that_is_replaced_again_and_again_is_always_whole(mount):

@@ -161,16 +161,17 @@ def test_a_writer_that_never_syncs_is_told_by_a_write(sites):
 
 
 def test_an_open_file_does_not_follow_its_replacement_through_a_rename(sites):
-    top = sites.mount("arden")
+    top = sites.mount("arden", code=1)
     session = sites.cluster.connect("arden", sites.container)
     (top / "d").mkdir()
-    with opened(top / "d/f", os.O_WRONLY | os.O_CREAT | os.O_EXCL) as file:
-        session.wait_for(os.getxattr(top, "user.plait.token").decode())
-        session.put("d/f", b"new")
-        session.put("marker", b"")
-        eventually((top / "marker").exists)
-        (top / "d").rename(top / "e")
-        assert_stale(os.write, file, b"old")
+    file = os.open(top / "d/f", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+    session.wait_for(os.getxattr(top, "user.plait.token").decode())
+    session.put("d/f", b"new")
+    session.put("marker", b"")
+    eventually((top / "marker").exists)
+    (top / "d").rename(top / "e")
+    assert_stale(os.write, file, b"old")
+    assert_stale(os.close, file)
     assert (top / "e/f").read_bytes() == b"new"
 
 

@@ -45,6 +45,7 @@ def test_no_kind_of_marker_follows_a_refused_file_until_there_is_room(
         exceeds((top / "next").chmod, 0o444)
         exceeds((top / "incomplete").unlink)
         exceeds((top / "lock").rmdir)
+        exceeds(os.getxattr, top, "user.plait.token")
         assert set(os.listdir(top)) - {"data"} == {"ballast", "incomplete", "lock", "next"}
         (top / "ballast").unlink()
         arden.wait_for(arden.site_token())

@@ -52,6 +52,38 @@ def test_a_signal_reaches_the_command_and_its_last_words_are_saved(cluster, cont
     assert cluster.run("arden", "cat", f"{container}/last").stdout == b"bye\n"
 
 
+def test_a_terminals_key_reaches_the_command_once(cluster, container, tmp_path):
+    count = """
+import signal, time
+got = []
+signal.signal(signal.SIGINT, lambda *_: got.append(1))
+print(flush=True)
+while not got:
+    time.sleep(0.01)
+time.sleep(1)
+raise SystemExit(10 + len(got))
+"""
+    keys, terminal = os.openpty()
+    step = [BINARY, "--config", cluster.config("arden"), "run", container, tmp_path, "--"]
+    command = [
+        "env",
+        "--default-signal=INT",
+        "setsid",
+        "--ctty",
+        "--wait",
+        *step,
+        sys.executable,
+        "-c",
+        count,
+    ]
+    with subprocess.Popen(command, stdin=terminal, stdout=subprocess.PIPE) as job:
+        job.stdout.readline()
+        os.write(keys, b"\x03")
+        assert job.wait(PATIENCE) == 11
+    for end in (keys, terminal):
+        os.close(end)
+
+
 def test_it_waits_for_what_the_command_leaves_running(job):
     job("arden", "(sleep 1; (sleep 1; echo late > out) &) >/dev/null 2>&1 &")
     job("arden", "exec 3>> out; setsid sh -c 'sleep 1; echo daemon >&3' >/dev/null 2>&1 &")

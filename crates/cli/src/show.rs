@@ -95,7 +95,11 @@ pub fn report_arrival(waited: Duration, missing: u64) {
     static NEXT: AtomicU64 = AtomicU64::new(0);
     if missing > 0 && waited.as_secs() >= NEXT.load(Relaxed) {
         NEXT.store(waited.as_secs() + 10, Relaxed);
-        eprintln!("plait: the token's data is arriving, with {} to go", ByteSize(missing));
+        _ = writeln!(
+            std::io::stderr(),
+            "plait: the token's data is arriving, with {} to go",
+            ByteSize(missing)
+        );
     }
 }
 

@@ -219,15 +219,13 @@ impl Session {
 
     /// Waits until the acknowledged log has all writes so far, and depends on all that the session has seen.
     async fn name_past(&self, timeout: Duration) -> Result<()> {
-        let deadline = self.port().now().saturating_add(timeout);
-        // A write that is refused meanwhile leaves its dependencies to the next.
-        self.port().drain(timeout).await?;
-        self.refusal().map_or(Ok(()), Err)?;
         if self.port().inspect(Machine::has_unnamed_reads) {
-            let left = deadline.saturating_sub(self.port().now());
-            return self.0.gate.pass(Draft::default(), |empty| self.queue_now([empty], left)).await.await;
+            // An empty operation takes over the dependencies of a write before it that is refused.
+            self.0.gate.pass(Draft::default(), |empty| self.queue_now([empty], timeout)).await.await?;
+        } else {
+            self.port().drain(timeout).await?;
         }
-        Ok(())
+        self.refusal().map_or(Ok(()), Err)
     }
 
     /// Names all that the session has written and seen.

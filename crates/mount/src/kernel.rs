@@ -429,7 +429,7 @@ impl Filesystem for Kernel {
             if appends.is_none() {
                 file.check_end(offset..offset + u64::from(len)).await?;
             }
-            file.write(edits).await?;
+            file.write(edits).await.inspect_err(|&errno| file.note_if_stale(errno))?;
             file.drop_pages_at(offset, len).await;
             if is_synchronous {
                 file.telling(file.sync().await)?;

@@ -43,7 +43,7 @@ use tokio::task::JoinSet;
 
 use crate::kernel::Kernel;
 use crate::lease::Lease;
-use crate::place::Place;
+use crate::place::{Place, Root};
 use crate::streams::Streams;
 use crate::volume::{Closes, Volume};
 
@@ -88,6 +88,8 @@ pub struct Options {
 pub struct Mount {
     volume: Arc<Volume>,
     timeout: Duration,
+    /// `None` behind a descriptor.
+    root: Option<Root>,
     unmounter: SessionUnmounter,
     ended: oneshot::Receiver<io::Result<()>>,
     _tasks: JoinSet<()>,
@@ -144,15 +146,23 @@ impl Mount {
         let (unmounter, (end, ended)) = (fuse.unmount_callable(), oneshot::channel());
         std::thread::spawn(move || end.send(fuse.run()));
         // In a user namespace the kernel refuses writes in the root until it has asked who owns it.
-        if let Some(root) = root {
+        if let Some(root) = &root {
             tokio::fs::metadata(root).await.map_err(cannot_mount)?;
         }
-        Ok(Self { volume, timeout, unmounter, ended, _tasks: tasks })
+        let root = root.map(Root::of).transpose().map_err(cannot_mount)?;
+        Ok(Self { volume, timeout, root, unmounter, ended, _tasks: tasks })
     }
 
     /// Resolves when someone has unmounted the directory.
     pub async fn unmounted(&mut self) -> Result<(), Error> {
         (&mut self.ended).await.unwrap_or(Ok(())).map_err(Error::Unmount)
+    }
+
+    /// Whether its directory no longer leads to it, so that programs' paths now lead elsewhere.
+    pub fn is_displaced(&self) -> bool {
+        // A later mount can get the device number of one that has ended.
+        let has_ended = self.ended.is_terminated() || !self.ended.is_empty();
+        self.root.as_ref().is_some_and(|root| has_ended || !root.is_in_place())
     }
 
     /// The path of a file that a program has open for writing.
@@ -163,7 +173,7 @@ impl Mount {
     /// Unmounts, and waits until all writes are published at the site. Programs that still have files
     /// open can no longer write. The session is returned for a flush or a token.
     pub async fn finish(mut self) -> Result<Session, Error> {
-        let unmounted = match self.unmounter.unmount() {
+        let unmounted = match if self.is_displaced() { Ok(()) } else { self.unmounter.unmount() } {
             // Someone else has just unmounted it.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
             unmounted => unmounted,

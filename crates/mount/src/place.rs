@@ -8,6 +8,8 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+
 use crate::inodes::ROOT;
 
 pub enum Place {
@@ -37,6 +39,26 @@ impl Place {
             Ok(Self::Directory(dir, reserved))
         }
     }
+}
+
+/// A directory, and the device that a mount has put there.
+pub struct Root(PathBuf, (u32, u32));
+
+impl Root {
+    pub fn of(dir: PathBuf) -> io::Result<Self> {
+        device_at(&dir).map(|device| Self(dir, device))
+    }
+
+    /// False once someone has unmounted it, also lazily. The directory may then show another mount.
+    pub fn is_in_place(&self) -> bool {
+        device_at(&self.0).is_ok_and(|device| device == self.1)
+    }
+}
+
+/// It puts no question to the file system there.
+fn device_at(dir: &Path) -> io::Result<(u32, u32)> {
+    let found = rustix::fs::statx(CWD, dir, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    Ok((found.stx_dev_major, found.stx_dev_minor))
 }
 
 /// A socket's name ends with its process. A lock on the directory could meet the user's own, or another machine's.

@@ -119,6 +119,17 @@ fn a_refusal_fails_no_other_callers_delete_or_wait() {
 }
 
 #[test]
+fn what_only_an_unacknowledged_write_names_is_not_named_yet() {
+    let mut rig = Rig::open();
+    let id = rig.0.call(Now::ZERO, Call::Read { at: At::Latest, read: Read::Nothing }, DEADLINE, "read");
+    let decided_by = vec![Position { lane: LaneId(1), log: 1, end: 1 }];
+    rig.0
+        .receive(Now::ZERO, Reply::Done { id, result: Ok(Response { decided_by, ..Value::Nothing.into() }) });
+    rig.append("may-be-refused");
+    assert!(rig.0.has_unnamed_reads());
+}
+
+#[test]
 fn a_reader_is_denied_all_its_writes_at_once_and_goes_on_even_after_a_move() {
     let mut rig = Rig::open();
     rig.append("first");

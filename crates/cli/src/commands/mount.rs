@@ -5,7 +5,7 @@ mod token_file;
 
 use std::ffi::OsString;
 use std::future::ready;
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -91,7 +91,8 @@ pub struct Mounting {
 impl Command {
     pub fn run(self, context: &Context) -> Result<u8> {
         let log = tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
-        log.with_env_filter("plait_mount=warn").init();
+        // Otherwise a line that cannot be written panics the task that logs it.
+        log.log_internal_errors(false).with_env_filter("plait_mount=warn").init();
         let (Self::Mount(mounting) | Self::Run { mounting, .. }) = &self;
         // This comes first, so that no failure leaves an earlier run's token.
         let token_file = mounting.token_file.as_deref().map(TokenFile::clear).transpose();
@@ -152,17 +153,24 @@ impl Mounting {
         // A scheduler only warns with the user's signals.
         let stops = signals.filter(|signal| ready(![Signal::USR1, Signal::USR2].contains(signal)));
         let mut stops = pin!(stops.chain(stream::pending()).peekable());
+        let has_job = job.is_some();
         let written = tokio::select! {
             biased;
             written = self.await_writers(&mount, job) => written,
             _ = stops.as_mut().peek() => stopped(),
         };
+        let is_displaced = has_job && mount.is_displaced();
         let save = async {
             let session = mount.finish().await?;
             if self.flush {
                 session.flush(self.timeout).await?;
             }
             written?;
+            anyhow::ensure!(
+                !is_displaced,
+                "{:?} was unmounted, so later output is not in the container",
+                self.dir
+            );
             let Some(file) = token_file else { return Ok(()) };
             let token = tokio::time::timeout(self.timeout, session.token()).await;
             file.write(token.context("the site gave no token in time")??)
@@ -223,6 +231,6 @@ impl Mounting {
 }
 
 fn complain(error: &anyhow::Error, code: u8) -> u8 {
-    eprintln!("plait: {error:#}");
+    _ = writeln!(io::stderr(), "plait: {error:#}");
     code
 }

@@ -26,7 +26,9 @@ impl Command {
     /// Returns the exit code.
     pub fn run(self, context: &Context) -> anyhow::Result<u8> {
         let filter = EnvFilter::try_from_env("PLAIT_LOG").unwrap_or_else(|_| "warn,plait=info".into());
-        let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+        // Otherwise a line that cannot be written panics the task that logs it.
+        let log =
+            tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(stderr);
         let is_json = self.log_format == Format::Json;
         if is_json {
             log.json().flatten_event(true).init();

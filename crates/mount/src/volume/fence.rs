@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use fuser::Errno;
-use plait_client::Path;
+use plait_client::{Error, Path};
 use plait_model::OrderKey;
 
 use super::{OpenFile, State, Volume};
@@ -149,6 +149,16 @@ impl OpenFile {
     /// Comes before a `write`.
     pub async fn admit(&self) -> Result<()> {
         self.volume.admit_to(self.ino, |_| Intent::Change).await
+    }
+
+    /// A write that fails since someone else has ended the file fails its `close` and the mount's end too.
+    pub fn note_if_stale(&self, errno: Errno) {
+        let stale_path =
+            |inode: &mut Inode| matches!(inode.link, Link::Stale).then(|| inode.stat.path.clone());
+        let path = self.volume.state.lock().inodes.get(self.ino).ok().and_then(stale_path);
+        if let Some(path) = path.filter(|_| errno == Errno::ESTALE) {
+            self.volume.report(&path, Witness::File(self.ino), Error::Stale(path.clone()).to_string(), errno);
+        }
     }
 
     /// Passes on an outcome that the program is going to get.

@@ -9,6 +9,7 @@ use plait_client::Error;
 use plait_model::limits;
 use plait_model::xattr::{NAMESPACE, decode, encode, key_of};
 
+use super::fence::Intent;
 use super::{Changes, Volume};
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::ROOT;
@@ -39,6 +40,8 @@ impl Volume {
         let key = key_of(name).ok_or(Errno::ENOTSUP)?;
         if ino == ROOT && key == TOKEN {
             self.drain().await;
+            // A token starts the next step, as a marker does.
+            self.admit(Intent::Change).await?;
             return Ok(self.session.token().await.map_err(errno)?.to_string().into_bytes());
         }
         self.getattr(ino).await?.stat.meta.get(key).map(|text| decode(text)).ok_or(Errno::ENODATA)

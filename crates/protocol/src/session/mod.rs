@@ -159,9 +159,9 @@ impl<W> Session<W> {
             || !self.locks.is_empty()
     }
 
-    /// Whether it has seen anything that its log does not name yet.
+    /// Whether it has seen anything that the acknowledged part of its log does not name yet.
     pub fn has_unnamed_reads(&self) -> bool {
-        self.past.has_pending()
+        self.past.has_pending() || !self.outbox.deps().is_empty()
     }
 
     pub fn is_early(&self) -> bool {

@@ -74,6 +74,16 @@ fn a_time_that_is_months_ahead_is_taken_and_others_write_after_it() {
 }
 
 #[test]
+fn a_time_that_has_raised_the_cut_earns_no_further_year() {
+    let (mut cluster, _) = replies_to([Request::Write(write_at(EPOCH + 366 * DAY))]);
+    let conn = greet(&mut cluster);
+    cluster.send(conn, Request::Write(write_at(EPOCH + 367 * DAY)));
+    cluster.run_for(MOMENT);
+    let replies = cluster.replies(conn);
+    assert!(matches!(replies[1..], [Reply::Refused { elsewhere: true, .. }]), "{replies:?}");
+}
+
+#[test]
 fn dependencies_that_are_never_met_do_not_burden_every_round() {
     let (mut cluster, replies) = replies_to([Request::Write(Op { deps: forged(20_000), ..write_at(EPOCH) })]);
     assert!(matches!(replies[..], [Reply::Acked { .. }]), "{replies:?}");

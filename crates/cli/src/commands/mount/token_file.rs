@@ -21,7 +21,7 @@ pub fn clear_named_token_file(args: &[OsString]) {
     while let Some(arg) = own.next() {
         let named = if arg == b"--token-file" { own.next() } else { arg.strip_prefix(b"--token-file=") };
         if let Some(Err(error)) = named.map(|path| TokenFile::clear(Path::new(OsStr::from_bytes(path)))) {
-            eprintln!("plait: {error:#}");
+            super::complain(&error, 2);
         }
     }
 }
