@@ -8,6 +8,7 @@
 
 **Fix.** When a directory's beginning changes, the mount asks the index whether it was renamed or removed since. If so, programs inside get `ESTALE`. The beginning alone would not do, because two sites that both run `mkdir -p` mean one directory.
 An implicit directory has no beginning, so a rename now leaves a record for each, and the mount asks about one whenever its cache cannot answer. That costs a round trip.
+The kernel kept a directory's name for a minute, which would have led `mkdir` by the full path into the old inode too. It now keeps no name, so each component of a path reaches the mount, and in a busy container the site.
 
 A removal is forgotten once the retention window has passed the new directory, and an implicit directory that is emptied and filled again is the same one.
 

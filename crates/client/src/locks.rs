@@ -18,7 +18,7 @@ fn ruling(response: Response) -> Result<Ruling> {
     if let Value::Lock(ruling) = response.value { Ok(ruling) } else { Err(unexpected()) }
 }
 
-/// The sole right to create a path, which was free when this was granted. Writes to it fail if that right is lost.
+/// The sole right to create a path. Writes to it fail if that right is lost.
 /// Dropping this gives it up, once the writes so far are acknowledged.
 pub struct Claim {
     session: Session,
@@ -100,6 +100,17 @@ impl Session {
         let deadline = self.port().now().saturating_add(self.0.timeout);
         self.port().act(|machine, now| machine.unlock(now, key, keep, deadline, waiter));
         async move { port::outcome(awaited.await).map(|_| drop(session)) }
+    }
+
+    /// Like [`Self::claim`], whatever is at the path. Later views have what earlier holders put there.
+    pub async fn reserve(&self, path: &Path) -> Result<Claim> {
+        let key = LockKey::new(LockKind::Name, path);
+        self.persist(|| async {
+            let (granting, version) = self.attempt(key, Span::whole(true));
+            let claim = Claim { session: self.clone(), grant: Grant { key, version } };
+            Ok(matches!(ruling(granting.await?)?, Ruling::Yes { .. }).then_some(claim))
+        })
+        .await
     }
 
     /// Lets [`Self::await_announced`] find the writes so far under this path. Releasing a [`Claim`] does that too.

@@ -18,7 +18,6 @@ use crate::errors::Result;
 use crate::times::system_time;
 use crate::volume::{Caching, NAME, Node, Obstacle, OpenDir, OpenFile, Space};
 
-const DIRECTORY_NAMES: Duration = Duration::from_secs(60);
 /// Programs size their buffers by this.
 const BUFFER: u32 = 256 << 10;
 /// The unit of `df`, and the least that it counts for a file.
@@ -108,8 +107,8 @@ answers! {
     reply: ReplyOpen, (flags, handle) => (FopenFlags, FileHandle), _ => reply.opened(handle, flags);
     reply: ReplyEntry, node => Node, owner => reply.answer(Ok((node, Duration::ZERO)), owner);
     reply: ReplyEntry, (node, attributes) => (Node, Duration), owner => {
-        let name = if node.stat.is_dir() { DIRECTORY_NAMES } else { Duration::ZERO };
-        reply.entry_with_ttls(&attributes, &name, &owner.attr(&node), Generation(0));
+        // The kernel keeps no name, since another mount may give it to something else.
+        reply.entry_with_ttls(&attributes, &Duration::ZERO, &owner.attr(&node), Generation(0));
     };
     reply: ReplyCreate, (node, flags, handle) => (Node, FopenFlags, FileHandle), owner => {
         reply.created(&Duration::ZERO, &owner.attr(&node), Generation(0), handle, flags);

@@ -80,9 +80,14 @@ impl Session {
     ) -> Result<Option<OrderKey>> {
         self.check_writable()?;
         let (from, to, mut taken) = (Path::dir(from)?, Path::dir(to)?, Taken::default());
+        // Of two directories that move to one name, the second must find the first there.
+        let claim = if is_dir { Some(self.reserve(&to).await?) } else { None };
         self.meet_writers(&from, is_dir).await;
         let each = |stat: &Stat| each(stat).map(|()| taken.note(stat));
         let key = self.relocate(from.as_bytes(), to.as_bytes(), kind, each).await?;
+        if let Some(claim) = claim {
+            claim.release().await?;
+        }
         if let Some(key) = key {
             if_prompt(self.announce(&if is_dir { outermost(&from) } else { from.clone() })).await;
             self.meet_writers(&from, is_dir).await;

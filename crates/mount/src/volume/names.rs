@@ -180,22 +180,35 @@ impl Volume {
         ensure(RenameFlags::RENAME_NOREPLACE.contains(flags), Errno::EINVAL)?;
         ensure(to.1.len() <= NAME, Errno::ENAMETOOLONG)?;
         let alone = self.paths.clone().write_owned().await;
-        let (dir, from) = self.child(from.0, from.1, AccessFlags::W_OK).await?;
-        let (_, to) = self.child(to.0, to.1, AccessFlags::W_OK).await?;
+        let ends = async move |volume: &Self| {
+            let (dir, from) = volume.child(from.0, from.1, AccessFlags::W_OK).await?;
+            Ok::<_, Errno>((dir, from, volume.child(to.0, to.1, AccessFlags::W_OK).await?.1))
+        };
+        let (_, from, to) = ends(&self).await?;
         // Only what the view has is moved.
         futures::try_join!(self.catch_up(&from, async {}), self.catch_up(&to, async {}))?;
         self.catch_up_unless_told().await?;
         let is_dir = self.stat(&from).await?.ok_or(Errno::ENOENT)?.is_dir();
+        let is_exclusive = flags.contains(RenameFlags::RENAME_NOREPLACE);
+        // Of two directories that move to one name, the second must find the first there.
+        let mut claim = None;
         if is_dir {
+            if !is_exclusive {
+                self.locks.ahead.lock().remove(&to);
+                claim = Some(self.session.reserve(&to).await.map_err(errno)?);
+            }
             self.catch_up_everywhere().await?;
         }
+        // Either directory may have turned out to be gone.
+        let (dir, ..) = ends(&self).await?;
         // The kernel has checked this too, but against what it found earlier.
         if let Some(old) = self.stat(&to).await? {
             ensure(!flags.contains(RenameFlags::RENAME_NOREPLACE), Errno::EEXIST)?;
             ensure(old.is_dir() == is_dir, if is_dir { Errno::ENOTDIR } else { Errno::EISDIR })?;
         }
-        let is_exclusive = flags.contains(RenameFlags::RENAME_NOREPLACE);
-        let claim = if is_exclusive { Some(self.claim(&to).await?) } else { None };
+        if is_exclusive {
+            claim = Some(self.claim(&to).await?);
+        }
         self.preserve(&to).await?;
         ensure(!self.state.lock().closed, Errno::EIO)?;
         self.make_explicit(&mut self.state.lock(), &dir)?;
