@@ -45,14 +45,19 @@ struct Rename {
 type Part = (OrderKey, Position, Departure);
 
 impl Rename {
-    /// The one that `last` ends, if it does.
-    fn ended_by((key, position, last): &Part, parts: &[Part]) -> Option<Self> {
+    /// Those that `parts` end, each with the number of its last part.
+    fn all(parts: &[Part]) -> impl Iterator<Item = (usize, Self)> {
+        let earlier: Vec<_> = parts.iter().filter(|(.., part)| !part.is_last).collect();
+        let lasts = parts.iter().enumerate().filter(|(_, (.., part))| part.is_last);
+        lasts.map(move |(number, last)| (number, Self::ended_by(last, &earlier)))
+    }
+
+    fn ended_by(whole @ (key, position, last): &Part, earlier: &[&Part]) -> Self {
         let (began, opening, mut mask) = (last.began, last.opening, Mask::default());
         let is_own = |(other, at, part): &&Part| other <= key && at.same_log(position) && part.began == began;
-        last.is_last.then(|| {
-            parts.iter().filter(is_own).for_each(|(key, _, part)| mask.add(*key, &part.moved));
-            Self { time: key.time, mask, began, opening, position: *position }
-        })
+        let own = earlier.iter().copied().filter(is_own).chain([whole]);
+        own.for_each(|(key, _, part)| mask.add(*key, &part.moved));
+        Self { time: key.time, mask, began, opening, position: *position }
     }
 
     /// Whether it took the file that began at `born` without this write. One at an offset has already lost to a rewrite.
@@ -94,7 +99,7 @@ fn late_name(old: &[u8], writes: Writes, time: Time) -> Vec<u8> {
 fn renames(reader: Reader, name: &[u8], low: OrderKey) -> Result<Vec<Rename>> {
     let mut parts = stored_parts(reader.table, name, low)?;
     parts.retain(|&(_, position, _)| reader.sight.has(position));
-    Ok(parts.iter().filter_map(|part| Rename::ended_by(part, &parts)).collect())
+    Ok(Rename::all(&parts).map(|(_, rename)| rename).collect())
 }
 
 pub fn fate(
@@ -176,8 +181,7 @@ impl Finder<'_> {
         let Some(low) = writes.iter().map(|(born, ..)| *born).chain(began).min() else { return Ok(()) };
         let new = parts.len();
         parts.extend(stored_parts(self.table, name, low)?);
-        for (number, part) in parts.iter().enumerate() {
-            let Some(rename) = Rename::ended_by(part, &parts) else { continue };
+        for (number, rename) in Rename::all(&parts) {
             for &(born, has_offset, write) in &writes {
                 if rename.leaves(born, has_offset, write.key)
                     && let Ok(change) = codec::decode::<Change>(write.change, "change")
