@@ -33,7 +33,8 @@ def test_every_node_of_a_site_can_be_replaced(new_cluster):
         for node in "arden-0", "arden-1":
             assert b"not drained" in cluster.admin("remove", node, code=1).stderr
             cluster.admin("drain", node, *WAIT)
-            cluster.admin("remove", node)
+            assert b"not confirmed" in cluster.admin("remove", node, code=1).stderr
+            cluster.admin("remove", node, "--yes")
             cluster.dev("stop", node, "--kill")
             shutil.rmtree(cluster.dir / node / "data")
     assert states(cluster, "arden") == {"arden-2": "active", "arden-3": "active"}
@@ -49,7 +50,7 @@ def test_undrain_and_removing_a_dead_node(new_cluster):
             eventually(lambda state=state: states(cluster, "brisk")["brisk-1"] == state, state)
         cluster.kill("brisk-0")
         eventually(lambda: not cluster.status("brisk")["nodes"][0]["up"], "the node to show as down")
-        cluster.admin("remove", "brisk-0")
+        cluster.admin("remove", "brisk-0", "--yes")
         cluster.admin("apply", *WAIT)
     assert list(states(cluster, "brisk")) == ["brisk-1", "brisk-2"]
     load.verify(cluster.connect("brisk", "load"))
@@ -90,10 +91,10 @@ def test_retiring_a_dead_site_and_adding_a_new_one(new_cluster):
 def test_declaring_a_range_lost(new_cluster):
     cluster = new_cluster("--sites=arden", "--nodes=5")
     assert b"no site reports" in cluster.admin("declare-lost", "0123456789abcdef", "--yes", code=1).stderr
-    names = [f"f{number}" for number in range(30)]
+    names = [f"file-{number:02}" for number in range(30)]
     for name in names:
         with cluster.connect("arden") as session:
-            session.put(name, name.encode())
+            session.put(name, noise(100, name))
     # Two of five nodes go at once, and some pair holds the only copies of a lane.
     for pair in [(f"arden-{a}", f"arden-{b}") for a in range(5) for b in range(a)]:
         cluster.kill(*pair)
@@ -101,6 +102,10 @@ def test_declaring_a_range_lost(new_cluster):
         if cluster.status("arden")["missing"]:
             break
         cluster.dev("up")
+    kept_shards = {
+        shard for node in cluster.status("arden")["nodes"] if node["up"] for shard in node["ready_shards"]
+    }
+    all_shards = range(tomllib.loads((cluster.dir / "topology.toml").read_text())["site"][0]["shards"])
     for node in pair:
         shutil.rmtree(cluster.dir / node / "data")
     cluster.dev("up")
@@ -113,12 +118,18 @@ def test_declaring_a_range_lost(new_cluster):
     for name, data in new.items():
         writer.put(name, data)
     writer.publish()
-    files = new | {name: name.encode() for name in names}
+    files = new | {name: noise(100, name) for name in names}
     impatient = cluster.connect("arden", timeout=5)
+    stored = b"".join(segment.read_bytes() for segment in cluster.dir.glob("*/data/lanes/*/*.seg"))
+    gone = {name for name in names if files[name] not in stored}
+    has_every_shard = len(kept_shards) == len(all_shards)
 
     def read(name):
-        with contextlib.suppress(plait.UnavailableError):
+        try:
             assert impatient.get(name) == files[name]
+        except plait.UnavailableError:
+            # Only a shard that has lost both replicas, or a file that has lost both copies, may fail.
+            assert name in gone or not has_every_shard
 
     pool = ThreadPoolExecutor(len(files))
     # Six time-outs leave room for a loaded machine.
@@ -139,11 +150,12 @@ def test_declaring_a_range_lost(new_cluster):
 
     def survives(session, name):
         with contextlib.suppress(plait.LostError, FileNotFoundError):
-            assert session.get(name) == name.encode()
+            assert session.get(name) == files[name]
             return True
         return False
 
-    assert not all([survives(cluster.connect("arden"), name) for name in names])
+    assert gone
+    assert {name for name in names if not survives(cluster.connect("arden"), name)} == gone
 
 
 def test_the_directory_and_the_cluster_never_diverge_silently(new_cluster):

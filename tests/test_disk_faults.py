@@ -195,10 +195,13 @@ def test_damaged_bytes_come_from_another_site_or_fail_until_they_are_declared_lo
     with pytest.raises(plait.FlushError):
         session.flush(2)
 
+    token = session.token()
     cluster.admin("declare-lost", gap["lane"], "--yes")
     eventually(lambda: not cluster.status("arden")["missing"], "nothing to be missing")
     with pytest.raises(plait.FlushError):
         session.flush(2)
-    (fresh := cluster.connect("arden", after=session.token())).put("last", b"")
+    with pytest.raises(plait.ClosedError, match="declared lost"):
+        session.get("here")
+    (fresh := cluster.connect("arden", after=token)).put("last", b"")
     fresh.flush(PATIENCE)
     assert paths(cluster.connect("brisk", after=fresh.token()).list()) == ["here", "last", "later"]

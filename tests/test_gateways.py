@@ -122,6 +122,6 @@ def test_gateways_can_be_named_changed_and_dropped_under_load(new_cluster):
             for session in load.sessions:
                 session.flush(PATIENCE)
             cluster.dev("heal")
-        assert b"needs a gateway" in cluster.admin("remove", "arden-2", "--force", code=1).stderr
+        assert b"needs a gateway" in cluster.admin("remove", "arden-2", "--force", "--yes", code=1).stderr
     for site in SITES:
         load.verify(cluster.connect(site, "load"))

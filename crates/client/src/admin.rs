@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use plait_model::Topology;
-use plait_model::status::Status;
+use plait_model::status::{Inventory, Status};
+use plait_model::{SiteId, Topology};
 use plait_protocol::wire::client::{At, Call, Read, Value};
 
 use crate::port::{Machine, unexpected};
@@ -66,6 +66,15 @@ impl Session {
     /// takes administrative credentials, and holds only for the processes that run now.
     pub async fn vouch(&self) -> Result<()> {
         self.call(Call::Vouch).await.map(drop)
+    }
+
+    /// What the nodes of any site say that they hold. With a `pause`, they first stop confirming writes and flushes for
+    /// that long. It takes administrative credentials.
+    pub async fn inventory(&self, site: SiteId, pause: Option<Duration>) -> Result<Inventory> {
+        match self.call(Call::Inventory { site, pause }).await?.value {
+            Value::Inventory(inventory) => Ok(*inventory),
+            _ => Err(unexpected()),
+        }
     }
 
     /// The topology that the home node holds.

@@ -16,6 +16,8 @@ use crate::daemon::{Daemon, POLL};
 const ATTEMPT: Duration = Duration::from_secs(10);
 /// How long a cluster may take to serve.
 const STARTING: Duration = Duration::from_secs(120);
+/// How long nodes that have just started get to become witnesses.
+const WITNESSING: Duration = Duration::from_secs(5);
 /// Only ever read, so it never comes to exist.
 const CONTAINER: &str = "plait-dev";
 
@@ -36,14 +38,24 @@ pub fn greet(client: &ClientConfig, node: NodeId, address: &str) -> Result<()> {
 pub fn serves(client: &ClientConfig, linked: bool) -> Result<()> {
     ask(async {
         let session = Session::connect(client, CONTAINER).await?;
-        let status = session.status().await?;
+        let mut status = session.status().await?;
         if let Some(waiting) = status.waiting {
             ensure!(!linked, "{waiting}");
             return Ok(());
         }
         session.latest().stat_many(["probe"]).await?;
-        for link in status.links {
+        for link in &status.links {
             ensure!(link.reachable || !linked, "it does not hear {}", link.site);
+        }
+        // Until then the site cannot do without any machine. Lost data or full disks can put that off for good.
+        let deadline = Instant::now() + WITNESSING;
+        while status.nodes.iter().all(|node| node.up)
+            && status.nodes.iter().any(|node| node.in_doubt)
+            && status.missing.is_empty()
+            && Instant::now() < deadline
+        {
+            tokio::time::sleep(POLL).await;
+            status = session.status().await?;
         }
         Ok(())
     })

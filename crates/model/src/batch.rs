@@ -113,9 +113,10 @@ impl Batch {
         let index_at = buffer.len();
         codec::encode_into(index, &mut buffer);
         index.claims.iter().for_each(|claims| codec::encode_into(claims, &mut buffer));
-        if !index.unproven.is_empty() {
+        if !index.unproven.is_empty() || index.sealed.is_some() {
             codec::encode_into(&index.unproven, &mut buffer);
         }
+        index.sealed.iter().for_each(|sealed| codec::encode_into(sealed, &mut buffer));
         let header = Header {
             lane,
             start,
@@ -154,7 +155,10 @@ impl Outline {
             index.claims = Some(claims);
         }
         if !rest.is_empty() {
-            index.unproven = codec::decode(rest, "batch index")?;
+            (index.unproven, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+        }
+        if !rest.is_empty() {
+            index.sealed = Some(codec::decode(rest, "batch index")?);
         }
         Ok(index)
     }
@@ -175,9 +179,12 @@ pub struct BatchIndex<'a> {
     #[serde(skip)]
     pub claims: Option<Vec<(LogId, Claim)>>,
     /// The logs of limited credentials whose chunks depend on more than the author's cut had, in order. This follows
-    /// the claims, unless it is empty.
+    /// the claims, unless it is empty and last.
     #[serde(skip)]
     pub unproven: Vec<LogId>,
+    /// How far the lane was sealed when the batch was made. This comes last, and batches from before 0.5.0 lack it.
+    #[serde(skip)]
+    pub sealed: Option<Offset>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -143,6 +143,7 @@ pub enum Outcome {
     CutSaved {
         id: JobId,
     },
+    TopologySaved(Arc<Topology>),
     PolicySaved {
         id: JobId,
     },

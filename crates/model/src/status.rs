@@ -1,9 +1,14 @@
 //! One site's account of itself and of the others, as its cutter sees them.
 
+pub mod inventory;
+mod witness;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::inventory::{Holdings, Inventory};
+pub use self::witness::Testimony;
 use crate::query::Voided;
 use crate::topology::MemberState;
 
@@ -20,6 +25,8 @@ pub struct Status {
     /// no log is held back for anything that is still on its way.
     pub caught_up: bool,
     pub nodes: Vec<NodeStatus>,
+    /// The silent nodes that may have the only copy of an acknowledged write.
+    pub hiding: Vec<String>,
     pub links: Vec<LinkStatus>,
     /// Those that have stood still longest come first.
     pub held_back: Vec<HeldBack>,
@@ -33,8 +40,8 @@ pub struct Status {
     pub short_of_copies_bytes: u64,
     /// Ranges that some site's cut includes and no live node at any site is known to hold.
     pub missing: Vec<Missing>,
-    /// Ranges that no live node holds, before batches that one machine has and no cut needs. A crash leaves those
-    /// among writes that were never acknowledged, but so can two damaged disks among ones that were.
+    /// Ranges that no live node holds, before batches that no cut needs and that were made while those ranges were
+    /// unsealed. A crash leaves those among writes that were never acknowledged.
     pub gaps: Vec<Missing>,
     /// Bytes that this site's records name, and that it has sought at every holder in vain.
     pub gone_bytes: u64,
@@ -89,6 +96,8 @@ pub struct NodeStatus {
     pub address: String,
     pub state: MemberState,
     pub up: bool,
+    /// It has started, and the site has yet to make sure that no write rests on the disk that it had before.
+    pub in_doubt: bool,
     pub has_room: bool,
     pub held_bytes: u64,
     /// What it has reclaimed of the ranges that it holds, as of its last sweep. `held_bytes` leaves it out.

@@ -121,6 +121,13 @@ impl Topology {
         self.lost.iter().find(|lost| lost.lane == lane && lost.range.contains(&offset))
     }
 
+    /// The nodes that take part in both, and have another address in `new`.
+    pub fn moved_in(&self, new: &Topology) -> impl Iterator<Item = NodeId> {
+        let address = |topology: &Topology, node| topology.member(node).map(|member| member.address.clone());
+        self.member_ids()
+            .filter(move |&node| address(new, node).is_some_and(|it| Some(it) != address(self, node)))
+    }
+
     /// Refuses a topology that cannot be the next version.
     pub fn check_successor(&self, new: &Topology) -> Result<(), String> {
         new.check()?;

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::ready;
+use futures::future::{ready, try_join_all};
 use plait_client::Error;
 use plait_model::access::{Policy, SessionKey};
-use plait_model::status::Status;
+use plait_model::ranges::LaneRanges;
+use plait_model::status::{Status, inventory};
 use plait_model::topology::{Lost, MemberState, Site};
-use plait_model::{NodeId, Ranges, SiteId, Topology};
+use plait_model::{NodeId, SiteId, Topology};
 use plait_protocol::wire::client::{Basis, Call, Hello, Reply, Request};
 
 use crate::{Shape, Sim, ms, shape, users};
@@ -138,20 +139,36 @@ impl Sim {
         confirmed == Some(true)
     }
 
-    /// Declares lost what the status lists as missing, as gaps or as freed, as far as no node really has it.
+    /// Declares lost what the status lists as missing, as gaps or as freed, if every node says that it lacks it. A site
+    /// that is destroyed is overridden, as with `--force`.
     pub async fn declare_lost(&self, status: &Status) {
-        let mut lost = Vec::new();
-        for gap in status.missing.iter().chain(&status.gaps) {
-            let lane = gap.lane.parse().expect("the status names a lane");
-            let gone: Ranges = self.world().nowhere(lane, gap.from..gap.to);
-            lost.extend(gone.iter().map(|range| Lost { lane, range }));
+        let freed = status.held_back.iter().flat_map(|log| &log.lacks);
+        let listed = status.missing.iter().chain(&status.gaps).chain(freed);
+        let listed: LaneRanges = listed
+            .map(|gap| (gap.lane.parse().expect("the status names a lane"), gap.from..gap.to))
+            .collect();
+        if listed.is_empty() {
+            return;
         }
-        for gap in status.held_back.iter().flat_map(|log| &log.lacks) {
-            let (lane, range) = (gap.lane.parse().expect("the status names a lane"), gap.from..gap.to);
-            lost.extend(self.world().nowhere(lane, range).iter().map(|range| Lost { lane, range }));
+        let sites = self.world().sites();
+        let take_stock =
+            async |&site| self.open(self.any_node_of(site)).await?.session.inventory(site, None).await;
+        let Ok(inventories) = try_join_all(sites.iter().map(take_stock)).await else { return };
+        let topology = self.world().topology.clone();
+        if inventories.iter().any(|site| !site.silent(&topology).is_empty()) {
+            return;
+        }
+        let lost = inventory::held_nowhere(listed, &inventories);
+        for (lane, range) in lost.iter() {
+            let gone = self.world().nowhere(lane, range.clone());
+            assert!(
+                gone.covers(&range),
+                "status: {range:?} of {lane} would be declared lost, yet only {gone:?} is"
+            );
         }
         if !lost.is_empty() {
             self.world().faults.count("range declared lost");
+            let lost = lost.iter().map(|(lane, range)| Lost { lane, range });
             self.reconfigure(|topology| topology.lost.extend(lost)).await;
         }
     }

@@ -96,7 +96,9 @@ impl Store {
             Job::ReadOutlines { id, lane, range, budget } => read::outlines(disk, id, lane, range, budget),
             Job::Verify { lane, offset } => verify::around(disk, lane, offset),
             Job::SaveCut { id, cut } => disk.save(|it| &it.cut, cut, Some(Outcome::CutSaved { id })),
-            Job::SaveTopology(topology) => disk.save(|it| &it.topology, topology, None),
+            Job::SaveTopology(topology) => {
+                disk.save(|it| &it.topology, topology.clone(), Some(Outcome::TopologySaved(topology)))
+            }
             Job::SaveElsewhere(elsewhere) => disk.save(|it| &it.elsewhere, elsewhere, None),
             Job::SavePolicy { id, policy } => {
                 disk.save(|it| &it.policy, policy, Some(Outcome::PolicySaved { id }))

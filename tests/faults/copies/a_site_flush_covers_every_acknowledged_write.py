@@ -1,4 +1,3 @@
-# xfail
 """Two of five machines are cut off, and acknowledge a write. One of them then loses its disk and comes back
 empty, and the other is silent. If `plait flush` then succeeds, or `plait token` gives a token, the other site
 must show the write. In the control the second machine answers."""

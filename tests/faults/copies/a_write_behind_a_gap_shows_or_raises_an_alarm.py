@@ -1,4 +1,3 @@
-# xfail
 """A site of five machines is split. One job's write is acknowledged on machines 0 and 1, and then another
 job's on machines 0 and 2. Machines 0 and 1 lose their disks, and the split heals. The second write has lost
 only one of its disks. It must show, or at the least `plait health --strict` must fail, so that an operator

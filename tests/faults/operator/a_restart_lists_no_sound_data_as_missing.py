@@ -1,4 +1,3 @@
-# xfail
 """Arden has published files that Brisk has yet to get. All nodes are stopped and started, with all links up
 and no disk damaged. A recovery script declares lost what `plait status` lists as missing. Both copies of
 every file are sound and in reach, so nothing may be given up: the status must list nothing, or the command

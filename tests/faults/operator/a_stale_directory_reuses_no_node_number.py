@@ -1,4 +1,3 @@
-# xfail
 """An operator backs up the deployment directory after `plait init`, as the manual says, and later adds two
 machines, which take their share of the writes. The directory is restored from its backup, and two more
 machines are added by the manual's steps: a `grow` for each, start the nodes, `apply`. A command or a node may

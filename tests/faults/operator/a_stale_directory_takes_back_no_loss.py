@@ -1,4 +1,3 @@
-# xfail
 """An operator backs up the deployment directory after `plait init`, as the manual says. Later two disks fail,
 and a range is declared lost; the site serves again. The directory is then restored from its backup, and two
 machines are added by the manual's steps: `grow`, start the node, `apply`. A command or a node may refuse, but

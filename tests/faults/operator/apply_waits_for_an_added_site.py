@@ -1,4 +1,3 @@
-# xfail
 """An operator adds a site over a slow link, and runs `plait admin apply --wait`. If that says "all data has
 its copies" and exits 0, the new site must hold the data. The control has a fast link, and gives the site time
 first."""

@@ -1,4 +1,3 @@
-# xfail
 """Two machines of a site of five are down, with both copies of some published files. The operator starts
 `plait admin declare-lost`, which asks. Before the answer both machines come back: nothing is missing any
 more, and a job reads the files. The command gives up only missing ranges, so it must refuse, or leave the

@@ -1,4 +1,3 @@
-# xfail
 """A job flushes files from Arden to Brisk, while a slow link has brought Corvel only word of them. Then
 Corvel is cut off, and its status lists the range as missing. The operator, who reaches all three sites, runs
 `plait admin declare-lost` for that lane. Arden and Brisk hold two sound copies each, and answer. Either the

@@ -1,4 +1,3 @@
-# xfail
 """A rack with two machines of a five-machine site is cut off, and goes on acknowledging a job's writes, as
 promised. Then it is shut down, with its disks sound. The operator sees two nodes down, and does what the
 manual says for a dead machine: `drain --wait`, then `remove`, never with `--force`. Later the rack comes

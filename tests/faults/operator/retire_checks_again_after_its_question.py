@@ -1,4 +1,3 @@
-# xfail
 """The operator runs `plait admin retire corvel` without `--force`, and takes ten seconds to answer its
 question. Meanwhile a job at Corvel, which answers throughout, stores results that a slow link has not yet
 carried. "If it answers and has unflushed data, that takes `--force`": either the command refuses, or Arden

@@ -1,4 +1,3 @@
-# xfail
 """A job at Arden flushes its results, and Corvel confirms them, since Brisk's links are slow. The operator
 retires Corvel, which is sound and answers, without `--force`. Then one site is lost: Arden. Flushed data
 survives the loss of a whole site, so either `retire` refuses or waits, or Brisk gets the files. The control

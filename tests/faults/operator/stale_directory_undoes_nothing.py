@@ -1,4 +1,3 @@
-# xfail
 """An operator backs up the deployment directory after `plait init`, as the manual says, and later adds the
 site Corvel. The directory is lost and restored from that backup. The operator then adds a machine at Arden
 and one at Brisk by the manual's steps: `grow`, start the node, `apply`. A command or a node may refuse, but

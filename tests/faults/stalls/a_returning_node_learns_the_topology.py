@@ -1,4 +1,3 @@
-# xfail
 """In a cluster of one site, a node is down while the operator replaces the site's two other machines, one
 after the other, by the manual's steps. Then it starts again, with its own disk and files untouched. It must
 rejoin the site, and a client file that lists it must work. The control replaces only one machine."""

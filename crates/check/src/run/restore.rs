@@ -102,8 +102,10 @@ impl Nemesis<'_> {
                     self.record(Event::Declared)?;
                     for lane in lanes {
                         self.announce("declare-lost", lane)?;
-                        if let Err(error) = self.operator().run(&["admin", "declare-lost"], &[lane, "--yes"])
-                        {
+                        // A destroyed site never answers.
+                        let options = [lane, "--yes", "--force"];
+                        let options = &options[..if self.destroyed.is_empty() { 2 } else { 3 }];
+                        if let Err(error) = self.operator().run(&["admin", "declare-lost"], options) {
                             eprintln!("    {error:#}");
                         }
                     }

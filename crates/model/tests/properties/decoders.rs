@@ -33,6 +33,7 @@ fn batch() -> impl Strategy<Value = Batch> {
             records,
         };
         let index = BatchIndex {
+            sealed: Some(7),
             topology: 1,
             chunks: vec![chunk],
             hints: vec![Hint { container: "c", dir: b"dir" }],

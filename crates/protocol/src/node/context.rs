@@ -14,6 +14,7 @@ use super::cuts::Cuts;
 use super::directory::Directory;
 use super::hurry::Hurry;
 use super::io::{Clocks, ConnId, Cpu, Output, Setup};
+use super::lane::seals::Seals;
 use super::ledger::Ledger;
 use super::lookout::Lookout;
 use super::pace::{Meter, Pace, Pacer};
@@ -25,6 +26,7 @@ use super::wan::Wan;
 use crate::wire::TopologyStamp;
 use crate::wire::client::{Reply, Response};
 use crate::wire::peer::{Channel, Errand, Message};
+use crate::wire::roundup::DoubtId;
 use crate::wire::wan::Class;
 use crate::{Error, Now};
 
@@ -37,6 +39,12 @@ pub struct Context {
     /// Always lists this node's site.
     pub topology: Arc<Topology>,
     pub topology_stamp: TopologyStamp,
+    /// The last that is synced on its disk.
+    pub saved_topology: TopologyStamp,
+    /// While it has one, it may be on an empty or older disk, and is no witness. See [`super::doubt`].
+    pub doubt: Option<DoubtId>,
+    /// Until then it confirms no copy and no flush, so that nothing new comes to rest on a site that is being retired.
+    pub paused_until: Now,
     /// No site up to this one was added after this node's own.
     pub last_older_site: SiteId,
     pub pace: Pace,
@@ -53,6 +61,7 @@ pub struct Context {
     pub floor: Floor,
     pub own_reads: OwnReads,
     pub disk: Ledger,
+    pub seals: Seals,
     pub wan: Wan,
     pub stages: Stages,
     pub outputs: Vec<Output>,
@@ -71,20 +80,32 @@ pub fn stamp(topology: &Topology) -> TopologyStamp {
 
 impl Context {
     pub fn new(setup: Setup, clocks: Clocks) -> Self {
-        let stored = setup.disk.topology.filter(|stored| stamp(stored) > stamp(&setup.topology));
+        let prevails = |stored: &Topology| {
+            let kept = stored.check_kept_by(&setup.topology);
+            let is_newer = stamp(stored) > stamp(&setup.topology);
+            if let (false, Err(reason)) = (is_newer, &kept) {
+                tracing::warn!("the node goes by its stored topology and not by its file, because {reason}");
+            }
+            is_newer || kept.is_err()
+        };
+        let stored = setup.disk.topology.filter(prevails);
         let topology =
             Arc::new(stored.filter(|stored| stored.site(setup.me.site).is_some()).unwrap_or(setup.topology));
         let founders = topology.sites.iter().map(|site| site.id).filter(|_| topology.version == 1);
         let mut rng = StdRng::from_seed(setup.seed);
         let pledged = setup.disk.pledge.unwrap_or_default();
         let disk = Ledger::new(setup.disk.held, Thinning::new(setup.disk.thinned, pledged.intact));
+        let incarnation = rng.next_u64();
         let mut context = Self {
             me: setup.me,
-            incarnation: rng.next_u64(),
+            incarnation,
             now: clocks.now,
             wall: clocks.wall,
             topology: topology.clone(),
             topology_stamp: (0, 0),
+            saved_topology: (0, 0),
+            doubt: Some(incarnation),
+            paused_until: Now::ZERO,
             last_older_site: founders.fold(setup.me.site, SiteId::max),
             pace: Pace::new(0, 0.0, 0.0),
             cpu: Cpu::default(),
@@ -99,6 +120,7 @@ impl Context {
             floor: Floor::new(setup.retention, pledged.pledge),
             own_reads: OwnReads::default(),
             disk,
+            seals: Seals::default(),
             wan: Wan::default(),
             stages: Stages::default(),
             lookout: Lookout::default(),
@@ -114,6 +136,7 @@ impl Context {
     }
 
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        self.doubt_after_removals(&topology);
         (self.topology_stamp, self.topology) = (stamp(&topology), topology.clone());
         self.adjust_pace();
         self.directory.reconfigure(&topology);
@@ -132,8 +155,16 @@ impl Context {
     /// Sends the topology to a node that has shown an older one.
     pub fn share_topology(&mut self, to: NodeId, theirs: TopologyStamp) {
         if theirs < self.topology_stamp {
-            self.send(to, Message::Topology(self.topology.clone()));
+            self.send_topology(to);
         }
+    }
+
+    pub fn send_topology(&mut self, to: NodeId) {
+        let topology = self.topology.clone();
+        self.send(
+            to,
+            if self.is_caught_up() { Message::Topology(topology) } else { Message::Introduction(topology) },
+        );
     }
 
     pub fn site(&self) -> &Site {
@@ -203,6 +234,11 @@ impl Context {
     }
 
     pub fn send_on(&mut self, to: NodeId, channel: Channel, message: Message) {
+        let confirms =
+            matches!(message, Message::Copied { .. } | Message::Flushed(..) | Message::PassOnFlushed(..));
+        if confirms && self.now < self.paused_until {
+            return;
+        }
         if to == self.me {
             self.loopback.push_back(message)
         } else if to.site != self.me.site {

@@ -326,8 +326,9 @@ impl Cutter {
         if self.quorate && self.repairs.due(cx.now, cx.pace.suspicion) {
             let settled = std::mem::replace(&mut self.settled, cut);
             // What a node held is unknown until it has reported to this cutter.
-            let counted = |attendee: &Attendee| attendee.report.is_some();
-            if self.roster.attendees.values().all(counted) || cx.now > self.since + cx.repair_after {
+            // A draining node's copies do not count anyway.
+            let counted = |(&node, it): (&NodeId, &Attendee)| it.report.is_some() || !cx.is_active(node);
+            if self.roster.attendees.iter().all(counted) || cx.now > self.since + cx.repair_after {
                 census::order_repairs(cx, &self.roster, &settled, Presence::Down);
             }
         }

@@ -12,6 +12,7 @@ mod cutter;
 mod delays;
 mod directory;
 mod dispatch;
+mod doubt;
 mod election;
 mod far;
 mod floor;
@@ -33,6 +34,7 @@ mod roundup;
 mod shard;
 mod stages;
 mod thinning;
+mod topologies;
 mod vitals;
 mod wan;
 
@@ -51,21 +53,18 @@ use self::home::Home;
 pub use self::home::{Local, Shortcut, Taken, Unfinished};
 pub use self::io::*;
 use self::lane::{holder::Holder, keeper::Keepers, repair::Repairer, shipper::Shipper};
-use self::pace::Every;
 use self::reclaim::Reclaimer;
 use self::round::relay::Relay;
 use self::round::voter::Voter;
 use self::shard::Shards;
 pub use self::stages::{Stages, Timing};
+use self::topologies::Topologies;
 pub use self::vitals::Vitals;
 use crate::wire::client::Reply;
-use crate::wire::peer::Message;
 use crate::{Now, ms};
 
 /// Timeouts are checked this often.
 const TICK: Duration = ms(20);
-/// The least gap between topologies sent to nodes that may not know this one, or that it does not know.
-const INTRODUCE_EVERY: Duration = ms(300);
 
 pub struct Node {
     cx: Context,
@@ -83,7 +82,7 @@ pub struct Node {
     election: Election,
     cutter: Option<Cutter>,
     next_tick: Now,
-    introducing: Every,
+    topologies: Topologies,
 }
 
 impl Node {
@@ -107,7 +106,7 @@ impl Node {
             election: Election::new(clocks.now),
             cutter: None,
             next_tick: clocks.now,
-            introducing: Every::default(),
+            topologies: Topologies::default(),
             cx,
         }
     }
@@ -269,6 +268,7 @@ impl Node {
         let cx = &mut self.cx;
         cx.adjust_pace();
         cx.tend_links();
+        cx.read_seals();
         let quorate = self.voter.is_quorate(cx);
         self.election.tick(cx, &mut self.cutter);
         if let Some(cutter) = &mut self.cutter {
@@ -281,12 +281,6 @@ impl Node {
         self.home.tick(cx, &mut self.voter);
         let (leases, writes) = (&mut self.home.leases, &mut self.home.writes);
         self.member.tick(cx, leases, |bar| writes.borrowed(bar));
-        if !quorate && self.introducing.due(cx.now, INTRODUCE_EVERY) {
-            // The others may not know that this node has been added, or it that it has been removed.
-            let members: Vec<_> = cx.members().collect();
-            if let Some(node) = cx.pick(&members) {
-                cx.send(node, Message::Topology(cx.topology.clone()));
-            }
-        }
+        self.topologies.tick(cx, quorate, self.cutter.is_some());
     }
 }

@@ -1,11 +1,12 @@
 //! Finds a published cut with every write that the site has acknowledged so far.
 //!
-//! Such a write is on two machines, so the disks of all machines but one have it. Each says what it holds,
-//! and the cut has to take each lane as far as their ranges run without a gap.
+//! Enough nodes say what they hold that no silent one can be [hiding](plait_model::topology::Site::hiding) such a
+//! write. The cut has to take each lane as far as their ranges run without a gap, or past a gap that was sealed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use plait_model::status::Testimony;
 use plait_model::{Container, Cut, LaneId, LogId, NodeId, Offset, Ranges};
 
 use super::context::Context;
@@ -14,7 +15,7 @@ use super::pace::Every;
 use super::round::voter::Voter;
 use crate::wire::peer::{Message, RequestId};
 use crate::wire::round::Ticket;
-use crate::wire::roundup::{self, Exempt};
+use crate::wire::roundup::{self, DoubtId, Exempt};
 use crate::{Now, ms};
 
 /// The only copy of an unsealed batch may have gone since its node answered, so a slow roundup starts anew.
@@ -28,9 +29,9 @@ pub fn answer(
     id: RequestId,
     container: Option<Container>,
 ) {
-    if to.site != cx.me.site || !cx.is_caught_up() {
+    let Some(seals) = cx.stated_seals().filter(|_| to.site == cx.me.site && cx.is_caught_up()) else {
         return;
-    }
+    };
     let published = |lane| cx.cuts.published.as_ref().map_or(0, |(_, cut)| cut.upto(lane));
     let is_open = |(lane, ranges): &(&LaneId, &Ranges)| {
         lane.author().site == cx.me.site && ranges.end() > published(**lane)
@@ -42,18 +43,25 @@ pub fn answer(
     let overtaken: Vec<_> = overtaken.iter().filter(is_held).filter(is_new).copied().collect();
     exempt.extend(overtaken);
     let sealed = own.into_iter().filter_map(|lane| Some((lane, keepers.get(lane)?.sealed()))).collect();
-    cx.send(to, Message::Roundup(roundup::Roundup::Answer { id, held, exempt, sealed }));
+    cx.send(
+        to,
+        Message::Roundup(roundup::Roundup::Answer { id, held, exempt, sealed, seals, doubt: cx.doubt }),
+    );
 }
 
 pub struct Roundup {
-    /// Without one, it does not wait for a minority that is listed as down.
     container: Option<Container>,
+    /// It does not wait for a minority that is listed as down, and does wait for what is not sealed yet.
+    is_for_locks: bool,
     /// Whether it waits for the container's logs that are held back.
     pub awaits_held: bool,
     id: RequestId,
     began: Now,
     asking: Every,
-    heard: BTreeSet<NodeId>,
+    heard: BTreeMap<NodeId, Option<DoubtId>>,
+    /// Those that the first answers which were enough came with.
+    pub doubts: BTreeMap<NodeId, DoubtId>,
+    seals: BTreeMap<LaneId, Offset>,
     held: BTreeMap<LaneId, Ranges>,
     /// Drawn once enough have answered, for a cut that covers those which they had.
     ticket: Option<Ticket>,
@@ -66,22 +74,48 @@ pub struct Roundup {
 
 impl Roundup {
     pub fn new(cx: &mut Context, container: Option<Container>) -> Self {
-        let (asking, heard, held, ticket, goal, exempt, sealed) = Default::default();
+        let (asking, heard, doubts, seals, held, ticket, goal, exempt, sealed) = Default::default();
         cx.wake_now();
-        let (awaits_held, id) = (container.is_some(), cx.next_id());
-        Self { container, awaits_held, id, began: cx.now, asking, heard, held, ticket, goal, exempt, sealed }
+        let (awaits_held, is_for_locks, id, began) =
+            (container.is_some(), container.is_none(), cx.next_id(), cx.now);
+        Self {
+            container,
+            is_for_locks,
+            awaits_held,
+            id,
+            began,
+            asking,
+            heard,
+            doubts,
+            seals,
+            held,
+            ticket,
+            goal,
+            exempt,
+            sealed,
+        }
+    }
+
+    /// For all containers, but not for the logs that are held back.
+    pub fn of_everything(cx: &mut Context) -> Self {
+        Self { is_for_locks: false, ..Self::new(cx, None) }
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
-        let roundup::Roundup::Answer { id, held, exempt, sealed } = message else { return };
+        let roundup::Roundup::Answer { id, held, exempt, sealed, seals, doubt } = message else { return };
         if *id != self.id || from.site != cx.me.site {
             return;
         }
         self.exempt.extend(exempt.iter().map(|it| ((it.lane, it.log), *it)));
-        for &(lane, end) in sealed.iter().filter(|_| self.container.is_some()) {
+        for &(lane, end) in sealed.iter().filter(|_| !self.is_for_locks) {
             self.sealed.entry(lane).or_insert(end);
         }
-        if self.ticket.is_none() && self.heard.insert(from) {
+        // A node that was in doubt may answer again as a witness.
+        if self.ticket.is_none() && self.testimony(from) != Testimony::Witness {
+            self.heard.insert(from, *doubt);
+            for (&lane, &sealed) in seals {
+                self.seals.entry(lane).and_modify(|it| *it = sealed.max(*it)).or_insert(sealed);
+            }
             for (lane, ranges) in held {
                 ranges.iter().for_each(|range| self.held.entry(*lane).or_default().insert(range));
             }
@@ -90,7 +124,13 @@ impl Roundup {
     }
 
     pub fn silent(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
-        cx.members().filter(|node| !self.heard.contains(node))
+        cx.members().filter(|node| !self.heard.contains_key(node))
+    }
+
+    pub fn testimony(&self, node: NodeId) -> Testimony {
+        self.heard
+            .get(&node)
+            .map_or(Testimony::Silent, |doubt| Testimony::of_one_that_answers(doubt.is_some()))
     }
 
     /// Whether it waits only for a cut.
@@ -99,33 +139,41 @@ impl Roundup {
     }
 
     fn has_heard_enough(&self, cx: &Context) -> bool {
-        let mut machines = self.silent(cx).map(|node| cx.machine(node));
-        let first = machines.next();
         let are_others_down = || self.silent(cx).all(|node| !cx.directory.is_up(node));
         self.silent(cx).all(|node| node != cx.me)
-            && (machines.all(|machine| Some(machine) == first)
-                || (self.container.is_none() && self.heard.len() >= cx.majority() && are_others_down()))
+            && (cx.site().hiding(|node| self.testimony(node)).is_empty()
+                || (self.is_for_locks && self.heard.len() >= cx.majority() && are_others_down()))
     }
 
     /// Whether the published cut will do.
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) -> bool {
         if self.ticket.is_none() && self.has_heard_enough(cx) {
             self.ticket = Some(voter.draw_ticket(cx));
+            if self.goal.is_none() {
+                self.doubts = self.heard.iter().filter_map(|(&node, &doubt)| Some((node, doubt?))).collect();
+            }
         }
         let is_served = self.ticket.is_some_and(|ticket| voter.is_served(ticket));
         let cut = cx.cuts.published.as_ref().map(|(_, cut)| cut.clone());
         if let Some(cut) = cut.as_ref().filter(|_| is_served) {
             self.set_goal(cx, cut);
             if cx.now > self.began + RENEW_AFTER {
-                let (goal, awaits_held) = (self.goal.take(), self.awaits_held);
-                *self = Self { goal, awaits_held, ..Self::new(cx, self.container.take()) };
+                let (goal, doubts) = (self.goal.take(), std::mem::take(&mut self.doubts));
+                let Self { awaits_held, is_for_locks, .. } = *self;
+                *self =
+                    Self { goal, doubts, awaits_held, is_for_locks, ..Self::new(cx, self.container.take()) };
             }
         }
         let lagging = cut.zip(self.goal.as_ref()).map(|(cut, goal)| self.lagging(&cut, goal));
         if lagging.as_ref().is_some_and(Vec::is_empty) {
             return true;
         } else if self.asking.due(cx.now, cx.pace.heartbeat) {
-            let unheard = self.silent(cx).filter(|_| self.ticket.is_none());
+            let is_wanted = |&node: &NodeId| match self.testimony(node) {
+                Testimony::Silent => true,
+                Testimony::InDoubt => cx.testimony(node) == Testimony::Witness,
+                Testimony::Witness => false,
+            };
+            let unheard = cx.members().filter(|_| self.ticket.is_none()).filter(is_wanted);
             let keepers = lagging.into_iter().flatten().filter_map(|lane| cx.keeper_of(lane));
             let ask = roundup::Roundup::Ask { id: self.id, container: self.container.clone() };
             for node in unheard.chain(keepers).collect::<BTreeSet<_>>() {
@@ -138,7 +186,11 @@ impl Roundup {
     /// Each set of answers gives a goal that is far enough, so the nearest counts.
     fn set_goal(&mut self, cx: &Context, cut: &Cut) {
         let reach = |lane| {
-            let held = self.held.get(&lane).map_or(cut.upto(lane), |held| held.run_from(cut.upto(lane)));
+            let held = self.held.get(&lane).map_or(cut.upto(lane), |held| {
+                let run = held.run_from(cut.upto(lane));
+                let hides_writes = !self.is_for_locks && self.seals.get(&lane).is_some_and(|&it| it > run);
+                if hides_writes { held.end() } else { run }
+            });
             self.sealed.get(&lane).map_or(held, |&sealed| sealed.min(held))
         };
         match &mut self.goal {

@@ -9,9 +9,11 @@ use plait_model::late::Fate;
 use plait_model::page::Pages;
 use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat, Voided};
 use plait_model::retained::Claim;
-use plait_model::status::Status;
+use plait_model::status::{Inventory, Status};
 use plait_model::topology::Lost;
-use plait_model::{Change, Container, Cut, CutName, Deps, Kind, Path, Piece, Position, Time, Topology, View};
+use plait_model::{
+    Change, Container, Cut, CutName, Deps, Kind, Path, Piece, Position, SiteId, Time, Topology, View,
+};
 use serde::{Deserialize, Serialize};
 
 use super::locks::{Grant, LockCall, Ruling};
@@ -247,6 +249,11 @@ pub enum Call {
     Usage,
     /// Like [`Self::Gather`], but for the logs that are held back. So it never waits for another site.
     GatherUnheld,
+    /// What each node of a site holds. With a `pause`, they confirm no write and no flush for that long from then on.
+    Inventory {
+        site: SiteId,
+        pause: Option<Duration>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -372,6 +379,7 @@ pub enum Value {
     Grew { data: Bytes, next: Option<GrowthCursor> },
     Time { site_is_waiting: bool },
     Status(Box<Status>),
+    Inventory(Box<Inventory>),
     Topology(Topology),
     Policy(Box<Policy>),
     Usage(Option<(Quota, Usage)>),

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::early::EarlyCut;
 
 use super::TopologyStamp;
+use super::roundup::DoubtId;
 use super::wan::{Demands, Ration};
 
 use super::floor::{Borrowed, Checked, Consent, Revision, Survey};
@@ -243,6 +244,15 @@ pub enum NeedKind {
 /// The end of a range that is still growing.
 pub const OPEN: Offset = Offset::MAX;
 
+/// What a node's last batch of a lane says of how far that was sealed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Seal {
+    Unread,
+    /// It is from before 0.5.0.
+    Unstated,
+    Upto(Offset),
+}
+
 /// What a node says of itself. It changes rarely, and only guides others: each answers from what it
 /// really has.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -251,6 +261,12 @@ pub struct Card {
     /// The lanes that it is the author of.
     pub lanes: Vec<LaneId>,
     pub standing: Standing,
+    /// It may be on an empty or older disk.
+    pub doubt: Option<DoubtId>,
+    /// The last topology that is synced on its disk.
+    pub topology: TopologyStamp,
+    /// For the site's lanes in which it has batches beyond a gap.
+    pub seals: BTreeMap<LaneId, Seal>,
     /// Its replicas, and whether each is caught up.
     pub replicas: Vec<(ShardId, bool)>,
     /// The shards whose replicas here do not catch up.

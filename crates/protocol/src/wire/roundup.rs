@@ -1,9 +1,17 @@
 //! The messages of a roundup, in which a node learns how far its site's own lanes may be acknowledged.
 
-use plait_model::{Container, LaneId, LogId, Offset, Ranges};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::status::Holdings;
+use plait_model::{Container, Cut, LaneId, LogId, Offset, Ranges};
 use serde::{Deserialize, Serialize};
 
 use super::peer::RequestId;
+
+/// Tells one of a node's doubts from its others.
+pub type DoubtId = u64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Roundup {
@@ -18,6 +26,23 @@ pub enum Roundup {
         exempt: Vec<Exempt>,
         /// How far the lanes that the node is writing are sealed. It has acknowledged nothing beyond.
         sealed: Vec<(LaneId, Offset)>,
+        /// How far other lanes were sealed at least, by its batches beyond a gap.
+        seals: BTreeMap<LaneId, Offset>,
+        /// It may be on an empty or older disk.
+        doubt: Option<DoubtId>,
+    },
+    /// This doubt is over or, on an operator's word, any.
+    Cleared(Option<DoubtId>),
+    /// For an inventory, from any site. See [`super::client::Call::Inventory`].
+    Count {
+        id: RequestId,
+        pause: Option<Duration>,
+        with_cut: bool,
+    },
+    Counted {
+        id: RequestId,
+        holdings: Box<Holdings>,
+        cut: Option<Arc<Cut>>,
     },
 }
 

@@ -45,6 +45,8 @@ pub enum Excuse {
     Blind(SiteId),
     /// It lacks more than one machine, or it needs another site and has none.
     Reads(SiteId),
+    /// A node has started or been damaged, and not all have been sound since. Or a gap may hide writes.
+    Witnesses(SiteId),
     /// Anything at all is wrong inside the site.
     Unsound(SiteId),
     /// Fewer than two are sound and have room, and one has none.
@@ -70,6 +72,9 @@ struct Site {
     was_added: bool,
     /// Since it last caught up with another site.
     was_vouched_for: bool,
+    was_ever_vouched_for: bool,
+    /// See [`Excuse::Witnesses`].
+    lacks_witnesses: bool,
     /// It is new or has lost a disk, was in doubt, and has not heard every disk since.
     may_be_behind: bool,
     /// See [`Excuse::Blind`]. That bar may lie on any disk that it has not heard since.
@@ -83,8 +88,6 @@ pub struct Health {
     sites: BTreeMap<SiteId, Site>,
     /// When each last held.
     excuses: BTreeMap<Excuse, Now>,
-    /// When each node last was ailing, or had yet to catch up.
-    unsound: BTreeMap<NodeId, Now>,
 }
 
 impl Oracle {
@@ -92,6 +95,7 @@ impl Oracle {
     pub fn struck(&mut self, node: NodeId) {
         let site = self.health.sites.entry(node.site).or_default();
         site.ailing.insert(node, self.now);
+        site.lacks_witnesses = true;
         site.reindexing.extend((!self.now.is_zero()).then_some(node));
     }
 
@@ -101,7 +105,8 @@ impl Oracle {
     }
 
     pub(super) fn note_vouched(&mut self, site: SiteId) {
-        self.health.sites.entry(site).or_default().was_vouched_for = true;
+        let site = self.health.sites.entry(site).or_default();
+        (site.was_vouched_for, site.was_ever_vouched_for) = (true, true);
     }
 
     fn machines(&self, nodes: &BTreeSet<NodeId>) -> usize {
@@ -218,7 +223,9 @@ impl Oracle {
             excuses.extend((!self.can_do_without(id, &ailing)).then_some(Excuse::Leases(id)));
             excuses.extend((is_in_doubt || lacks_bytes()).then_some(Excuse::Reads(id)));
             excuses.extend((!unsound.is_empty()).then_some(Excuse::Unsound(id)));
-            self.health.unsound.extend(unsound.iter().map(|&node| (node, now)));
+            site.lacks_witnesses &= !(unsound.is_empty() && full.is_empty());
+            let may_hide = site.lacks_witnesses || (self.disks.damaged.is_some() && self.has_lost_data());
+            excuses.extend(may_hide.then_some(Excuse::Witnesses(id)));
             is_quiet &= unsound.is_empty() && full.is_empty();
             if ailing.is_empty() {
                 self.note_told(id, &told, now.saturating_sub(ADAPTS_IN));
@@ -252,8 +259,8 @@ impl Oracle {
         self.health.excuses.get(&excuse).is_some_and(|&last| since <= last + REVIEW_EVERY)
     }
 
-    pub(super) fn has_been_unsound(&self, node: NodeId, since: Now) -> bool {
-        self.health.unsound.get(&node).is_some_and(|&last| since <= last + REVIEW_EVERY)
+    pub(super) fn was_ever_vouched_for(&self, site: SiteId) -> bool {
+        self.health.sites.get(&site).is_some_and(|site| site.was_ever_vouched_for)
     }
 
     /// Whether it covers a call that began at `began` and has failed now.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plait_model::status::Status;
-use plait_model::{Attrs, NodeId, OrderKey, Path, Piece, Position, SessionId, SiteId, Time, View};
+use plait_model::{Attrs, OrderKey, Path, Piece, Position, SessionId, SiteId, Time, View};
 use plait_protocol::wire::client::{self as wire, Call, CallId, Reply, Request};
 use plait_protocol::{Error, Now};
 
@@ -283,10 +283,16 @@ impl Oracle {
     /// Adds to `past` all that the session's site had acknowledged by then, unless it may have lost track.
     pub fn with_site(&self, session: SessionNumber, mut past: Past) -> Past {
         let site = self.sessions[session].site;
-        if !self.may_have_forgotten(site, Now::ZERO) {
-            let is_here = |&op: &OpId| self.sessions[self.history.ops[op].session].site == site;
-            past.ops.extend(self.acknowledged_before(past.taken).filter(is_here));
-        }
+        // A write of which its site has lost every copy may be at another, that it has yet to hear.
+        let is_here = |&op: &OpId| {
+            let is_held =
+                |at: Position| self.disks.holders(at.lane, &(at.end - 1..at.end)).any(|it| it.site == site);
+            let op = &self.history.ops[op];
+            self.sessions[op.session].site == site
+                && (!self.disks.has_lost_one(site)
+                    || (!self.was_ever_vouched_for(site) && op.attempts.iter().all(|it| is_held(it.last))))
+        };
+        past.ops.extend(self.accountable(past.taken).into_iter().filter(is_here));
         past
     }
 
@@ -329,18 +335,24 @@ impl Oracle {
         })
     }
 
-    /// Whether faults have left no site two copies of the write, and each node with one has had a fault from `since`
-    /// on. A site can do without one machine, and does not know what only that has.
-    fn may_be_unheard(&self, op: OpId, since: Now) -> bool {
-        let is_unheard = |at: Position| {
-            let holders: Vec<_> = self.disks.holders(at.lane, &(at.end - 1..at.end)).collect();
-            let is_beside =
-                |a: NodeId, b: NodeId| a.site == b.site && self.copies.machine(a) != self.copies.machine(b);
-            holders.iter().all(|&node| {
-                self.has_been_unsound(node, since) && !holders.iter().any(|&other| is_beside(node, other))
-            })
+    /// Those, and the ones that faults have left a single copy of at their own site, unless an operator has vouched for it.
+    fn accountable(&self, time: Now) -> Vec<OpId> {
+        let (survives, withheld) = (self.survivors(), self.may_be_withheld());
+        let is_left = |&id: &OpId| {
+            let (op, session) = (&self.history.ops[id], &self.sessions[self.history.ops[id].session]);
+            let is_there = |at: Position| {
+                self.disks.holders(at.lane, &(at.end - 1..at.end)).any(|node| node.site == session.site)
+            };
+            session.own.has(id)
+                && op.returned.is_some_and(|at| at < time)
+                && !op.is_lost()
+                && op.attempts.iter().all(|attempt| attempt.complete && is_there(attempt.last))
+                && !(withheld.has(id) || self.may_be_stranded(id))
+                && !(self.is_destroyed(session.site) || self.was_ever_vouched_for(session.site))
+                && survives(id)
         };
-        self.history.ops[op].attempts.iter().all(|attempt| !attempt.complete || is_unheard(attempt.last))
+        let harmed = (0..self.history.ops.len()).filter(|&id| !self.confirmed.acknowledged.has(id));
+        self.acknowledged_before(time).chain(harmed.filter(is_left)).collect()
     }
 
     /// A status that was asked for at `asked` has come.
@@ -349,8 +361,7 @@ impl Oracle {
         if status.caught_up {
             let shown = self.shown(&self.newest_cut(site).into());
             let since = asked.saturating_sub(STATUS_SLACK);
-            let lacking =
-                self.acknowledged_before(since).find(|&op| !shown.has(op) && !self.may_be_unheard(op, since));
+            let lacking = self.accountable(since).into_iter().find(|&op| !shown.has(op));
             let lacking = lacking.map(|op| self.history.ops[op].key);
             assert!(lacking.is_none(), "status: {lacking:?} is not visible, yet {status:?}");
         }

@@ -286,7 +286,11 @@ impl Actor {
             78..84 => client.flush(patience).await,
             84 => client.flush_site(patience).await,
             85 => match client.site_token(TIMEOUT).await {
-                Err(Error::Unavailable(_)) if client.site_awaits_a_backlog() => Ok(()),
+                Err(Error::Unavailable(_))
+                    if client.site_awaits_a_backlog() || client.site_lacks_witnesses() =>
+                {
+                    Ok(())
+                }
                 token => token.map(|token| stage.tokens.borrow_mut().push(token)),
             },
             86..89 => client.token().await.map(|token| stage.tokens.borrow_mut().push(token)),

@@ -277,9 +277,9 @@ impl Disk {
             }
             Job::SaveTopology(topology) => {
                 if self.topology.as_ref().is_none_or(|stored| stored.version <= topology.version) {
-                    self.topology = Some(topology);
+                    self.topology = Some(topology.clone());
                 }
-                None
+                Some(Outcome::TopologySaved(topology))
             }
         };
         outcomes.extend(last);

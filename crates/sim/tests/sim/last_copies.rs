@@ -66,17 +66,15 @@ fn and_if_only_its_author_has_who_knows_that_it_was_sealed() {
 }
 
 #[test]
-fn one_copy_behind_a_gap_calls_no_operator_but_can_be_brought_back() {
+fn and_if_one_copy_of_what_follows_says_that_it_was_sealed() {
     case(&[THREE], async |sim| {
         let unpublished = write_behind_a_rotten_batch(sim, HOME).await;
         restore(sim, back_up(sim, 0));
         restart_with(sim, HOME, None);
         sim.world().heal([unpublished]);
-        sim.sleep(AGES * 2).await;
-        let status = sim.status_of(HOME.site).await.unwrap();
-        assert!(status.caught_up && status.missing.is_empty() && status.gaps.len() == 1, "{status:?}");
-        sim.declare_lost(&status).await;
-        sees(sim, &open(sim, HOME).await, "behind", "is sound").await;
+        sim.sleep(SOON).await;
+        assert!(open(sim, HOME).await.site_token(SOON).await.is_err());
+        the_gap_is_listed(sim).await;
     });
 }
 
@@ -340,6 +338,8 @@ fn an_acknowledged_rename_of_bytes_that_a_restored_site_never_had_again_is_liste
             crate::floor::floor_passes(sim, HOME).await;
             sim.sleep(ms(500)).await;
             sim.world().isolate(SiteId(1));
+            // A message that is on its way would remind it of the bar.
+            sim.sleep(ms(200)).await;
             restore(sim, disks);
             while !sim.vouch(SiteId(1)).await {}
         };

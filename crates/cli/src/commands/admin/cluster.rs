@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use plait_client::{Error, Session};
-use plait_model::Topology;
-use plait_model::status::Status;
+use plait_model::status::{Inventory, Status};
 use plait_model::topology::Site;
+use plait_model::{SiteId, Topology};
 use plait_net::config::ClientConfig;
 use plait_net::deploy::{self, Deployment};
 
@@ -35,17 +35,24 @@ struct Reached {
 impl Cluster {
     /// Locks the directory, and opens a session at every site that answers.
     pub async fn open(dir: &Path) -> Result<Self> {
-        let deployment = Deployment::open(dir)?;
-        let listed: Vec<_> = deployment.topology().live_sites().collect();
-        let mut sites = Vec::new();
-        for (site, reached) in listed.iter().zip(join_all(listed.iter().map(|site| reach(dir, site))).await) {
+        let mut cluster = Self { dir: dir.into(), deployment: Deployment::open(dir)?, sites: Vec::new() };
+        cluster.reach().await?;
+        Ok(cluster)
+    }
+
+    /// Opens new sessions, since sites may have come and gone while an operator thought.
+    pub async fn reach(&mut self) -> Result<()> {
+        let listed: Vec<_> = self.deployment.topology().live_sites().collect();
+        self.sites.clear();
+        let all = join_all(listed.iter().map(|site| reach(&self.dir, site))).await;
+        for (site, reached) in listed.iter().zip(all) {
             match reached {
-                Ok(reached) => sites.push(reached),
+                Ok(reached) => self.sites.push(reached),
                 Err(error) => eprintln!("plait: going on without {}: {error:#}", site.name),
             }
         }
-        anyhow::ensure!(!sites.is_empty(), "no site answered");
-        Ok(Self { dir: dir.into(), deployment, sites })
+        anyhow::ensure!(!self.sites.is_empty(), "no site answered");
+        Ok(())
     }
 
     /// The directory's topology.
@@ -106,9 +113,12 @@ impl Cluster {
     pub async fn install(&mut self, topology: Topology) -> Result<()> {
         self.save(topology)?;
         let topology = self.written();
-        let outcomes = join_all(self.sites.iter().map(|site| send(&site.session, topology))).await;
+        // A retired site would stop before it had told anyone, so it hears from the others.
+        let is_live = |site: &&Reached| topology.site_named(&site.name).is_some_and(|it| !it.retired);
+        let sites: Vec<_> = self.sites.iter().filter(is_live).collect();
+        let outcomes = join_all(sites.iter().map(|site| send(&site.session, topology))).await;
         let accepted = outcomes.iter().any(Result::is_ok);
-        for (site, outcome) in self.sites.iter().zip(outcomes) {
+        for (site, outcome) in sites.iter().zip(outcomes) {
             if let Err(error) = outcome {
                 eprintln!("plait: {} did not confirm version {}: {error}", site.name, topology.version);
             }
@@ -134,9 +144,20 @@ impl Cluster {
         Ok(self.session(site)?.status().await?)
     }
 
+    /// Asks through the site itself, or else through the others, which may reach it by its gateways.
+    pub async fn inventory(&self, site: SiteId, pause: Option<Duration>) -> Result<Inventory> {
+        let name = self.written().site(site).map(|site| &site.name);
+        let askers = match self.sites.iter().find(|reached| Some(&reached.name) == name) {
+            Some(own) => vec![own],
+            None => self.sites.iter().collect(),
+        };
+        let all = try_join_all(askers.iter().map(|asker| asker.session.inventory(site, pause))).await?;
+        all.into_iter().max_by_key(|inventory| inventory.nodes.len()).context("no site answered")
+    }
+
     /// The account of every site that answered.
     pub async fn statuses(&self) -> Result<Vec<Status>> {
-        Ok(futures::future::try_join_all(self.sites.iter().map(|site| site.session.status())).await?)
+        Ok(try_join_all(self.sites.iter().map(|site| site.session.status())).await?)
     }
 
     pub fn file(&self) -> PathBuf {

@@ -6,6 +6,7 @@ mod cluster;
 mod everyone;
 mod keys;
 mod nodes;
+mod proof;
 mod sites;
 mod wan;
 
@@ -13,7 +14,7 @@ use std::io::{Write, stderr, stdin};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use plait_model::LaneId;
 use plait_model::topology::MemberState;
 
@@ -56,6 +57,8 @@ pub enum Command {
         /// Remove it even if it may hold the only copy of something
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        confirm: Confirm,
     },
     /// Set how many ways a site's index is split
     Shards {
@@ -98,7 +101,7 @@ pub enum Command {
         place: Place,
         /// The site's name
         site: String,
-        /// Retire it even if it runs and has writes that no other site has
+        /// Retire it even if it runs and has data that too few other sites have
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -120,6 +123,9 @@ pub enum Command {
         /// Only the missing range that starts here
         #[arg(long, value_name = "OFFSET")]
         start: Option<u64>,
+        /// Give them up even if a node that may hold a copy does not answer
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         confirm: Confirm,
     },
@@ -194,8 +200,8 @@ impl Command {
                 let mut cluster = Cluster::open(&node.place.dir).await?;
                 nodes::set_state(&mut cluster, &node.name, MemberState::Active).await.map(drop)
             }
-            Self::Remove { node, force } => {
-                nodes::remove(Cluster::open(&node.place.dir).await?, &node.name, force).await
+            Self::Remove { node, force, confirm } => {
+                nodes::remove(Cluster::open(&node.place.dir).await?, &node.name, force, &confirm).await
             }
             Self::Shards { place, site, count, wait } => {
                 let mut cluster = Cluster::open(&place.dir).await?;
@@ -212,8 +218,8 @@ impl Command {
                 sites::retire(Cluster::open(&place.dir).await?, &site, force, &confirm).await
             }
             Self::Vouch { place, site } => sites::vouch(&place.dir, &site).await,
-            Self::DeclareLost { place, lane, start, confirm } => {
-                sites::declare_lost(Cluster::open(&place.dir).await?, lane, start, &confirm).await
+            Self::DeclareLost { place, lane, start, force, confirm } => {
+                sites::declare_lost(Cluster::open(&place.dir).await?, lane, start, force, &confirm).await
             }
         }
     }
@@ -223,9 +229,13 @@ async fn apply(cluster: &mut Cluster, confirm: &Confirm) -> Result<()> {
     cluster.check_not_behind()?;
     let topology = cluster.written().clone();
     plait_net::deploy::check_machines(cluster.running(), &topology).map_err(anyhow::Error::msg)?;
-    let changes = changes::between(cluster.running(), &topology)?;
+    let changes = changes::between(cluster.running(), &topology)
+        .context("the directory undoes what the cluster has; if it is stale, run `plait admin pull` first")?;
     changes.iter().try_for_each(|change| show::line(&change.text))?;
-    if changes.iter().any(|change| change.risky) {
+    // A stale directory gives a new machine the number of an old one, which looks like a move.
+    let moves_the_needed = cluster.running().moved_in(&topology).next().is_some()
+        && cluster.statuses().await?.iter().any(|it| !it.missing.is_empty() || !it.hiding.is_empty());
+    if moves_the_needed || changes.iter().any(|change| change.risky) {
         confirm.ask("Nothing has checked that these changes lose no data.")?;
     }
     cluster.install(topology).await?;

@@ -6,12 +6,12 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use plait_client::{Error, Session};
-use plait_model::Topology;
 use plait_model::status::Status;
 use plait_model::topology::{Member, MemberState};
+use plait_model::{Cut, SiteId, Topology};
 
-use super::Wait;
 use super::cluster::Cluster;
+use super::{Confirm, Wait, proof};
 use crate::show;
 
 const POLL: Duration = Duration::from_millis(500);
@@ -44,12 +44,19 @@ pub async fn set_state(cluster: &mut Cluster, name: &str, state: MemberState) ->
     Ok(site)
 }
 
-pub async fn remove(mut cluster: Cluster, name: &str, force: bool) -> Result<()> {
+pub async fn remove(mut cluster: Cluster, name: &str, force: bool, confirm: &Confirm) -> Result<()> {
     let mut topology = cluster.agreed()?;
     let (_, site) = find(&mut topology, name)?;
+    let node = topology.node_named(name).expect("it has been found");
+    let is_dispensable = async || check_dispensable(&cluster.status(&site).await?, name, topology.version);
+    let refusal = || format!("will not remove {name} without --force");
     if !force {
-        let checked = async { check_dispensable(&cluster.status(&site).await?, name, topology.version) };
-        checked.await.with_context(|| format!("will not remove {name} without --force"))?;
+        is_dispensable().await.with_context(refusal)?;
+    }
+    confirm.ask(&format!("Remove {name}?"))?;
+    if !force {
+        is_dispensable().await.with_context(refusal)?;
+        proof::removal(&cluster, node).await.with_context(refusal)?;
     }
     set_state(&mut cluster, name, MemberState::Removed).await.map(drop)
 }
@@ -71,6 +78,12 @@ fn check_dispensable(status: &Status, name: &str, version: u64) -> Result<()> {
 fn unsettled(status: &Status, version: u64) -> Option<String> {
     if status.topology_version < version {
         Some(format!("{} still runs version {}", status.site, status.topology_version))
+    } else if let Some(waiting) = status.waiting {
+        Some(format!("{} gives no views: {waiting}", status.site))
+    } else if !status.hiding.is_empty() {
+        Some(format!("{} may hold the only copy of an acknowledged write", status.hiding.join(", ")))
+    } else if !status.publishing {
+        Some(format!("{} publishes no cuts", status.site))
     } else if status.short_of_copies_bytes > 0 {
         Some(format!("{} is short of copies at {}", ByteSize(status.short_of_copies_bytes), status.site))
     } else {
@@ -85,15 +98,20 @@ pub async fn settle(cluster: Cluster, only: Option<&str>, wait: &Wait) -> Result
     }
     let version = cluster.written().version;
     let sites = cluster.written().live_sites().filter(|site| only.is_none_or(|only| only == site.name));
-    let sessions = sites.map(|site| cluster.session(&site.name)).collect::<Result<Vec<_>>>();
+    let sessions = sites.map(|site| Ok((site.id, cluster.session(&site.name)?))).collect::<Result<Vec<_>>>();
     let sessions = sessions.context("the change is made, but its end cannot be awaited")?;
+    // A site counts only the copies of what it shows, and a new one shows little.
+    let mut goal = Cut::default();
+    if only.is_none() {
+        proof::inventories(&cluster, None).await?.iter().for_each(|site| goal.join(&site.cut));
+    }
     drop(cluster);
     let (began, bar) = (Instant::now(), ProgressBar::new_spinner());
-    for session in &sessions {
-        let mut steady = 0;
+    for (site, session) in &sessions {
+        let (mut steady, mut lag) = (0, Some(&goal).filter(|_| sessions.len() > 1));
         while steady < STEADY_POLLS {
             steady += 1;
-            if let Some(reason) = poll(session, version).await? {
+            if let Some(reason) = poll(session, *site, version, &mut lag).await? {
                 ensure!(
                     wait.timeout.is_none_or(|most| began.elapsed() < most),
                     "timed out, and the work goes on: {reason}"
@@ -109,9 +127,25 @@ pub async fn settle(cluster: Cluster, only: Option<&str>, wait: &Wait) -> Result
     show::line("all data has its copies, and the index is complete")
 }
 
-async fn poll(session: &Session, version: u64) -> Result<Option<String>> {
-    match session.status().await {
+/// Takes `goal` away once the site's cut has reached it.
+async fn poll(
+    session: &Session,
+    site: SiteId,
+    version: u64,
+    goal: &mut Option<&Cut>,
+) -> Result<Option<String>> {
+    let reason = async {
+        let status = session.status().await?;
+        let (None, Some(wanted)) = (unsettled(&status, version), *goal) else {
+            return Ok(unsettled(&status, version));
+        };
+        let cut = session.inventory(site, None).await?.cut;
+        let lag: u64 = wanted.lanes.iter().map(|(&lane, it)| it.upto.saturating_sub(cut.upto(lane))).sum();
+        goal.take_if(|_| lag == 0);
+        Ok(Some(format!("{} has yet to receive {}", status.site, ByteSize(lag))).filter(|_| lag > 0))
+    };
+    match reason.await {
         Err(Error::Unavailable(reason)) => Ok(Some(reason)),
-        status => Ok(unsettled(&status?, version)),
+        reason => Ok(reason?),
     }
 }

@@ -1,18 +1,22 @@
 //! Changes to whole sites, and giving up data.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use plait_model::status::HeldBack;
+use plait_model::status::{HeldBack, Status};
 use plait_model::topology::{Lost, Site};
 use plait_model::{LaneId, Ranges, Topology};
 use plait_net::deploy::Deployment;
 
-use super::Confirm;
 use super::cluster::{self, Cluster};
+use super::{Confirm, proof};
 use crate::commands::status::held_back;
 use crate::show;
+
+/// How long a site acknowledges nothing from the moment that it says what it holds, so that it is retired by then.
+const PAUSE: Duration = Duration::from_secs(60);
 
 pub fn find<'a>(topology: &'a mut Topology, name: &str) -> Result<&'a mut Site> {
     let site = topology.sites.iter_mut().find(|site| site.name == name);
@@ -35,38 +39,60 @@ pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
 
 pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Confirm) -> Result<()> {
     let mut topology = cluster.agreed()?;
-    find(&mut topology, name)?.retired = true;
+    let site = find(&mut topology, name)?;
+    let id = site.id;
+    site.retired = true;
     topology.check().map_err(anyhow::Error::msg)?;
-    if !force && cluster.session(name).is_ok() {
-        let unflushed = cluster.status(name).await?.unflushed_bytes;
-        ensure!(
-            unflushed == 0,
-            "{name} has {} that no other site has: stop its writers and let it catch up, or pass --force",
-            ByteSize(unflushed)
-        );
+    let refusal = || format!("will not retire {name} without --force");
+    if !confirm.yes {
+        if !force {
+            proof::retirement(&cluster, &cluster.inventory(id, None).await?).await.with_context(refusal)?;
+        }
+        confirm.ask(&format!("Retire {name}? Whatever only that site holds is lost."))?;
+        cluster.reach().await?;
+        cluster.agreed()?;
     }
-    confirm.ask(&format!("Retire {name}? Whatever only that site holds is lost."))?;
-    cluster.change(topology).await?;
+    if force {
+        cluster.change(topology).await?;
+    } else {
+        let (began, leaving) = (Instant::now(), cluster.inventory(id, Some(PAUSE)).await?);
+        let proven = proof::retirement(&cluster, &leaving).await.and_then(|()| {
+            ensure!(began.elapsed() < PAUSE / 2, "the sites took too long to answer");
+            Ok(())
+        });
+        if proven.is_err() {
+            // Failing that, the pause runs out.
+            cluster.inventory(id, Some(Duration::ZERO)).await.ok();
+        }
+        proven.with_context(refusal)?;
+        cluster.change(topology).await?;
+    }
     show::line(format_args!("{name} is retired"))
+}
+
+/// What the sites list of the lane as missing, as gaps or as freed.
+fn listed(statuses: &[Status], lane: LaneId, start: Option<u64>) -> Result<Ranges> {
+    let freed = statuses.iter().flat_map(|status| &status.held_back).flat_map(|log| &log.lacks);
+    let missing = statuses.iter().flat_map(|status| status.missing.iter().chain(&status.gaps)).chain(freed);
+    let missing =
+        missing.filter(|gap| gap.lane == lane.to_string() && start.is_none_or(|start| start == gap.from));
+    let ranges: Ranges = missing.map(|gap| gap.from..gap.to).collect();
+    ensure!(!ranges.is_empty(), "no site reports such a range of lane {lane} as missing; see `plait status`");
+    Ok(ranges)
 }
 
 pub async fn declare_lost(
     mut cluster: Cluster,
     lane: LaneId,
     start: Option<u64>,
+    force: bool,
     confirm: &Confirm,
 ) -> Result<()> {
     let (mut topology, statuses, name) = (cluster.agreed()?, cluster.statuses().await?, lane.to_string());
-    let freed = statuses.iter().flat_map(|status| &status.held_back).flat_map(|log| &log.lacks);
-    let missing = statuses.iter().flat_map(|status| status.missing.iter().chain(&status.gaps)).chain(freed);
-    let missing = missing.filter(|gap| gap.lane == name && start.is_none_or(|start| start == gap.from));
-    let ranges: Ranges = missing.map(|gap| gap.from..gap.to).collect();
-    ensure!(!ranges.is_empty(), "no site reports such a range of lane {lane} as missing; see `plait status`");
-
+    let ranges = listed(&statuses, lane, start)?;
     let author = topology.node_name(lane.author());
     for range in ranges.iter() {
-        show::line(format_args!("no live node holds {range:?} of lane {lane}, which {author} wrote"))?;
-        topology.lost.push(Lost { lane, range });
+        show::line(format_args!("a site finds no copy of {range:?} of lane {lane}, which {author} wrote"))?;
     }
     for status in &statuses {
         let down = status.nodes.iter().filter(|node| !node.up).map(|node| &node.name);
@@ -90,9 +116,18 @@ pub async fn declare_lost(
         }
     }
     confirm.ask(&format!(
-        "Declare {} lost? Reads and flushes that need it will fail.",
+        "Declare {} lost? Reads, flushes and sessions that need it will fail.",
         ByteSize(ranges.bytes())
     ))?;
+    if !confirm.yes {
+        cluster.reach().await?;
+        cluster.agreed()?;
+    }
+    let lost = proof::loss(&cluster, ranges.iter().map(|range| (lane, range)).collect(), force).await?;
+    topology.lost.extend(lost.iter().map(|(lane, range)| Lost { lane, range }));
     cluster.change(topology).await?;
-    show::line(format_args!("declared {} of lane {lane} lost", ByteSize(ranges.bytes())))
+    if lost.of(lane).bytes() < ranges.bytes() {
+        show::line("some node has a copy of a part of that, which stays")?;
+    }
+    show::line(format_args!("declared {} of lane {lane} lost", proof::size(&lost)))
 }

@@ -122,6 +122,11 @@ fn warnings(status: &Status) -> Vec<String> {
     let short = status.short_of_copies_bytes;
     let warnings = [
         listed("down", down.collect()),
+        listed("may hold the only copy of a write", status.hiding.iter().collect()),
+        listed(
+            "just started",
+            status.nodes.iter().filter(|it| it.up && it.in_doubt).map(|it| &it.name).collect(),
+        ),
         listed("full", full.collect()),
         listed("not heard", silent.collect()),
         (short > 0).then(|| format!("{} short of copies", ByteSize(short))),

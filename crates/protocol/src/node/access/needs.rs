@@ -41,7 +41,9 @@ pub fn of_call(call: &Call) -> Need {
         | Call::GatherUnheld
         | Call::Status
         | Call::Topology => Need::Nothing,
-        Call::Reconfigure(_) | Call::Vouch | Call::Policy | Call::Amend(_) => Need::Admin,
+        Call::Reconfigure(_) | Call::Inventory { .. } | Call::Vouch | Call::Policy | Call::Amend(_) => {
+            Need::Admin
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use plait_model::status::Status;
+use plait_model::status::{Status, Testimony};
 use plait_model::{CutName, Position, SiteId, Topology};
 
 use crate::node::caller::{self, Caller};
@@ -41,7 +41,7 @@ enum Task {
     Status(RequestId),
     /// Waits for a round that begins later. Until then the node's reports carry the operator's word.
     Vouch(Ticket),
-    /// Waits until the site's cutter has this topology.
+    /// Waits until the site's cutter has this topology, and its disks do.
     Spread(TopologyStamp),
 }
 
@@ -86,6 +86,19 @@ fn ask(cx: &mut Context, voter: Option<&Voter>, task: &Task, retry: bool) {
         }
         Task::Spread(_) | Task::Vouch(_) | Task::Refusal(_) => {}
     }
+}
+
+/// Until then the node may have been made from a stale deployment directory, and does not speak for the cluster.
+fn has_joined(cx: &Context, voter: &Voter) -> bool {
+    voter.has_data() || voter.is_quorate(cx)
+}
+
+/// Whether a majority of the site has the node's topology on disk, or all that are up.
+fn is_topology_saved(cx: &Context) -> bool {
+    let has_it =
+        |node| cx.directory.listings().get(&node).is_some_and(|it| it.card.topology == cx.topology_stamp);
+    cx.members().filter(|&node| has_it(node)).count() >= cx.majority()
+        || (has_it(cx.me) && cx.members().all(|node| has_it(node) || !cx.directory.is_up(node)))
 }
 
 impl Errands {
@@ -141,7 +154,14 @@ impl Errands {
         self.start(cx, None, caller, Task::Vouch(ticket));
     }
 
-    pub fn topology(&self, cx: &mut Context, caller: Caller) {
+    pub fn topology(&mut self, cx: &mut Context, voter: &Voter, caller: Caller) {
+        if !has_joined(cx, voter) {
+            return self.refuse_later(
+                cx,
+                caller,
+                Error::Unavailable("the node has yet to join its site".into()),
+            );
+        }
         cx.finish(caller, Ok(Value::Topology(Topology::clone(&cx.topology)).into()));
     }
 
@@ -154,7 +174,18 @@ impl Errands {
     ) {
         let wanted = stamp(&topology);
         if topology != *cx.topology {
+            let running = cx
+                .topology
+                .moved_in(&topology)
+                .find(|&it| cx.testimony(it) != Testimony::Silent && cx.directory.is_up(it));
             if let Err(reason) = cx.topology.check_successor(&topology) {
+                return cx.finish(caller, Err(Error::Invalid(reason)));
+            } else if let Some(node) = running {
+                let reason = format!(
+                    "{} runs at another address. Stop it first to move it, or run `plait admin pull` if the \
+                     deployment directory is stale",
+                    cx.topology.node_name(node)
+                );
                 return cx.finish(caller, Err(Error::Invalid(reason)));
             } else if topology.member(cx.me).is_none() {
                 // It would stop before it had told anyone.
@@ -222,10 +253,11 @@ impl Errands {
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &mut Voter) {
+        let is_saved = !self.is_idle() && has_joined(cx, voter) && is_topology_saved(cx);
         self.finish_where(
             cx,
             |task| match *task {
-                Task::Spread(stamp) => voter.site_topology >= stamp,
+                Task::Spread(stamp) => is_saved && voter.site_topology >= stamp,
                 Task::Vouch(ticket) => voter.is_served(ticket),
                 _ => false,
             },

@@ -61,7 +61,7 @@ impl Gatherings {
                         roundup.silent(cx).take(8).map(|it| cx.topology.node_name(it)).collect();
                     let names = names.join(", ");
                     Err(Error::Unavailable(format!(
-                        "{names} do not answer, and may hold both copies of a write"
+                        "no answer from {names}, which may hold the only copies of a write; see `plait status`"
                     )))
                 }
             };

@@ -22,6 +22,7 @@ mod reads;
 mod referrals;
 mod share;
 mod shortcut;
+mod stocktaking;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -38,9 +39,11 @@ pub use self::reading::cost_of_sending;
 use self::reads::Reads;
 use self::referrals::Referrals;
 pub use self::shortcut::{Local, Shortcut, Taken, Unfinished};
+use self::stocktaking::Stocktaking;
 use self::writes::Writes;
 use super::caller::{self, Caller};
 use super::context::Context;
+use super::doubt::{self, Doubts};
 use super::floor::Leases;
 use super::io::{ConnId, Principal};
 use super::lane::keeper::Keepers;
@@ -69,6 +72,8 @@ pub struct Home {
     pub reads: Reads,
     errands: Errands,
     gatherings: Gatherings,
+    doubts: Doubts,
+    stocktaking: Stocktaking,
     locks: Locks,
     bereaved: Bereaved,
     referrals: Referrals,
@@ -88,6 +93,8 @@ impl Home {
             reads,
             errands,
             gatherings: Gatherings::default(),
+            doubts: Doubts::new(cx),
+            stocktaking: Stocktaking::default(),
             locks: Locks::new(cx),
             bereaved,
             referrals: Referrals::default(),
@@ -143,6 +150,7 @@ impl Home {
         self.reads.cancel(callers.clone());
         self.locks.cancel(callers.clone());
         self.gatherings.cancel(callers.clone());
+        self.stocktaking.cancel(callers.clone());
         self.errands.cancel(callers);
     }
 
@@ -227,9 +235,13 @@ impl Home {
                 cx.finish(caller, Err(Error::Unavailable("its node's disk is full or stuck".into())))
             }
             Call::Time { is_first } => self.openings.ask_time(cx, voter, caller, is_first),
-            Call::Vouch => self.errands.vouch(cx, voter, caller),
+            Call::Vouch => {
+                doubt::vouch(cx);
+                self.errands.vouch(cx, voter, caller)
+            }
+            Call::Inventory { site, pause } => self.stocktaking.begin(cx, caller, site, pause),
             Call::Status => self.errands.status(cx, voter, caller),
-            Call::Topology => self.errands.topology(cx, caller),
+            Call::Topology => self.errands.topology(cx, voter, caller),
             // The guard answers these.
             Call::Policy | Call::Amend(_) | Call::Usage => {}
             Call::Reconfigure(topology) => self.errands.reconfigure(cx, caller, principal, topology),
@@ -243,6 +255,8 @@ impl Home {
             Message::Fetched { id, blocks } => self.reads.fetched(cx, from, id, blocks),
             Message::Flushed(id) => self.errands.flushed(cx, from.site, id),
             Message::Roundup(answer) => {
+                self.doubts.receive(cx, from, &answer);
+                self.stocktaking.receive(cx, from, &answer);
                 self.gatherings.receive(cx, from, &answer);
                 self.locks.rounded_up(cx, from, &answer);
             }
@@ -267,6 +281,7 @@ impl Home {
         }
         self.reads.advance(cx, voter, keepers);
         self.gatherings.advance(cx, voter);
+        self.doubts.advance(cx, voter);
         self.errands.advance(cx, voter);
     }
 
@@ -302,6 +317,8 @@ impl Home {
             self.leases.cover_read(cx, &client.principal.name, cut);
         }
         self.errands.tick(cx, voter);
+        self.doubts.tick(cx, voter);
+        self.stocktaking.tick(cx);
         let joined = self.newcomers.arrived(cx);
         if !joined.is_empty() {
             self.welcomed().for_each(|conn| cx.reply(conn, Reply::Joined(joined.clone())));
@@ -309,7 +326,7 @@ impl Home {
         for conn in self.referrals.tick(cx, self.writes.light_writers(cx.now)) {
             self.disconnected(conn);
         }
-        if cx.is_draining() && self.errands.is_idle() {
+        if cx.is_draining() && self.errands.is_idle() && self.stocktaking.is_idle() {
             // A session that is still opening may know no other node yet.
             for conn in self.welcomed().collect::<Vec<_>>() {
                 cx.reply(conn, Reply::Leave);

@@ -15,6 +15,7 @@ pub mod room;
 pub mod scanner;
 pub mod scout;
 pub mod sealer;
+pub mod seals;
 pub mod shipper;
 pub mod tracker;
 mod transit;

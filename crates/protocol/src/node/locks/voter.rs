@@ -34,6 +34,8 @@ pub struct LockVoter {
     helping: BTreeMap<NodeId, RequestId>,
     /// What it was asked before it could vote.
     waiting: Vec<(NodeId, Vec<Ask>)>,
+    /// What home nodes have said meanwhile of their passages, which those asks may name.
+    settled_meanwhile: BTreeMap<u64, u64>,
     pub roundup: Option<Roundup>,
     floor: Option<(CutName, Arc<Cut>)>,
     /// The floor trails the published cut by a second or two, so that nearly every view covers it.
@@ -53,6 +55,7 @@ impl LockVoter {
             helped: cx.incarnation,
             helping,
             waiting,
+            settled_meanwhile: BTreeMap::new(),
             roundup: None,
             floor: None,
             next_floor: None,
@@ -128,6 +131,9 @@ impl LockVoter {
     }
 
     pub fn settled(&mut self, cx: &mut Context, process: u64, below: u64) {
+        if !self.waiting.is_empty() {
+            self.settled_meanwhile.entry(process).and_modify(|it| *it = below.max(*it)).or_insert(below);
+        }
         self.table.settle(|passage| passage.process == process && passage.number < below);
         if self.table.needed_roundup > self.table.last_roundup {
             cx.wake_now();
@@ -147,6 +153,9 @@ impl LockVoter {
             (self.floor, self.next_floor) = (cx.cuts.published.clone(), None);
             for (from, asks) in std::mem::take(&mut self.waiting) {
                 self.asked(cx, panels, from, asks);
+            }
+            for (process, below) in std::mem::take(&mut self.settled_meanwhile) {
+                self.settled(cx, process, below);
             }
         }
         if self.roundup.is_none() && self.table.needed_roundup > self.table.last_roundup {

@@ -15,7 +15,7 @@ use crate::node::context::Context;
 use crate::node::cuts::descends;
 use crate::node::pace::Every;
 use crate::wire::TopologyStamp;
-use crate::wire::peer::{Errand, Message};
+use crate::wire::peer::Errand;
 use crate::wire::round::{Contact, Digest};
 use crate::{Now, ms};
 
@@ -97,6 +97,11 @@ impl Sites {
             })
         };
         self.others.iter().filter_map(|(&site, other)| Some((site, contact(other)?))).collect()
+    }
+
+    /// Whether the site has been heard, or has had the time for that.
+    pub fn has_had_time(&self, now: Now, site: SiteId) -> bool {
+        now > self.since + UNREACHABLE_AFTER || self.is_reachable(now, site)
     }
 
     pub fn is_reachable(&self, now: Now, site: SiteId) -> bool {
@@ -200,7 +205,7 @@ impl Sites {
                 // A site that has not been told of this one, or of its new gateways, has no way to answer.
                 let gateways: Vec<_> = topology.gateways(site.id).map(|(node, _)| node).collect();
                 let told = cx.pick(&gateways).unwrap_or(to);
-                cx.send(told, Message::Topology(topology.clone()));
+                cx.send_topology(told);
             }
             let news = other.underway.pass(cx.now, roster.news(other.acknowledged, Some(here)));
             let digest = Digest {

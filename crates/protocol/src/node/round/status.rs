@@ -15,7 +15,7 @@ use super::roster::Roster;
 use super::sites::{OtherSite, Sites};
 use super::stragglers::{self, Stragglers};
 use crate::node::context::Context;
-use crate::wire::round::{Need, NeedKind, OPEN, Presence, Standing};
+use crate::wire::round::{Listing, Need, NeedKind, OPEN, Presence, Seal, Standing};
 
 const MOST_LISTED: usize = 1000;
 
@@ -45,21 +45,33 @@ pub fn written_by(
 /// once it is filled or declared lost.
 ///
 /// A crash can leave a gap too, but only before batches that were never sealed. So these count: what a keeper has
-/// sealed, what two machines have of the site's own lanes, and all of an orphan, which left its site only when sealed.
+/// sealed, a lane of the site's own in which a later batch says that the gap was sealed, and all of an orphan, which left
+/// its site only when sealed. Of batches that are too old to say, what two machines have counts.
 pub fn beyond_gaps(
     cx: &Context,
     roster: &Roster,
     written: &BTreeMap<LaneId, Offset>,
 ) -> Vec<(LaneId, Offset)> {
     let held = held_beyond(roster, written);
-    let was_sealed = |&&(node, lane, end): &&(NodeId, LaneId, Offset)| match lane.author().site == cx.me.site
+    let was_sealed = |&&(node, lane, end): &&(NodeId, LaneId, Offset)| {
+        match lane.author().site == cx.me.site
     {
-        true => held.iter().any(|it| it.1 == lane && it.2 >= end && cx.machine(it.0) != cx.machine(node)),
+        true if seal(roster, node, lane) == Some(Seal::Unstated) => {
+            held.iter().any(|it| it.1 == lane && it.2 >= end && cx.machine(it.0) != cx.machine(node))
+        }
+        true => held.iter().filter(|it| it.1 == lane).any(|it| {
+            matches!(seal(roster, it.0, lane), Some(Seal::Upto(sealed)) if sealed > written.get(&lane).copied().unwrap_or(0))
+        }),
         false => cx.is_orphan(lane, end),
+    }
     };
     let offered = roster.reports().flat_map(|(_, report)| &report.offers).map(|it| (it.lane, it.upto));
     let held_ends = held.iter().filter(was_sealed).map(|&(_, lane, end)| (lane, end));
     held_ends.chain(offered.filter(|&(lane, end)| end > written.get(&lane).copied().unwrap_or(0))).collect()
+}
+
+fn seal(roster: &Roster, node: NodeId, lane: LaneId) -> Option<Seal> {
+    roster.listing(node)?.card.seals.get(&lane).copied()
 }
 
 /// The copies that end beyond a gap, and where.
@@ -72,7 +84,27 @@ fn held_beyond(roster: &Roster, written: &BTreeMap<LaneId, Offset>) -> Vec<(Node
 /// Whether `cut` has all that the site's disks are known to hold.
 pub fn is_complete(cx: &Context, roster: &Roster, cut: &Cut) -> bool {
     let written = written(roster, cut);
-    written.iter().all(|(&lane, &end)| end <= cut.upto(lane)) && beyond_gaps(cx, roster, &written).is_empty()
+    // A node looks at a gap only once it has heard that the lane's author is gone.
+    let is_judged = |&(node, lane, _): &(NodeId, LaneId, Offset)| {
+        lane.author().site != cx.me.site
+            || cx.directory.is_authored(lane)
+            || seal(roster, node, lane).is_some_and(|seal| seal != Seal::Unread)
+            || roster.presence(node) != Presence::Up
+    };
+    written.iter().all(|(&lane, &end)| end <= cut.upto(lane))
+        && beyond_gaps(cx, roster, &written).is_empty()
+        && held_beyond(roster, &written).iter().all(is_judged)
+}
+
+/// Whether each node of each site has said what it holds, or has had the time.
+fn has_looked(cx: &Context, sites: &Sites) -> bool {
+    let is_heard = |node| cx.directory.has_card(node) || !cx.directory.is_up(node);
+    // The directory hears of a contact one poll after the cutter.
+    let is_listed = |site: &Site| {
+        let is_contact = cx.directory.contacts().get(&site.id).is_some_and(|contact| contact.reachable);
+        sites.has_had_time(cx.now, site.id) && (is_contact || !sites.is_reachable(cx.now, site.id))
+    };
+    cx.topology.member_ids().all(is_heard) && cx.other_sites().all(is_listed)
 }
 
 /// `cut` is the last one published.
@@ -96,9 +128,9 @@ pub fn describe(
         });
     let unflushed_bytes = unflushed.sum();
     let level = |link: &LinkStatus| link.reachable && link.lag_bytes == 0 && link.lead_bytes == 0;
-    // Two silent nodes of a site may have acknowledged writes that nobody else has seen.
-    let heard =
-        |site: &Site| site.members().filter(|&(node, _)| roster.presence(node) != Presence::Up).count() < 2;
+    let hiding =
+        |site: &Site| site.hiding(|node| roster.listing(node).map_or(Testimony::Silent, Listing::testimony));
+    let has_looked = has_looked(cx, sites);
     let shortages = Census::of_active(cx, roster, Presence::Up).shortages(cx, roster, cut);
     let due = due(cx, roster, sites, (&written, &catch_up.goal), &held_back, &needs);
     let mut missing = absent(cx, sites, &written, due.iter().map(|(&lane, &end)| (lane, 0..end)).collect());
@@ -125,15 +157,17 @@ pub fn describe(
             && missing.is_empty()
             && census::lacks(cx, roster, cut).is_empty()
             && cut.covers(&cx.floor.pledge.bar)
-            && cx.topology.sites.iter().all(heard),
+            && has_looked
+            && cx.topology.sites.iter().all(|site| hiding(site).is_empty()),
         nodes: nodes(cx, roster),
+        hiding: hiding(cx.site()).into_iter().map(|node| cx.topology.node_name(node)).collect(),
         unflushed_bytes,
         short_of_copies_bytes: shortages
             .iter()
             .map(|shortage| shortage.range.end - shortage.range.start)
             .sum(),
-        missing,
-        gaps,
+        missing: if has_looked { missing } else { Vec::new() },
+        gaps: if has_looked { gaps } else { Vec::new() },
         gone_bytes: gone_bytes(roster),
         index_complete: ShardId::all(cx.site().shards).all(|shard| cx.is_safe(shard)),
         links,
@@ -160,6 +194,7 @@ fn nodes(cx: &Context, roster: &Roster) -> Vec<NodeStatus> {
             address: member.address.clone(),
             state: member.state,
             up: report.is_some() && roster.presence(node) == Presence::Up,
+            in_doubt: card.doubt.is_some(),
             // Nodes go on refusing writes until the directory has told them of the room.
             has_room: card.standing != Standing::Full && cx.directory.standing(node) != Standing::Full,
             held_bytes: roster

@@ -1,0 +1,116 @@
+//! The proof that a command destroys no last copy. It is asked of the disks' own nodes, and what is unknown is a refusal.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use bytesize::ByteSize;
+use futures::future::try_join_all;
+use plait_model::ranges::LaneRanges;
+use plait_model::status::{Inventory, inventory};
+use plait_model::{NodeId, SiteId, Topology};
+
+use super::cluster::Cluster;
+
+/// How long copies that are on their way may take.
+const PATIENCE: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(200);
+
+pub fn size(ranges: &LaneRanges) -> ByteSize {
+    ByteSize(ranges.iter().map(|(_, range)| range.end - range.start).sum())
+}
+
+fn names(topology: &Topology, nodes: &[NodeId]) -> String {
+    nodes.iter().map(|&node| topology.node_name(node)).collect::<Vec<_>>().join(", ")
+}
+
+/// An inventory of each live site, but for `leaving`.
+pub async fn inventories(cluster: &Cluster, leaving: Option<SiteId>) -> Result<Vec<Inventory>> {
+    let sites = cluster.written().live_sites().filter(|site| Some(site.id) != leaving);
+    try_join_all(sites.map(|site| cluster.inventory(site.id, None))).await
+}
+
+fn silent(topology: &Topology, sites: &[Inventory]) -> Vec<NodeId> {
+    sites.iter().flat_map(|site| site.silent(topology)).collect()
+}
+
+/// The node's site must have all that the node has, or may have, without it.
+pub async fn removal(cluster: &Cluster, node: NodeId) -> Result<()> {
+    let (topology, mut site) = (cluster.written(), cluster.inventory(node.site, None).await?);
+    let hiding = site.hiding(topology);
+    if hiding.contains(&node) {
+        let why = if hiding.len() > 1 { "two machines are silent" } else { "another has restarted since" };
+        bail!("{why}, so {} may hold the only copy of an acknowledged write", names(topology, &hiding));
+    }
+    let mut short = site.kept(topology);
+    if let Some(own) = site.nodes.get(&node) {
+        short = short.clone().without(&short.without(&own.batches));
+    }
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        short = short.without(&site.copies(Some(node)));
+        if short.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "it may hold its site's only copy of {}; `plait admin drain --wait` makes others",
+            size(&short)
+        );
+        tokio::time::sleep(POLL).await;
+        site = cluster.inventory(node.site, None).await?;
+    }
+}
+
+/// Unless the site is silent, two of the others must have all that it has, or the only other. A flush may have counted on
+/// any of it.
+pub async fn retirement(cluster: &Cluster, leaving: &Inventory) -> Result<()> {
+    let topology = cluster.written();
+    let name = topology.site(leaving.site).map_or("", |site| &site.name);
+    if leaving.nodes.is_empty() {
+        let statuses = cluster.statuses().await?;
+        let is_heard = statuses.iter().flat_map(|it| &it.links).any(|it| it.site == name && it.reachable);
+        ensure!(!is_heard, "another site hears it, but its nodes do not say what they hold");
+        return Ok(());
+    }
+    let hiding = leaving.hiding(topology);
+    ensure!(hiding.is_empty(), "{} may hold writes that no other site has", names(topology, &hiding));
+    let (kept, deadline) = (leaving.kept(topology), Instant::now() + PATIENCE);
+    loop {
+        let others = inventories(cluster, Some(leaving.site)).await?;
+        let [only_here, short] =
+            [1, others.len().min(2)].map(|it| inventory::short_of_sites(&kept, &others, it));
+        if short.is_empty() {
+            return Ok(());
+        } else if Instant::now() > deadline {
+            let unheard = match &silent(topology, &others)[..] {
+                [] => String::new(),
+                silent => format!(" ({} did not answer)", names(topology, silent)),
+            };
+            match only_here.is_empty() {
+                true => bail!(
+                    "it has {} that only one other site has{unheard}: let the others catch up",
+                    size(&short)
+                ),
+                false => bail!(
+                    "it has {} that no other site has{unheard}: stop its writers and let the others catch up",
+                    size(&only_here)
+                ),
+            }
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+/// The parts of `listed` that no node has. Unless `force`, every node of every site must say so.
+pub async fn loss(cluster: &Cluster, listed: LaneRanges, force: bool) -> Result<LaneRanges> {
+    let (topology, sites) = (cluster.written(), inventories(cluster, None).await?);
+    let lost = inventory::held_nowhere(listed, &sites);
+    ensure!(!lost.is_empty(), "some node has a copy of all of that, so nothing was declared lost");
+    let silent = silent(topology, &sites);
+    ensure!(
+        force || silent.is_empty(),
+        "{} did not answer, and may hold a copy: bring that back, remove or retire it, or pass --force",
+        names(topology, &silent)
+    );
+    Ok(lost)
+}

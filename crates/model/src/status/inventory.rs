@@ -1,0 +1,112 @@
+//! What a site's disks hold, as each of its nodes has just said. The commands that destroy go by this, since a status
+//! has only what a cutter last heard.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::Testimony;
+use crate::ranges::LaneRanges;
+use crate::{Cut, LaneId, NodeId, Offset, Ranges, SiteId, Topology};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Holdings {
+    pub is_in_doubt: bool,
+    /// It has read what its batches beyond a gap say of the seal, and this is the furthest for each lane.
+    pub sealed: BTreeMap<LaneId, Offset>,
+    /// All that is on its disk.
+    pub batches: LaneRanges,
+    /// The batches that may lack bytes which records name and another node has.
+    pub hollow: LaneRanges,
+    /// Named bytes that it lacks, and has sought everywhere.
+    pub gone: LaneRanges,
+}
+
+impl Holdings {
+    /// What it is sure to have with its bytes.
+    pub fn copies(&self) -> LaneRanges {
+        self.batches.clone().without(&self.hollow).without(&self.gone)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    pub site: SiteId,
+    /// The nodes that answered.
+    pub nodes: BTreeMap<NodeId, Holdings>,
+    /// The join of the cuts that a few of them have stored.
+    pub cut: Arc<Cut>,
+}
+
+impl Inventory {
+    pub fn silent(&self, topology: &Topology) -> Vec<NodeId> {
+        let members = topology.site(self.site).into_iter().flat_map(|site| site.member_ids());
+        members.filter(|node| !self.nodes.contains_key(node)).collect()
+    }
+
+    /// See [`crate::topology::Site::hiding`].
+    pub fn hiding(&self, topology: &Topology) -> Vec<NodeId> {
+        let testimony = |node| match self.nodes.get(&node) {
+            Some(holdings) => Testimony::of_one_that_answers(holdings.is_in_doubt),
+            None => Testimony::Silent,
+        };
+        topology.site(self.site).map_or(Vec::new(), |site| site.hiding(testimony))
+    }
+
+    /// What the nodes have with its bytes, but for `leaving`.
+    pub fn copies(&self, leaving: Option<NodeId>) -> LaneRanges {
+        let mut all = LaneRanges::default();
+        let staying = self.nodes.iter().filter(|(node, _)| Some(**node) != leaving);
+        staying.for_each(|(_, holdings)| all.extend(holdings.copies().iter()));
+        all
+    }
+
+    /// All that the site has or, on a silent node, may have of what was acknowledged and is not declared lost. What a
+    /// crash has left beyond a gap is no part of that.
+    pub fn kept(&self, topology: &Topology) -> LaneRanges {
+        let lost: LaneRanges = topology.lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect();
+        let held: LaneRanges = self.nodes.values().flat_map(|holdings| holdings.batches.iter()).collect();
+        let is_acknowledged = |(lane, range): &(LaneId, std::ops::Range<Offset>)| {
+            let passable: Ranges = held.of(*lane).iter().chain(lost.of(*lane).iter()).collect();
+            let run = passable.run_from(self.cut.upto(*lane));
+            let mut seals = self.nodes.values().filter_map(|holdings| holdings.sealed.get(lane));
+            // Nothing leaves its site before it is sealed.
+            range.start < run || lane.author().site != self.site || seals.any(|&sealed| sealed > run)
+        };
+        let mut kept: LaneRanges = held.iter().filter(is_acknowledged).collect();
+        if self.silent(topology).is_empty() {
+            let gone: LaneRanges = self.nodes.values().flat_map(|holdings| holdings.gone.iter()).collect();
+            kept = kept.without(&gone.without(&self.copies(None)));
+        } else {
+            kept.extend(self.cut.lanes.iter().map(|(&lane, it)| (lane, 0..it.upto)));
+        }
+        kept.without(&lost)
+    }
+}
+
+/// The parts of `wanted` that fewer than `count` of the sites have with their bytes.
+pub fn short_of_sites(wanted: &LaneRanges, sites: &[Inventory], count: usize) -> LaneRanges {
+    // What at most 0, 1, ... of the sites so far have.
+    let mut at_most = vec![wanted.clone(); count];
+    for copies in sites.iter().map(|site| site.copies(None)) {
+        for fewer in (0..count).rev() {
+            let mut still = at_most[fewer].clone().without(&copies);
+            at_most[..fewer].iter().for_each(|rarer| still.extend(rarer.iter()));
+            at_most[fewer] = still;
+        }
+    }
+    at_most.pop().unwrap_or_default()
+}
+
+/// The parts of `listed` that no node of the sites is known to have. Bytes inside a held batch count as absent only at a
+/// node that has sought them everywhere, or whose copy is hollow.
+pub fn held_nowhere(listed: LaneRanges, sites: &[Inventory]) -> LaneRanges {
+    let nodes = || sites.iter().flat_map(|site| site.nodes.values());
+    let gone: LaneRanges = nodes().flat_map(|holdings| holdings.gone.iter()).collect();
+    nodes().fold(listed, |left, holdings| {
+        // A hollow batch still has its records.
+        let records = holdings.batches.clone().without(&gone);
+        left.without(&holdings.copies()).without(&records)
+    })
+}

@@ -1,0 +1,67 @@
+//! Whose word counts on what a site has acknowledged.
+//!
+//! Such a write is on two machines, so all machines but one know of it, provided that they still have the disks on
+//! which they stored it. A node that has started cannot know that. It is in doubt until every other has been heard
+//! since, and the site has published all that they held.
+
+use crate::NodeId;
+use crate::topology::Site;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Testimony {
+    Silent,
+    /// It answers, but may be on an empty or older disk.
+    InDoubt,
+    /// Each write that it has helped to acknowledge is on its disk, or published.
+    Witness,
+}
+
+impl Testimony {
+    pub fn of_one_that_answers(is_in_doubt: bool) -> Self {
+        if is_in_doubt { Self::InDoubt } else { Self::Witness }
+    }
+}
+
+impl Site {
+    /// The silent nodes that may have the only copy of an acknowledged write. If there are none, each such write that
+    /// still exists is published, or on the disk of a node that answers.
+    pub fn hiding(&self, testimony: impl Fn(NodeId) -> Testimony) -> Vec<NodeId> {
+        let unsure = self.members().filter(|&(node, _)| testimony(node) != Testimony::Witness);
+        let mut machines = unsure.clone().map(|(_, member)| &member.machine);
+        let first = machines.next();
+        if machines.all(|machine| Some(machine) == first) {
+            return Vec::new();
+        }
+        unsure.map(|(node, _)| node).filter(|&node| testimony(node) == Testimony::Silent).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Testimony::*;
+    use crate::SiteId;
+    use crate::topology::{Member, MemberState, Site};
+
+    #[test]
+    fn one_silent_machine_hides_nothing_only_if_all_others_are_witnesses() {
+        let member = |(number, machine): (u16, &str)| Member {
+            number,
+            address: String::new(),
+            machine: machine.into(),
+            state: MemberState::Active,
+        };
+        let nodes = (0..).zip(["a", "a", "b", "c"]).map(member).collect();
+        let site =
+            Site { id: SiteId(0), name: "s".into(), shards: 1, remote_copies: 2, retired: false, nodes };
+        for (heard, hiding) in [
+            ([InDoubt, InDoubt, InDoubt, InDoubt], &[][..]),
+            ([Silent, Silent, Witness, Witness], &[]),
+            ([Silent, InDoubt, Witness, Witness], &[]),
+            ([Silent, Witness, InDoubt, Witness], &[0]),
+            ([Witness, Witness, Silent, Silent], &[2, 3]),
+        ] {
+            let found = site.hiding(|node| heard[usize::from(node.number)]);
+            assert_eq!(found.iter().map(|node| node.number).collect::<Vec<_>>(), hiding, "{heard:?}");
+        }
+    }
+}

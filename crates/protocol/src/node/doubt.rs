@@ -1,0 +1,118 @@
+//! When a node's word on what its site has acknowledged counts again. The rule is in [`plait_model::status::Testimony`].
+//!
+//! The cutter's node runs a roundup whenever some node is in doubt and enough could answer. Once the published cut has all
+//! that it found, nothing rests on the disks that those nodes had before.
+
+use std::collections::BTreeMap;
+
+use plait_model::status::Testimony;
+use plait_model::{NodeId, Topology};
+
+use super::context::Context;
+use super::pace::Every;
+use super::round::voter::Voter;
+use super::roundup::Roundup;
+use crate::wire::peer::Message;
+use crate::wire::round::{Listing, Presence};
+use crate::wire::roundup::{self, DoubtId};
+
+impl Listing {
+    /// As the node's own site last knew it.
+    pub fn testimony(&self) -> Testimony {
+        match self.presence == Presence::Up && !self.card.lanes.is_empty() {
+            true => Testimony::of_one_that_answers(self.card.doubt.is_some()),
+            false => Testimony::Silent,
+        }
+    }
+}
+
+impl Context {
+    /// What the directory says of a node of this site. It may be stale, so an answer should carry the node's own word.
+    pub fn testimony(&self, node: NodeId) -> Testimony {
+        self.directory.listings().get(&node).map_or(Testimony::Silent, Listing::testimony)
+    }
+
+    /// A node that leaves unheard may take one of the two copies of a write along, as a lost disk does.
+    pub(super) fn doubt_after_removals(&mut self, new: &Topology) {
+        if self.members().any(|node| new.member(node).is_none() && self.testimony(node) != Testimony::Witness)
+        {
+            self.doubt = Some(self.next_id());
+        }
+    }
+}
+
+pub struct Doubts {
+    roundup: Option<Roundup>,
+    /// How long the site's list of nodes was when last seen. It only grows.
+    listed: usize,
+    /// The nodes that have been added since this process began, and the first process of each that it heard of.
+    added: BTreeMap<NodeId, Option<u64>>,
+    reviewing: Every,
+}
+
+fn clear(cx: &mut Context, node: NodeId, doubt: Option<DoubtId>) {
+    cx.send(node, Message::Roundup(roundup::Roundup::Cleared(doubt)));
+}
+
+/// An operator gives their word that the site's disks are current.
+pub fn vouch(cx: &mut Context) {
+    cx.members().collect::<Vec<_>>().into_iter().for_each(|node| clear(cx, node, None));
+}
+
+impl Doubts {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            roundup: None,
+            listed: cx.site().nodes.len(),
+            added: BTreeMap::new(),
+            reviewing: Every::default(),
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
+        match *message {
+            roundup::Roundup::Cleared(doubt) if from.site == cx.me.site => {
+                cx.doubt.take_if(|own| doubt.is_none_or(|doubt| doubt == *own));
+            }
+            _ => self.roundup.iter_mut().for_each(|roundup| roundup.receive(cx, from, message)),
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) {
+        if let Some(done) = self.roundup.take_if(|roundup| roundup.advance(cx, voter)) {
+            done.doubts.into_iter().for_each(|(node, doubt)| clear(cx, node, Some(doubt)));
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
+        let site = cx.me.site;
+        let added = cx.site().nodes.iter().skip(self.listed).map(|it| NodeId { site, number: it.number });
+        self.added.extend(added.map(|node| (node, None)));
+        self.listed = cx.site().nodes.len();
+        if !self.reviewing.due(cx.now, cx.pace.heartbeat) {
+            return;
+        }
+        self.clear_newcomers(cx);
+        let is_wanted = voter.cutter() == Some(cx.me)
+            && cx.is_caught_up()
+            && cx.members().any(|node| cx.testimony(node) == Testimony::InDoubt)
+            && cx.site().hiding(|node| cx.testimony(node)).is_empty();
+        self.roundup = is_wanted.then(|| self.roundup.take().unwrap_or_else(|| Roundup::of_everything(cx)));
+    }
+
+    /// A node's first process has had no earlier disk. Its first doubt is named after the process.
+    fn clear_newcomers(&mut self, cx: &mut Context) {
+        self.added.retain(|&node, first| {
+            let Some(listing) = cx.directory.listings().get(&node).filter(|_| cx.directory.has_card(node))
+            else {
+                return cx.topology.member(node).is_some();
+            };
+            let first = *first.get_or_insert(listing.card.incarnation);
+            let is_first = listing.card.doubt == Some(first);
+            if is_first {
+                clear(cx, node, Some(first));
+            }
+            is_first
+        });
+    }
+}

@@ -1,0 +1,101 @@
+//! Asks every node of a site what its disk holds, for an operator who is about to destroy something.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::status::{Holdings, Inventory};
+use plait_model::{NodeId, SiteId};
+
+use crate::node::caller::Caller;
+use crate::node::context::Context;
+use crate::node::pace::Every;
+use crate::wire::client::Value;
+use crate::wire::peer::{Message, RequestId};
+use crate::wire::roundup::Roundup;
+use crate::{Error, Now, ms};
+
+/// A node that has not answered by then counts as silent.
+const PATIENCE: Duration = ms(3000);
+const ASK_EVERY: Duration = ms(500);
+/// So many nodes are asked for their cuts, which are large.
+const CUTS: usize = 5;
+
+struct Count {
+    id: RequestId,
+    pause: Option<Duration>,
+    inventory: Inventory,
+    since: Now,
+    asking: Every,
+}
+
+#[derive(Default)]
+pub struct Stocktaking(BTreeMap<Caller, Count>);
+
+fn answer(cx: &mut Context, to: NodeId, id: RequestId, with_cut: bool) {
+    let Some(sealed) = cx.stated_seals() else { return };
+    let batches = cx.disk.held.iter().flat_map(|(&lane, held)| held.iter().map(move |range| (lane, range)));
+    let holdings = Holdings {
+        is_in_doubt: cx.doubt.is_some(),
+        sealed,
+        batches: batches.collect(),
+        hollow: cx.disk.thinning.in_doubt(),
+        gone: cx.disk.thinning.gone.clone(),
+    };
+    let cut = with_cut.then(|| cx.cuts.known.clone());
+    cx.send(to, Message::Roundup(Roundup::Counted { id, holdings: holdings.into(), cut }));
+}
+
+impl Stocktaking {
+    pub fn begin(&mut self, cx: &mut Context, caller: Caller, site: SiteId, pause: Option<Duration>) {
+        if cx.topology.site(site).is_none() {
+            return cx.finish(caller, Err(Error::Invalid("the cluster has no such site".into())));
+        }
+        let inventory = Inventory { site, nodes: BTreeMap::new(), cut: Arc::default() };
+        let count = Count { id: cx.next_id(), pause, inventory, since: cx.now, asking: Every::default() };
+        self.0.insert(caller, count);
+    }
+
+    pub fn cancel(&mut self, callers: RangeInclusive<Caller>) {
+        self.0.extract_if(callers, |_, _| true).for_each(drop);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &Roundup) {
+        match message {
+            &Roundup::Count { id, pause, with_cut } => {
+                cx.paused_until = pause.map_or(cx.paused_until, |pause| cx.now.saturating_add(pause));
+                answer(cx, from, id, with_cut);
+            }
+            Roundup::Counted { id, holdings, cut } => {
+                let is_for = |count: &&mut Count| count.id == *id && count.inventory.site == from.site;
+                if let Some(Count { inventory, .. }) = self.0.values_mut().find(is_for) {
+                    inventory.nodes.insert(from, Holdings::clone(holdings));
+                    cut.iter().for_each(|cut| Arc::make_mut(&mut inventory.cut).join(cut));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.0.retain(|&caller, count| {
+            let Count { id, pause, .. } = *count;
+            let mut silent = count.inventory.silent(&cx.topology);
+            let is_done = silent.is_empty() || cx.now > count.since + PATIENCE;
+            if is_done {
+                cx.finish(caller, Ok(Value::Inventory(count.inventory.clone().into()).into()));
+            } else if count.asking.due(cx.now, ASK_EVERY) {
+                silent.sort_by_key(|&node| !cx.directory.is_up(node));
+                for (at, node) in silent.into_iter().enumerate() {
+                    cx.send(node, Message::Roundup(Roundup::Count { id, pause, with_cut: at < CUTS }));
+                }
+            }
+            !is_done
+        });
+    }
+}

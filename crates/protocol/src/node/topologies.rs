@@ -1,0 +1,98 @@
+//! How topologies pass from node to node. None undoes what is for good, whatever its version.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::{NodeId, Topology};
+
+use super::context::{Context, stamp};
+use super::pace::Every;
+use crate::wire::peer::Message;
+use crate::{Now, ms};
+
+/// The least gap between topologies sent to nodes that may not know this one, or that it does not know.
+const INTRODUCE_EVERY: Duration = ms(300);
+/// How long a node tells its neighbours that their site is retired, before it stops. They may have no other way to hear.
+const FAREWELL: Duration = ms(1000);
+const WARN_EVERY: Duration = ms(60_000);
+
+#[derive(Default)]
+pub struct Topologies {
+    introducing: Every,
+    warning: Every,
+    parting: Every,
+    /// The topology that retires the site, and when the node takes it.
+    last: Option<(Arc<Topology>, Now)>,
+}
+
+/// A node that has not caught up has only its file. That may come from a stale deployment directory, and give it the
+/// number of another, or have changes that nobody has confirmed.
+fn check(cx: &Context, from: NodeId, new: &Topology, is_introduction: bool) -> Result<(), String> {
+    let old = &cx.topology;
+    new.check()?;
+    old.check_kept_by(new)?;
+    let destroys = new.lost != old.lost || old.member_ids().any(|node| new.member(node).is_none());
+    if is_introduction && old.moved_in(new).any(|node| node == from || old.member(from).is_none()) {
+        Err("only `plait admin apply` can move a node".into())
+    } else if is_introduction && destroys && old.member(from).is_none() {
+        Err("only `plait admin` can remove, retire or give up anything".into())
+    } else {
+        Ok(())
+    }
+}
+
+impl Topologies {
+    pub fn offered(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        topology: Arc<Topology>,
+        is_introduction: bool,
+    ) {
+        let theirs = stamp(&topology);
+        if theirs <= cx.topology_stamp {
+            return cx.share_topology(from, theirs);
+        } else if let Err(reason) = check(cx, from, &topology, is_introduction) {
+            if self.warning.due(cx.now, WARN_EVERY) {
+                tracing::warn!(%from, version = topology.version, "refused a topology: {reason}");
+            }
+            return;
+        }
+        if from.site != cx.me.site && topology.site(cx.me.site).is_some_and(|site| site.retired) {
+            cx.paused_until = Now::MAX;
+            self.last.get_or_insert((topology, cx.now + FAREWELL));
+        } else if self.last.is_none() {
+            tracing::info!(version = topology.version, "learned a newer topology");
+            cx.set_topology(topology);
+        }
+    }
+
+    /// Something has come from a node that this one does not list.
+    pub fn heard_a_stranger(&mut self, cx: &mut Context, from: NodeId) {
+        if self.introducing.due(cx.now, INTRODUCE_EVERY) {
+            cx.send_topology(from);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, is_quorate: bool, is_cutter: bool) {
+        if let Some((last, _)) = self.last.take_if(|&mut (_, at)| at <= cx.now) {
+            cx.set_topology(last);
+        } else if let Some((last, _)) = &self.last {
+            if self.parting.due(cx.now, INTRODUCE_EVERY) {
+                let others: Vec<_> = cx.members().filter(|&node| node != cx.me).collect();
+                others.into_iter().for_each(|node| cx.send(node, Message::Topology(last.clone())));
+            }
+        } else if !is_quorate || is_cutter {
+            // The others may not know that this node has been added, or it that it has been removed. And one that
+            // seems down may know none of the nodes that poll it.
+            let wanted: Vec<_> =
+                cx.members().filter(|&node| !is_quorate || !cx.directory.is_up(node)).collect();
+            if !wanted.is_empty()
+                && self.introducing.due(cx.now, INTRODUCE_EVERY)
+                && let Some(node) = cx.pick(&wanted)
+            {
+                cx.send_topology(node);
+            }
+        }
+    }
+}
