@@ -1,0 +1,42 @@
+# Witnesses, and the proof before a command destroys
+
+## A node that has started is no witness
+
+An acknowledged write is on two machines, so "all machines but one" seemed enough to find it. That holds only if they kept their
+disks, and a node cannot tell a power cut from a restore. `Site::hiding` now has the one rule: a silent machine may hide a write
+unless every node on every other machine is a witness. Roundups, the status and `remove` use it.
+
+A process starts in doubt. The cutter's node runs a roundup once enough nodes could answer, and ends the doubt of those that did when
+the cut has all that they held. A node is in doubt again when an unpublished batch of its disk turns out to be damaged, or when a node that
+was no witness is removed. The first process of an added node is cleared at once, or a dead machine could never be replaced.
+
+**Cost.** If a node restarts while another machine is silent, `plait flush`, `plait token` and a mount's renames of directories fail until that
+machine returns or is removed, or an operator vouches. Sessions' own flushes and tokens do not.
+
+**Left open.** An added node whose first process reached only the silent machine, acknowledged a write with it and lost its disk, is taken
+for new. Nobody else can know of that process.
+
+## A batch says how far its lane was sealed
+
+A gap with later batches was taken for lost data if two machines had them. That missed a write with one copy left, and took a power
+cut's torn page for a loss. A batch now ends with the offset to which its lane was sealed when it was made. If that is beyond the
+gap's start, the gap was acknowledged. It costs 2 to 6 bytes a batch. Batches of 0.4.0 go by the old rule.
+
+**Left open.** The last batches of a lane, which were under way together, have nothing after them to say that they were sealed. If faults take both
+copies of one before any cut has it, the others are listed under `gaps` and raise no alarm. Telling that from a torn tail would take a second sync before each acknowledgement.
+
+## Inventories
+
+`remove`, `retire` and `declare-lost` went by a status, which has what a cutter last heard, and took it before their question. They now
+ask each node what its disk holds, afterwards. Any node can ask any site, so this works through gateways. A node that does not answer in 3 s is named in the refusal.
+
+While `retire` checks, the site's nodes confirm no copy and no flush, so nothing new comes to rest on it. A refusal lifts that pause, and it ends
+by itself after 60 s. A site that nobody can reach is retired unchecked, since that is how a lost site goes.
+
+## Topologies
+
+A node took any topology with a higher version. It now takes none that drops a site, a node's entry, a removal or a loss, from a peer or
+from its own file. A new node has only its file, so it may add nodes and sites, but not move, remove, retire or give up anything.
+A running node cannot be moved at all: to a topology, that looks the same as its number being used again.
+
+`plait grow` still does not ask the cluster. It must work before any node runs, and the nodes' refusal is needed in any case.
