@@ -139,8 +139,8 @@ impl Sim {
         confirmed == Some(true)
     }
 
-    /// Declares lost what the status lists as missing, as gaps or as freed, if every node says that it lacks it. A site
-    /// that is destroyed is overridden, as with `--force`.
+    /// Declares lost what the status lists as missing, as gaps or as freed, as far as no node says that it has it.
+    /// While one is silent that takes `--force`, and an operator who has looked at its disk.
     pub async fn declare_lost(&self, status: &Status) {
         let freed = status.held_back.iter().flat_map(|log| &log.lacks);
         let listed = status.missing.iter().chain(&status.gaps).chain(freed);
@@ -155,10 +155,13 @@ impl Sim {
             async |&site| self.open(self.any_node_of(site)).await?.session.inventory(site, None).await;
         let Ok(inventories) = try_join_all(sites.iter().map(take_stock)).await else { return };
         let topology = self.world().topology.clone();
+        let mut lost = inventory::held_nowhere(listed, &inventories);
         if inventories.iter().any(|site| !site.silent(&topology).is_empty()) {
-            return;
+            let gone = |(lane, range)| {
+                self.world().nowhere(lane, range).iter().map(move |it| (lane, it)).collect::<Vec<_>>()
+            };
+            lost = lost.iter().flat_map(gone).collect();
         }
-        let lost = inventory::held_nowhere(listed, &inventories);
         for (lane, range) in lost.iter() {
             let gone = self.world().nowhere(lane, range.clone());
             assert!(

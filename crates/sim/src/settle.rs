@@ -78,7 +78,7 @@ impl Sim {
         let is_needed = {
             let world = self.world();
             let is_in_doubt = matches!(world.sites()[..], [site] if world.oracle.has_held(Excuse::Reads(site), world.now()));
-            world.oracle.has_lost_data()
+            world.oracle.has_lost_sealed_data()
                 || world.oracle.awaits_a_stranded_write()
                 || world.oracle.has_acknowledged_freed_bytes()
                 || is_in_doubt

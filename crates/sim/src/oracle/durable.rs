@@ -351,6 +351,11 @@ impl Oracle {
         self.disks.damaged.is_some() && self.sites.iter().any(has_lost)
     }
 
+    /// Whether that was more than a batch that was never sealed.
+    pub fn has_lost_sealed_data(&self) -> bool {
+        self.disks.damaged.is_some() && self.sites.iter().any(|&site| self.is_beyond(site, |_| true))
+    }
+
     /// Whether a site that had forgotten its bar has acknowledged a record whose bytes were freed everywhere, and that no
     /// site has shown. Nothing tells it from one that was never acknowledged, so only an operator can let it in.
     pub fn has_acknowledged_freed_bytes(&self) -> bool {

@@ -79,6 +79,49 @@ fn and_if_one_copy_of_what_follows_says_that_it_was_sealed() {
 }
 
 #[test]
+fn a_node_on_an_older_disk_is_no_witness_while_the_other_holder_is_silent() {
+    case(&[Shape::of(5)], async |sim| {
+        let (writer, before) = (open(sim, HOME).await, sim.world().back_up(HOME));
+        let unpublished = only_acknowledge(sim);
+        writer.put("f", "acknowledged").await.unwrap();
+        writer.kill();
+        let is_partner = |&node: &NodeId| node != HOME && sim.world().stored_bytes(node) > 0;
+        let partner = (0..5).map(|number| node(0, number)).find(is_partner).unwrap();
+        sim.world().end_process(partner, plait_sim::Crash::Kill);
+        restart_with(sim, HOME, Some(before));
+        sim.world().heal([unpublished]);
+        sim.sleep(SOON).await;
+        let client = open(sim, HOME).await;
+        let status = client.status().await.unwrap();
+        assert!(!status.caught_up && status.hiding == [format!("s0-{}", partner.number)], "{status:?}");
+        assert!(client.site_token(SOON).await.is_err());
+
+        sim.world().start(partner);
+        sim.sleep(SOON).await;
+        sim.world().end_process(partner, plait_sim::Crash::Kill);
+        client.site_token(SOON).await.unwrap();
+        assert_eq!(text(&client, "f").await.unwrap(), "acknowledged");
+    });
+}
+
+#[test]
+fn a_restart_with_a_backlog_lists_nothing_as_missing() {
+    case(&[THREE, THREE], async |sim| {
+        let unshipped = stop_shipping(sim, |_| true);
+        publish(sim, HOME, "f", "sound").await;
+        sim.sleep(SOON).await;
+        for site in 0..2 {
+            restore(sim, back_up(sim, site));
+        }
+        let (until, client) = (sim.now() + SOON, open(sim, node(1, 0)).await);
+        while sim.now() < until {
+            assert_eq!(client.status().await.unwrap().missing, []);
+        }
+        sim.world().heal([unshipped]);
+    });
+}
+
+#[test]
 fn a_commit_that_waits_in_a_keepers_memory_when_its_site_is_retired_keeps_its_staged_data() {
     case(&[BRIEF, BRIEF], async |sim| {
         let (writer, other) = (open(sim, node(1, 0)).await, open(sim, node(1, 0)).await);

@@ -127,6 +127,12 @@ impl Shards {
                 if let Some(Slot::Open(replica)) = slot {
                     replica.answered((node, id));
                 }
+                // Its sessions must hear of a loss before an answer that goes by it.
+                if let Some(asker) =
+                    cx.directory.listings().get(&node).filter(|_| !cx.topology.lost.is_empty())
+                {
+                    cx.share_topology(node, asker.card.topology);
+                }
                 let answers = answers.ok_or(Unanswered::Unable);
                 cx.send(node, Message::Answered { id, answers });
             }
