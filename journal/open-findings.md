@@ -12,6 +12,7 @@ What is known to be wrong or short of its rule.
 - **A late record that was never acknowledged keeps its room** until an operator declares its freed bytes lost. A pause of its node
   is enough to make one. Meanwhile the site is not "caught up", and once that node has restarted `plait flush` and `plait token` time out.
   Closing this needs a stored mark in the lane.
+- **A gap among a lane's last batches raises no alarm** if no cut has them, and an added node's first disk can go unnoticed. See [witnesses](witnesses.md).
 - **Bytes that a lost or withheld record names are never freed.**
 - **While a site is silent, flushes fail** if no holder in reach has bytes that the cut shows, until the site returns or is retired.
 - **A revoked user's flushed write stays listed but unshown** if two sites lose disks and none remembers letting it in.
@@ -44,5 +45,4 @@ The last fixes left most traces as they were, so that zero says little about oth
 `7b0e71c`. One was the oracle's error. In the other a name was created twice: a lock's new voters were not told what its holders had written.
 Both are mended, and **new seeds should be expected to fail about as often**.
 
-Many failures were the oracle's, and docs/testing.md lists what it now lets pass. Faults are so dense that 74% of calls may time out. Once a site has lost a
-disk, nothing checks that its site-wide flushes and tokens cover other sessions' writes. No rule of the history checker holds close-to-open.
+Many failures were the oracle's, and docs/testing.md lists what it now lets pass. Faults are so dense that 74% of calls may time out. No rule of the history checker holds close-to-open.
