@@ -8,12 +8,16 @@ use plait_model::ranges::LaneRanges;
 use plait_model::{LaneId, NodeId, Offset, Ranges, SiteId};
 use plait_protocol::Now;
 
+use super::Oracle;
+
 /// What one disk has synced.
 #[derive(Clone, Default)]
 pub struct Contents {
     bytes: BTreeMap<LaneId, Ranges>,
     /// Those whose bits have flipped, and that have not been written since.
     rotten: BTreeMap<LaneId, Ranges>,
+    /// The batches among them that the node knows of, and since when.
+    found: Vec<(LaneId, Range<Offset>, Now)>,
 }
 
 impl Contents {
@@ -27,6 +31,7 @@ impl Contents {
         freed.iter().for_each(|range| bytes.remove(range));
         if let Some(rotten) = self.rotten.get_mut(&header.lane) {
             dropped = dropped.without(rotten);
+            self.found.retain(|(lane, range, _)| (*lane, range) != (header.lane, &whole));
             rotten.remove(whole);
         }
         dropped
@@ -34,6 +39,16 @@ impl Contents {
 
     pub fn rot(&mut self, lane: LaneId, range: Range<Offset>) {
         self.rotten.entry(lane).or_default().insert(range);
+    }
+
+    fn find_damage(&mut self, lane: LaneId, range: Range<Offset>, now: Now) {
+        if !self.has(lane, &range) {
+            self.found.push((lane, range, now));
+        }
+    }
+
+    fn knew_of_damage(&self, lane: LaneId, range: &Range<Offset>, before: Now) -> bool {
+        self.found.iter().any(|it| it.0 == lane && it.1.contains(&range.start) && it.2 < before)
     }
 
     /// Whether it has the bytes as far as its node can tell without reading them.
@@ -63,6 +78,13 @@ pub struct Disks {
     pub damaged: Option<Now>,
 }
 
+impl Oracle {
+    /// The node is being told that this batch is damaged.
+    pub fn found_damage(&mut self, node: NodeId, lane: LaneId, range: Range<Offset>, now: Now) {
+        self.disks.present.get_mut(&node).into_iter().for_each(|it| it.find_damage(lane, range.clone(), now));
+    }
+}
+
 impl Disks {
     /// The nodes that have a sound copy of the bytes.
     pub fn holders(&self, lane: LaneId, range: &Range<Offset>) -> impl Iterator<Item = NodeId> {
@@ -73,12 +95,13 @@ impl Disks {
         self.former.iter().any(|(node, ..)| node.site == site)
     }
 
-    /// Whether the site has had the bytes, or on a disk that was taken away from `since` on.
+    /// Whether the site has had the bytes, or on a disk that was taken away or found damaged from `since` on.
     pub fn seemed_to_have(&self, site: SiteId, lane: LaneId, range: &Range<Offset>, since: Now) -> bool {
         let former = self.former.iter().filter(|it| it.2 >= since).map(|(node, disk, _)| (node, disk));
         self.present
             .iter()
             .chain(former)
-            .any(|(node, disk)| node.site == site && disk.seems_to_have(lane, range))
+            .filter(|(node, disk)| node.site == site && disk.seems_to_have(lane, range))
+            .any(|(_, disk)| !disk.knew_of_damage(lane, range, since))
     }
 }

@@ -16,7 +16,7 @@ mod workload;
 
 use std::rc::Rc;
 
-use futures::future::{join_all, join5};
+use futures::future::{join, join_all, join5};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 pub use self::emphasis::EMPHATIC;
@@ -80,6 +80,12 @@ pub fn run(seed: u64, trace: Trace) -> Record {
         let actors = (0..sim.random(3..=7)).map(|_| workload::act(stage.clone()));
         let faults =
             async { if emphasis.eras { eras::run(&stage).await } else { nemesis::run(&stage).await } };
+        let sizes = async {
+            if seed % 6 == 2 {
+                room::be_small(&stage).await
+            }
+        };
+        let faults = join(faults, sizes);
         join5(join_all(actors), lockers::run(&stage), faults, backlog::run(&stage), policy::run(&stage))
             .await;
         stage.until_visits_end().await;

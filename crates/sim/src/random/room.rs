@@ -4,7 +4,23 @@ use futures::future::{join_all, try_join_all};
 use plait_client::{Error, Result};
 use plait_model::{SiteId, limits};
 
-use crate::{Effect, Fullness, Sim, noise};
+use super::stage::Stage;
+use crate::{Effect, Fullness, Sim, ms, noise};
+
+/// One site is smaller than the others. It fills up again and again while they go on writing.
+pub async fn be_small(stage: &Stage) {
+    let sim = &stage.sim;
+    let sites = sim.world().sites();
+    let small = sim.pick(&sites);
+    while stage.is_on() && sites.len() > 1 {
+        sim.sleep(ms(sim.random(300..1500))).await;
+        sim.world().faults.count("small site full");
+        let nodes = sim.world().nodes_of(small);
+        nodes.iter().for_each(|&node| sim.world().change(node, |it| it.fullness = Fullness::Small));
+        sim.sleep(ms(sim.random(2000..8000)).min(stage.end.saturating_sub(sim.now()))).await;
+        nodes.iter().for_each(|&node| sim.world().change(node, |it| it.fullness = Fullness::Roomy));
+    }
+}
 
 /// Leaves the site full, with files that no other site has, and a large write that is never committed.
 async fn fill_up(sim: &Sim, site: SiteId) -> Result<()> {

@@ -21,7 +21,9 @@ const CAPACITY: u64 = 100 << 30;
 pub enum Fullness {
     #[default]
     Roomy,
-    /// Below the node's reserve: writes still fit.
+    /// So far into the node's reserve that it takes other sites' records only without their data.
+    Small,
+    /// So far that it takes only those of full sites, or that the floor waits for. Its own writes still fit.
     Nearly,
     /// No batch or index entry fits.
     Wholly,
@@ -31,6 +33,7 @@ impl Fullness {
     pub(super) fn report(self) -> Outcome {
         let free = match self {
             Fullness::Roomy => CAPACITY,
+            Fullness::Small => 200 << 20,
             Fullness::Nearly => 64 << 20,
             Fullness::Wholly => 0,
         };

@@ -61,9 +61,8 @@ impl World {
                 faults.full.insert(node);
             }
             let is_hindered = faults.ailing.contains(&node) || faults.severed.contains(&node);
-            faults
-                .cramped
-                .extend((host.conditions.fullness == Fullness::Nearly && !is_hindered).then_some(node));
+            let is_cramped = matches!(host.conditions.fullness, Fullness::Small | Fullness::Nearly);
+            faults.cramped.extend((is_cramped && !is_hindered).then_some(node));
         }
         faults.ailing.extend(faults.severed.iter().chain(&faults.full));
         self.reviewed = self.now();

@@ -9,6 +9,7 @@ mod faults;
 mod floor;
 mod forged;
 mod freeing;
+mod hollow;
 mod last_copies;
 mod locks;
 mod old_disks;

@@ -1,0 +1,167 @@
+//! A record without its bytes is no copy, and takes the place of no version that has its own.
+
+use plait_model::SiteId;
+use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::sweep::Sweep;
+use plait_sim::{Crash, Fullness, node, noise};
+
+use crate::freeing::{SIZE, freed, frees, put_all};
+use crate::*;
+
+const LARGE: SiteId = SiteId(0);
+const SMALL: SiteId = SiteId(1);
+
+/// A session at the large site, which has flushed "f" before the small one filled up.
+async fn flush_and_fill(sim: &Sim) -> Client {
+    let client = open(sim, node(0, 0)).await;
+    client.put("f", "flushed").await.unwrap();
+    client.flush(SOON).await.unwrap();
+    fill(sim, SMALL.0, Fullness::Small);
+    sim.sleep(SOON).await;
+    client
+}
+
+/// Retires the large site once the floor has had every chance, and declares lost what the status lists, once.
+async fn lose_the_large_site(sim: &Sim, client: Client) {
+    sim.sleep(AGES * 2).await;
+    client.kill();
+    sim.world().destroy_site(LARGE);
+    sim.retire(LARGE).await;
+    sim.sleep(AGES).await;
+    let status = sim.status_of(SMALL).await.unwrap();
+    assert!(!status.caught_up && !status.missing.is_empty(), "{status:?}");
+    sim.declare_lost(&status).await;
+    sim.sleep(AGES).await;
+}
+
+#[test]
+fn a_flushed_file_outlasts_replacements_whose_bytes_never_came() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let client = flush_and_fill(sim).await;
+        for version in ["second", "third", "fourth"] {
+            client.put("f", version).await.unwrap();
+            sim.sleep(SOON).await;
+        }
+        client.put("draft", "fifth").await.unwrap();
+        client.rename("draft", "f").await.unwrap();
+        lose_the_large_site(sim, client).await;
+        let reader = open(sim, node(1, 0)).await;
+        assert_eq!(text(&reader, "f").await.unwrap(), "flushed");
+
+        fill(sim, SMALL.0, Fullness::Roomy);
+        sim.sleep(SOON).await;
+        reader.rename("f", "g").await.unwrap();
+        assert_eq!((text(&reader, "f").await, text(&reader, "g").await), (None, Some("flushed".into())));
+    });
+}
+
+#[test]
+fn and_appends_and_overwrites_whose_bytes_never_came() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let client = flush_and_fill(sim).await;
+        client.write("f", Effect::WriteAt(0, "changed".into())).await.unwrap();
+        client.write("f", append("more")).await.unwrap();
+        lose_the_large_site(sim, client).await;
+        assert_eq!(read(sim, node(1, 0), "f").await.unwrap(), "flushed");
+    });
+}
+
+#[test]
+fn lost_bytes_in_a_hole_do_not_read_as_zeros() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let client = flush_and_fill(sim).await;
+        client.write("f", Effect::Truncate(100)).await.unwrap();
+        client.write("f", Effect::WriteAt(50, "late".into())).await.unwrap();
+        lose_the_large_site(sim, client).await;
+        let got = open(sim, node(1, 0)).await.get("f").await;
+        assert!(matches!(got, Err(plait_client::Error::Lost(_))), "{got:?}");
+    });
+}
+
+#[test]
+fn the_earlier_version_is_freed_once_its_replacement_has_come() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        put_all(&client, &["f"]).await;
+        client.flush(SOON).await.unwrap();
+        fill(sim, SMALL.0, Fullness::Small);
+        sim.sleep(SOON).await;
+        client.put("f", "second").await.unwrap();
+        frees(sim, LARGE.0, 1).await;
+        sim.sleep(AGES).await;
+        // The first version is all that the small site has of the file.
+        assert!(freed(sim, SMALL.0).await < SIZE as u64);
+        fill(sim, SMALL.0, Fullness::Roomy);
+        frees(sim, SMALL.0, 1).await;
+    });
+}
+
+#[test]
+fn a_small_site_frees_what_a_large_one_deletes_behind_data_that_does_not_fit() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        put_all(&client, &["old"]).await;
+        client.flush(SOON).await.unwrap();
+        fill(sim, SMALL.0, Fullness::Small);
+        sim.sleep(SOON).await;
+        client.put("new", noise(1, SIZE)).await.unwrap();
+        client.write("old", Effect::Delete).await.unwrap();
+        frees(sim, SMALL.0, 1).await;
+    });
+}
+
+#[test]
+fn the_status_counts_no_record_without_its_bytes() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let client = flush_and_fill(sim).await;
+        put_all(&client, &["g"]).await;
+        sim.sleep(AGES).await;
+        let (large, small) = (sim.status_of(LARGE).await.unwrap(), sim.status_of(SMALL).await.unwrap());
+        assert!(!large.caught_up && large.unflushed_bytes >= SIZE as u64, "{large:?}");
+        assert!(!small.caught_up && small.short_of_copies_bytes >= SIZE as u64, "{small:?}");
+        assert!(small.missing.is_empty(), "{small:?}");
+    });
+}
+
+#[test]
+fn holders_that_have_yet_to_start_after_a_power_cut_make_no_flush_succeed() {
+    for first in 0..3 {
+        case(&[BRIEF, BRIEF], async move |sim| {
+            let client = flush_and_fill(sim).await;
+            put_all(&client, &["g"]).await;
+            sim.sleep(SOON).await;
+            (0..3).for_each(|number| sim.world().end_process(node(0, number), Crash::PowerLoss));
+            fill(sim, SMALL.0, Fullness::Roomy);
+            sim.world().start(node(0, first));
+            sim.sleep(AGES).await;
+            assert_eq!(sim.status_of(SMALL).await.unwrap().gone_bytes, 0);
+            let no_bytes = sim.world().lose(|_, _, it| {
+                matches!(it, Message::Sweep(Sweep::Refill(refill)) if !refill.batches.is_empty())
+            });
+            (0..3).for_each(|number| sim.world().start(node(0, number)));
+            // The oracle checks a flush that succeeds.
+            _ = client.flush(AGES).await;
+            sim.world().heal([no_bytes]);
+            client.flush(AGES * 2).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn deleted_bytes_that_only_a_silent_site_has_hold_up_no_flush() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        (0..2).for_each(|site| fill(sim, site, Fullness::Small));
+        sim.sleep(SOON).await;
+        publish(sim, node(2, 0), "f", "bytes").await;
+        let client = open(sim, node(0, 0)).await;
+        sees(sim, &client, "f", "bytes").await;
+        sim.sleep(ms(100)).await;
+        sim.world().isolate(SiteId(2));
+        (0..2).for_each(|site| fill(sim, site, Fullness::Roomy));
+        sim.sleep(SOON).await;
+        client.put("g", "was written after reading it").await.unwrap();
+        assert!(client.flush(AGES).await.is_err(), "only the silent site has what the session saw");
+        client.write("f", Effect::Delete).await.unwrap();
+        client.flush(AGES).await.unwrap();
+    });
+}
