@@ -59,9 +59,9 @@ impl Ledger {
         !self.would_have_less_than(4, if self.is_full() { bytes } else { 0 })
     }
 
-    /// And their records until this, whether or not anything waits for them.
-    pub fn takes_any_records(&self) -> bool {
-        !self.has_less_than(8)
+    /// From here on it takes only the records that may make room.
+    pub fn is_near_its_last(&self) -> bool {
+        self.has_less_than(8)
     }
 
     /// What is left then is for the site's own deletes.

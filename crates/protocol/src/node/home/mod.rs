@@ -15,6 +15,7 @@ mod merge;
 mod neighbours;
 mod newcomers;
 mod opening;
+mod thrift;
 mod writer;
 
 mod reading;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use plait_model::{Deps, LogId, Position};
 
 use super::share::{Share, Usage};
+use super::thrift::Thrift;
 use crate::node::lane::author::Log;
 use crate::node::refusal::Refusal;
 use crate::wire::client::{Op, Reply, Seq};
@@ -26,6 +27,7 @@ pub struct Writer {
     allowance: f64,
     metered: Now,
     pub usage: Usage,
+    pub thrift: Thrift,
     pub appended: Seq,
     acknowledged: Option<(Seq, Position)>,
     acknowledged_at: Now,
@@ -53,6 +55,7 @@ impl Writer {
             allowance: BURST,
             metered: Now::ZERO,
             usage: Usage::default(),
+            thrift: Thrift::default(),
             appended: 0,
             acknowledged: None,
             acknowledged_at: Now::ZERO,

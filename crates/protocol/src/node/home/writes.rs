@@ -178,6 +178,7 @@ impl Writes {
         let appended = barred
             .map_or(Ok(()), |(_, refusal)| Err(refusal))
             .and_then(|()| check_room(cx, self.full_since, &writer.log, &op))
+            .and_then(|()| writer.thrift.admit(cx, &op, writer.log.mid_change))
             .and_then(|()| append(cx, &own_lanes, author, borrowers, &mut writer.log, op));
         match appended {
             Ok(()) => writer.appended = seq,
