@@ -41,10 +41,7 @@ A delete follows its site's backlog, and the floor waits for every site.
 | A floor for each site | A second kind of floor, and a full site could show nothing until it had jumped to it. |
 | **Take the records without their data** | Chosen. Thinned batches, their refill and their standing in a flush already existed. |
 
-A write at such a site may depend on data that only the other has, so the home node ignores confirmations of flushes while its
-directory lists a range that the site has only in doubt. The directory follows the cut by one poll, so a node that loses its cutter
-in that moment can miss it. Only a full site's lanes are taken in this way: one with room could send records until no delete fits.
-So a delete that depends on a third site's data, which the other full site lacks, waits until that site is full too.
+Such records were then counted as copies in many places, which lost flushed files: see [hollow copies](hollow-copies.md).
 
 ## The margin for taking the ballast again
 It was a quarter of the ballast at first. A node with 96 MiB then reported room in the middle of freeing, with 2 MB to spare, and the next

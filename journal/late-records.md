@@ -84,10 +84,8 @@ change. That needs a signal that the search was in vain, another to try again, a
 holder lacks bytes and late records wait, replicas make a second pass without those records. Only flushes go by its list, nothing is stored, and
 the search goes on.
 
-| still open | why it was left |
-| --- | --- |
-| Bytes that a full site never took and has since seen deleted, or that only a log names which waits for a late one | It needs a survey at the present cut, for each flush at both sites. The flush fails explicitly, and retiring the site ends that. |
-| Bytes that the cut shows | The writer may have read them from the silent site. Cuts do not keep whose past they are in. |
+That pass is now made [at the present cut](hollow-copies.md), which also leaves out what has been deleted since. Bytes that the cut shows still hold up
+flushes: the writer may have read them from the silent site, and cuts do not keep whose past they are in.
 
 ## Acknowledged writes behind a loss
 Three of the same 120,000 seeds had an acknowledged write that never showed, though it was on disk.

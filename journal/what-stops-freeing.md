@@ -7,7 +7,7 @@ files and snapshots, and requiring that no disk has any data left. Of its first 
 | --- | --- |
 | A sweep that was asked at ease waited for a replica's rest of up to 40 s, though the disk had filled up since. | It is asked again in haste, and of both replicas. |
 | A rename in several parts that was never finished stayed held back, and named its files' bytes for good. | See below. |
-| One site was full, and another with room had renamed a file. The floor waited for that record, behind data that the full site would not take. I found it by reading. A script covers it; seeds fill only all sites at once. | The full site takes those batches without their data, but only after deletes of its own. Freeing without the record was the alternative: it loses an early session's rename whose bytes only the full site has. A backlog whose records alone exceed the last of the reserve still blocks. |
+| One site was full, and another with room had renamed a file. The floor waited for that record, behind data that the full site would not take. I found it by reading. A script covers it; seeds fill only all sites at once. | The full site takes those batches without their data. Freeing without the record was the alternative: it loses an early session's rename whose bytes only the full site has. A backlog whose records alone exceed the last of the reserve still blocks. |
 | Records in a range that was declared lost still name their blocks. | Left. A rename that read them just before the declaration may still be on its way, and nothing orders the two. The check leaves out those lanes. |
 
 ## Unfinished renames

@@ -1,4 +1,3 @@
-# xfail
 """Arden writes `result` and flushes it. At Brisk one step writes a large `result.tmp`, and the next renames
 it to `result`. Brisk is lost before the slow link has carried the bytes. The operator retires it, and
 declares lost what the status lists as missing. Flushed data survives a site's loss, so `result` must read as

@@ -1,4 +1,4 @@
-# xfail
+# also: two-down
 """A job fills Arden. Brisk, which is smaller, has room for only some of the data, so the job's flush fails,
 as it should. Arden then has a power cut, the operator gives Brisk more room, and Arden's machines boot some
 seconds apart. The job flushes again. That may fail or take long, but if it succeeds, every file must be

@@ -1,4 +1,3 @@
-# xfail
 """A user writes and flushes some files. During a partition every site fills up, and a job at Arden replaces
 those files, without a flush. The link heals, and a little later Arden is lost for good. The operator retires
 it, makes room, and declares lost whatever the status lists as missing. Each flushed file must then be

@@ -1,4 +1,3 @@
-# xfail
 """A user at Arden, which has plenty of room, flushes a file, and later replaces it with a larger one that
 does not fit at Brisk. Brisk is now full, so a user there deletes a small file. Arden is lost for good. The
 operator retires it, and declares lost whatever the status lists. The file must be readable at Brisk, in its

@@ -1,4 +1,3 @@
-# xfail
 """A job fills Arden and flushes. One of Brisk's two machines is small, and has filled up meanwhile. Arden is
 lost and retired. Brisk's operator then replaces the large machine as the manual says: add a node, `drain
 --wait`, `remove` without `--force`. Those may refuse or time out. If they succeed, every flushed file must

@@ -1,4 +1,3 @@
-# xfail
 """Jobs at two sites write faster than the link between them carries, until both sites are full. Nothing
 fails. Arden's files are then on Arden's disks only, and a flush says so. Its status must not say "unflushed 0
 B", and `plait admin retire arden` without `--force` must refuse, or leave the files readable. In the control

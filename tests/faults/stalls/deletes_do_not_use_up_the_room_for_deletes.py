@@ -1,4 +1,3 @@
-# xfail
 """A site holds one large file and many empty ones, and is full. A user deletes the folder of empty files, and
 then the large file. Deletes must go on, and the site must take writes again once the large file's room has
 come back. With `control`, the large file is deleted first."""

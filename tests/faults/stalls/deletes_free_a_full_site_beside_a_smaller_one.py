@@ -1,4 +1,3 @@
-# xfail
 """Three sites have disks of different sizes. A job at Corvel, which has room, writes so much that Arden is
 full and Brisk cannot take it all. A user at Arden does what the manual says, and deletes every file there.
 After the retention window Arden must take writes again. With `control`, Brisk is as large as Arden."""

@@ -1,4 +1,3 @@
-# xfail
 """All three sites fill up during a partition, and the link heals. Corvel then goes down. At Arden a user
 deletes the files that filled the disks, and the operator gives Arden and Brisk more room. A new file at
 Arden, in another container, must then flush to Brisk: both are healthy, and no view shows a byte that they

@@ -1,4 +1,3 @@
-# xfail
 """Brisk's disks are smaller than Arden's. A user at Arden puts one file that is too large for Brisk, sees the
 mistake, and deletes it. The container is then empty at both sites. After the retention window its room must
 come back, and Brisk must take writes again. With `control`, the file fits."""

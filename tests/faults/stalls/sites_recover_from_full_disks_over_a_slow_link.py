@@ -1,4 +1,3 @@
-# xfail
 """Both sites fill up during a partition, and their link of 40 Mbit/s heals. Users make room as the manual
 says, by deleting. Brisk then lacks under 40 MiB of Arden's data, which is 8 s of that link. Within 100 s a
 flush at Arden must succeed, and a new small file must reach Brisk within seconds. With `control`, the link

@@ -1,5 +1,8 @@
 //! A record without its bytes is no copy, and takes the place of no version that has its own.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use plait_model::SiteId;
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::sweep::Sweep;
@@ -135,9 +138,9 @@ fn holders_that_have_yet_to_start_after_a_power_cut_make_no_flush_succeed() {
             sim.world().start(node(0, first));
             sim.sleep(AGES).await;
             assert_eq!(sim.status_of(SMALL).await.unwrap().gone_bytes, 0);
-            let no_bytes = sim.world().lose(|_, _, it| {
-                matches!(it, Message::Sweep(Sweep::Refill(refill)) if !refill.batches.is_empty())
-            });
+            let no_bytes = sim.world().lose(
+                |_, _, it| matches!(it, Message::Sweep(Sweep::Refill(refill)) if !refill.batches.is_empty()),
+            );
             (0..3).for_each(|number| sim.world().start(node(0, number)));
             // The oracle checks a flush that succeeds.
             _ = client.flush(AGES).await;
@@ -163,5 +166,31 @@ fn deleted_bytes_that_only_a_silent_site_has_hold_up_no_flush() {
         assert!(client.flush(AGES).await.is_err(), "only the silent site has what the session saw");
         client.write("f", Effect::Delete).await.unwrap();
         client.flush(AGES).await.unwrap();
+    });
+}
+
+#[test]
+fn a_refill_keeps_to_the_cap() {
+    const MB: usize = 1_000_000;
+    let capped = Shape { cap_mbit: 8, remote_copies: 1, ..THREE };
+    case(&[capped, capped], async |sim| {
+        let client = flush_and_fill(sim).await;
+        for file in 0..80 {
+            client.put(&file.to_string(), noise(file, MB / 10)).await.unwrap();
+        }
+        sim.sleep(AGES * 3).await;
+        let refilled = Rc::new(Cell::new(0));
+        let counted = refilled.clone();
+        sim.world().lose(move |from, _, message| {
+            if let (LARGE, Message::Sweep(Sweep::Refill(refill))) = (from.site, message) {
+                counted.set(counted.get() + refill.bytes());
+            }
+            false
+        });
+        fill(sim, SMALL.0, Fullness::Roomy);
+        let began = sim.now();
+        client.flush(AGES * 5).await.unwrap();
+        let (bytes, took) = (refilled.get(), sim.now() - began);
+        assert!((8 * MB..10 * MB).contains(&bytes) && took > ms(7000), "{bytes} bytes in {took:?}");
     });
 }

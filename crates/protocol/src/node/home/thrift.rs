@@ -32,7 +32,8 @@ impl Thrift {
         let is_long = self.paths > 1 + cx.disk.space().free / FREE_PER_PATH;
         if is_long && cx.disk.is_near_its_last() && !mid_change && !op.snapshot {
             let site = &cx.site().name;
-            let reason = format!("site {site} has room for only a few deletes at a time: delete large files first");
+            let reason =
+                format!("site {site} has room for only a few deletes at a time: delete large files first");
             return Err(Refusal { error: Error::NoSpace(reason), elsewhere: !cx.site_is_full() });
         }
         Ok(())

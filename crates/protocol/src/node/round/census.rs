@@ -11,7 +11,7 @@ use plait_model::{Cut, LaneId, NodeId, Offset, Ranges};
 use super::roster::Roster;
 use crate::node::context::Context;
 use crate::wire::peer::Message;
-use crate::wire::round::{OPEN, Presence, Standing};
+use crate::wire::round::{Card, OPEN, Presence, Standing};
 
 const ORDERS_PER_NODE: usize = 16;
 
@@ -51,14 +51,16 @@ impl Census {
         Self::gather(roster.attendees.keys().copied().filter(|&it| counted(it)), |it| roster.copies(it))
     }
 
-    /// That of the active nodes that are no more absent than `worst`. Bytes that are nowhere are [`gone`] or lost,
-    /// and no copy is short of them.
+    /// That of the active nodes that are no more absent than `worst`. No copy is short of bytes that the site
+    /// has nowhere, if they are [`gone`], lost or not shown.
     pub fn of_active(cx: &Context, roster: &Roster, worst: Presence) -> Self {
         let mut census = Self::whole(roster, |node| is_counted(cx, roster, node, worst));
-        let nowhere = nowhere(roster);
+        let moot = without_a_copy(roster, |card| card.gone.iter().chain(card.excused.iter()).collect());
         census.narrow(|node, lane, held| {
-            let own = roster.listing(node).into_iter().flat_map(|it| it.card.gone.of(lane).iter());
-            own.flat_map(|range| nowhere.of(lane).within(range)).for_each(|range| held.insert(range));
+            if let Some(listing) = roster.listing(node).filter(|_| !moot.is_empty()) {
+                let lacks = listing.card.lacks(lane);
+                lacks.iter().flat_map(|it| moot.of(lane).within(it)).for_each(|range| held.insert(range));
+            }
         });
         census
     }
@@ -145,16 +147,23 @@ pub fn lacks(cx: &Context, roster: &Roster, cut: &Cut) -> LaneRanges {
     uncopied(cx, roster, cut).without(&nowhere(roster).without(&gone(cx, roster)))
 }
 
-/// The named bytes that a node of the site has sought everywhere in vain, and that no other has got since.
-fn nowhere(roster: &Roster) -> LaneRanges {
-    let cards = roster.reports().filter_map(|(node, _)| Some(&roster.listing(node)?.card));
-    let mut gone: LaneRanges = cards.flat_map(|card| card.gone.iter()).collect();
-    if !gone.is_empty() {
+/// What some live node's card has `listed`, and no live node of the site has a copy of.
+fn without_a_copy(roster: &Roster, listed: impl Fn(&Card) -> LaneRanges) -> LaneRanges {
+    let mut ranges = LaneRanges::default();
+    for listing in roster.reports().filter_map(|(node, _)| roster.listing(node)) {
+        ranges.extend(listed(&listing.card).iter());
+    }
+    if !ranges.is_empty() {
         for (lane, copy) in roster.reports().flat_map(|(node, _)| roster.copies(node)) {
-            copy.iter().for_each(|range| gone.remove(lane, range));
+            copy.iter().for_each(|range| ranges.remove(lane, range));
         }
     }
-    gone
+    ranges
+}
+
+/// The named bytes that a node of the site has sought everywhere in vain, and that no other has got since.
+fn nowhere(roster: &Roster) -> LaneRanges {
+    without_a_copy(roster, |card| card.gone.clone())
 }
 
 /// Those of them that are not declared lost, if the cut may show any. The others are of versions that come to light

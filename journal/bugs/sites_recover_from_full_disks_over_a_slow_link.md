@@ -1,0 +1,11 @@
+# Refills never ended on a slow link
+
+**Found by** an independent test of full sites.
+
+**How it showed.** At 40 Mbit/s, 477 MiB were sent in 100 s for 36 MiB that a site lacked, with no progress, and a node grew to over 500 MiB.
+
+**Cause.** A holder asked for 32 MiB at once, dropped answers after 3 s, and asked again behind them. The supplier queued without limit, and outside the link's cap.
+
+**Fix.** Late answers are kept. The number of searches grows while answers take under a second and halves otherwise, and patience follows the last answer. A supplier keeps 32 answers for each asker at most, and sends them within the bulk ration. The same run took 14 s and 67 MiB, and the largest node had 50 MiB.
+
+**Test.** The case of this name; `hollow::a_refill_keeps_to_the_cap`.
