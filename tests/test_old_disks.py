@@ -120,8 +120,7 @@ def test_a_write_behind_such_a_rename_shows_once_the_freed_bytes_are_declared_lo
         cluster.admin("declare-lost", lane, "--yes")
     for site in "arden", "brisk":
         shows(cluster, site, {"behind": b"sound"})
-        with pytest.raises(plait.LostError):
-            cluster.connect(site).get("g")
+        assert cluster.connect(site).get("g") == b"good"
 
 
 def restore_two_sites(cluster, clock):

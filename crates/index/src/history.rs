@@ -90,6 +90,9 @@ impl Descent {
                 found.hold(record, tuning);
             }
         }
+        if records.rows > most_rows {
+            return Ok(None);
+        }
         let void = truncations.into_iter().filter(|(born, _)| found.start.has_ended(*born));
         found.start.emptied = void.map(|(_, truncation)| truncation).collect();
         found.last_rename = found.last_rename.max(found.start.emptied.first().map(|(key, _)| *key));

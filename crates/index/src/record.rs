@@ -11,7 +11,7 @@ use plait_model::codec::{self, Damaged};
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::stencil::Stencil;
 use plait_model::topology::Lost;
-use plait_model::{Block, Change, Cut, OrderKey, Piece, Position, View, late, limits};
+use plait_model::{Block, Change, Cut, Offset, OrderKey, Piece, Position, View, late, limits};
 
 use crate::error::Result;
 use crate::key;
@@ -20,6 +20,8 @@ use crate::tuning::Tuning;
 
 pub const INLINE: u8 = 0;
 const IN_PARTS: u8 = 1;
+/// A look at so many pieces counts as reading one row.
+const PIECES_PER_ROW: usize = 64;
 /// The flag of a row that only has the key of a record.
 pub const NO_CHANGE: u8 = 2;
 
@@ -84,6 +86,8 @@ pub struct Record {
     pub is_hollow: bool,
     /// Some of its pieces are runs of zeros. That too is known only after a look.
     pub is_sparse: bool,
+    /// For the put that begins a rename in several parts: where a lost range starts that may have had a later part.
+    lost_after: Option<Offset>,
 }
 
 impl Record {
@@ -115,6 +119,7 @@ impl Record {
             in_parts: flag == IN_PARTS,
             is_hollow: false,
             is_sparse: false,
+            lost_after: None,
         };
         record.change.pieces().iter().all(is_sound).then_some(record)
     }
@@ -169,13 +174,14 @@ impl Record {
         Piece::total_size(self.change.pieces())
     }
 
-    /// Finds out whether it is hollow: whether `is_absent` holds for a block that it names.
+    /// Finds out whether it is hollow: whether `is_absent` holds for a block that it names. Gives the number of
+    /// its pieces.
     pub fn look_for(
         &mut self,
         table: &dyn Table,
         name: &[u8],
         is_absent: impl Fn(Block) -> bool,
-    ) -> Result<()> {
+    ) -> Result<usize> {
         let (mut is_hollow, mut is_sparse, mut pieces) = (false, false, 0);
         self.pieces(table, name, 0..self.size(), |_, piece| {
             pieces += 1;
@@ -185,7 +191,23 @@ impl Record {
         })?;
         // The other parts of a rename that is too long for one record would land in the earlier version.
         (self.is_hollow, self.is_sparse) = (is_hollow && pieces < limits::PIECES, is_sparse);
-        Ok(())
+        Ok(pieces)
+    }
+
+    /// An append whose bytes are lost adds none.
+    fn less_lost_append(mut self) -> Self {
+        if let (Change::Append { pieces }, true) = (&mut self.change, self.is_hollow) {
+            pieces.clear();
+            (self.in_parts, self.is_hollow) = (false, false);
+        }
+        self
+    }
+
+    /// What stands for the zeros at its end, if the parts that fill them in may be lost: bytes in that lost range.
+    fn unfilled(&self) -> Option<impl Fn(u64) -> Piece> {
+        let (lane, offset) = (self.position.lane, self.lost_after?);
+        let block = Block { lane, offset, stored: 1, checksum: 0, codec: Default::default() };
+        Some(move |left: u64| Piece::Data { block, skip: 0, len: left.min(limits::BLOCK as u64) as u32 })
     }
 
     /// Gives `take` each block that it names, and the bytes of the operation that come from there.
@@ -216,7 +238,11 @@ impl Record {
                 at = at.saturating_add(piece.size());
                 let (from, to) = (start.max(range.start), at.min(range.end));
                 let piece = if is_sound(piece) { piece } else { &Piece::Zeros(0) };
-                (from >= to || take(from, piece.slice(from - start, to - from))) && at < range.end
+                let goes_on = match self.unfilled().filter(|_| piece.block().is_none() && at == self.size()) {
+                    Some(lost) => (from..to).step_by(limits::BLOCK).all(|from| take(from, lost(to - from))),
+                    None => from >= to || take(from, piece.slice(from - start, to - from)),
+                };
+                goes_on && at < range.end
             })
         };
         if !self.in_parts {
@@ -303,33 +329,42 @@ impl<'a, 'b> Records<'a, 'b> {
                 self.unseen.push((key, position));
             } else if partner.is_some_and(|partner| !self.sight.has(partner)) {
                 // The partner has a row of its own, which counts as unseen.
-            } else if let Some(record) = &mut record {
+            } else if let Some(record) = record.as_mut().filter(|record| !record.is_hollow) {
                 record.resent.push(position);
                 record.partners.extend(partner);
-            } else {
-                let decoded = self.cursor.row().and_then(|(_, value)| Record::decode(key, position, value));
-                record = decoded.map(|record| self.less_lost(record.with(partner))).transpose()?;
+            } else if let Some(mut copy) =
+                self.cursor.row().and_then(|row| Record::decode(key, position, row.1))
+            {
+                // The copies of a resent operation have bytes of their own, so another may still have them.
+                copy = copy.with(partner);
+                self.rows += self.look_for_losses(&mut copy)? / PIECES_PER_ROW;
+                if let Some(hollow) = record.take() {
+                    copy.resent.extend(hollow.positions());
+                    copy.partners.extend(hollow.partners);
+                }
+                record = Some(copy);
             }
             self.rows += 1;
             self.cursor.advance()?;
             match self.peek()? {
                 Some((next, copy)) if next == key => position = copy,
-                _ => return Ok(record),
+                _ => return Ok(record.map(Record::less_lost_append)),
             }
         }
     }
 
-    /// An append whose bytes are lost adds none. Any other such record is hollow.
-    fn less_lost(&self, mut record: Record) -> Result<Record> {
-        if !self.sight.lost.is_empty() {
-            record
-                .look_for(self.cursor.table(), self.name, |block| has_lost_bytes(self.sight.lost, block))?;
-            if let (Change::Append { pieces }, true) = (&mut record.change, record.is_hollow) {
-                pieces.clear();
-                (record.in_parts, record.is_hollow) = (false, false);
-            }
+    /// Says how many pieces that took.
+    fn look_for_losses(&self, record: &mut Record) -> Result<usize> {
+        let (lost, Position { lane, end, .. }) = (self.sight.lost, record.position);
+        if lost.is_empty() {
+            return Ok(0);
         }
-        Ok(record)
+        let pieces = record.look_for(self.cursor.table(), self.name, |block| has_lost_bytes(lost, block))?;
+        if pieces >= limits::PIECES && matches!(record.change, Change::Put { .. }) {
+            let later = lost.iter().find(|lost| lost.lane == lane && lost.range.end > end);
+            record.lost_after = later.map(|lost| lost.range.start);
+        }
+        Ok(pieces)
     }
 
     /// The next row, if it counts and is a put that decides all. It stays the next row.
@@ -337,7 +372,12 @@ impl<'a, 'b> Records<'a, 'b> {
         let row = self.peek()?.filter(|&(_, position)| self.sight.has(position)).zip(self.cursor.row());
         let record = row.and_then(|((key, position), (_, value))| Record::decode(key, position, value));
         let put = record.filter(|record| matches!(record.change, Change::Put { .. }));
-        Ok(put.map(|put| self.less_lost(put)).transpose()?.filter(|put| !put.is_hollow))
+        // A summary remembers what a look at many pieces has found.
+        let is_hollow = |put: &Record| {
+            let mut blocks = put.change.pieces().iter().filter_map(Piece::block);
+            put.in_parts || blocks.any(|block| has_lost_bytes(self.sight.lost, block))
+        };
+        Ok(put.filter(|put| self.sight.lost.is_empty() || !is_hollow(put)))
     }
 
     /// The next operation that counts.

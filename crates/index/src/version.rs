@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use plait_model::change::meta_bytes;
 use plait_model::cut::condense;
-use plait_model::{Change, Cut, OrderKey, Position, Ranges};
+use plait_model::{Change, Cut, OrderKey, Position, Ranges, limits};
 
 use crate::fold::{Mask, Shape, State};
 use crate::record::Record;
@@ -155,7 +155,11 @@ impl Version {
         // Lost bytes must not read as zeros.
         let may_bare_a_hole =
             || record.change.has_offset() && self.first_hole.is_some_and(|hole| hole < record.key);
-        record.to_file.is_some_and(|born| !shape.admits(born, &record.change, &self.mask))
+        // A later part of a long rename has the time of its put and goes on after that one's pieces. It fits no other file.
+        let goes_on =
+            matches!(record.change, Change::WriteAt { offset, .. } if offset >= limits::PIECES as u64 - 1);
+        let is_astray = |born: OrderKey| goes_on && born.time == record.key.time && self.floor != Some(born);
+        record.to_file.is_some_and(|born| !shape.admits(born, &record.change, &self.mask) || is_astray(born))
             || (record.is_hollow && shape.is_replaced_by(&record.change) && !may_bare_a_hole())
     }
 

@@ -1,4 +1,3 @@
-# xfail
 """A log of over a million appends is renamed, which takes more than one batch. Both copies of the later batch
 are then cut off, and the operator declares the range that `plait status` lists lost. The file may be whole at
 either path, absent or fail to read, but must not read as other bytes than were written. The control damages

@@ -4,6 +4,7 @@ mod deep_paths;
 mod disk;
 mod late;
 mod long_files;
+mod lost;
 mod model;
 mod open_files;
 mod reclaim;

@@ -1,9 +1,9 @@
 //! A session's writes: it numbers and stamps them, and wakes their callers when they are acknowledged.
 
-use plait_model::Piece;
 use plait_model::access::Voucher;
 use plait_model::change::Payload;
 use plait_model::ids::later;
+use plait_model::{Change, OrderKey, Piece};
 
 use super::{Event, Lease, Outcome, Series, Session};
 use crate::wire::client::{Edit, Op, Seq};
@@ -75,6 +75,14 @@ impl<W> Session<W> {
         while let Some(draft) = drafts.next() {
             let Draft { vouchers, lease, snapshot, edits, payload, part, staged_before, keeps_dir, .. } =
                 draft;
+            // A loss can take the put that a later part belongs to.
+            let tie = |Edit { path, change }| match change {
+                Change::WriteAt { .. } => {
+                    Edit { path, change: change.to_file(OrderKey { time, session: self.id }) }
+                }
+                change => Edit { path, change },
+            };
+            let edits = if part > 0 { edits.into_iter().map(tie).collect() } else { edits };
             let more = drafts.peek().is_some();
             assert!(idle || !more, "a change in several parts must wait for earlier operations");
             self.next_id += 1;

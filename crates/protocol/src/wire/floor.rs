@@ -98,7 +98,7 @@ pub struct Revision {
     pub oldest: u64,
     pub retained: Arc<Retained>,
     pub permit: Arc<Permit>,
-    /// It covers the parts of the site's cut of which no live node has a copy with its bytes. What the records
+    /// It covers the parts of the site's cut of which it has no copy with its bytes. What the records
     /// that name those would replace stays: it may be all that is left if another site is lost.
     pub lacked: Arc<LaneRanges>,
     /// If there are any: what the site would retain for its cut and that cut's snapshots alone. No flush needs more.

@@ -17,6 +17,7 @@ use crate::node::pace::Every;
 use crate::node::round::census;
 use crate::node::round::checks::Checks;
 use crate::wire::floor::{Permit, Revision};
+use crate::wire::round::Presence;
 
 /// A revision joins the ranges that a lane lacks when they are more.
 const MOST_LACKED: usize = 4096;
@@ -49,8 +50,9 @@ fn join(cut: &mut Arc<Cut>, other: &Cut) {
     }
 }
 
+/// A node that is only briefly down still has its copies.
 fn lacked(cx: &Context, scene: &Scene) -> LaneRanges {
-    let mut lacked = census::uncopied(cx, scene.roster, scene.base);
+    let mut lacked = census::uncopied(cx, scene.roster, scene.base, Presence::Down);
     lacked.coarsen(MOST_LACKED);
     lacked
 }

@@ -132,9 +132,9 @@ impl Census {
     }
 }
 
-/// The parts of `cut` of which no live node of the site has a copy, and that are not declared lost.
-pub fn uncopied(cx: &Context, roster: &Roster, cut: &Cut) -> LaneRanges {
-    let census = Census::whole(roster, |node| roster.presence(node) == Presence::Up);
+/// The parts of `cut` that are not declared lost, and of which no node has a copy that is no more absent than `worst`.
+pub fn uncopied(cx: &Context, roster: &Roster, cut: &Cut, worst: Presence) -> LaneRanges {
+    let census = Census::whole(roster, |node| roster.presence(node) as u8 <= worst as u8);
     let mut lacks = LaneRanges::default();
     for (&lane, cut) in &cut.lanes {
         lacks.extend(census.gaps(cx, lane, 0..cut.upto, usize::MAX).iter().map(|gap| (lane, gap)));
@@ -142,9 +142,9 @@ pub fn uncopied(cx: &Context, roster: &Roster, cut: &Cut) -> LaneRanges {
     lacks
 }
 
-/// The same, but for bytes that are nowhere and that the cut does not show. Nobody can wait for those.
+/// The same for the live nodes, but for bytes that are nowhere and that the cut does not show. Nobody can wait for those.
 pub fn lacks(cx: &Context, roster: &Roster, cut: &Cut) -> LaneRanges {
-    uncopied(cx, roster, cut).without(&nowhere(roster).without(&gone(cx, roster)))
+    uncopied(cx, roster, cut, Presence::Up).without(&nowhere(roster).without(&gone(cx, roster)))
 }
 
 /// What some live node's card has `listed`, and no live node of the site has a copy of.

@@ -13,6 +13,7 @@ use super::census::Census;
 use super::roster::Roster;
 use crate::node::context::Context;
 use crate::wire::floor::Checked;
+use crate::wire::round::Presence;
 use crate::{Now, ms};
 
 /// Holders hurry for this long after something has waited for them.
@@ -117,7 +118,8 @@ impl Checks {
         if hollow.is_empty() {
             return false;
         }
-        let copies = roster.attendees.keys().flat_map(|&node| roster.copies(node));
+        let present = roster.attendees.keys().filter(|&&node| roster.presence(node) != Presence::Gone);
+        let copies = present.flat_map(|&node| roster.copies(node));
         copies.for_each(|(lane, copy)| copy.iter().for_each(|range| hollow.remove(lane, range)));
         cx.topology.lost.iter().for_each(|lost| hollow.remove(lost.lane, lost.range.clone()));
         !hollow.is_empty()
