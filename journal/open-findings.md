@@ -4,9 +4,8 @@ What is known to be wrong or short of its rule.
 
 ## Recovery
 
-- **A flushed file can become unreadable with the loss of one site.** Sites that are all full take each other's records without their data.
-  Once the floor has passed such an overwrite, the earlier bytes are freed, and the new ones are only at its own site. This was found by
-  reading, and is not reproduced: the oracle counts superseded bytes as free.
+- **An old disk can make a flushed file unreadable at its site**, until the bytes that the status lists are [declared lost](bugs/old_disk_destroys_no_flushed_file.md).
+- **A rename of a partly lost file over another counts for nothing**, so [no path shows the rest of it](hollow-copies.md#still-open).
 - **A put over 256 KiB that changes nodes at a waiting site fails**, and a rename that was under way ends its session. A waiting
   node cannot know the bar, so taking them could acknowledge bytes that are freed.
 - **A late record that was never acknowledged keeps its room** until an operator declares its freed bytes lost. A pause of its node
@@ -14,10 +13,9 @@ What is known to be wrong or short of its rule.
   Closing this needs a stored mark in the lane.
 - **A gap among a lane's last batches raises no alarm** if no cut has them, and an added node's first disk can go unnoticed. See [witnesses](witnesses.md).
 - **Bytes that a lost or withheld record names are never freed.**
-- **While a site is silent, flushes fail** if no holder in reach has bytes that the cut shows, until the site returns or is retired.
+- **While a site is silent, flushes fail** if no holder in reach has bytes that the cut shows, until the site returns, or is retired and they are declared lost.
 - **A revoked user's flushed write stays listed but unshown** if two sites lose disks and none remembers letting it in.
 - A limited reader can wait for good behind a revoked user's log in another container, if its node's cut lacked its dependencies.
-- Refills to another site bypass the link's cap.
 
 ## Mounts and locks
 

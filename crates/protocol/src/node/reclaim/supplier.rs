@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use plait_model::batch::Batch;
 use plait_model::disk::{Job, JobId, Lack};
+use plait_model::ranges::LaneRanges;
 use plait_model::{NodeId, Ranges};
 
 use super::refill::MOST_AT_ONCE;
@@ -26,32 +27,46 @@ struct Supply {
     reading: Option<JobId>,
 }
 
-/// The oldest first.
 #[derive(Default)]
-pub struct Supplier(VecDeque<Supply>);
+pub struct Supplier {
+    /// The oldest first.
+    supplies: VecDeque<Supply>,
+    /// The batches that searches have put in doubt. Each is checked for that only once.
+    doubted: LaneRanges,
+}
 
 impl Supplier {
     pub fn asked(&mut self, cx: &mut Context, asker: NodeId, (id, asked): (RequestId, Now), lack: Lack) {
         // An asker that has so many open has given up on the first.
         if let Some((oldest, _)) =
-            self.0.iter().enumerate().rev().filter(|(_, it)| it.asker == asker).nth(MOST_AT_ONCE - 1)
+            self.supplies.iter().enumerate().rev().filter(|(_, it)| it.asker == asker).nth(MOST_AT_ONCE - 1)
         {
-            self.0.remove(oldest);
+            self.supplies.remove(oldest);
         }
         let answer = Refill { id, asked, lane: lack.lane, batches: Vec::new(), is_all: true };
-        self.0.push_back_mut(Supply { asker, lack, answer, reading: None }).read_on(cx);
+        self.supplies.push_back_mut(Supply { asker, lack, answer, reading: None }).read_on(cx);
         self.release(cx);
     }
 
     /// A read that fails says that the bytes may yet be there.
     pub fn read(&mut self, cx: &mut Context, job: JobId, batches: &[Batch]) {
-        let Some(supply) = self.0.iter_mut().find(|it| it.reading == Some(job)) else { return };
+        let Some(supply) = self.supplies.iter_mut().find(|it| it.reading == Some(job)) else { return };
         for batch in batches {
             let unwanted: Ranges = supply.lack.bytes.gaps(batch.header.data());
             let wanted = batch.remains().without(&unwanted);
             if !wanted.ranges.is_empty() {
                 let thinned = Batch::thinned(&batch.outline(), &wanted);
                 supply.answer.batches.push((batch.header.start, thinned.bytes));
+            }
+            // A neighbour goes by the same index. A declared loss can make that name bytes again unnoticed.
+            let (lane, range) = (batch.header.lane, batch.header.start..batch.header.end());
+            if supply.asker.site == cx.me.site
+                && wanted.ranges.bytes() < supply.lack.bytes.bytes_within(batch.header.data())
+                && !self.doubted.of(lane).covers(&range)
+                && cx.disk.thinning.lacks().of(lane).bytes_within(range.clone()) == 0
+            {
+                self.doubted.insert(lane, range.clone());
+                cx.disk.thinning.doubt(lane, range);
             }
             supply.lack.batches.start = batch.header.end();
         }
@@ -71,8 +86,8 @@ impl Supplier {
             it.reading.is_none()
                 && (is_free || cx.wan.link(it.asker.site).blocked_until(cx.now, Class::Bulk).is_none())
         };
-        while let Some(at) = self.0.iter().position(|it| may_go(cx, it))
-            && let Some(Supply { asker, answer, .. }) = self.0.remove(at)
+        while let Some(at) = self.supplies.iter().position(|it| may_go(cx, it))
+            && let Some(Supply { asker, answer, .. }) = self.supplies.remove(at)
         {
             let message = Message::Sweep(Sweep::Refill(answer));
             if asker.site == cx.me.site {
