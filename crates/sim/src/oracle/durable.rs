@@ -290,7 +290,12 @@ impl Oracle {
             records.for_each(|(op, it)| paths.entry(op).or_default().push(it.path.clone()));
             paths
         };
-        let hollow = paths(&|record| record.blocks().any(is_lost));
+        let mut hollow = paths(&|record| record.blocks().any(is_lost));
+        // Another attempt may still have them.
+        for (op, sound) in paths(&|record| !record.blocks().any(is_lost)) {
+            hollow.entry(op).and_modify(|paths| paths.retain(|path| !sound.contains(path)));
+        }
+        hollow.retain(|_, paths| !paths.is_empty());
         let sparse = paths(&|record| record.pieces.iter().any(|it| it.size() > 0 && it.block().is_none()));
         (self.files.hollow, self.files.sparse) = (hollow, sparse);
     }

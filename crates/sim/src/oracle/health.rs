@@ -70,6 +70,8 @@ struct Site {
     reindexing: BTreeSet<NodeId>,
     has_ever_caught_up: bool,
     was_added: bool,
+    /// So it may show records whose bytes only other sites have.
+    was_full: bool,
     /// Since it last caught up with another site.
     was_vouched_for: bool,
     was_ever_vouched_for: bool,
@@ -147,6 +149,8 @@ impl Oracle {
             let active = at(id, &faults.ailing);
             let ailing = lately(&mut site.ailing, &(&active - &faults.cramped), now);
             let full = lately(&mut site.full, &at(id, &faults.full), now);
+            site.was_full |= !full.is_empty();
+            let was_full = site.was_full;
             let reaches =
                 |other: &SiteId| *other != id && up.contains(&id) && !faults.apart.contains(&(id, *other));
             let since = |other| (other, site.in_touch.get(&other).copied().unwrap_or(now));
@@ -200,7 +204,7 @@ impl Oracle {
             let unsound = &ailing | &site.started;
             let is_in_doubt = !self.can_do_without(id, &unsound);
             let lacks_bytes = || {
-                (!unsound.is_empty() || self.disks.has_lost_one(id))
+                (!unsound.is_empty() || self.disks.has_lost_one(id) || was_full)
                     && self.is_beyond(id, |node| {
                         !unsound.contains(&node) && !faults.ailing.contains(&node) && reach(id, &heard, node)
                     })
