@@ -44,7 +44,7 @@ Between sites nothing moves a late file. Nor does anything move the write that w
 | A put | One comparison in the path's hash. |
 | A write through an open file | One look-up in the index for each path and feed. |
 | `close`, `fsync` or `flush` after such a write | One more round trip to the panel. Python also looks before each append. |
-| A rename | One more index row for each file and directory, kept for good. A mount makes one more round trip, and Python and `plait mv` three. For a directory they wait for the site's writes once more, or twice. |
+| A rename | One more index row for each file and directory, kept for good. A mount makes one more round trip, and Python and `plait mv` three, with a fourth beside the first read. For a directory they wait for the site's writes once more, or twice. |
 | An implicit directory in a mount | One more round trip for each look-up that the cache cannot answer. |
 
 ## What is left

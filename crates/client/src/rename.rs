@@ -258,6 +258,17 @@ impl Session {
         from: &[u8],
         to: &[u8],
         kind: Relocation,
+        each: impl FnMut(&Stat) -> Result<()>,
+    ) -> Result<Option<OrderKey>> {
+        self.relocate_after(async { false }, [from, to], kind, each).await
+    }
+
+    /// `news` goes on beside the first read, and says whether that must be repeated.
+    async fn relocate_after(
+        &self,
+        news: impl Future<Output = bool>,
+        [from, to]: [&[u8]; 2],
+        kind: Relocation,
         mut each: impl FnMut(&Stat) -> Result<()>,
     ) -> Result<Option<OrderKey>> {
         self.check_writable()?;
@@ -269,8 +280,14 @@ impl Session {
             self.port().drain(self.0.timeout).await?;
         }
         let (mut view, keep_source) = (self.latest(), kind == Relocation::Copy);
-        let layout = view.request_file(Read::PlainLayout { from: from.clone(), to: to.clone() });
-        let Plan { mut drafts, .. } = match futures::try_join!(layout, self.learn_time())?.0 {
+        let read = Read::PlainLayout { from: from.clone(), to: to.clone() };
+        let (is_behind, mut layout, ()) =
+            futures::try_join!(async { Ok(news.await) }, view.request_file(read.clone()), self.learn_time())?;
+        if is_behind {
+            view = self.latest();
+            layout = view.request_file(read).await?;
+        }
+        let Plan { mut drafts, .. } = match layout {
             // Only the shards that own the two paths have been asked.
             Some(file) if from != to => {
                 let mut plan = Plan::default();

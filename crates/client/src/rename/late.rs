@@ -33,8 +33,8 @@ fn outermost(path: &Path) -> Path {
     path::ancestors(path.as_bytes()).last().and_then(|top| Path::file(top).ok()).unwrap_or(path.clone())
 }
 
-async fn if_prompt<T>(call: impl Future<Output = Result<T>>) {
-    _ = tokio::time::timeout(PATIENCE, call).await;
+async fn if_prompt<T>(call: impl Future<Output = Result<T>>) -> Option<T> {
+    tokio::time::timeout(PATIENCE, call).await.ok()?.ok()
 }
 
 /// The changes that repeat a late file's writes. Each has one run of its pieces.
@@ -62,10 +62,11 @@ impl Session {
         .await;
     }
 
-    /// Makes later views have the writes that were confirmed at or below `path`.
-    async fn meet_writers(&self, path: &Path, is_dir: bool) {
+    /// Makes later views have the writes that were confirmed at or below `path`. Says whether a read that began with
+    /// this call may lack some, unless the site was silent.
+    async fn meet_writers(&self, path: &Path, is_dir: bool) -> Option<bool> {
         match is_dir {
-            true => if_prompt(self.await_site()).await,
+            true => if_prompt(self.await_site()).await.map(|()| true),
             false => if_prompt(self.await_announced(path)).await,
         }
     }
@@ -82,16 +83,17 @@ impl Session {
         let (from, to, mut taken) = (Path::dir(from)?, Path::dir(to)?, Taken::default());
         // Of two directories that move to one name, the second must find the first there.
         let claim = if is_dir { Some(self.reserve(&to).await?) } else { None };
-        self.meet_writers(&from, is_dir).await;
+        let news = async { self.meet_writers(&from, is_dir).await == Some(true) };
         let each = |stat: &Stat| each(stat).map(|()| taken.note(stat));
-        let key = self.relocate(from.as_bytes(), to.as_bytes(), kind, each).await?;
+        let key = self.relocate_after(news, [from.as_bytes(), to.as_bytes()], kind, each).await?;
         if let Some(claim) = claim {
             claim.release().await?;
         }
         if let Some(key) = key {
             if_prompt(self.announce(&if is_dir { outermost(&from) } else { from.clone() })).await;
-            self.meet_writers(&from, is_dir).await;
-            self.fetch_late([&from, &to], key, taken).await;
+            if self.meet_writers(&from, is_dir).await.is_some() {
+                self.fetch_late([&from, &to], key, taken).await;
+            }
         }
         Ok(key)
     }

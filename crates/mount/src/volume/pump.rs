@@ -15,6 +15,7 @@ use super::fence::Loss;
 use super::{State, Volume};
 use crate::backlog::{Edit, Next, Op, Seq, Witness};
 use crate::errors::{Result, ensure, errno};
+use crate::inodes::Link;
 use crate::predict::UNSTAMPED;
 
 #[derive(Clone, Copy, Default)]
@@ -181,7 +182,10 @@ impl Volume {
         let (begins_file, changes_names) = (op.begins_file(), op.changes_names());
         let stopped = {
             let State { inodes, fence, .. } = &mut *self.state.lock();
-            op.witness.ino().and_then(|ino| inodes.get(ino).ok()?.refused).or(fence.stops(&op))
+            // What was accepted for a file that someone else has ended is void or late, and no loss that stops others.
+            let inode = op.witness.ino().and_then(|ino| inodes.get(ino).ok());
+            let inode = inode.filter(|inode| op.born.is_none() || !matches!(inode.link, Link::Stale));
+            inode.and_then(|inode| inode.refused).or(fence.stops(&op))
         };
         let Op { seq, path, witness, edit, born, .. } = op;
         let session = if matches!(witness, Witness::Nobody) { &self.session } else { series };
