@@ -191,7 +191,8 @@ impl Volume {
         let session = if matches!(witness, Witness::Nobody) { &self.session } else { series };
         let mut sent = Sent { seq, path: path.clone(), witness, born, len: edit.len(), pending: None };
         if let Some(code) = stopped {
-            self.lose(&mut sent, "an earlier write was refused".into(), code);
+            let cause = std::io::Error::from_raw_os_error(code.code()).to_string().to_lowercase();
+            self.lose(&mut sent, format!("an earlier write was refused: {cause}"), code);
         } else {
             let mode =
                 sent.witness.ino().and_then(|ino| Some(self.state.lock().inodes.get(ino).ok()?.stat.mode));
