@@ -1,7 +1,7 @@
 //! What became of a file or a directory that a program still uses.
 
 use plait_model::late::Fate;
-use plait_model::{OrderKey, Path};
+use plait_model::{OrderKey, Path, Time};
 use plait_protocol::wire::client::{At, Call, Read, Value};
 
 use crate::port::{Machine, unexpected};
@@ -21,6 +21,22 @@ impl Session {
     /// No lower than the key of anything that the session has seen or written.
     pub fn highest_key(&self) -> OrderKey {
         OrderKey { session: u64::MAX, ..self.port().inspect(Machine::last_key) }
+    }
+
+    /// The time that a write would get now.
+    pub async fn site_time(&self) -> Result<Time> {
+        self.learn_time().await?;
+        let now = self.port().now();
+        Ok(self.port().inspect(|machine| machine.site_time(now)))
+    }
+
+    /// How long the file is after its operations up to `key`, with those that have arrived late.
+    pub async fn size_after(&self, path: &Path, key: OrderKey) -> Result<u64> {
+        let read = Read::SizeAfter { path: path.clone(), key };
+        match self.call(Call::Read { at: At::Latest, read }).await?.value {
+            Value::Size(size) => Ok(size),
+            _ => Err(unexpected()),
+        }
     }
 
     async fn fate(&self, path: &Path, born: OrderKey, write: Option<OrderKey>) -> Result<Fate> {

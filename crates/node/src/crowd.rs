@@ -57,6 +57,7 @@ fn path_of(request: &Request) -> Option<&Path> {
             | Read::MoreLayout { path, .. }
             | Read::Pieces { path, .. }
             | Read::Fate { path, .. }
+            | Read::SizeAfter { path, .. }
             | Read::Growth { path, .. } => Some(path),
             Read::List { dir, .. } | Read::Changes { dir, .. } => Some(dir),
             Read::View | Read::Nothing | Read::Snapshots { .. } | Read::Written | Read::Voided => None,

@@ -4,6 +4,7 @@ mod changes;
 mod growth;
 mod list;
 mod page;
+mod size;
 
 use std::sync::Arc;
 
@@ -83,6 +84,10 @@ pub fn answer(
                 write,
                 &mut decided_by,
             )?),
+            Query::SizeAfter { path, key } => {
+                let name = key::name(container, path.as_bytes());
+                Found::Size(size::size_after(now, &name, *key, &mut decided_by)?)
+            }
             Query::Written => {
                 let prefix = key::below(container, b"");
                 Found::Written(Cursor::range(now.table, &prefix, key::past(&prefix))?.row().is_some())

@@ -5,6 +5,9 @@
 
 use std::time::Duration;
 
+use plait_model::Time;
+use plait_model::ids::later;
+
 use super::Session;
 use crate::wire::client::Call;
 use crate::{Now, ms};
@@ -16,6 +19,11 @@ impl<W> Session<W> {
     pub fn time_call(&self, now: Now) -> Option<Call> {
         let is_recent = self.timed.is_some_and(|at| now < at + RELIED_ON_FOR);
         (!is_recent && self.ended.is_none()).then_some(Call::Time { is_first: self.timed.is_none() })
+    }
+
+    /// No earlier than the site's clock, or than anything that the session has seen or written.
+    pub fn site_time(&self, now: Now) -> Time {
+        later(self.clock.0, now.saturating_sub(self.clock.1)).max(self.past.time())
     }
 
     /// A number that neither this session nor, in all likelihood, another has had.

@@ -201,6 +201,11 @@ pub enum Read {
         born: plait_model::OrderKey,
         write: Option<plait_model::OrderKey>,
     },
+    /// How long the file is after its operations up to `key`.
+    SizeAfter {
+        path: Path,
+        key: plait_model::OrderKey,
+    },
     /// The layout of `from`, unless either path may be a directory's. That is all that a file's rename needs.
     PlainLayout {
         from: Path,
@@ -388,4 +393,5 @@ pub enum Value {
     EntryTimes(Vec<Entries>),
     Voided(Vec<Voided>),
     Fate(Fate),
+    Size(u64),
 }

@@ -69,6 +69,7 @@ fn of_read(read: &Read) -> Need {
         | Read::Growth { .. }
         | Read::Written
         | Read::Fate { .. }
+        | Read::SizeAfter { .. }
         | Read::EntryTimes(_) => Need::Read,
     }
 }
