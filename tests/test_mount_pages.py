@@ -5,7 +5,6 @@ import ctypes
 import errno
 import mmap
 import os
-import platform
 import struct
 import threading
 import time
@@ -122,19 +121,19 @@ def test_a_write_with_the_append_flag_keeps_what_others_wrote(mount, arden):
 
 
 def write_unseen(file, data, offset=0, flags=0):
-    """The result of a write through `io_submit`, whose flags the mount cannot see."""
-    setup, destroy, get_events, submit = {"x86_64": range(206, 210), "aarch64": (0, 1, 4, 2)}[
-        platform.machine()
-    ]
-    call, context, event = ctypes.CDLL(None).syscall, ctypes.c_ulong(), (ctypes.c_int64 * 4)()
-    buffer, one = ctypes.create_string_buffer(data), ctypes.c_long(1)
-    fields = flags, 1, file, ctypes.addressof(buffer), len(data), offset
-    request = ctypes.create_string_buffer(struct.pack("12xiH2xIQQq16x", *fields))
-    assert call(setup, 1, ctypes.byref(context)) == 0
-    assert call(submit, context, one, ctypes.byref(ctypes.c_void_p(ctypes.addressof(request)))) == 1
-    assert call(get_events, context, one, one, event, None) == 1
-    call(destroy, context)
-    return event[2]
+    """The result of a write through `io_uring`, whose flags the mount cannot see."""
+    setup, enter, write, entries = 425, 426, 23, 0x1000_0000
+    call, layout = ctypes.CDLL(None).syscall, (ctypes.c_uint32 * 30)()
+    if (ring := call(setup, 1, layout)) < 0:
+        pytest.skip("needs io_uring")
+    buffer = ctypes.create_string_buffer(data)
+    with mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 64, offset=entries) as entry:
+        entry[:32] = struct.pack("B3xiQQII", write, file, offset, ctypes.addressof(buffer), len(data), flags)
+        tail, results = layout[11], layout[25]
+        struct.pack_into("I", queues, tail, 1)
+        assert call(enter, ring, 1, 1, 1, None, None) == 1
+        os.close(ring)
+        return struct.unpack_from("i", queues, results + 8)[0]
 
 
 @pytest.mark.parametrize(

@@ -39,6 +39,23 @@ def overwrite(path, data):
 
 
 @pytest.mark.parametrize("write", [create, create_slowly, rename, link, overwrite])
+def test_listings_and_stat_show_what_another_mount_has_just_done(mount, write):
+    writer, reader = mount(), mount()
+    for number in range(ROUNDS // 4):
+        name = str(number)
+        (writer / name).mkdir()
+        assert name in os.listdir(reader)
+        assert os.listdir(reader / name) == []
+        write(writer / name / "out", b"old")
+        assert sorted(os.listdir(reader / name)) == sorted(os.listdir(writer / name))
+        assert (reader / name / "out").stat().st_size == 3
+        overwrite(writer / name / "out", b"longer")
+        assert (reader / name / "out").stat().st_size == 6
+        (writer / name / "out").unlink()
+        assert "out" not in os.listdir(reader / name)
+
+
+@pytest.mark.parametrize("write", [create, create_slowly, rename, link, overwrite])
 def test_a_new_file_opens_whole_in_another_mount_at_once(mount, write):
     writer, reader = mount(), mount()
     for number in range(ROUNDS):

@@ -305,6 +305,11 @@ impl Cache {
         self.entry_mut(path).asked = None;
     }
 
+    /// Likewise for the names in a directory.
+    pub fn doubt_listing(&mut self, dir: &Path) {
+        self.dir(dir.as_bytes()).listed = None;
+    }
+
     /// Likewise for a name that has been made or removed other than through the backlog.
     pub fn doubt_name(&mut self, path: &Path) {
         self.doubt(path);

@@ -1,10 +1,14 @@
 //! What `/proc` says of the thread that waits for an answer, where FUSE does not say it.
 
 use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
+use fuser::Errno;
 use parking_lot::Mutex;
+
+use crate::errors::{Result, warn};
 
 /// Whether a signal is ending it. Nobody is then left to be misled by an error, as those who wait for a normal exit would be.
 pub async fn is_dying(thread: u32) -> bool {
@@ -29,15 +33,6 @@ fn dies(stat: &str) -> Option<bool> {
 pub struct Syscalls(Mutex<Option<(u32, File)>>);
 
 impl Syscalls {
-    /// Whether its write has `RWF_APPEND`, if that can be seen.
-    pub fn appends(&self, thread: u32) -> Option<bool> {
-        match self.of(thread)? {
-            (libc::SYS_pwritev2, [.., flags]) => Some(flags & libc::RWF_APPEND as u64 != 0),
-            (libc::SYS_write | libc::SYS_writev | libc::SYS_pwrite64 | libc::SYS_pwritev, _) => Some(false),
-            _ => None,
-        }
-    }
-
     /// Whether it is seen to be in `close` itself.
     pub fn closes(&self, thread: u32) -> bool {
         self.of(thread).is_some_and(|(number, _)| number == libc::SYS_close)
@@ -56,7 +51,17 @@ impl Syscalls {
         })
     }
 
-    fn of(&self, thread: u32) -> Option<Syscall> {
+    /// If it is seen to be in `mkdir`, where in its memory the path is.
+    pub fn makes_dir(&self, thread: u32) -> Option<u64> {
+        match self.of(thread)? {
+            (libc::SYS_mkdirat, [_, path, ..]) => Some(path),
+            #[cfg(target_arch = "x86_64")]
+            (libc::SYS_mkdir, [path, ..]) => Some(path),
+            _ => None,
+        }
+    }
+
+    pub fn of(&self, thread: u32) -> Option<Syscall> {
         /// The call shows only once the thread sleeps, which it does as soon as it gets a processor.
         const FALLS_ASLEEP: Duration = Duration::from_secs(5);
         let (began, mut line) = (Instant::now(), [0; 256]);
@@ -79,8 +84,42 @@ impl Syscalls {
     }
 }
 
+/// That of a thread whose call can be seen.
+pub struct Memory(File);
+
+impl Memory {
+    /// It may be mapped from this mount, so reading it takes a thread of its own.
+    pub async fn with<T: Send + 'static>(
+        thread: u32,
+        read: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let reading = move || read(&Self(File::open(format!("/proc/{thread}/mem"))?));
+        tokio::task::spawn_blocking(reading).await.map_err(|_| Errno::EIO)?.map_err(|error| {
+            warn(format!("cannot read the arguments of a program's call: {error}"));
+            Errno::EFAULT
+        })
+    }
+
+    pub fn read(&self, address: u64, len: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; len as usize];
+        self.0.read_exact_at(&mut bytes, address).map(|()| bytes)
+    }
+
+    pub fn words(&self, address: u64, count: u64) -> io::Result<Vec<u64>> {
+        Ok(self.read(address, 8 * count)?.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect())
+    }
+
+    /// The last component of the path at this address.
+    pub fn last_name(&self, address: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; libc::PATH_MAX as usize];
+        let len = self.0.read_at(&mut bytes, address)?;
+        let path = bytes[..len].split(|&byte| byte == 0).next().unwrap_or_default();
+        Ok(path.rsplit(|&byte| byte == b'/').find(|name| !name.is_empty()).unwrap_or_default().to_vec())
+    }
+}
+
 /// A number and its arguments.
-type Syscall = (libc::c_long, [u64; 6]);
+pub type Syscall = (libc::c_long, [u64; 6]);
 
 fn parse(call: &str) -> Option<Syscall> {
     let (mut words, mut arguments) = (call.split(' '), [0; 6]);

@@ -72,6 +72,10 @@ pub struct Inode {
     pub last_write: Option<(Path, OrderKey, OrderKey)>,
     /// For an implicit directory: it is the one that was there at this key, and still was at that answer.
     pub anchor: Option<(OrderKey, Option<Asked>)>,
+    /// This mount has created it, and others' listings do not wait for that yet.
+    pub is_new: bool,
+    /// When a look-up last found it.
+    pub found_at: Option<Instant>,
 }
 
 impl Inode {
@@ -98,6 +102,8 @@ impl Inode {
             check_at: Some(Instant::now() + CHECK_EVERY),
             last_write: None,
             anchor: None,
+            is_new: false,
+            found_at: None,
         }
     }
 

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use plait_client::{Kind, LockKind, Span};
 use rustix::fs::OFlags;
 
-use crate::caller::Syscalls;
+use crate::caller::{Memory, Syscalls};
 use crate::calls::Calls;
 use crate::errors::ensure;
 use crate::handles::Handles;
@@ -21,6 +21,7 @@ use crate::owners;
 use crate::replies::{self, Answer, Ownership};
 use crate::retries::Retries;
 use crate::volume::{Changes, OpenDir, OpenFile, Target, Volume, awaited_by};
+use crate::writes::{self, Meaning};
 
 pub struct Kernel {
     volume: Arc<Volume>,
@@ -31,6 +32,7 @@ pub struct Kernel {
     syscalls: Arc<Syscalls>,
     can_revoke: bool,
     cache_reads: bool,
+    read_only: bool,
     owner: Ownership,
     files: Arc<Handles<OpenFile>>,
     dirs: Arc<Handles<tokio::sync::Mutex<OpenDir>>>,
@@ -68,7 +70,13 @@ fn lock_owner(owner: LockOwner, pid: u32, fh: FileHandle) -> owners::Owner {
 }
 
 impl Kernel {
-    pub fn new(volume: Arc<Volume>, lease: Arc<Lease>, timeout: Duration, cache_reads: bool) -> Self {
+    pub fn new(
+        volume: Arc<Volume>,
+        lease: Arc<Lease>,
+        timeout: Duration,
+        cache_reads: bool,
+        read_only: bool,
+    ) -> Self {
         let (calls, owner) = (Calls::new(timeout), Ownership::of_this_process());
         Self {
             volume,
@@ -79,6 +87,7 @@ impl Kernel {
             syscalls: Arc::default(),
             can_revoke: false,
             cache_reads,
+            read_only,
             owner,
             files: Arc::default(),
             dirs: Arc::default(),
@@ -118,7 +127,7 @@ impl Kernel {
         let want = (target, owner, Span { exclusive: kind == LockType::Write, ..span });
         self.wait(request, reply, move |volume, interrupted| async move {
             volume.lock(want, waits, timeout, interrupted).await?;
-            let _ = tokio::time::timeout(timeout, volume.showing(async {})).await;
+            let _ = tokio::time::timeout(timeout, volume.show_end(target.1)).await;
             Ok(())
         });
     }
@@ -201,9 +210,22 @@ impl Filesystem for Kernel {
         let (name, since, can_revoke) = (name.to_owned(), lease.answers(), self.can_revoke);
         let (retry, syscalls, thread) =
             (self.retries.of(request.pid()), self.syscalls.clone(), request.pid());
+        let may_write = !self.read_only;
         let find = async move {
             let Some(retry) = retry else {
-                return volume.showing(volume.lookup(parent.0, &name, || syscalls.creates(thread))).await;
+                let look = || volume.showing(volume.lookup(parent.0, &name, || syscalls.creates(thread)));
+                let found = look().await;
+                let may_go = may_write && volume.was_implicit(parent.0, &name);
+                let Some(path) = may_go.then(|| syscalls.makes_dir(thread)).flatten() else { return found };
+                // Whoever may not write still hears that it exists.
+                if let Ok(last) = Memory::with(thread, move |memory| memory.last_name(path)).await {
+                    _ = volume.keep_dir(parent.0, &name, last != name.as_bytes()).await;
+                }
+                let kept = look().await;
+                if let Ok((node, _)) = found {
+                    volume.state.lock().inodes.forget(node.ino, 1);
+                }
+                return kept;
             };
             let (node, kept) = volume.showing(volume.lookup_and_keep(parent.0, &name)).await?;
             *retry.lock() = kept;
@@ -376,6 +398,7 @@ impl Filesystem for Kernel {
             if may_cache {
                 file.choose_caching().await?;
             }
+            file.tell_end().await;
             Ok((replies::file_flags(&file), files.add(file)))
         });
     }
@@ -418,22 +441,27 @@ impl Filesystem for Kernel {
                 .await
                 .map(|()| len));
         }
-        let appends = open_flags(flags).contains(OFlags::APPEND).then_some(true);
-        let appends = appends.or_else(|| self.syscalls.appends(request.pid()));
-        let edits = OpenFile::edits((appends != Some(true)).then_some(offset), data);
+        let (thread, file_appends) = (request.pid(), open_flags(flags).contains(OFlags::APPEND));
+        if file.as_ref().is_ok_and(|file| file.rests.take(thread, offset, len)) {
+            return serve!(self, request, reply, |_volume| Ok(len));
+        }
+        let call = self.syscalls.of(thread);
+        let write = writes::Request { thread, offset, data: data.to_vec(), file_appends };
         // The kernel sends no `fsync` of its own for files that it does not cache.
         let is_synchronous = open_flags(flags).intersects(OFlags::SYNC);
         serve!(self, request, reply, |_volume| {
-            let (file, edits) = (file?, edits?);
+            let (file, Meaning { appends, data }) = (file?, write.meaning(call).await?);
+            let edits = OpenFile::edits((appends != Some(true)).then_some(offset), &data)?;
             file.admit().await?;
             if appends.is_none() {
                 file.check_end(offset..offset + u64::from(len)).await?;
             }
             file.write(edits).await.inspect_err(|&errno| file.note_if_stale(errno))?;
-            file.drop_pages_at(offset, len).await;
+            file.drop_pages_at(offset, data.len() as u32).await;
             if is_synchronous {
                 file.telling(file.sync().await)?;
             }
+            file.rests.expect(thread, offset + u64::from(len)..offset + data.len() as u64);
             Ok(len)
         });
     }

@@ -1,6 +1,6 @@
 //! A container as a FUSE file system. One mount is one session.
 //!
-//! The kernel caches which names are directories, and every use of those is checked here; one file's
+//! The kernel caches one file's
 //! attributes, until the next answer; and pages, until an answer shows something newer. Writes go through one queue, in the order in which they were made;
 //! reads go through a cache that follows the session's horizon. docs/mount.md has the semantics.
 
@@ -30,6 +30,7 @@ mod times;
 mod turns;
 mod version;
 mod volume;
+mod writes;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -133,7 +134,7 @@ impl Mount {
         let lease = Arc::new(Lease::new(volume.session.clone()));
         let cache_reads = options.cache_reads || volume.session.is_snapshot();
         let (kernel, config) = (
-            Kernel::new(volume.clone(), lease.clone(), timeout, cache_reads),
+            Kernel::new(volume.clone(), lease.clone(), timeout, cache_reads, options.read_only),
             fuse_config(container, &options),
         );
         let (fuse, root) = match place {

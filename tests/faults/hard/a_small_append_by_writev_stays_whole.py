@@ -1,4 +1,3 @@
-# xfail
 """Two mounts at one site append records of 3 KB to one file with `O_APPEND`. Each record is one `writev` of
 301 buffers. Appends of up to 512 KiB are atomic, so every record whose call returned its full length must be
 whole. A call may also fail or be short. Control: the same bytes go in one buffer."""

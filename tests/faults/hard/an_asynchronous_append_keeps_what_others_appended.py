@@ -1,4 +1,3 @@
-# xfail
 """While two sites are cut off from each other, a program at each appends a line to one file. One uses Linux
 AIO with `RWF_APPEND`. Concurrent appends are all kept, so after the heal the file must have both lines,
 unless the write failed. Control: the file is open with `O_APPEND`."""

@@ -1,4 +1,3 @@
-# xfail
 """One mount has used a directory. Another mount at the site removes it, and for some names puts a file or a
 symbolic link there. Three seconds later the first mount writes, removes, links, renames or reads the link.
 Each call must act on what is there now, and not answer as if the directory still existed. Control: the first

@@ -1,4 +1,3 @@
-# xfail
 """Python stores three files in a directory, one of them under a name of 2,000 bytes, which the manual allows.
 A job archives the directory in a mount with `tar`. The archive must have three files, or something must fail.
 Control: the name has 1,000 bytes."""

@@ -1,4 +1,3 @@
-# xfail
 """One mount rewrites a script, makes it executable and closes it. Then another mount at the site runs it. By
 close-to-open it is opened as it then is, so that must work. The second mount hears from its node 50 ms late,
 so that the outcome does not depend on the machine's speed. Control: a second passes first."""

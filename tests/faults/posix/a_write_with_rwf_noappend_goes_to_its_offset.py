@@ -1,4 +1,3 @@
-# xfail
 """A program has a file open with `O_APPEND`, and overwrites its header with `pwritev2` and `RWF_NOAPPEND`.
 The bytes must go to that offset, as on a local disk, or the call must fail. Needs Linux 6.9 or later.
 Control: the file is open without `O_APPEND`."""

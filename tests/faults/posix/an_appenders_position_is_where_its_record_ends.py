@@ -1,4 +1,3 @@
-# xfail
 """Two mounts at one site take turns under `flock`. Each appends a record with `O_APPEND` and asks for its
 position, as `f.tell()` does, to note in an index where the record lies. A lock's taker sees all that earlier
 holders wrote, so each noted position must be that of the record. Control: both programs use one mount."""

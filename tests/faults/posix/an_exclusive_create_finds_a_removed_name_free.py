@@ -1,4 +1,3 @@
-# xfail
 """One mount removes a lock file. After that has returned, a program in another mount at the site creates it
 with `O_EXCL`, by the system call `openat2`; on x86-64 by `open`, as programs on musl do. By close-to-open the
 name is free, so that must succeed. Control: it uses `openat`."""

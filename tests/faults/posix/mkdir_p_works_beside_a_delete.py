@@ -1,4 +1,3 @@
-# xfail
 """A Python session deletes the only file of a directory that exists through it alone. In a mount, a user
 meanwhile runs `mkdir -p` for a subdirectory there. Nobody removes a directory, so that must succeed. Control:
 the session does not delete."""

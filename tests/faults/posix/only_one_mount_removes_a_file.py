@@ -1,4 +1,6 @@
-# xfail
+# also: moved
+# also: together
+# also: renames
 """Workers in two mounts at one site claim a task by removing its file. The first removes it, and only after
 that call has returned does the second try. The second must get an error. Variants: `moved` (the first claims
 it by a rename), `together` (both remove it at the same moment), `renames` (both rename it at the same

@@ -1,4 +1,3 @@
-# xfail
 """One mount appends to a file and closes it. Then another mount at the site opens it and copies it with
 `sendfile` until that reports the end. By close-to-open the copy must have all the bytes. The second mount
 hears from its node 50 ms late, so that the outcome does not depend on the machine's speed. Control: the copy

@@ -1,4 +1,3 @@
-# xfail
 """`tail -f` follows a log in a mount, to which programs at two sites append. One site's line arrives late,
 after a short partition. docs/mount.md says that `tail -f` works from any site: it must print each line, and
 once, unless it reports an error or starts over. Control: the other site's line arrives before the local one

@@ -1,4 +1,3 @@
-# xfail
 """A mount runs on a machine whose clock is five hours behind. A program touches a directory and a link in it,
 as workflow engines do with outputs. The manual says that an mtime comes from the site's clock, so neither may
 be older than a file that was written before. Control: the machine's clock is right."""

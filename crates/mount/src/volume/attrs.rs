@@ -23,7 +23,7 @@ pub struct Changes {
 }
 
 impl Changes {
-    fn into_edits(self, stat: &Stat) -> Vec<Edit> {
+    fn into_edits(self, stat: &Stat, now: i64) -> Vec<Edit> {
         let Self { size, mode, mtime, meta } = self;
         let mut edits = Vec::from_iter(size.map(Edit::Truncate));
         let mtime = match mtime {
@@ -33,7 +33,7 @@ impl Changes {
                 edits.extend(size.is_none().then_some(Edit::Append(Vec::new())));
                 None
             }
-            Some(TimeOrNow::Now) => Some(times::nanoseconds(std::time::SystemTime::now())),
+            Some(TimeOrNow::Now) => Some(now),
             None => None,
         };
         let mode = mode.filter(|&mode| mode != stat.mode);
@@ -79,7 +79,7 @@ impl Volume {
     }
 
     /// Gives a directory the time at which its entries last changed. That takes all shards, so no look-up asks for it.
-    async fn follow_entries(&self, dir: &mut Stat) -> Result<()> {
+    pub(super) async fn follow_entries(&self, dir: &mut Stat) -> Result<()> {
         let written = self.state.lock().cache.written_in(&dir.path);
         self.stamped(written).await;
         let now = self.now();
@@ -134,7 +134,14 @@ impl Volume {
         if stat.is_dir() && (stat.last.is_none() || node.ino == ROOT) {
             self.follow_entries(&mut stat).await?;
         }
-        for edit in changes.into_edits(&node.stat) {
+        let mut now = 0;
+        if stat.kind != Kind::File && changes.mtime == Some(TimeOrNow::Now) {
+            // It must come after those of the writes so far.
+            let last = self.state.lock().backlog.last();
+            self.stamped(last).await;
+            now = self.session.site_time().await.map_err(errno)? as i64;
+        }
+        for edit in changes.into_edits(&node.stat, now) {
             let state = &mut *self.state.lock();
             let next = predict(&stat.path, Some(stat.clone()), &edit).stat.ok_or(Errno::EIO)?;
             let inode = state.inodes.get(node.ino)?;

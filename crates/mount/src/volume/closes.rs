@@ -1,7 +1,9 @@
 //! Close-to-open: a file that one mount has closed or renamed opens whole in every other at the site.
 //!
-//! The closer tells the panel of the file's name where its writes end. An opener, and a look-up that finds
-//! nothing, ask that panel, and wait for a cut only if it names writes that are not published yet.
+//! The closer tells the panel of the file's name where its writes end. Every look-up and open
+//! asks that panel, and waits for a cut only if it names writes that are not published yet.
+//!
+//! A name that comes or goes is also told under a key of its directory, where listings ask.
 //!
 //! Every other change by name does both: it asks first, and tells afterwards. A directory that moves or goes takes all
 //! names below it along, so that is told under the first component of its path, where everybody below asks too.
@@ -11,9 +13,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use plait_client::Path;
-use plait_model::path::ancestors;
+use plait_model::path::{ancestors, hash};
 
-use super::Volume;
+use super::{Volume, parent_of};
 use crate::errors::{Result, errno, warn};
 
 pub struct Closes {
@@ -36,6 +38,11 @@ fn dirs_above(path: &Path) -> impl Iterator<Item = Path> {
 /// The outermost directory above `path`, other than the root.
 fn top_above(path: &Path) -> Option<Path> {
     dirs_above(path).last()
+}
+
+/// Stands for the names in `dir`. A file with this path would only make its callers wait for more.
+fn entries_of(dir: &Path) -> Path {
+    Path::file(format!("entries of {:x}", hash("", dir.as_bytes()))).expect("it is a short name")
 }
 
 impl Volume {
@@ -88,6 +95,16 @@ impl Volume {
         Ok(is_behind)
     }
 
+    /// Likewise for the names in `dir`. True if what `meanwhile` has listed may lack one.
+    pub(super) async fn catch_up_entries(&self, dir: &Path, meanwhile: impl Future) -> Result<bool> {
+        let key = entries_of(dir);
+        let is_behind = futures::join!(self.ask_panel(|| self.session.await_announced(&key)), meanwhile).0?;
+        if is_behind {
+            self.state.lock().cache.doubt_listing(dir);
+        }
+        Ok(is_behind)
+    }
+
     /// Likewise for the name that an inode has.
     pub(super) async fn catch_up_inode(&self, ino: u64) -> Result<()> {
         let Some(path) = self.path_of(ino)?.filter(|path| !path.is_root()) else { return Ok(()) };
@@ -118,6 +135,11 @@ impl Volume {
         self.ask_panel(|| self.session.announce(path)).await
     }
 
+    /// Announces that the name has come or gone.
+    pub(super) async fn announce_entry(&self, path: &Path) -> Result<()> {
+        self.announce(&entries_of(&parent_of(path))).await
+    }
+
     /// Announces a directory that has come or gone with all below it.
     pub(super) async fn announce_dir(&self, path: &Path) -> Result<()> {
         self.announce(top_above(path).as_ref().unwrap_or(path)).await
@@ -125,6 +147,24 @@ impl Volume {
 
     /// Announces the file's names, if it has been written since that was last done.
     pub(super) async fn announce_file(&self, ino: u64) -> Result<()> {
+        futures::try_join!(self.announce_bytes(ino), self.announce_new(ino)).map(drop)
+    }
+
+    async fn announce_new(&self, ino: u64) -> Result<()> {
+        let new = self
+            .state
+            .lock()
+            .inodes
+            .get(ino)
+            .map(|it| it.is_new.then(|| (it.stat.path.clone(), it.begun)))?;
+        let Some((path, begun)) = new else { return Ok(()) };
+        self.stamped(begun).await;
+        self.announce_entry(&path).await?;
+        self.state.lock().inodes.get(ino)?.is_new = false;
+        Ok(())
+    }
+
+    async fn announce_bytes(&self, ino: u64) -> Result<()> {
         let (written, names) = {
             let inodes = &mut self.state.lock().inodes;
             let inode = inodes.get(ino)?;

@@ -16,6 +16,7 @@ use plait_model::query::Lineage;
 use rustix::fs::OFlags;
 
 use super::fence::Intent;
+use super::shifts::Bookmark;
 use super::{Caching, Node, State, Volume};
 use crate::backlog::{Edit, Witness};
 use crate::cache::Asked;
@@ -24,6 +25,7 @@ use crate::inodes::{CHECK_EVERY, Inode, Link};
 use crate::predict::UNSTAMPED;
 use crate::read_ahead::ReadAhead;
 use crate::version::Version;
+use crate::writes::Rests;
 
 /// Keeps its inode open until it is dropped.
 pub struct OpenFile {
@@ -32,7 +34,7 @@ pub struct OpenFile {
     pub writes: bool,
     pub caching: Caching,
     /// It was opened with `O_TRUNC`.
-    truncates: bool,
+    pub(super) truncates: bool,
     /// The inode's takeovers when it was opened. After another, its offsets mean nothing.
     takeovers: u64,
     /// It has written at an offset.
@@ -40,6 +42,8 @@ pub struct OpenFile {
     ahead: Mutex<ReadAhead>,
     /// When the site last showed nothing beyond the kernel's end of the file.
     pub(super) end_asked: Mutex<Option<Asked>>,
+    pub(super) bookmark: Mutex<Option<Bookmark>>,
+    pub rests: Rests,
 }
 
 impl Drop for OpenFile {
@@ -95,6 +99,8 @@ impl Volume {
             has_placed: false.into(),
             ahead: Mutex::default(),
             end_asked: Mutex::default(),
+            bookmark: Mutex::default(),
+            rests: Rests::default(),
         }
     }
 
@@ -132,6 +138,7 @@ impl Volume {
         if let Some(claim) = claim {
             self.keep_claim(claim, path, node.ino, state.backlog.last());
         }
+        state.inodes.get(node.ino)?.is_new = true;
         // Creating is a write, for which `close` waits.
         let file = self.hold(node.ino, state.inodes.get(node.ino)?, OFlags::RDWR | flags & OFlags::TRUNC);
         Ok((node, file))
@@ -339,7 +346,7 @@ impl Volume {
 
 impl OpenFile {
     pub async fn read(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
-        let (parts, from) = self.fetch(range).await?;
+        let (parts, from) = self.fetch(range, true).await?;
         if let Some((_, size)) = from {
             self.volume.tell_size(self.ino, size).await;
         }
@@ -347,7 +354,12 @@ impl OpenFile {
     }
 
     /// Also gives the lineage and size of the file that the bytes are from, unless they are this mount's alone.
-    pub(super) async fn fetch(&self, range: Range<u64>) -> Result<(Vec<Bytes>, Option<(Lineage, u64)>)> {
+    /// `is_direct` if they go to the program, and not to the kernel's pages.
+    pub(super) async fn fetch(
+        &self,
+        range: Range<u64>,
+        is_direct: bool,
+    ) -> Result<(Vec<Bytes>, Option<(Lineage, u64)>)> {
         let volume = &self.volume;
         let kept = match &volume.state.lock().inodes.get(self.ino)?.link {
             Link::Unlinked(scratch) => Some(scratch.kept),
@@ -357,8 +369,12 @@ impl OpenFile {
         if kept != Some(0) {
             let version = volume.version_now(self.ino).await?;
             from = Some((version.stat.lineage, version.stat.size));
-            let reading = self.ahead.lock().read(&volume.streams, version, range.clone());
+            let reading = self.ahead.lock().read(&volume.streams, version.clone(), range.clone());
             parts = reading.await?;
+            if is_direct {
+                self.check_place(&version, &range).await?;
+                self.mark(&version.stat, range.start, &parts);
+            }
         }
         let mut state = volume.state.lock();
         let inode = state.inodes.get(self.ino)?;

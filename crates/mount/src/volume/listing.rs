@@ -9,7 +9,7 @@ use plait_client::{Kind, Listing, Path, Stat};
 
 use super::{Volume, parent_of};
 use crate::cache::split;
-use crate::errors::{Result, errno};
+use crate::errors::{Result, errno, warn};
 
 /// A directory with more entries is streamed, and not cached.
 const CACHED: usize = 20_000;
@@ -23,6 +23,8 @@ pub struct OpenDir {
     /// With `.` and `..` first. Empty until the first read.
     entries: Vec<(u64, Kind, Box<[u8]>)>,
     rest: Option<Listing>,
+    /// A path whose name the kernel cannot take. The pass ends with an error.
+    omitted: Option<Path>,
 }
 
 impl OpenDir {
@@ -99,11 +101,15 @@ impl Volume {
         if offset == 0 || dir.entries.is_empty() {
             let _paths = self.paths.read().await;
             let path = self.path_of(ino)?.ok_or(Errno::ENOENT)?;
-            let (children, rest) = self.list_in_walk(&path).await?;
+            let mut listed = Err(Errno::EIO);
+            if self.catch_up_entries(&path, async { listed = self.list_in_walk(&path).await }).await? {
+                listed = self.list(&path).await;
+            }
+            let (children, rest) = listed?;
             let above = self.state.lock().inodes.number(&parent_of(&path));
             let dots =
                 [(ino, "."), (above, "..")].map(|(ino, name)| (ino, Kind::Directory, name.as_bytes().into()));
-            *dir = OpenDir { entries: dots.into(), rest };
+            *dir = OpenDir { entries: dots.into(), rest, omitted: None };
             self.add_entries(dir, children);
         }
         while dir.entries.len() as u64 <= offset
@@ -113,13 +119,22 @@ impl Volume {
             dir.rest.take_if(|_| page.is_empty());
             self.add_entries(dir, page);
         }
+        if let Some(path) = dir.omitted.as_ref().filter(|_| dir.entries.len() as u64 <= offset) {
+            warn(format!("a listing cannot show a name of over {KERNEL_NAME} bytes: {path:?}"));
+            return Err(Errno::ENAMETOOLONG);
+        }
         Ok(())
     }
 
     fn add_entries(&self, dir: &mut OpenDir, children: Vec<Stat>) {
         let inodes = &self.state.lock().inodes;
-        let entries =
-            children.iter().map(|stat| (inodes.number(&stat.path), stat.kind, split(&stat.path).1.into()));
-        dir.entries.extend(entries.filter(|(_, _, name): &(_, _, Box<[u8]>)| name.len() <= KERNEL_NAME));
+        for stat in children {
+            let name = split(&stat.path).1;
+            if name.len() <= KERNEL_NAME {
+                dir.entries.push((inodes.number(&stat.path), stat.kind, name.into()));
+            } else {
+                dir.omitted = Some(stat.path);
+            }
+        }
     }
 }

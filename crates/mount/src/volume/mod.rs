@@ -7,11 +7,13 @@ mod closes;
 mod ends;
 mod fence;
 mod files;
+mod implicit;
 mod listing;
 mod locks;
 mod names;
 mod pages;
 mod pump;
+mod shifts;
 mod space;
 mod successors;
 #[cfg(test)]
@@ -236,7 +238,10 @@ impl Volume {
 
     /// The directory `parent`, if the caller may use it so, and the path of `name` in it.
     async fn child(&self, parent: u64, name: &OsStr, access: AccessFlags) -> Result<(Stat, Path)> {
-        let Node { stat: dir, links, .. } = self.node(parent).await?;
+        let Node { stat: dir, links, .. } = match self.node(parent).await {
+            Err(Errno::ESTALE) => return Err(self.missing_from(parent).await),
+            found => found?,
+        };
         ensure(links > 0, Errno::ENOENT)?;
         self.permit(&dir, access | AccessFlags::X_OK)?;
         let path = dir.path.join(name.as_bytes()).map_err(|_| Errno::ENAMETOOLONG)?;

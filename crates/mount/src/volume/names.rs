@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use fuser::{AccessFlags, Errno, RenameFlags};
-use plait_client::{Attrs, Error, Kind, Path, Stat, Taken};
+use plait_client::{Attrs, Claim, Error, Kind, Path, Stat, Taken};
 use plait_model::OrderKey;
 
 use super::fence::Intent;
@@ -13,6 +14,15 @@ use super::{NAME, Node, State, Volume};
 use crate::backlog::{Edit, Witness};
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::{Inodes, Link};
+
+/// The claim must outlast a caller that gives up.
+fn release_after<F>(change: F, claim: Claim) -> impl Future<Output = Result<()>> + use<F>
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    let task = tokio::spawn(async move { change.await.and(claim.release().await.map_err(errno)) });
+    async { task.await.unwrap_or(Err(Errno::EIO)) }
+}
 
 impl Volume {
     /// Also says whether it is a file at rest: not open, and with no write under way. `creates` guesses whether the
@@ -32,15 +42,11 @@ impl Volume {
         self.locks.ahead.lock().remove(&path);
         let missing = if name.len() > NAME { Errno::ENAMETOOLONG } else { Errno::ENOENT };
         let look = || self.look(&path, |_, _| ());
-        let is_settled = match (self.cached(&path).flatten(), creates()) {
-            // What uses the file asks for itself, but the kernel alone follows a symlink or refuses a name that is taken.
-            (Some(found), creates) => !creates && found.kind != Kind::Symlink,
-            (None, false) => false,
-            // A claim shows that the name is free as surely as its panel's word would, and saves the create that trip.
-            (None, true) => {
-                self.catch_up_above(&path).await?;
-                futures::join!(self.claim_ahead(&path), look()).0
-            }
+        // The kernel answers many calls from this alone, by the kind, the mode or the size. So it always asks. A claim
+        // shows that the name is free as surely as its panel's word would, and saves the create that trip.
+        let is_settled = self.cached(&path).flatten().is_none() && creates() && {
+            self.catch_up_above(&path).await?;
+            futures::join!(self.claim_ahead(&path), look()).0
         };
         if !is_settled {
             self.catch_up(&path, look()).await?;
@@ -50,7 +56,7 @@ impl Volume {
         let node = self.node_at(&path).await?.ok_or(missing)?;
         let state = &mut *self.state.lock();
         let inode = state.inodes.get(node.ino)?;
-        inode.kernel_size = node.stat.size;
+        (inode.kernel_size, inode.found_at) = (node.stat.size, Some(Instant::now()));
         let is_at_rest = inode.handles == 0
             && node.links == 1
             && !node.stat.is_dir()
@@ -100,9 +106,8 @@ impl Volume {
             let state = &mut *self.state.lock();
             (state.cache.predict(&path, &edit).stat, self.commit(state, &path, None, edit))
         };
-        // The claim must outlast a caller that gives up.
-        let made = tokio::spawn(async move { made.await.and(claim.release().await.map_err(errno)) });
-        made.await.unwrap_or(Err(Errno::EIO))?;
+        release_after(made, claim).await?;
+        self.announce_entry(&path).await?;
         Ok(Self::adopt(&mut self.state.lock(), stat.ok_or(Errno::EIO)?))
     }
 
@@ -131,44 +136,70 @@ impl Volume {
         self.version(ino).await.map(drop).or_else(|errno| ensure(errno == Errno::ESTALE, errno))
     }
 
+    /// The sole right at the site to remove or make `path`, and what is there by then.
+    pub(super) async fn reserve(&self, path: &Path) -> Result<(Claim, Option<Stat>)> {
+        self.locks.ahead.lock().remove(path);
+        let claim = self.session.reserve(path).await.map_err(errno)?;
+        self.state.lock().cache.doubt(path);
+        Ok((claim, self.look(path, |_, found| found).await?))
+    }
+
+    /// Likewise for something that must be there, and be a directory or not.
+    async fn reserve_existing(&self, path: &Path, is_dir: bool) -> Result<Claim> {
+        let (claim, found) = self.reserve(path).await?;
+        let is_same_kind = found.ok_or(Errno::ENOENT)?.is_dir() == is_dir;
+        ensure(is_same_kind, if is_dir { Errno::ENOTDIR } else { Errno::EISDIR }).map(|()| claim)
+    }
+
     pub async fn unlink(&self, parent: u64, name: &OsStr) -> Result<()> {
         let shared = self.paths.read().await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
+        let claim = self.reserve_existing(&path, false).await?;
         self.admit(Intent::Discard(&path)).await?;
         let (removed, path) = if self.open_at(&path).is_none() {
-            let removed = self.remove(&dir, &path);
+            let removed = self.remove(&dir, &path, claim);
             drop(shared);
             (removed, path)
         } else {
-            drop(shared);
+            // Whoever has the paths may be waiting for the claim.
+            drop((claim, shared));
             let _alone = self.paths.write().await;
             let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
+            let claim = self.reserve_existing(&path, false).await?;
             // An open file must keep its name if the removal is going to be refused.
             self.drain().await;
             self.admit(Intent::Discard(&path)).await?;
             self.preserve(&path).await?;
-            (self.remove(&dir, &path), path)
+            (self.remove(&dir, &path, claim), path)
         };
         removed?.await?;
-        self.announce(&path).await
+        self.announce_entry(&path).await
     }
 
     pub async fn rmdir(&self, parent: u64, name: &OsStr) -> Result<()> {
         let _paths = self.paths.read().await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
-        ensure(self.stat(&path).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
+        let claim = self.reserve_existing(&path, true).await?;
         self.catch_up_everywhere().await?;
         ensure(self.list(&path).await?.0.is_empty(), Errno::ENOTEMPTY)?;
         self.admit(Intent::Discard(&path)).await?;
-        self.remove(&dir, &path)?.await?;
-        self.announce_dir(&path).await
+        // A file's listing is empty too, and other interfaces put one there without a claim.
+        ensure(self.stat(&path).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
+        self.remove(&dir, &path, claim)?.await?;
+        futures::try_join!(self.announce_dir(&path), self.announce_entry(&path)).map(drop)
     }
 
-    fn remove(&self, dir: &Stat, path: &Path) -> Result<impl Future<Output = Result<()>> + use<>> {
+    /// The release of the claim announces it.
+    fn remove(
+        &self,
+        dir: &Stat,
+        path: &Path,
+        claim: Claim,
+    ) -> Result<impl Future<Output = Result<()>> + use<>> {
         let state = &mut *self.state.lock();
         self.make_explicit(state, dir)?;
         state.inodes.unlink(path);
-        Ok(self.commit(state, path, None, Edit::Delete))
+        Ok(release_after(self.commit(state, path, None, Edit::Delete), claim))
     }
 
     pub async fn rename(
@@ -190,15 +221,19 @@ impl Volume {
         self.catch_up_unless_told().await?;
         let is_dir = self.stat(&from).await?.ok_or(Errno::ENOENT)?.is_dir();
         let is_exclusive = flags.contains(RenameFlags::RENAME_NOREPLACE);
-        // Of two directories that move to one name, the second must find the first there.
-        let mut claim = None;
+        // Of two that move one name, the second must find it gone, and of two directories that move to one name, the
+        // second must find the first there. All take their claims in one order.
+        let mut names = vec![&from];
+        names.extend((is_dir && !is_exclusive && to != from).then_some(&to));
+        names.sort_unstable();
+        let mut claims = Vec::new();
+        for name in names {
+            claims.push(self.reserve(name).await?.0);
+        }
         if is_dir {
-            if !is_exclusive {
-                self.locks.ahead.lock().remove(&to);
-                claim = Some(self.session.reserve(&to).await.map_err(errno)?);
-            }
             self.catch_up_everywhere().await?;
         }
+        ensure(self.stat(&from).await?.ok_or(Errno::ENOENT)?.is_dir() == is_dir, Errno::ESTALE)?;
         // Either directory may have turned out to be gone.
         let (dir, ..) = ends(&self).await?;
         // The kernel has checked this too, but against what it found earlier.
@@ -207,7 +242,7 @@ impl Volume {
             ensure(old.is_dir() == is_dir, if is_dir { Errno::ENOTDIR } else { Errno::EISDIR })?;
         }
         if is_exclusive {
-            claim = Some(self.claim(&to).await?);
+            claims.push(self.claim(&to).await?);
         }
         self.preserve(&to).await?;
         ensure(!self.state.lock().closed, Errno::EIO)?;
@@ -228,9 +263,8 @@ impl Volume {
                 }
             });
             let mut renamed = renamed.await;
-            if let Some(claim) = claim {
-                renamed = claim.release().await.and(renamed);
-            }
+            renamed =
+                futures::future::try_join_all(claims.into_iter().map(Claim::release)).await.and(renamed);
             let key = {
                 let (_alone, mut state) = (alone, self.state.lock());
                 state.cache.moved(&from, &to);
@@ -241,13 +275,14 @@ impl Volume {
             };
             let announced = match (is_dir, is_exclusive) {
                 (true, _) => futures::try_join!(self.announce_dir(&from), self.announce_dir(&to)).map(drop),
-                (false, true) => self.announce(&from).await,
-                (false, false) => futures::try_join!(self.announce(&from), self.announce(&to)).map(drop),
+                (false, true) => Ok(()),
+                (false, false) => self.announce(&to).await,
             };
+            let listed = futures::try_join!(self.announce_entry(&from), self.announce_entry(&to));
             if let Some(key) = key {
                 self.fetch_late([&from, &to], is_dir, key, taken).await;
             }
-            announced
+            listed.and(announced)
         });
         renaming.await.unwrap_or(Err(Errno::EIO))
     }
@@ -317,6 +352,7 @@ impl Volume {
             self.state.lock().cache.doubt_name(&to);
             let key = copied?;
             released?;
+            self.announce_entry(&to).await?;
             let stat = self.stat(&to).await?.ok_or(Errno::ENOENT)?;
             let inodes = &mut self.state.lock().inodes;
             if stat.last == key {

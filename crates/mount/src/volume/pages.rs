@@ -107,6 +107,19 @@ impl Volume {
         result
     }
 
+    /// Like [`Self::showing`], for the taker of a lock. An appender's position comes from the kernel's size too.
+    pub async fn show_end(self: &Arc<Self>, ino: u64) {
+        let is_new = {
+            let State { inodes, pages, .. } = &mut *self.state.lock();
+            let is_open = inodes.get(ino).is_ok_and(|inode| inode.writers > 0);
+            is_open && !pages.contains_key(&ino) && pages.insert(ino, Pages::default()).is_none()
+        };
+        if is_new {
+            self.check_pages(ino).await;
+        }
+        self.showing(async {}).await;
+    }
+
     /// Like [`Self::showing`], for a read of the pages of `reader`.
     async fn check_other_pages(self: &Arc<Self>, reader: u64) {
         let news = self.session.horizon().news;
@@ -232,6 +245,14 @@ impl Volume {
 }
 
 impl OpenFile {
+    /// The file may have grown since its look-up, and an open through `/proc` has none.
+    pub async fn tell_end(&self) {
+        let size = self.volume.state.lock().inodes.get(self.ino).map(|it| (it.kernel_size, it.stat.size));
+        if let Some((_, size)) = size.ok().filter(|(told, size)| !self.truncates && told < size) {
+            self.volume.tell_size(self.ino, size).await;
+        }
+    }
+
     /// Comes before the kernel gets the handle.
     pub async fn choose_caching(&mut self) -> Result<()> {
         let (volume, ino) = (&self.volume, self.ino);
@@ -271,7 +292,7 @@ impl OpenFile {
         let (volume, ino) = (&self.volume, self.ino);
         volume.state.lock().pages.entry(ino).or_default().reading += 1;
         let _reading = Reading(self);
-        let (parts, from) = self.fetch(range.clone()).await?;
+        let (parts, from) = self.fetch(range.clone(), false).await?;
         volume.check_other_pages(ino).await;
 
         let state = &mut *volume.state.lock();

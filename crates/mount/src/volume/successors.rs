@@ -10,7 +10,7 @@ use crate::errors::{Result, errno};
 use crate::inodes::{Inode, Link};
 use crate::predict::UNSTAMPED;
 
-fn is_implicit(inode: &Inode) -> bool {
+pub(super) fn is_implicit(inode: &Inode) -> bool {
     inode.stat.is_dir() && inode.stat.last.is_none() && !inode.stat.path.is_root()
 }
 

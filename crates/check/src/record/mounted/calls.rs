@@ -99,10 +99,7 @@ impl Mounted {
 }
 
 pub fn with_parents(path: &std::path::Path) -> io::Result<&std::path::Path> {
-    let make = || path.parent().map_or(Ok(()), fs::create_dir_all);
-    // An implicit directory goes with its last file, which another session may delete meanwhile.
-    let is_gone = |kind| matches!(kind, ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle);
-    match make().or_else(|error| if is_gone(error.kind()) { make() } else { Err(error) }) {
+    match path.parent().map_or(Ok(()), fs::create_dir_all) {
         // It says so too when it cannot look at a directory that exists. The next call gives the real error.
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(path),
         made => made.map(|()| path),

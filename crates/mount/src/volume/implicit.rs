@@ -1,0 +1,68 @@
+//! An implicit directory goes with its last file. One that `mkdir` relies on must stay, as on a local disk.
+
+use std::ffi::OsStr;
+use std::time::{Duration, Instant};
+
+use fuser::{AccessFlags, Errno};
+use plait_client::{Path, Stat};
+use plait_model::late::Fate;
+
+use super::Volume;
+use super::successors::is_implicit;
+use crate::errors::{Result, errno};
+
+/// A program that has found a directory may take this long to make another in it.
+const RELIED_ON_FOR: Duration = Duration::from_secs(5);
+
+impl Volume {
+    /// Whether `name` is an implicit directory, or was one a moment ago.
+    pub fn was_implicit(&self, parent: u64, name: &OsStr) -> bool {
+        let path = self.path_of(parent).ok().flatten().and_then(|dir| dir.join(name.as_encoded_bytes()).ok());
+        path.is_some_and(|path| self.just_found(&path).is_some())
+    }
+
+    fn just_found(&self, path: &Path) -> Option<(u64, Stat)> {
+        let inodes = &mut self.state.lock().inodes;
+        let ino = inodes.at(path)?;
+        let inode = inodes.get(ino).ok()?;
+        let is_recent = inode.found_at.is_some_and(|at| Instant::now() < at + RELIED_ON_FOR);
+        (is_implicit(inode) && is_recent).then(|| (ino, inode.stat.clone()))
+    }
+
+    /// Makes it explicit for a `mkdir` of it or, with `is_above`, below it. For that it may have emptied just now.
+    pub async fn keep_dir(&self, parent: u64, name: &OsStr, is_above: bool) -> Result<()> {
+        let _paths = self.paths.read().await;
+        let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
+        let Some((ino, last)) = self.just_found(&path) else { return Ok(()) };
+        let (claim, found) = self.reserve(&path).await?;
+        let mut dir = match found {
+            Some(found) if found.is_dir() => found,
+            None if is_above && self.fate_of(ino).await? == Some(Fate::Stays) => last,
+            _ => return Ok(()),
+        };
+        self.follow_entries(&mut dir).await?;
+        self.make_explicit(&mut self.state.lock(), &dir)?;
+        self.drain().await;
+        claim.release().await.map_err(errno)
+    }
+
+    /// What became of a directory that is missing, unless something else has its name.
+    async fn fate_of(&self, ino: u64) -> Result<Option<Fate>> {
+        let (path, since) = {
+            let inodes = &mut self.state.lock().inodes;
+            let inode = inodes.get(ino)?;
+            let since = inode.stat.lineage.born.or(inode.anchor.map(|(since, _)| since));
+            let Some(since) = since.filter(|_| inode.is_named()) else { return Ok(None) };
+            (inode.stat.path.clone(), since)
+        };
+        self.session.fate_of_dir(&path, since).await.map(Some).map_err(errno)
+    }
+
+    /// The error for a name in a directory that is missing. If that has only moved, the name may well exist.
+    pub(super) async fn missing_from(&self, ino: u64) -> Errno {
+        match self.fate_of(ino).await {
+            Ok(Some(Fate::Stays | Fate::Deleted)) => Errno::ENOENT,
+            _ => Errno::ESTALE,
+        }
+    }
+}

@@ -1,0 +1,133 @@
+"""Calls whose meaning FUSE does not convey, and answers that depend on what a program did before."""
+
+import ctypes
+import errno
+import os
+import platform
+import struct
+
+import pytest
+from mounts import mounted, opened
+
+
+def show(top, session):
+    """Has the mount show all that the session has written."""
+    os.getxattr(top, f"user.plait.after.{session.token()}")
+
+
+def submit(file, *writes):
+    """The results of one `io_submit`. Each write is its bytes, offset and flags."""
+    numbers = {"x86_64": range(206, 210), "aarch64": (0, 1, 4, 2)}
+    setup, destroy, get_events, start = numbers[platform.machine()]
+    call, context, count = ctypes.CDLL(None).syscall, ctypes.c_ulong(), ctypes.c_long(len(writes))
+    buffers, events = [], (ctypes.c_int64 * 4 * len(writes))()
+    for data, offset, flags in writes:
+        buffer = ctypes.create_string_buffer(data)
+        request = struct.pack("12xiH2xIQQq16x", flags, 1, file, ctypes.addressof(buffer), len(data), offset)
+        buffers.append((buffer, ctypes.create_string_buffer(request)))
+    requests = (ctypes.c_void_p * len(writes))(*(ctypes.addressof(request) for _, request in buffers))
+    assert call(setup, len(writes), ctypes.byref(context)) == 0
+    assert call(start, context, count, requests) == len(writes)
+    assert call(get_events, context, count, count, events, None) == len(writes)
+    call(destroy, context)
+    return [event[2] for event in events]
+
+
+def test_each_write_of_an_asynchronous_batch_goes_where_its_flags_say(mount, arden):
+    arden.put("log", b"aa")
+    top = mount("arden", "--after", arden.token())
+    with opened(top / "log", os.O_WRONLY) as file:
+        arden.append("log", b"OTHER")
+        show(top, arden)
+        writes = (b"bb", 0, os.RWF_APPEND), (b"oth", 2, 0), (b"cc", 0, os.RWF_APPEND)
+        assert submit(file, *writes) == [2, 3, 2]
+    assert (top / "log").read_bytes() == b"aaothERbbcc"
+
+
+@pytest.mark.parametrize("buffers", [65, 257, 1024])
+def test_an_append_from_many_buffers_is_written_once(mount, buffers):
+    top, parts = mount(), [b"%d," % number for number in range(buffers)]
+    with opened(top / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND) as log:
+        for _ in range(2):
+            assert os.writev(log, parts) == len(b"".join(parts))
+            os.write(log, b"\n")
+        end = os.lseek(log, 0, os.SEEK_CUR)
+    assert (top / "log").read_bytes() == (b"".join(parts) + b"\n") * 2
+    assert end == (top / "log").stat().st_size
+
+
+def test_a_reader_goes_on_behind_bytes_that_were_overwritten(mount, arden):
+    arden.put("f", b"old ")
+    top = mount("arden", "--after", arden.token())
+    with opened(top / "f", os.O_RDONLY) as file:
+        assert os.read(file, 100) == b"old "
+        arden.write_at("f", 0, b"new ")
+        arden.append("f", b"more")
+        show(top, arden)
+        assert os.read(file, 100) == b"more"
+
+
+def test_a_reader_whose_bytes_have_moved_must_start_over(new_cluster, tmp_path):
+    cluster = new_cluster("--sites", "arden,brisk")
+    with cluster.connect("arden", "c") as near, cluster.connect("brisk", "c") as far:
+        near.put("log", b"first ")
+        far.wait_for(near.token())
+        with (
+            mounted(cluster, "arden", "c", tmp_path, "--after", near.token()) as top,
+            opened(top / "log", os.O_RDONLY) as ahead,
+            opened(top / "log", os.O_RDONLY) as behind,
+        ):
+            cluster.dev("partition", "arden")
+            far.append("log", b"brisk ")
+            late = far.token()
+            far.publish()
+            # Several, so that they do not move as one, and the last surely sorts after the other site's.
+            for _ in range(3):
+                near.append("log", b"arden ")
+                near.publish()
+            show(top, near)
+            assert (os.read(ahead, 100), os.read(behind, 6)) == (b"first arden arden arden ", b"first ")
+            cluster.dev("heal")
+            near.wait_for(late)
+            near.append("log", b"last")
+            show(top, near)
+            whole = near.get("log")
+            assert os.read(behind, 100) == whole[6:]
+            with pytest.raises(OSError, check=lambda error: error.errno == errno.ESTALE):
+                os.read(ahead, 100)
+            assert os.pread(ahead, 100, 0) == whole
+
+
+def test_sendfile_copies_all_of_a_file_that_is_opened_without_a_look_up(mount, tmp_path):
+    writer, reader = mount(), mount()
+    (writer / "f").write_bytes(b"old")
+    with opened(reader / "f", os.O_PATH) as place:
+        with open(writer / "f", "ab") as file:
+            file.write(b" and new")
+        with opened(f"/proc/self/fd/{place}", os.O_RDONLY) as file, opened(tmp_path / "copy") as copy:
+            assert os.sendfile(copy, file, 0, 100) == 11
+
+
+def test_a_directory_that_a_program_has_found_takes_a_new_one_after_it_has_emptied(mount, arden):
+    arden.put_many({f"{name}/file": b"" for name in ("found", "made", "free", "moved")})
+    top = mount("arden", "--after", arden.token())
+    with pytest.raises(FileExistsError):
+        (top / "made").mkdir()
+    assert all((top / name).is_dir() for name in ("found", "free", "moved"))
+    arden.delete_many([f"{name}/file" for name in ("found", "made", "free")])
+    arden.rename("moved", "elsewhere")
+    show(top, arden)
+    (top / "found/sub").mkdir()
+    assert (top / "made").is_dir()
+    assert not (top / "free").exists()
+    (top / "free").mkdir()
+    with pytest.raises(FileNotFoundError):
+        (top / "moved/sub").mkdir()
+
+
+def test_a_name_that_the_kernel_cannot_list_fails_the_listing_after_the_others(mount, arden):
+    arden.put_many({"a": b"", "k" * 1025: b"", "z": b""})
+    top, names = mount("arden", "--after", arden.token()), []
+    with pytest.raises(OSError, match="too long"):
+        names.extend(entry.name for entry in os.scandir(top))
+    assert names == ["a", "z"]
