@@ -43,15 +43,16 @@ machine, for 64 MiB of counting integers: 1.6 to fill (0.7 with joined gaps), 0.
 FUSE sends it as a plain write at the kernel's idea of the size. Taking every write at that offset for an append would misplace
 the bytes of programs that fill one file from several machines. The mount reads the caller's flags from `/proc/PID/syscall`
 instead. It does so for every write with an offset, since the kernel may drop a size that the mount has told it. A write of 4 KiB took
-60 µs (43 to 164) against 36 (21 to 93) with `O_APPEND`, which needs no such look: seven runs of a debug build at a load of 30.
+60 µs (43 to 164) against 36 (21 to 93) with `O_APPEND`, which then needed no such look: seven runs of a debug build at a load of 30.
 Keeping the last caller's file open cut the look itself from 13 to 3 µs, timed once from Python.
 
+For `io_submit` it [reads the requests from the caller's memory](bugs/an_asynchronous_append_keeps_what_others_appended.md).
 It cannot see `io_uring`, or a caller that it may not trace. The kernel adds only `O_SYNC` and `O_DSYNC` to a write's flags, so any design
 without the look must guess. A write at the kernel's size, into a file that has grown since, is an append for one program and the first
 rank's share of a file for another. Moving only past others' *appends* misplaces a deliberate overwrite, and still lets two such appenders
 erase each other. Neither was built.
 
-The kernel sets the offset from its size before it sends the request, and asks nothing first. So `io_submit` with `RWF_APPEND` and a plain
+The kernel sets the offset from its size before it sends the request, and asks nothing first. So `io_uring` with `RWF_APPEND` and a plain
 write at that offset reach the mount as the same request, and they need different results. Under Yama's default, that is so for every
 write of a program that a standing mount without root did not start.
 
