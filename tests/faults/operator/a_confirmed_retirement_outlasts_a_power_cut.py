@@ -1,3 +1,5 @@
+# needs root
+# also: remove
 """Corvel is lost for good, and the operator retires it. Arden's disks are slow to sync, and its power fails
 just after the command has said "corvel is retired". A retirement is for good, so once Arden's nodes run again
 they must serve, as a site that is alone does. The command may also wait or fail. In the control the power

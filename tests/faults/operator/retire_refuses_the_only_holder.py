@@ -1,3 +1,4 @@
+# also: relayed
 """Brisk loses its disks and returns with empty ones, as the manual allows. It has only a small part of the
 data again when the operator runs `plait admin retire arden` without `--force`. Arden answers, and is the only
 site with the files. Either the command refuses, or Brisk can read every flushed file. Variant: `relayed`

@@ -181,7 +181,7 @@ async fn only_a_present_node_with_its_present_key_is_heard_as_a_node() {
     let rig = Rig::start(3);
     let config = rig.cluster.client_config("arden").unwrap();
     let (removed, replaced) = (rig.node_identity("arden-2"), rig.node_identity("arden-1"));
-    rig.plait("admin remove DIR arden-2 --force");
+    rig.plait("admin remove DIR arden-2 --force --yes");
     rig.plait("admin rotate DIR arden-1");
     assert!(rig.plait("admin rotate DIR arden-1 --finish --timeout 90").contains("all 2 nodes"));
     let topology = rig.cluster.topology().unwrap();

@@ -111,6 +111,7 @@ impl Cluster {
     }
 
     pub async fn install(&mut self, topology: Topology) -> Result<()> {
+        self.check_way_back(&topology).await?;
         self.save(topology)?;
         let topology = self.written();
         // A retired site would stop before it had told anyone, so it hears from the others.
@@ -127,6 +128,29 @@ impl Cluster {
             accepted,
             "the change is in {} only: `plait admin apply` sends it again, and `plait admin pull` drops it",
             self.file().display()
+        );
+        Ok(())
+    }
+
+    /// An outbound-only site hears of a change only through gateways that it already dials, unless it is told here.
+    async fn check_way_back(&self, new: &Topology) -> Result<()> {
+        let old = self.running();
+        let dialler = old.wan.outbound_only.and_then(|site| new.site(site)).filter(|site| !site.retired);
+        let Some(Site { id, name, .. }) = dialler.filter(|site| self.session(&site.name).is_err()) else {
+            return Ok(());
+        };
+        let keeps_one =
+            |site: &Site| old.gateways(site.id).any(|it| new.gateways(site.id).any(|kept| kept == it));
+        if new.live_sites().any(|site| site.id != *id && keeps_one(site)) {
+            return Ok(());
+        }
+        let statuses = self.statuses().await?;
+        anyhow::ensure!(
+            !statuses
+                .iter()
+                .flat_map(|status| &status.links)
+                .any(|link| link.site == *name && link.reachable),
+            "{name} is outbound only and would never hear of this: add the new gateway first, and then drop the old"
         );
         Ok(())
     }
