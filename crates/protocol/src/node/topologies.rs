@@ -21,8 +21,9 @@ pub struct Topologies {
     introducing: Every,
     warning: Every,
     parting: Every,
-    /// The topology that retires the site, and when the node takes it.
+    /// The topology that ends this node, and when it takes that.
     last: Option<(Arc<Topology>, Now)>,
+    is_mute: bool,
 }
 
 /// A node that has not caught up has only its file. That may come from a stale deployment directory, and give it the
@@ -61,6 +62,10 @@ impl Topologies {
         if from.site != cx.me.site && topology.site(cx.me.site).is_some_and(|site| site.retired) {
             cx.paused_until = Now::MAX;
             self.last.get_or_insert((topology, cx.now + FAREWELL));
+        } else if topology.member(cx.me).is_none() && !cx.is_caught_up() {
+            // Stopping within a moment of its start would look like a failure to start. It has nothing to tell.
+            (cx.paused_until, self.is_mute) = (Now::MAX, self.last.is_none() || self.is_mute);
+            self.last.get_or_insert((topology, cx.now + FAREWELL));
         } else if self.last.is_none() {
             tracing::info!(version = topology.version, "learned a newer topology");
             cx.set_topology(topology);
@@ -78,7 +83,7 @@ impl Topologies {
         if let Some((last, _)) = self.last.take_if(|&mut (_, at)| at <= cx.now) {
             cx.set_topology(last);
         } else if let Some((last, _)) = &self.last {
-            if self.parting.due(cx.now, INTRODUCE_EVERY) {
+            if !self.is_mute && self.parting.due(cx.now, INTRODUCE_EVERY) {
                 let others: Vec<_> = cx.members().filter(|&node| node != cx.me).collect();
                 others.into_iter().for_each(|node| cx.send(node, Message::Topology(last.clone())));
             }
