@@ -6,6 +6,6 @@
 
 **Cause.** A holder asked for 32 MiB at once, dropped answers after 3 s, and asked again behind them. The supplier queued without limit, and outside the link's cap.
 
-**Fix.** Late answers are kept. The number of searches grows while answers take under a second and halves otherwise, and patience follows the last answer. A supplier keeps 32 answers for each asker at most, and sends them within the bulk ration. The same run took 14 s and 67 MiB, and the largest node had 50 MiB.
+**Fix.** Late answers are kept. The number of searches grows while answers take under a second and halves otherwise, and patience follows the last answer. A supplier keeps 32 answers for each asker at most, and sends them within the bulk ration. Two runs took 14 and 17 s and sent 67 and 78 MiB, and the largest node reached 50 and 174 MiB.
 
 **Test.** The case of this name; `hollow::a_refill_keeps_to_the_cap`.
