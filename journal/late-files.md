@@ -46,6 +46,12 @@ Between sites nothing moves a late file. Nor does anything move the write that w
 | `close`, `fsync` or `flush` after such a write | One more round trip to the panel. Python also looks before each append. |
 | A rename | One more index row for each file and directory, kept for good. A mount makes one more round trip, and Python and `plait mv` three, with a fourth beside the first read. For a directory they wait for the site's writes once more, or twice. |
 | An implicit directory in a mount | One more round trip for each look-up that the cache cannot answer. |
+| A path in a mount | The kernel keeps no directory's name, so each component reaches the mount. |
+
+Those are counted from the code. Timing could not resolve them: with debug builds on an overloaded machine, the median of 200 calls was 0.9 ms for a put, 4.9 ms to open, append
+and close, 4.8 ms for a mount's rename and 2.9 ms for Python's. The code from before took 1.6, 7.2, 7.7 and 3.1 ms two minutes later, so the load mattered more than the change.
+
+Python's rename first asked the panel and only then read. A silent panel then delayed the rename until its node no longer answered, so the two now run side by side.
 
 ## What is left
 A truncation or a change of attributes that a rename missed is still void: it has no bytes to keep. A rename that an old disk brings back after the retention window can make a late file whose bytes were freed, if the write's file was also replaced meanwhile.
