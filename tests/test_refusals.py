@@ -100,3 +100,25 @@ def test_a_file_can_be_emptied_but_none_made_when_there_are_too_many(arden, limi
     exceeds(arden.truncate, "new", 0)
     arden.truncate("0", 0)
     assert arden.get("0") == b""
+
+
+def test_what_a_refused_call_had_under_way_fails_no_later_write(arden, limit, tmp_path):
+    large = noise(40 * MIB)
+    for number in range(300):
+        (tmp_path / f"{number}").write_bytes(large[: 200_000 + number])
+    limit("--bytes", "100000")
+    for _ in range(5):
+        for call in (lambda: arden.put("large", large), lambda: arden.upload(tmp_path, "tree")):
+            exceeds(call)
+            arden.put("small", b"fits")
+
+
+def test_room_for_part_of_a_long_append_lets_no_marker_pass(cluster, container, arden, limit, tmp_path):
+    arden.put("log", b"")
+    arden.publish()
+    limit("--bytes", "300000")
+    with mounted(cluster, "arden", container, tmp_path, code=1) as top:
+        file = os.open(top / "log", os.O_WRONLY | os.O_APPEND)
+        os.write(file, noise(500_000))
+        exceeds(os.close, file)
+        exceeds((top / "done").touch)

@@ -130,6 +130,24 @@ fn what_only_an_unacknowledged_write_names_is_not_named_yet() {
 }
 
 #[test]
+fn a_refused_block_ends_its_own_write_and_no_other() {
+    let mut rig = Rig::open();
+    let lease = Some(rig.0.lease(Now::ZERO, None));
+    let stage = |rig: &mut Rig, name| {
+        let block =
+            Draft { payload: Some(Payload::new("data".into())), lease: lease.clone(), ..Draft::default() };
+        rig.0.write(Now::ZERO, [block], DEADLINE, name);
+    };
+    stage(&mut rig, "first");
+    rig.append("other");
+    stage(&mut rig, "queued");
+    rig.refuse();
+    stage(&mut rig, "later");
+    assert_eq!(rig.lacked_space(), ["first", "queued", "later"]);
+    assert_eq!(rig.sent(), [2]);
+}
+
+#[test]
 fn a_reader_is_denied_all_its_writes_at_once_and_goes_on_even_after_a_move() {
     let mut rig = Rig::open();
     rig.append("first");

@@ -18,7 +18,7 @@ pub async fn copy_between(
     options: Options,
     progress: &Progress,
 ) -> Result<()> {
-    let from = &top.path.clone();
+    let (from, session) = (&top.path.clone(), &session.in_order());
     let merge = &Merge::new(session, to, top.kind, Source::Remote(view, from), options).await?;
     let to = merge.top();
     let target = |stat: &Stat| {

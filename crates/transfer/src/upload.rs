@@ -36,6 +36,8 @@ pub async fn upload(
     options: Options,
     progress: &Progress,
 ) -> Result<()> {
+    // What is still under way after a refusal must not be sent, and meet the next call.
+    let session = &session.in_order();
     let status = tokio::fs::metadata(from).await.map_err(Error::at(from))?;
     let kind = if status.is_dir() { Kind::Directory } else { Kind::File };
     let merge = &Merge::new(session, to, kind, Source::Local(from), options).await?;

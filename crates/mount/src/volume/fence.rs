@@ -126,6 +126,7 @@ impl Volume {
         let found = self.session.latest().stat_many(losses.keys()).await.map_err(errno)?;
         let quota = self.session.quota().await.map_err(errno)?;
         let lacks_files = quota.is_some_and(|(quota, has)| quota.files.is_some_and(|most| has.files >= most));
+        let bytes_left = quota.and_then(|(quota, has)| Some(quota.bytes?.saturating_sub(has.bytes)));
         let mut is_hopeless = false;
         for ((path, loss), found) in losses.iter().zip(found) {
             let is_gone = loss.born.is_some() && found.is_none_or(|now| now.lineage.opening() > loss.born);
@@ -135,6 +136,7 @@ impl Volume {
                 is_hopeless |= is_open
                     || !loss.is_told
                     || (lacks_files && loss.born.is_none())
+                    || bytes_left.is_some_and(|left| left < loss.len as u64)
                     || self.session.try_room(loss.len).await.is_err();
             }
             if is_gone || !is_hopeless {

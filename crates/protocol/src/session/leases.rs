@@ -8,17 +8,22 @@ use std::{collections::VecDeque, time::Duration};
 use plait_model::retained::Claim;
 use plait_model::{Cut, Piece};
 
-use super::{Link, Session};
+use super::{Link, Series, Session};
 use crate::Now;
 use crate::wire::client::{Request, Seq, lease_term};
 
 /// Lasts until its last clone is dropped.
 #[derive(Clone, Debug)]
-pub struct Lease(Arc<Mutex<Claim>>);
+pub struct Lease(Arc<Mutex<Claim>>, Option<Series>);
 
 impl Lease {
     fn claim(&self) -> MutexGuard<'_, Claim> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The blocks that are staged under it, and their commit, are a series.
+    pub(super) fn series(&self) -> Option<Series> {
+        self.1.clone()
     }
 
     pub(super) fn cut(&self) -> Option<Arc<Cut>> {
@@ -65,7 +70,7 @@ impl Leases {
             return None;
         }
         let mut all = Claim::default();
-        self.all.iter().filter_map(Weak::upgrade).for_each(|claim| all.merge(&Lease(claim).claim()));
+        self.all.iter().filter_map(Weak::upgrade).for_each(|claim| all.merge(&Lease(claim, None).claim()));
         self.renewed = (!all.is_empty()).then_some(now);
         self.renewed.map(|_| Request::Lease(all, now - *self.since.get_or_insert(now)))
     }
@@ -75,7 +80,8 @@ impl<W> Session<W> {
     /// Keeps `cut` readable, or else what is staged under the lease.
     pub fn lease(&mut self, now: Now, cut: Option<Arc<Cut>>) -> Lease {
         self.begin_waiting(now);
-        let lease = Lease(Arc::new(Mutex::new(Claim { cut, ..Claim::default() })));
+        let series = cut.is_none().then(Series::default);
+        let lease = Lease(Arc::new(Mutex::new(Claim { cut, ..Claim::default() })), series);
         self.leases.all.push(Arc::downgrade(&lease.0));
         lease
     }

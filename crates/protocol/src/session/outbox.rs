@@ -126,9 +126,11 @@ impl Outbox {
     pub fn drop_refused(&mut self, error: &Error) -> Dropped {
         let mut dropped = Dropped { seqs: Vec::new(), deps: Deps::default() };
         let mut refused = true;
+        // A staged block changes no file yet, so only the rest of its own series follows it.
+        let is_change = self.queue.get(self.sent).is_some_and(|first| !first.op.edits.is_empty());
         for mut queued in self.queue.split_off(self.sent) {
             let follows = queued.series.as_ref().is_some_and(|series| series.refusal().is_some());
-            if refused || follows || is_refused_alike(&queued.op, error) {
+            if refused || follows || (is_change && is_refused_alike(&queued.op, error)) {
                 queued.series.iter().for_each(|series| series.refuse(error));
                 refused = queued.op.more;
                 self.bytes -= cost(&queued.op);

@@ -54,7 +54,8 @@ impl<W> Session<W> {
     /// a chunk that held its start would hold back the operations before it.
     pub fn write(&mut self, now: Now, drafts: impl IntoIterator<Item = Draft>, deadline: Now, waiter: W) {
         let mut drafts = drafts.into_iter().peekable();
-        let series = drafts.peek().and_then(|draft| draft.series.clone());
+        let series =
+            drafts.peek().and_then(|draft| draft.series.clone().or_else(|| draft.lease.as_ref()?.series()));
         if let Some(error) = self.ended.as_ref().or(series.as_ref().and_then(Series::refusal)) {
             return self.events.push_back(Event::Done(waiter, Err(error.clone())));
         }
