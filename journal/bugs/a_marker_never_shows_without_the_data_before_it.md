@@ -13,6 +13,9 @@ staged block of the refused size is accepted. The error of an exit or a `dup2` r
 copy && rm source` keeps its source. After the error, files that have bytes can be removed or emptied, and after the first of
 those anything can.
 
+A file that was refused whole has no name to remove. At first the fence then stood for good behind a download's temporary file, so an
+`unlink` that finds nothing there counts as its removal.
+
 The cost is availability: one lost write stops all writers of a standing mount, also those whose small files would fit. Two kinds
 of marker still pass for a program that has had the error and ignores it: the removal of a file that has bytes, which cannot be
 told from making room, and any marker once there is room again.

@@ -33,6 +33,15 @@ fn dies(stat: &str) -> Option<bool> {
 pub struct Syscalls(Mutex<Option<(u32, File)>>);
 
 impl Syscalls {
+    /// Whether it is seen to remove a name.
+    pub fn unlinks(&self, thread: u32) -> bool {
+        self.of(thread).is_some_and(|(number, _)| match number {
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_unlink => true,
+            number => number == libc::SYS_unlinkat,
+        })
+    }
+
     /// Whether it is seen to be in `close` itself.
     pub fn closes(&self, thread: u32) -> bool {
         self.of(thread).is_some_and(|(number, _)| number == libc::SYS_close)

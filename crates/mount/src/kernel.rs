@@ -215,6 +215,9 @@ impl Filesystem for Kernel {
             let Some(retry) = retry else {
                 let look = || volume.showing(volume.lookup(parent.0, &name, || syscalls.creates(thread)));
                 let found = look().await;
+                if matches!(found, Err(Errno::ENOENT)) {
+                    volume.note_missing(parent.0, &name, || syscalls.unlinks(thread));
+                }
                 let may_go = may_write && volume.was_implicit(parent.0, &name);
                 let Some(path) = may_go.then(|| syscalls.makes_dir(thread)).flatten() else { return found };
                 // Whoever may not write still hears that it exists.

@@ -4,6 +4,8 @@
 //! the site has room. Meanwhile a program that has had the error may still make room.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 
 use fuser::Errno;
 use plait_client::{Error, Path};
@@ -113,6 +115,18 @@ impl Volume {
             inode.stat.path.clone()
         };
         self.admit(intent(&path)).await
+    }
+
+    /// A file that was refused whole has no name, so the kernel ends its removal at the look-up. That counts too.
+    pub fn note_missing(&self, parent: u64, name: &OsStr, unlinks: impl FnOnce() -> bool) {
+        if self.state.lock().fence.losses.is_empty() {
+            return;
+        }
+        let path = self.path_of(parent).ok().flatten().and_then(|dir| dir.join(name.as_bytes()).ok());
+        let is_lost = |path: &Path| self.state.lock().fence.losses.contains_key(path);
+        if let Some(path) = path.filter(|path| is_lost(path) && unlinks()) {
+            self.state.lock().fence.losses.remove(&path);
+        }
     }
 
     /// Forgets the losses that no longer hold changes back. True if the container has all the files that it may.
