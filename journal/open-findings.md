@@ -22,7 +22,8 @@ What is known to be wrong or short of its rule.
 - `RWF_APPEND` through `io_uring`, or from a program that the mount may not trace, **can overwrite bytes that the site does not show yet**.
   [FUSE does not pass the flag](mount-pages.md#rwf_append).
 - A holder's unacknowledged write can show behind the next holder, if most of its panel restarts while its only copy is on an absent disk.
-- `mkdir -p` can fail with `ENOENT` or `ESTALE` while another session deletes the last file of an implicit parent.
+- In a program that the mount may not trace, an append from many buffers can be torn, and `mkdir -p` can fail while another session
+  deletes the last file of an implicit parent.
 - A mount that starts after a late change to a directory shows only nanoseconds of it in the mtime, which `make` misses.
 
 ## The simulation

@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import os
 import platform
 import struct
@@ -131,3 +132,34 @@ def test_a_name_that_the_kernel_cannot_list_fails_the_listing_after_the_others(m
     with pytest.raises(OSError, match="too long"):
         names.extend(entry.name for entry in os.scandir(top))
     assert names == ["a", "z"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_an_appenders_position_follows_a_file_that_another_mount_has_shortened(mount):
+    one, two = mount(), mount()
+    with open(one / "log", "ab", buffering=0) as log:
+        log.write(b"a long record")
+        os.fsync(log.fileno())
+        with open(two / "log", "r+b") as other:
+            fcntl.flock(other, fcntl.LOCK_EX)
+            other.truncate(1)
+        fcntl.flock(log, fcntl.LOCK_EX)
+        log.write(b"b")
+        assert log.tell() == 2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_a_hard_link_is_one_file_in_another_mount(mount):
+    one, two = mount(), mount()
+    (one / "a").write_text("old")
+    os.link(one / "a", one / "b")
+    (two / "a").write_text("new")
+    assert (two / "b").read_text() == "new"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_a_file_that_has_a_directorys_path_shows(mount, arden):
+    arden.put("a", b"saved")
+    arden.put("a/b", b"")
+    top = mount("arden", "--after", arden.token())
+    assert b"saved" in [path.read_bytes() for path in top.rglob("*") if path.is_file()]

@@ -156,6 +156,22 @@ def test_a_write_that_may_be_an_append_is_turned_back_from_bytes_that_the_kernel
     eventually(lambda: arden.get("log") == expected)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_an_append_that_the_mount_cannot_see_keeps_what_the_site_does_not_show_yet(new_cluster, tmp_path):
+    cluster = new_cluster("--sites", "arden,brisk")
+    with cluster.connect("brisk", "c") as far:
+        far.put("log", b"start ")
+        with mounted(cluster, "arden", "c", tmp_path, "--after", far.token()) as top:
+            cluster.dev("partition", "arden")
+            far.append("log", b"brisk ")
+            far.publish()
+            with opened(top / "log", os.O_WRONLY) as log:
+                write_unseen(log, b"arden ", 0, os.RWF_APPEND)
+            cluster.dev("heal")
+            far.wait_for(os.getxattr(top, "user.plait.token").decode())
+        assert sorted(far.get("log").split()) == [b"arden", b"brisk", b"start"]
+
+
 def test_a_write_that_may_be_an_append_fills_the_hole_before_another_writers_share(mount, arden):
     top = mount()
     with opened(top / "shared", os.O_WRONLY | os.O_CREAT) as file:

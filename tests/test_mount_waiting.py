@@ -46,7 +46,9 @@ def test_listings_and_stat_show_what_another_mount_has_just_done(mount, write):
         (writer / name).mkdir()
         assert name in os.listdir(reader)
         assert os.listdir(reader / name) == []
+        before = (reader / name).stat().st_mtime_ns
         write(writer / name / "out", b"old")
+        assert (reader / name).stat().st_mtime_ns > before
         assert sorted(os.listdir(reader / name)) == sorted(os.listdir(writer / name))
         assert (reader / name / "out").stat().st_size == 3
         overwrite(writer / name / "out", b"longer")

@@ -8,6 +8,7 @@
 calls from the look-up's kind, mode and size alone.
 
 **Fix.** Every look-up asks the name's panel. That ends the kind, and brings `stat` under close-to-open. It costs a round trip
-within the site for each component of a path, where a cached hit had cost none.
+within the site for each component of a path, where a cached hit had cost none. A `stat` four levels down took 2.5 ms in one run of a debug build
+on a busy machine, against 0.06 ms in a release build of 0.4.0.
 
 **Test.** The case of this name.

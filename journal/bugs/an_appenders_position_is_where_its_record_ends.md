@@ -11,3 +11,4 @@ reading.
 size, so after another mount has shortened the file the position is too high until a `stat`.
 
 **Test.** The case of this name.
+One with a shortened file in `tests/test_mount_calls.py` is expected to fail.

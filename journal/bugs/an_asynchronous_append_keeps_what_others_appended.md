@@ -12,3 +12,4 @@ there is no fix: [an append and a plain write arrive as the same request](../mou
 refuse every write at a file's end.
 
 **Test.** The case of this name, and a mixed batch in `tests/test_mount_calls.py`.
+One with `io_uring` in `tests/test_mount_pages.py` is expected to fail.

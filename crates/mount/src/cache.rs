@@ -305,9 +305,10 @@ impl Cache {
         self.entry_mut(path).asked = None;
     }
 
-    /// Likewise for the names in a directory.
+    /// Likewise for the names in a directory, and the time that follows from them.
     pub fn doubt_listing(&mut self, dir: &Path) {
-        self.dir(dir.as_bytes()).listed = None;
+        let dir = self.dir(dir.as_bytes());
+        (dir.listed, dir.timed) = (None, None);
     }
 
     /// Likewise for a name that has been made or removed other than through the backlog.

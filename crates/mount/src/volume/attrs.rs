@@ -70,6 +70,7 @@ impl Volume {
         self.state.lock().inodes.get(ino)?.kernel_size = node.stat.size;
         if node.stat.is_dir() && node.links > 0 {
             let _paths = self.paths.read().await;
+            self.catch_up_entries(&node.stat.path, async {}).await?;
             self.follow_entries(&mut node.stat).await?;
             // This gives its ctime.
             let time = node.stat.dated;
