@@ -87,7 +87,7 @@ The cutter looks for that ten times a second.
 | --- | --- | --- |
 | Copies of other nodes' lanes, one every 2 s, or all at once from a swamped node | strain is 60 or more, and 20 above another node's | none; written data stays where it is |
 | An index replica | strain has been 60 or more, and 20 above that of another node with a replica, for 10 s | the new replica reads the index records of all lanes; the old one serves until it is ready |
-| Writers, a quarter every 2 s, or all at once from a swamped node | slowness has been 60 or more for 10 s, which is a delay of 2.5 times the usual; or the node is still swamped after 1 s | each session reconnects, and its writes then cross the network once more |
+| Writers, a quarter every 2 s, or all at once from a swamped node | slowness has been 60 or more for 10 s, which is a delay of 2.5 times the usual; or the node is still swamped after 0.8 s | each session reconnects, and its writes then cross the network once more |
 
 - Each move of a copy adds a range to the directory for good. So a cutter makes three for each node, and then one for each
   node in ten minutes. A node that is slow or short of space can still shed one every 2 s.

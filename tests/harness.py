@@ -104,11 +104,14 @@ class Cluster(Directory):
     def pid(self, node):
         return int((self.dir / node / "pid").read_text())
 
-    def kill(self, *nodes):
-        """Sends SIGKILL to all the nodes at once, and waits until they are gone."""
+    def send_kill(self, *nodes):
         for pid in {self.pid(node) for node in nodes} - self._killed:
             os.kill(pid, 9)
             self._killed.add(pid)
+
+    def kill(self, *nodes):
+        """Sends SIGKILL to all the nodes at once, and waits until they are gone."""
+        self.send_kill(*nodes)
         for node in nodes:
             self.dev("stop", node, "--kill")
 

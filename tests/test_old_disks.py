@@ -66,6 +66,26 @@ def shows(cluster, site, files):
     eventually(is_shown, f"{site} to show {list(files)}")
 
 
+def rename_outside_any_cut(cluster, session, others):
+    """Arden loses its majority and Brisk, and `f` becomes `g` while the last cut is still recent."""
+
+    def is_in_time():
+        cluster.dev("up")
+        settle(cluster, "arden")
+        cluster.kill(*cluster.nodes("brisk"))
+        cluster.send_kill(*others)
+        try:
+            session.rename("f", "g")
+            return True
+        except plait.UnavailableError as error:
+            assert "waiting for a read" in str(error)
+            return False
+        finally:
+            cluster.kill(*others)
+
+    assert any(is_in_time() for _ in range(10))
+
+
 def bring_one_back_after_freeing(cluster, holders):
     cluster.end_sessions()
     back_up(cluster, holders)
@@ -85,9 +105,7 @@ def test_an_old_disks_rename_does_not_hide_a_file_behind_freed_bytes(new_cluster
     holders, others = cluster.nodes("arden")[:2], cluster.nodes("arden")[2:]
     assert arden.get("g") == b"good"
     settle(cluster, "arden")
-    # The rename reaches no cut, since the site has no majority, and no other site.
-    cluster.kill(*others, *cluster.nodes("brisk"))
-    arden.rename("f", "g")
+    rename_outside_any_cut(cluster, arden, others)
     bring_one_back_after_freeing(cluster, holders)
     for site in "arden", "brisk":
         settle(cluster, site)
@@ -106,8 +124,7 @@ def test_a_write_behind_such_a_rename_shows_once_the_freed_bytes_are_declared_lo
     arden.flush(PATIENCE)
     settle(cluster, "arden")
     assert arden.get("g") == b"good"
-    cluster.kill(*others, *cluster.nodes("brisk"))
-    arden.rename("f", "g")
+    rename_outside_any_cut(cluster, arden, others)
     arden.put("behind", b"sound")
     bring_one_back_after_freeing(cluster, holders)
 

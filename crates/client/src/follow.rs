@@ -131,9 +131,11 @@ impl Follow {
             Err(Error::NotFound(_) | Error::IsDirectory(_)) => None,
             Err(error) => return Err(error.clone()),
         };
-        match &chunk {
-            Some(chunk) => (*offset, self.download) = (*offset + chunk.len() as u64, download.ok()),
-            None => self.replay = None,
+        *offset += chunk.as_ref().map_or(0, |chunk| chunk.len() as u64);
+        // The lease goes with the last chunk, since the caller may be slow to come back.
+        self.download = download.ok().filter(|download| chunk.is_some() && *offset < download.stat.size);
+        if self.download.is_none() {
+            self.replay = None;
         }
         Ok(chunk)
     }

@@ -20,6 +20,7 @@ mod shared;
 mod shortcut;
 mod sides;
 mod spares;
+mod standstill;
 mod systemd;
 mod threads;
 mod timer;
@@ -96,6 +97,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     let (shared, mut halted) =
         Shared::new(setup, store, index_dir, threads, (lookups, lookup_threads()), audit, &config);
     introduce.send(shared.clone())?;
+    standstill::watch(shared.clone())?;
     let listener = tls::listen(config.bind).with_context(|| format!("cannot listen on {}", config.bind))?;
     let (node, version) = (config.topology.node_name(config.id), env!("CARGO_PKG_VERSION"));
     tracing::info!(node, address = %config.bind, version, "serving");

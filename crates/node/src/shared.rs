@@ -208,6 +208,12 @@ impl Shared {
         })
     }
 
+    /// Lets nothing into or out of the node during `wait`.
+    pub fn stand_still(&self, wait: impl FnOnce()) {
+        let _core = self.core();
+        wait();
+    }
+
     /// Sends nothing more, and lets the replicas write a last checkpoint.
     pub fn stop(&self) {
         let mut core = self.core();

@@ -15,13 +15,14 @@ use crate::precedence::Precedence;
 use crate::register::{Register, Registers, Stored};
 use crate::segment::{self, Segment};
 use crate::space::{self, Space};
+use crate::stall::Calls;
 use crate::{Options, directory::Directory, error::Fault, pool::Pool};
 
 /// Up to this many lanes sync at once, none waiting for another.
 const WRITERS: usize = 128;
 const READERS: usize = 32;
-/// The scrub, the patrol, salvage, freeing, and two for verifications and renames.
-const BACKGROUND: usize = 6;
+/// The scrub, the patrol, salvage, the probe, freeing, and two for verifications and renames.
+const BACKGROUND: usize = 7;
 const RETRY: Duration = Duration::from_millis(100);
 /// A segment is at most this part of the lanes' data, or of this size, so that the ballast has room to rewrite one.
 const SEGMENT_PART: u64 = 32;
@@ -37,6 +38,7 @@ pub struct Disk {
     pub space: Space,
     ballast: Ballast,
     pub cached: Cached,
+    pub calls: Calls,
     registers: Registers,
     /// Open files, by segment id.
     pub files: Cache<u64, Arc<File>>,
@@ -66,6 +68,7 @@ impl Disk {
         Self {
             space: Space::new(options.space_limit, lanes.iter().map(Lane::stored_bytes).sum()),
             cached: Cached::default(),
+            calls: Calls::default(),
             precedence: Precedence::default(),
             site,
             files: Cache::new(options.open_files),
@@ -164,7 +167,7 @@ impl Disk {
     pub fn attempt<T>(&self, write: impl Fn() -> Result<T, Fault>) -> Result<T, Fault> {
         let mut made_room = false;
         loop {
-            match write() {
+            match self.calls.timed(&write) {
                 Err(Fault::NoRoom) if !std::mem::replace(&mut made_room, true) => self.make_room(),
                 Err(Fault::Busy) if self.rest(RETRY) => {
                     self.files.clear();

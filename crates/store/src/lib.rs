@@ -24,11 +24,12 @@ mod scan;
 mod scrap;
 mod segment;
 mod space;
+mod stall;
 mod upkeep;
 mod verify;
 mod write;
 
-use std::{ops::Range, path::Path, sync::Arc};
+use std::{ops::Range, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use plait_model::batch::Batch;
@@ -108,6 +109,11 @@ impl Store {
             }
         }
         None
+    }
+
+    /// For how long the oldest read or write that is under way has waited for the disk.
+    pub fn longest_wait(&self) -> Duration {
+        self.disk.calls.longest()
     }
 
     /// Something else in the data directory has found no space.

@@ -56,7 +56,7 @@ pub fn held_outlines(disk: &Arc<Disk>, lane: LaneId, range: Range<Offset>, budge
 
 fn answer(disk: &Arc<Disk>, read: impl FnOnce(&Arc<Disk>) -> Outcome + Send + 'static) {
     let shared = disk.clone();
-    disk.readers.run(move || (shared.report)(read(&shared)));
+    disk.readers.run(move || (shared.report)(shared.calls.timed(|| read(&shared))));
 }
 
 fn read_batches(disk: &Arc<Disk>, lane: LaneId, range: Range<Offset>, budget: usize) -> Option<Vec<Batch>> {

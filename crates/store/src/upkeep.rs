@@ -1,9 +1,9 @@
-//! The store's standing tasks: space reports, the patrol of file sizes, the scrub and salvage.
+//! The store's standing tasks: space reports, the patrol of file sizes, the scrub, salvage and the probe.
 
 use std::{io::ErrorKind, iter, sync::Arc, time::Duration};
 
 use crate::lane::{Extent, Lane};
-use crate::{disk::Disk, pack, reserve, salvage, scan, space::NEARLY_FULL, verify, write};
+use crate::{disk::Disk, pack, reserve, salvage, scan, space::NEARLY_FULL, stall, verify, write};
 
 const TICK: Duration = Duration::from_secs(1);
 const TICK_WHEN_NEARLY_FULL: Duration = Duration::from_millis(100);
@@ -12,7 +12,7 @@ const PATROLLED_PER_TICK: usize = 64;
 const IDLE: Duration = Duration::from_secs(30);
 
 pub fn start(disk: &Arc<Disk>) {
-    for task in [watch, scrub, salvage::run] {
+    for task in [watch, scrub, salvage::run, stall::probe] {
         let shared = disk.clone();
         disk.background.run(move || task(&shared));
     }

@@ -1,4 +1,4 @@
-# xfail
+# needs root
 """One of three machines has a disk that hangs: its syncs never return. Its writers move to the other two, and
 go on. A file that is then written and deleted must be freed on the sound disks, as it is when that machine is
 silent altogether, which is the control. The window is 2 s, and so is a lease's term; the case waits for 90 s.

@@ -1,4 +1,4 @@
-# xfail
+# needs root
 """A job writes while its site is cut off. Then the disk of the node that took the write hangs: reads of its
 stored data never return. The partition heals. The other copy is sound, so the job's flush must succeed within
 90 s, and the other site must show the file. That node may exit. In the control it is paused altogether. Needs

@@ -1,4 +1,3 @@
-# xfail
 """A job holds a view of a file that has since been replaced. The job is stopped for 50 s, as by Ctrl-Z or a
 scheduler, and meanwhile the operator restarts the nodes one at a time, as the manual says. A process loses
 its leases only after 60 s, so the job must still read its view. The window is 15 s, the shortest with a term

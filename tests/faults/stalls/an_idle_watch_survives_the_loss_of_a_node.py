@@ -1,4 +1,3 @@
-# xfail
 """Jobs wait for a result with `watch`, `follow` and `plait tail -f`, and with a time-out of 5 s for the
 site's answers. While nothing changes, one node of three is killed; the other two serve all along. Watches and
 follows survive the loss of a node, so each must still deliver the result that is written later. With

@@ -1,4 +1,3 @@
-# xfail
 """A running job holds an open view of a file that is then replaced. One node of three loses its links to the
 other two for 45 s, and the job can still reach all nodes. It is neither stopped nor cut off, and a view's
 data is kept until it is closed: so after the heal it must still read its view. Each node is tried in turn.

@@ -1,4 +1,3 @@
-# xfail
 """A consumer follows a small log, takes its first chunk, and is then busy. In another container 48 MiB are
 written and deleted. With a window of one second their space must come back within 150 s. In the control the
 consumer has also taken one later append."""

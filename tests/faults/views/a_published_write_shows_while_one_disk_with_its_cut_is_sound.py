@@ -1,4 +1,3 @@
-# xfail
 """While arden-2 is down and the WAN is out, a job at Arden rewrites a file and closes its session, so the
 write is published. Then arden-0 gets a new, empty disk, arden-1 goes down with its disk intact, arden-2
 returns, and the WAN heals. Only one disk was lost. A published write shows in every later session at its

@@ -1,4 +1,5 @@
-# xfail
+# also: restart
+# also: slow
 """An operator adds a site to a cluster that holds flushed files, over a slow link. While the new site fills,
 the link drops for 4 s. Variants: `restart` (instead, one of the new site's nodes is restarted), `slow` (no
 fault, and a link of 2 Mbit/s). Jobs there look for a file that every other site showed long before. They must

@@ -1,4 +1,4 @@
-# xfail
+# also: first
 """An operator grows a cluster of one site from three machines to seven by the manual's steps: `grow`, start
 the nodes, `apply`. One of the new machines fails to start. No old node stops, and six of seven are up, so
 jobs must go on reading. A command may also refuse so large a step. The control starts all four. Variant:

@@ -1,4 +1,3 @@
-# xfail
 """An operator adds a site to a cluster that has run for longer than its retention window, over a slow link.
 While the site fills, one of its nodes is restarted. Whenever `plait health` exits 0 there, a job must be able
 to write a file and read it. The control restarts no node."""

@@ -1,4 +1,4 @@
-# xfail
+# needs root
 """One of three machines has a disk that hangs: its syncs never return. Writers have been moving off it for 40
 s. An operator restarts nodes one at a time as the manual says: once `plait health --strict` passes, the next
 node may stop. If it passes and that node stops, writes must go on. And whenever `plait health` exits with 0,

@@ -1,4 +1,3 @@
-# xfail
 """One of a site's three nodes has been drained for maintenance, and still runs. The operator restarts the
 others as the manual says: "It is safe to stop the next when `health --strict` returns". If that passes and a
 node is stopped, jobs must still write: two machines with room are up. The control drains nothing."""

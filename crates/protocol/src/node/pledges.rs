@@ -1,12 +1,12 @@
 //! What a node has pledged, and what it therefore refuses.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::disk::JobId;
 use plait_model::retained::{Claim, Pledge};
-use plait_model::{Cut, LaneId, Retained, codec};
+use plait_model::{Cut, LaneId, NodeId, Retained, codec};
 
 use crate::node::refusal::Refusal;
 use crate::wire::client::lease_term;
@@ -32,6 +32,8 @@ pub struct Floor {
     /// The floor waits for the records up to here, even at a site that has no room for their data.
     pub awaited_ends: Arc<Cut>,
     pub(super) saving: VecDeque<(JobId, Option<Arc<Revision>>)>,
+    /// When each node last polled this one as a cutter with a majority.
+    pub(super) cutters: BTreeMap<NodeId, Now>,
     /// The last bar that the published cut was found to cover.
     reached: Arc<Cut>,
     readable: bool,
@@ -64,6 +66,7 @@ impl Floor {
             is_awaited: false,
             awaited_ends: Arc::default(),
             saving: VecDeque::new(),
+            cutters: BTreeMap::new(),
             reached: Arc::default(),
             readable: true,
             history: VecDeque::new(),
@@ -78,6 +81,11 @@ impl Floor {
     /// How long a lease outlasts its last renewal.
     pub(super) fn lease_term(&self) -> Duration {
         lease_term(self.renewal())
+    }
+
+    /// Another cutter that has had a majority `since` then.
+    pub(super) fn rival_of(&self, cutter: NodeId, since: Now) -> Option<NodeId> {
+        self.cutters.iter().find(|&(&node, &at)| node != cutter && at > since).map(|(&node, _)| node)
     }
 
     pub(super) fn is_saved(&self) -> bool {

@@ -1,5 +1,7 @@
 //! A session's calls. Each is kept until it is answered, so that it can be put to the next node.
 
+use std::time::Duration;
+
 use super::{Event, Link, Outcome, Session};
 use crate::wire::client::{At, Basis, Call, CallId, Read, Request, Response, Value};
 use crate::{Error, Now, ms};
@@ -9,11 +11,25 @@ pub(super) struct Calling<W> {
     pub call: Call,
     pub since: Now,
     pub deadline: Now,
+    /// Until when a watch or follow waits for a change.
+    quiet_until: Now,
     /// `None` for the session's own fetch of a whole cut.
     pub waiter: Option<W>,
 }
 
+fn wait_of(call: &mut Call) -> Option<&mut Duration> {
+    let (Call::Read { read, .. } | Call::ReadEarly { read, .. }) = call else { return None };
+    if let Read::Changes { wait, .. } | Read::Growth { wait, .. } = read { Some(wait) } else { None }
+}
+
 impl<W> Calling<W> {
+    /// The next node is to hold the call only for the rest of its wait.
+    pub fn count_down(&mut self, now: Now) {
+        if let Some(wait) = wait_of(&mut self.call) {
+            *wait = self.quiet_until.saturating_sub(now);
+        }
+    }
+
     pub fn request(&self, id: CallId) -> Request {
         Request::Call { id, basis: self.basis.clone(), call: self.call.clone() }
     }
@@ -45,9 +61,16 @@ impl<W> Session<W> {
     pub(super) fn start_call(&mut self, now: Now, call: Call, deadline: Now, waiter: Option<W>) {
         self.begin_waiting(now);
         self.next_id += 1;
-        let (id, basis, call) = (self.next_id, self.past.basis(), self.past.adapt(call));
-        let calling =
-            Calling { basis: Basis { whole: waiter.is_none(), ..basis }, call, since: now, deadline, waiter };
+        let (id, basis, mut call) = (self.next_id, self.past.basis(), self.past.adapt(call));
+        let quiet_until = wait_of(&mut call).map_or(now, |wait| now.saturating_add(*wait));
+        let calling = Calling {
+            basis: Basis { whole: waiter.is_none(), ..basis },
+            call,
+            since: now,
+            deadline,
+            quiet_until,
+            waiter,
+        };
         if self.link == Link::Up {
             self.requests.push_back(calling.request(id));
         }

@@ -51,6 +51,7 @@ impl<W> Session<W> {
                 Error::Unavailable(format!("a write was not acknowledged in time: {}", self.holdup()));
             self.fail_waiting(|waiting| waiting.deadline <= now, &error);
         }
+        self.calls.values_mut().for_each(|calling| calling.count_down(now));
         let late = self.calls.iter().filter(|(_, calling)| calling.deadline <= now);
         let late: Vec<_> = late.map(|(&id, calling)| (id, calling.awaited())).collect();
         for (id, awaited) in late {

@@ -158,6 +158,8 @@ pub struct Report {
     /// The node has caught up: a round that began after this process did has been published.
     pub counts: bool,
     pub has_data: bool,
+    /// The members that were added while it ran, and of which no cutter has told it since.
+    pub strangers: Vec<NodeId>,
     /// An operator is telling the node that the site's disks are current.
     pub is_vouched: bool,
     /// Its policy, if the poll gave the digest of another.

@@ -309,14 +309,24 @@ fn sessions_open_one_after_another_at_an_empty_site_that_cannot_catch_up() {
 }
 
 #[test]
-fn a_new_site_that_hears_another_but_gets_none_of_its_data_serves_without_it() {
+fn a_new_site_that_hears_another_but_gets_none_of_its_data_takes_writes_and_gives_no_view() {
     case(&[THREE], async |sim| {
         publish(sim, node(0, 0), "far", "data").await;
-        stop_shipping(sim, |_| true);
+        let stopped = stop_shipping(sim, |_| true);
         sim.add_site(THREE).await;
         let client = open(sim, node(1, 0)).await;
         client.put("near", "data").await.unwrap();
-        assert_eq!(text(&client, "near").await.unwrap(), "data");
+        for restarted in [&[][..], &[node(1, 0)], &[0, 1, 2].map(|number| node(1, number))] {
+            restarted.iter().for_each(|&node| sim.world().end_process(node, Crash::PowerLoss));
+            restarted.iter().for_each(|&node| sim.world().start(node));
+            sim.sleep(SOON).await;
+            assert!(matches!(client.get("far").await, Err(plait_protocol::Error::Unavailable(_))));
+        }
+        sim.world().heal([stopped]);
+        sim.sleep(SOON).await;
+        for path in ["far", "near"] {
+            assert_eq!(text(&client, path).await.unwrap(), "data");
+        }
     });
 }
 

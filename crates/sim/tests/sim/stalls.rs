@@ -264,8 +264,10 @@ fn later_writes_do_not_keep_a_new_site_waiting_for_data_that_does_not_come() {
     for site in 0..2 {
         case(&[THREE], async move |sim| {
             publish(sim, node(0, 0), "old", "data").await;
-            stop_shipping(sim, |lane| lane.author() == node(0, 0));
+            stop_shipping(sim, |lane| lane.author() == node(0, 1));
+            let slow = stop_shipping(sim, |lane| lane.author() == node(0, 0));
             sim.add_site(THREE).await;
+            sim.sleep(ms(1000)).await;
             let writer = open(sim, node(site, 1)).await;
             let writes = async {
                 for _ in 0..16 {
@@ -273,8 +275,12 @@ fn later_writes_do_not_keep_a_new_site_waiting_for_data_that_does_not_come() {
                     sim.sleep(ms(400)).await;
                 }
             };
-            let first_read = sim.within(ms(4000), read(sim, node(1, 0), "absent"));
-            assert_eq!(futures::future::join(first_read, writes).await.0, Some(None));
+            let first_read = async {
+                sim.sleep(ms(1000)).await;
+                sim.world().heal([slow]);
+                sim.within(ms(4000), read(sim, node(1, 0), "old")).await
+            };
+            assert_eq!(futures::future::join(first_read, writes).await.0, Some(Some("data".into())));
         });
     }
 }

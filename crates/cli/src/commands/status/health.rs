@@ -71,7 +71,8 @@ impl Health {
     }
 
     fn judge(&self, status: &Status, topology: &Topology) -> Result<Findings> {
-        let mut findings = Findings { failures: failures(status, topology), warnings: warnings(status) };
+        let mut findings =
+            Findings { failures: failures(status, topology), warnings: warnings(status, topology) };
         if let Some(name) = &self.node {
             match status.nodes.iter().find(|node| node.name == *name) {
                 Some(node) if node.up => {}
@@ -92,6 +93,14 @@ impl Health {
     }
 }
 
+fn writable_machines(status: &Status, topology: &Topology) -> usize {
+    let writable =
+        status.nodes.iter().filter(|node| node.up && node.has_room && node.state == MemberState::Active);
+    let machines =
+        writable.filter_map(|node| Some(&topology.member(topology.node_named(&node.name)?)?.machine));
+    machines.collect::<BTreeSet<_>>().len()
+}
+
 /// What keeps a job at this site from writing or from reading.
 fn failures(status: &Status, topology: &Topology) -> Vec<String> {
     if let Some(waiting) = status.waiting {
@@ -100,22 +109,20 @@ fn failures(status: &Status, topology: &Topology) -> Vec<String> {
         return vec!["it publishes no cuts, which takes a majority of its nodes".into()];
     }
     let up = || status.nodes.iter().filter(|node| node.up);
-    let writable = up().filter(|node| node.has_room && node.state == MemberState::Active);
-    let machines: BTreeSet<_> = writable
-        .filter_map(|node| Some(&topology.member(topology.node_named(&node.name)?)?.machine))
-        .collect();
     // While the index is split anew, either layout will do.
     let ready: BTreeSet<ShardId> =
         up().flat_map(|node| &node.ready_shards).flat_map(|it| it.parse()).collect();
     let is_whole = |shard: &ShardId| ShardId::all(shard.of).all(|other| ready.contains(&other));
     let checks = [
-        (machines.len() < 2, "fewer than two machines can take writes"),
+        (writable_machines(status, topology) < 2, "fewer than two machines can take writes"),
         (!ready.iter().any(is_whole), "part of its index has no ready replica"),
     ];
     checks.into_iter().filter(|check| check.0).map(|check| check.1.into()).collect()
 }
 
-fn warnings(status: &Status) -> Vec<String> {
+fn warnings(status: &Status, topology: &Topology) -> Vec<String> {
+    let draining = status.nodes.iter().filter(|node| node.state == MemberState::Draining);
+    let has_none_to_spare = writable_machines(status, topology) < 3;
     let down = status.nodes.iter().filter(|node| !node.up).map(|node| &node.name);
     let full = status.nodes.iter().filter(|node| node.up && !node.has_room).map(|node| &node.name);
     let silent = status.links.iter().filter(|link| !link.reachable).map(|link| &link.site);
@@ -128,6 +135,7 @@ fn warnings(status: &Status) -> Vec<String> {
             status.nodes.iter().filter(|it| it.up && it.in_doubt).map(|it| &it.name).collect(),
         ),
         listed("full", full.collect()),
+        listed("draining", draining.map(|node| &node.name).collect()).filter(|_| has_none_to_spare),
         listed("not heard", silent.collect()),
         (short > 0).then(|| format!("{} short of copies", ByteSize(short))),
         (!status.index_complete).then(|| "the index is short of replicas".into()),

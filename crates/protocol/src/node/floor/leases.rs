@@ -16,6 +16,8 @@ use crate::node::io::ConnId;
 struct Lease {
     claim: Claim,
     principal: String,
+    /// When the node first heard of it, and when last.
+    arrived: Now,
     renewed: Now,
     /// How long it had lasted by then, at any node.
     age: Duration,
@@ -46,11 +48,13 @@ impl Leases {
         // The lanes that a session's cut leaves out are at the bar, and so is all that it has lost.
         claim.cut.iter_mut().for_each(|cut| Arc::make_mut(cut).join(&cx.floor.pledge.bar));
         let ends = cx.now + cx.floor.lease_term();
+        let arrived = self.sessions.get(&conn).map_or(cx.now, |lease| lease.arrived);
         self.sessions.insert(
             conn,
             Lease {
                 claim,
                 principal,
+                arrived,
                 renewed: cx.now,
                 age: age.min(cx.floor.lease_term()),
                 ends,
@@ -64,7 +68,21 @@ impl Leases {
         let (renewed, ends) = (cx.now, cx.now + cx.floor.lease_term() / 4);
         self.reads.pop_if(|last| last.claim.cut.as_ref().is_some_and(|it| Arc::ptr_eq(it, cut)));
         let (claim, principal) = (Claim { cut: Some(cut.clone()), ..Claim::default() }, principal.into());
-        self.reads.push(Lease { claim, principal, renewed, age: Duration::ZERO, ends, is_orphan: false });
+        self.reads.push(Lease {
+            claim,
+            principal,
+            arrived: renewed,
+            renewed,
+            age: Duration::ZERO,
+            ends,
+            is_orphan: false,
+        });
+    }
+
+    /// The connections whose leases have been here for a good part of a term.
+    pub fn settled(&self, cx: &Context) -> impl Iterator<Item = ConnId> {
+        let is_settled = |lease: &Lease| cx.now > lease.arrived + cx.floor.lease_term() / 4;
+        self.sessions.iter().filter(move |(_, lease)| is_settled(lease)).map(|(&conn, _)| conn)
     }
 
     pub fn orphan(&mut self, conn: ConnId) {

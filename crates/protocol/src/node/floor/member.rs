@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use plait_model::status::{FloorHold, HoldCause};
-use plait_model::{Cut, LaneId, Offset, Retained};
+use plait_model::{Cut, LaneId, NodeId, Offset, Retained};
 
 use super::leases::Leases;
 use crate::Now;
@@ -36,7 +36,7 @@ fn removed_nodes(cx: &Context) -> usize {
 
 impl Member {
     pub fn new(cx: &Context) -> Self {
-        let (leases_arrive, removed) = (cx.now + cx.floor.lease_term() / 4, removed_nodes(cx));
+        let (leases_arrive, removed) = (cx.now + cx.floor.lease_term(), removed_nodes(cx));
         let (term, first, count, open, is_late, asking) = Default::default();
         Self { leases_arrive, removed, term, first, count, open, is_late, asking }
     }
@@ -112,7 +112,7 @@ impl Member {
             incarnation: cx.incarnation,
             topology: cx.topology_stamp,
             ends,
-            short: self.short_of(cx, leases, &survey, ends.is_some()),
+            short: self.short_of(cx, leases, (route.cutter, &survey), ends.is_some()),
             bar: Some(cx.floor.pledge.bar.clone()).filter(|own| !survey.bar.covers(own)),
             count: self.count.clone(),
         };
@@ -128,9 +128,16 @@ impl Member {
         &self,
         cx: &Context,
         leases: &Leases,
-        survey: &Survey,
+        (cutter, survey): (NodeId, &Survey),
         consents: bool,
     ) -> Option<(Arc<Cut>, FloorHold)> {
+        // Each of two cutters goes on without the nodes that only the other hears, whose sessions have no cause to move.
+        if let Some(rival) = cx.floor.rival_of(cutter, cx.now.saturating_sub(cx.pace.suspicion)) {
+            return Some((
+                Arc::default(),
+                FloorHold { by: cx.topology.node_name(rival), cause: HoldCause::Silent },
+            ));
+        }
         let (mut wish, mut cause, nothing) = (survey.goal.clone(), None, Arc::<Cut>::default());
         let mut lower_to = |cut: Option<&Arc<Cut>>, why| {
             let cut = cut.unwrap_or(&nothing);

@@ -327,12 +327,18 @@ impl Home {
         for conn in self.referrals.tick(cx, self.writes.light_writers(cx.now)) {
             self.disconnected(conn);
         }
-        if cx.is_draining() && self.errands.is_idle() && self.stocktaking.is_idle() {
+        let leaving: Vec<_> = if cx.is_draining() && self.errands.is_idle() && self.stocktaking.is_idle() {
             // A session that is still opening may know no other node yet.
-            for conn in self.welcomed().collect::<Vec<_>>() {
-                cx.reply(conn, Reply::Leave);
-                self.disconnected(conn);
-            }
+            self.welcomed().collect()
+        } else if voter.is_stale(cx) && !voter.site_is_waiting(cx) {
+            // The rest of the site frees data without asking this node.
+            self.leases.settled(cx).filter(|conn| self.clients.contains_key(conn)).collect()
+        } else {
+            Vec::new()
+        };
+        for conn in leaving {
+            cx.reply(conn, Reply::Leave);
+            self.disconnected(conn);
         }
     }
 }

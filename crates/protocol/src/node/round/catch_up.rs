@@ -20,12 +20,8 @@ use crate::wire::lasting::{Lasting, Past};
 use crate::wire::peer::Message;
 use crate::{Now, ms};
 
-/// An empty site that has reached its goal waits for the rest of the others' data only while that keeps coming.
-const STALLED_AFTER: Duration = ms(2000);
-
 /// How long the only site of a cluster waits for all its nodes before it goes by a majority.
 const ALONE_WAITS: Duration = ms(3000);
-const ALONE_AND_EMPTY_WAITS: Duration = ms(10_000);
 
 /// Its answers speak for the time before these processes started, and their own memory for the time since.
 struct Question {
@@ -42,13 +38,13 @@ pub struct CatchUp {
     pub goal: Cut,
     /// An answering site is as old as this one, or knew of something that it has published.
     is_known: bool,
+    /// An answering site knew of something that this one has published.
+    has_a_past: bool,
     /// The newest that an answering site had.
     topology_version: u64,
     asking: Every,
     /// Since when the only site has had too few nodes that have caught up.
     short_since: Option<Now>,
-    /// How many bytes an empty site lacks and how far it is filled, and since when.
-    filling: Option<((u64, u64), Now)>,
     /// Why the last round could not publish.
     pub waiting: Option<Waiting>,
 }
@@ -83,9 +79,7 @@ impl CatchUp {
     /// With nobody to ask, the best that it can do is to give its other nodes a moment.
     fn holdup_alone(&mut self, cx: &Context, quorum: &Quorum) -> Option<Waiting> {
         let waited = cx.now - *self.short_since.get_or_insert(cx.now);
-        let is_enough = quorum.voters.len() == cx.members().count()
-            || (meet_every_majority(cx, quorum.with_data) && waited > ALONE_WAITS)
-            || (quorum.with_data == 0 && waited > ALONE_AND_EMPTY_WAITS);
+        let is_enough = quorum.is_whole || (quorum.has_every_cut(cx) && waited > ALONE_WAITS);
         (!is_enough).then_some(Waiting::ForNodes)
     }
 
@@ -102,8 +96,13 @@ impl CatchUp {
             self.asking = Every::default();
             Question { id: cx.random(), incarnations: incarnations().collect(), answers: BTreeMap::new() }
         });
+        question.answers.retain(|&site, _| cx.topology.site(site).is_some_and(|it| !it.retired));
         if question.answers.is_empty() {
             return Some(Waiting::ForAnotherSite);
+        }
+        let is_new = quorum.with_data == 0 && !self.has_a_past;
+        if !is_new && !quorum.has_every_cut(cx) {
+            return Some(Waiting::ForNodes);
         }
         // A site that has been added since cannot speak for this one's past.
         if !self.is_known
@@ -111,24 +110,18 @@ impl CatchUp {
         {
             return Some(waiting);
         }
-        let question = self.question.as_ref()?;
+        // The goal would do, but jobs at a new or wiped site would miss files that are old news at the others.
+        // One that has fallen silent might as well not have answered, as long as another has.
+        let answers = self.question.iter().flat_map(|it| &it.answers).filter(|_| quorum.with_data == 0);
+        let is_heard = |site| cx.directory.contacts().get(site).is_some_and(|it| it.reachable);
+        let hears_any = answers.clone().any(|(site, _)| is_heard(site));
+        let shown = answers.filter(|(site, _)| !hears_any || is_heard(site));
+        let wanted = shown.map(|(_, cut)| &**cut).chain([&self.goal]);
         if cx.topology.version < self.topology_version {
             Some(Waiting::ForTopology { version: self.topology_version })
-        } else if !has_reached(cx, cut, &self.goal) {
-            Some(Waiting::ForData { bytes: lead(&self.goal, cut) })
-        } else if quorum.with_data == 0 {
-            // The goal would do, but a new or wiped site is of little use before it has what the others show.
-            let bytes = question.answers.values().map(|theirs| lead(theirs, cut)).max().unwrap_or(0);
-            // Later writes, here or there, bring none of that.
-            let wanted = |lane| question.answers.values().map(|theirs| theirs.upto(lane)).max().unwrap_or(0);
-            let ends = quorum.ends.iter().filter(|&&(lane, _)| wanted(lane) > cut.upto(lane));
-            let filled = ends.map(|&(lane, end)| end.min(wanted(lane))).sum();
-            self.filling.take_if(|&mut (before, _)| (bytes, filled) != before);
-            let (_, since) = *self.filling.get_or_insert(((bytes, filled), cx.now));
-            let is_full = question.answers.values().all(|theirs| has_reached(cx, cut, theirs));
-            (!is_full && cx.now < since + STALLED_AFTER).then_some(Waiting::ForData { bytes })
         } else {
-            None
+            let lacks = wanted.filter(|wanted| !has_reached(cx, cut, wanted)).map(|wanted| lead(wanted, cut));
+            lacks.max().map(|bytes| Waiting::ForData { bytes })
         }
     }
 
@@ -161,7 +154,8 @@ impl CatchUp {
         let own = cut.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me.site);
         self.goal.join(&Cut { lanes: own.map(|(&lane, it)| (lane, it.clone())).collect(), ..Cut::default() });
         self.goal.join(&published);
-        self.is_known |= from <= cx.last_older_site || !published.lanes.is_empty();
+        self.has_a_past |= !published.lanes.is_empty();
+        self.is_known |= from <= cx.last_older_site || self.has_a_past;
         self.topology_version = self.topology_version.max(topology_version);
         question.answers.insert(from, cut);
     }

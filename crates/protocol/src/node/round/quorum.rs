@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use plait_model::{CutName, LaneId, NodeId, Offset};
+use plait_model::{CutName, NodeId};
 
 use super::roster::Roster;
 use crate::node::context::Context;
@@ -16,10 +16,10 @@ pub struct Quorum {
     pub voters: Voters,
     /// Those that have caught up meet every majority, so one of them has each cut that was ever published.
     pub is_current: bool,
-    /// How many have ever stored a cut.
+    /// How many have a disk that has ever caught up.
     pub with_data: usize,
-    /// While none has: how far each has sealed and indexed the lanes, beyond the cut.
-    pub ends: Vec<(LaneId, Offset)>,
+    /// No member is absent, but for added ones that have never taken part.
+    pub is_whole: bool,
 }
 
 /// Whether any majority of the site has one of so many nodes.
@@ -38,11 +38,17 @@ impl Quorum {
         if all < cx.majority() || (!is_current && all < up()) {
             return None;
         }
-        let voters = reports.clone().map(|(node, it)| (node, it.witness)).collect();
-        let with_data = reports.clone().filter(|(_, it)| it.has_data).count();
-        let ends = reports.filter(|_| with_data == 0).flat_map(|(_, it)| {
-            it.offers.iter().map(|offer| (offer.lane, offer.upto)).chain(it.indexed.iter().flatten().copied())
-        });
-        Some(Self { voters, is_current, with_data, ends: ends.collect() })
+        let voters: Voters = reports.clone().map(|(node, it)| (node, it.witness)).collect();
+        let is_stranger =
+            |node| current > 0 && reports.clone().all(|(_, it)| !it.counts || it.strangers.contains(&node));
+        let is_whole = cx.members().all(|node| voters.contains_key(&node) || is_stranger(node));
+        let with_data = reports.filter(|(_, it)| it.has_data).count();
+        Some(Self { voters, is_current, with_data, is_whole })
+    }
+
+    /// Whether a cut that was published cannot be only on absent disks, unless some are older than they seem.
+    /// An empty disk may have had any.
+    pub fn has_every_cut(&self, cx: &Context) -> bool {
+        self.is_whole || meet_every_majority(cx, self.with_data)
     }
 }

@@ -17,6 +17,9 @@ use crate::wire::peer::Message;
 use crate::wire::round::*;
 use crate::{Error, Now};
 
+/// No cutter's term. The stored cut has it until a disk that was empty has caught up, since a site that waits
+/// stores cuts too.
+const STILL_FILLING: u64 = 0;
 /// A ticket that has waited this long says nothing more of when its round began.
 const TICKET_LASTS: Duration = Duration::from_secs(60);
 
@@ -68,6 +71,8 @@ pub struct Voter {
     /// The last admitting round that it has heard of in each term.
     admitting: BTreeMap<u64, u64>,
     had_data: bool,
+    /// The newest member when the process started.
+    newest: Option<NodeId>,
     /// Drawn at the start. The node counts toward majorities once it is served.
     first_ticket: Ticket,
     drawn: Ticket,
@@ -94,11 +99,14 @@ pub struct Voter {
 
 impl Voter {
     pub fn new(cx: &mut Context, had_data: bool) -> Self {
+        let had_data = had_data && !cx.cuts.known.terms.contains_key(&STILL_FILLING);
+        Arc::make_mut(&mut cx.cuts.known).terms.remove(&STILL_FILLING);
         let first_ticket = cx.random() >> 1;
         Self {
             witness: Witness { incarnation: cx.incarnation, admissions: 0 },
             admitting: BTreeMap::new(),
             had_data,
+            newest: cx.members().max(),
             first_ticket,
             drawn: first_ticket,
             served: None,
@@ -238,6 +246,7 @@ impl Voter {
             self.witness.admissions += 1;
         }
         cx.share_topology(route.cutter, poll.topology);
+        cx.floor.cutters.extend(poll.quorate.then_some((route.cutter, cx.now)));
         if let Some(name) = poll.published {
             self.publish(cx, route, name, None);
         }
@@ -317,6 +326,10 @@ impl Voter {
             witness: self.witness,
             counts: self.counts(),
             has_data: self.has_data(),
+            strangers: cx
+                .members()
+                .filter(|&node| Some(node) > self.newest && !cx.directory.has_card(node))
+                .collect(),
             is_vouched: self.is_vouched,
             policy: poll.policy.is_some_and(|digest| digest != cx.policy_digest).then(|| cx.policy.clone()),
             want: self.want(cx.now),
@@ -369,12 +382,20 @@ impl Voter {
             cx.submit(Job::SaveElsewhere(cx.cuts.elsewhere.clone()));
         }
         cx.cuts.insert(name, cut, 2 * cx.topology.sites.iter().map(|site| site.nodes.len()).sum::<usize>());
-        let id = cx.next_id();
+        let id = self.save_cut(cx);
         self.saving.push_back((id, route, name));
         // While the disk is stuck, only the newest proposals can still matter.
         self.saving.drain(..self.saving.len().saturating_sub(16));
-        cx.submit(Job::SaveCut { id, cut: cx.cuts.known.clone() });
         cx.wake_now();
+    }
+
+    fn save_cut(&self, cx: &mut Context) -> JobId {
+        let (id, mut cut) = (cx.next_id(), cx.cuts.known.clone());
+        if !self.has_data() {
+            Arc::make_mut(&mut cut).terms.insert(STILL_FILLING, 0);
+        }
+        cx.submit(Job::SaveCut { id, cut });
+        id
     }
 
     pub fn cut_saved(&mut self, cx: &mut Context, job: JobId) {
@@ -387,7 +408,11 @@ impl Voter {
         let ticket = ticket.filter(|ticket| (self.first_ticket..=self.drawn).contains(ticket));
         // An earlier round may have counted on what this node's last process had stored.
         if (self.counts() || ticket.is_some()) && cx.cuts.publish(name) {
+            let had_data = self.has_data();
             self.served = self.served.max(ticket);
+            if !had_data {
+                self.save_cut(cx);
+            }
             while let Some((_, at)) = self.sent_at.pop_front_if(|&mut (it, _)| Some(it) <= ticket) {
                 self.informed_at = self.informed_at.max(Some(at));
             }

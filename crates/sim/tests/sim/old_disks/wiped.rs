@@ -159,6 +159,8 @@ fn a_wiped_site_that_restarts_while_it_catches_up_keeps_a_rename_that_it_confirm
         stop_shipping(sim, move |lane| lane == slow);
         wipe(sim, 1);
         sim.world().heal(apart);
+        sim.sleep(ms(2000)).await;
+        sim.vouch(SiteId(1)).await;
         renamer.flush(SOON).await.unwrap();
         sim.sleep(ms(500)).await;
         sim.world().destroy_site(SiteId(0));

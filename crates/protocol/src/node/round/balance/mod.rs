@@ -24,7 +24,7 @@ use crate::{Now, ms};
 const EVERY: Duration = ms(2000);
 const LOOK_EVERY: Duration = ms(100);
 /// A node that other nodes' lanes had swamped has recovered this long after they were moved.
-const RECOVERY: Duration = ms(1000);
+const RECOVERY: Duration = ms(800);
 /// Each move of a copy leaves a range in the directory for good. So a site makes this many for each node,
 /// and then one more for each in this time. A node that is slow or short of space can always shed.
 const MOVES: (f64, Duration) = (3.0, ms(600_000));
