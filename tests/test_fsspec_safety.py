@@ -287,7 +287,7 @@ def test_a_failure_in_pandas_leaves_the_old_file(fs, name):
         lambda: frame.to_pickle(url),
         lambda: pd.DataFrame({"a": [1]}).to_parquet(url, compression="no such codec"),
     ):
-        with pytest.raises(Exception, match=r"no_such_option|pickle|codec"):
+        with pytest.raises(Exception, match=r"no_such_option|pickle|local object|codec"):
             attempt()
     gc.collect()
     assert fs.cat(name) == OLD

@@ -173,7 +173,14 @@ impl Connection {
     }
 
     fn delete(&self, py: Python<'_>, path: &[u8]) -> PyResult<()> {
-        block(py, self.0.get(py)?.rm(path))
+        let session = self.0.get(py)?;
+        block(py, async {
+            // A waiting site has nothing to look at, and still acknowledges deletes.
+            match !path.ends_with(b"/") && session.site_is_waiting().await? {
+                true => session.delete(path).await,
+                false => session.rm(path).await,
+            }
+        })
     }
 
     /// Where a write to each path belongs, and what is there.
@@ -201,7 +208,8 @@ impl Connection {
         let (session, view, progress) = (self.0.get(py)?, view.inner(py)?, Progress::default());
         block(py, async {
             let (top, to) = (view.find(src, Last::Keep).await?, Path::file(dst).map_err(Error::from)?);
-            plait_transfer::copy_between(view, top, session, &to, Default::default(), &progress).await
+            let options = plait_transfer::Options { replaces_link: true, ..Default::default() };
+            plait_transfer::copy_between(view, top, session, &to, options, &progress).await
         })
     }
 
@@ -291,6 +299,10 @@ impl Connection {
 
     fn site_token(&self, py: Python<'_>, timeout: f64) -> PyResult<String> {
         Ok(block(py, self.0.get(py)?.site_token(duration(timeout)))?.to_string())
+    }
+
+    fn refresh(&self, py: Python<'_>) -> PyResult<()> {
+        block(py, self.0.get(py)?.refresh())
     }
 
     fn publish(&self, py: Python<'_>) -> PyResult<()> {

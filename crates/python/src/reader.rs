@@ -112,17 +112,11 @@ impl Reader {
     fn stat<'py>(&self, py: Python<'py>, path: &[u8], follow: bool) -> PyResult<Record<'py>> {
         let last = if follow { Last::Follow } else { Last::Keep };
         let reader = self.0.get(py)?;
-        let stat = block(py, async {
-            match reader.find(path, last).await? {
-                stat if !stat.is_dir() => Ok(stat),
-                // Its time takes another read, of the same view.
-                _ => {
-                    let view = reader.fixed().await?;
-                    let mut stat = view.find(path, last).await?;
-                    view.add_entry_times(std::slice::from_mut(&mut stat)).await.map(|()| stat)
-                }
-            }
-        });
+        let find = |view: plait_client::Reader| async move {
+            let mut stat = view.find(path, last).await?;
+            view.add_entry_times(std::slice::from_mut(&mut stat)).await.map(|()| stat)
+        };
+        let stat = block(py, reader.at_one_view(find));
         records::stat(py, stat?)
     }
 
@@ -131,13 +125,9 @@ impl Reader {
         py: Python<'py>,
         paths: Vec<Bound<'py, PyBytes>>,
     ) -> PyResult<Vec<Option<Record<'py>>>> {
-        let (reader, paths) = (self.0.get(py)?, slices(&paths));
-        let stats = block(py, async {
-            let (mut reader, mut found) = (reader.clone(), reader.find_many(&paths, Last::Keep).await?);
-            if found.iter().flatten().any(|stat| stat.is_dir()) {
-                reader = reader.fixed().await?;
-                found = reader.find_many(&paths, Last::Keep).await?;
-            }
+        let (reader, paths) = (self.0.get(py)?, &slices(&paths));
+        let find = |reader: plait_client::Reader| async move {
+            let found = reader.find_many(paths, Last::Keep).await?;
             let mut stats = found.into_iter().map(if_any).collect::<Result<Vec<_>, _>>()?;
             let mut dirs: Vec<_> = stats.iter().flatten().filter(|stat| stat.is_dir()).cloned().collect();
             reader.add_entry_times(&mut dirs).await?;
@@ -148,7 +138,8 @@ impl Reader {
                 .zip(dirs)
                 .for_each(|(old, new)| *old = new);
             Ok::<_, Error>(stats)
-        })?;
+        };
+        let stats = block(py, reader.at_one_view(find))?;
         stats.into_iter().map(|stat| stat.map(|stat| records::stat(py, stat)).transpose()).collect()
     }
 

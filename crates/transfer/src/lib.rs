@@ -34,4 +34,6 @@ pub struct Options {
     pub compare: Compare,
     /// Those that the source lacks are deleted first.
     pub delete: bool,
+    /// A link that has a file's name in the container is replaced, as by a move, and not followed.
+    pub replaces_link: bool,
 }

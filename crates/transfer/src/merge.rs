@@ -58,6 +58,7 @@ impl<'a> Merge<'a> {
         options: Options,
     ) -> Result<Self> {
         let purpose = match kind {
+            Kind::File if options.replaces_link => Purpose::Link,
             Kind::File => Purpose::File,
             Kind::Directory => Purpose::Directory,
             Kind::Symlink | Kind::Fifo => Purpose::Link,

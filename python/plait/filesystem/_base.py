@@ -53,6 +53,13 @@ class Base(AbstractFileSystem):
         """
         return self._sessions.on(container)
 
+    def _fresh(self, container: str) -> SharedSession:
+        """The session, whose views now have all that any process at the site has published."""
+        session = self._sessions.on(container)
+        if not session._link.cut:
+            session._link.connection().refresh()
+        return session
+
     def _split(self, name: str) -> tuple[str, str]:
         name = self._strip_protocol(name)
         container, _, path = name.partition("/")
@@ -60,11 +67,11 @@ class Base(AbstractFileSystem):
 
     def _locate(self, name: str) -> tuple[SharedSession, str]:
         container, path = self._split(name)
-        return self._sessions.on(container), path
+        return self._fresh(container), path
 
     def _grouped(self, names: Iterable[str]) -> dict[SharedSession, dict[str, str]]:
         """For each container's session, the path that each name has there."""
-        return {self._sessions.on(container): group for container, group in self._by_container(names).items()}
+        return {self._fresh(container): group for container, group in self._by_container(names).items()}
 
     def _by_container(self, names: Iterable[str]) -> dict[str, dict[str, str]]:
         groups: dict[str, dict[str, str]] = defaultdict(dict)

@@ -20,6 +20,10 @@ def check_depth(maxdepth: int | None) -> None:
 
 
 class Listings(Base):
+    def _check_known(self, name: str) -> None:
+        if not self.session(self._split(name)[0])._is_written():
+            self._locate(name)[0]._check_known()
+
     def _stat(self, name: str, follow: bool) -> Stat:
         session, path = self._locate(name)
         return session.stat(path, follow_symlinks=follow)
@@ -34,7 +38,7 @@ class Listings(Base):
         stat, name = self._stat(path, follow=False), self._strip_protocol(path)
         if not stat.is_symlink:
             return describe(stat, name)
-        with self._locate(path)[0].view() as view:
+        with self.session(self._split(path)[0]).view() as view:
             return _describe_at(view, view.stat(stat.path), name, must_lead=True)
 
     def exists(self, path: str, **_: Any) -> bool:
@@ -71,7 +75,7 @@ class Listings(Base):
         return describe(top, name), below
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Info] | list[str]:
-        self._locate(path)[0]._check_known()
+        self._check_known(path)
         top, found = self._below(path, recursive=False)
         if top["type"] != "directory":
             found = [self.info(path)]
@@ -81,7 +85,7 @@ class Listings(Base):
         self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: Any
     ) -> dict[str, Info] | list[str]:
         check_depth(maxdepth)
-        self._locate(path)[0]._check_known()
+        self._check_known(path)
         try:
             top, below = self._below(path, recursive=maxdepth != 1)
         except MISSING:
@@ -117,7 +121,7 @@ class Listings(Base):
         """Like `os.walk`, it does not enter a link to a directory. It omits only what is missing."""
         check_depth(maxdepth)
         top = str(self._strip_protocol(path))
-        self._locate(path)[0]._check_known()
+        self._check_known(path)
         try:
             listing: Any = self.ls(path)
         except OSError as error:

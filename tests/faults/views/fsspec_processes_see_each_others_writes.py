@@ -1,4 +1,3 @@
-# xfail
 """Worker processes at one site use fsspec, as Dask's do. One writes a file, and when that has returned it
 tells the others, which read it. Each write is published before it returns and nothing is cached, so a site's
 processes see each other's writes: a reader must get the new bytes or an error, never the old bytes or "no

@@ -1,4 +1,4 @@
-# xfail
+# also: times
 """A writer makes the link `current` and then the marker `done`, and later removes the marker and then the
 link, again and again. So no cut has the marker without `current/data`. Readers ask for both in one
 `stat_many`, and no answer may have only the marker. Variant `times`: a writer adds numbered files to a

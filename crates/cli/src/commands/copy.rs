@@ -74,7 +74,11 @@ impl Command {
     }
 
     fn options(&self) -> Options {
-        Options { compare: if self.all { Compare::Never } else { Compare::Bytes }, delete: self.delete }
+        Options {
+            compare: if self.all { Compare::Never } else { Compare::Bytes },
+            delete: self.delete,
+            replaces_link: false,
+        }
     }
 
     async fn upload(&self, config: &ClientConfig, from: &std::path::Path, to: &Remote) -> Result<()> {
