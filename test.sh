@@ -3,6 +3,7 @@
 #   ./test.sh                  everything
 #   ./test.sh rust             rustfmt, clippy, the Rust tests and a few planted bugs
 #   ./test.sh python [ARG...]  ruff, mypy and the end-to-end tests; the arguments go to pytest
+# With OTHER_PYTHON, the path of another release's interpreter, the Python module is tested there too.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -39,14 +40,32 @@ python_and_end_to_end() {
     step maturin develop
     # Each worker runs clusters of nine nodes.
     local workers=$(($(nproc) / 4))
-    check pytest --numprocesses $((workers < 2 ? 2 : workers > 8 ? 8 : workers)) --dist worksteal "$@"
+    workers=$((workers < 2 ? 2 : workers > 8 ? 8 : workers))
+    if [ $# -gt 0 ]; then
+        check pytest --numprocesses $workers --dist worksteal "$@"
+        return
+    fi
+    check pytest --numprocesses $workers --dist worksteal --ignore tests/test_faults.py
+    [ -z "${OTHER_PYTHON:-}" ] || other_python $workers
+    # These mostly wait.
+    check pytest --numprocesses $((workers * 2)) --dist worksteal tests/test_faults.py
+}
+
+other_python() {
+    local venv=target/other-python
+    step "$OTHER_PYTHON" -m venv --clear $venv
+    step maturin build --out $venv
+    step $venv/bin/pip install --quiet --disable-pip-version-check $venv/plait-*.whl \
+        --requirement <(grep -E '^(dask|fsspec|pandas|pyarrow|pytest|zarr)' tests/requirements.txt)
+    check $venv/bin/pytest --numprocesses "$1" --dist worksteal \
+        tests/test_{fsspec,fsspec_safety,processes,python_files}.py
 }
 
 case "${1:-all}" in
     all) rust; python_and_end_to_end ;;
     rust) rust ;;
     python) python_and_end_to_end "${@:2}" ;;
-    *) sed -n '2,5s/^# //p' "$0" >&2; exit 2 ;;
+    *) sed -n '2,6s/^# //p' "$0" >&2; exit 2 ;;
 esac
 
 if [ ${#failed[@]} -gt 0 ]; then

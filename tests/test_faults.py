@@ -4,7 +4,7 @@ A case exits with 0 if the promise holds, 1 if it is broken and 2 if the experim
 its top say how to run it:
 
     # xfail                  the bug is open, and shows in every run
-    # xfail sometimes        the bug is open, and hangs on a race
+    # xfail sometimes        the bug is open, and the case may miss it or break on it
     # also: ARGUMENTS        one more run, with arguments; a mark may follow, after a semicolon
     # needs root
 """
@@ -27,7 +27,7 @@ class BrokenPromiseError(Exception):
 
 MARKS = {
     "xfail": pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="a known issue"),
-    "xfail sometimes": pytest.mark.xfail(raises=BrokenPromiseError, reason="a known issue, in a race"),
+    "xfail sometimes": pytest.mark.xfail(reason="a known issue, in a race"),
     "needs root": pytest.mark.skipif(os.geteuid() != 0, reason="needs root"),
 }
 

@@ -1,3 +1,4 @@
+# needs root
 """Brisk is `outbound_only`, so nobody at Arden can dial it, and neither can the operator there. The operator moves Arden's gateway from
 arden-0 to arden-1, as before replacing that machine. All nodes stay up, and both public addresses stay open. Either the command refuses,
 or the sites go on hearing each other. The control lets the operator reach Brisk. Needs root, `ip` and `nft`."""

@@ -1,3 +1,4 @@
+# needs root
 """Two sites with gateways. As the manual intends, the firewall lets Arden, where the operator sits, reach only the public address of
 Brisk's gateway. Brisk runs, Arden hears it, and Arden's status shows that it has yet to receive Brisk's backlog. `plait admin retire brisk`
 without `--force` must refuse, or Arden must get every acknowledged file. The control leaves out the firewall. Needs root, `ip` and `nft`."""

@@ -1,3 +1,4 @@
+# needs root
 # xfail
 """A job opens a view of a file, which is then replaced. Three seconds later the job's way to its site breaks:
 its connection is closed, and new ones fail for 50 s. A process that is cut off loses its leases only after 60

@@ -1,3 +1,4 @@
+# needs root
 """Both machines of a site lose power in the middle of syncing a large write, which was never acknowledged.
 Disks write unsynced pages in any order: on each, the first page of it is missing, and later ones have
 arrived. Nothing that was synced is touched. After the restart the site must become healthy by itself, list

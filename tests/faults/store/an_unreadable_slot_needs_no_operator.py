@@ -1,3 +1,4 @@
+# needs root
 """One machine of three loses its disk, and a second restarts with an unreadable sector in `cut.0`, one of two
 slots for a value that its peers have too. All its data is sound. The node must start, as it does when that
 file is torn or gone, so that the published files can be read. In the control `cut.0` is overwritten with
