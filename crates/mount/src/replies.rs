@@ -75,7 +75,6 @@ pub fn file_flags(file: &OpenFile) -> FopenFlags {
     let mut flags = FopenFlags::empty();
     flags.set(FopenFlags::FOPEN_DIRECT_IO, file.caching == Caching::None);
     flags.set(FopenFlags::FOPEN_KEEP_CACHE, file.caching == Caching::Kept);
-    flags.set(FopenFlags::FOPEN_NOFLUSH, !file.writes);
     flags
 }
 

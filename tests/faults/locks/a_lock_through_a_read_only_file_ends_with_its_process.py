@@ -1,4 +1,3 @@
-# xfail
 """A program opens a file for reading, takes a shared `fcntl` lock, starts a child that inherits the
 descriptor, and exits. Such locks are not inherited, and end with their process. Three seconds later a writer
 must get the exclusive lock. Control: the program opens the file for reading and writing."""

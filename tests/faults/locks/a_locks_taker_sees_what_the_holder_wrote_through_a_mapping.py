@@ -1,4 +1,3 @@
-# xfail
 """Two mounts at one site take turns under `flock` on a lock file. Each adds one to a counter in another file,
 which it has mapped. docs/locks.md says that whoever gets a lock sees all that earlier holders wrote to any
 file, also through a mapping. So the counter must equal the number of turns. Control: the lock is on the

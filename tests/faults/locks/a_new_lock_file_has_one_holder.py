@@ -1,4 +1,3 @@
-# xfail
 """Four jobs, two in each of two mounts at one healthy site, use the shell's usual idiom, `( flock 9; ... )
 9>lock`. The lock file does not exist yet, the first jobs of the two mounts start together, and nobody removes
 or renames it. No two jobs may be inside at once, and in each round one must get in. Control: the lock file

@@ -11,7 +11,7 @@ use tokio::sync::{Notify, watch};
 
 use super::Volume;
 use crate::errors::{Result, ensure, errno};
-use crate::inodes::Inode;
+use crate::inodes::{Inode, Link};
 use crate::owners::{Owner, Owners};
 use crate::turns::Turns;
 
@@ -60,10 +60,6 @@ impl Locks {
         self.held.lock().get(&target).map(|(_, owners)| look(owners))
     }
 
-    fn obstacle(&self, target: Target, owner: Owner, want: Span) -> Option<Obstacle> {
-        self.owners(target, |owners| owners.conflict(owner, want))?.map(|(owner, span)| (Some(owner), span))
-    }
-
     fn wait(&self, waiter: Owner, holder: Owner) -> Result<Waiting<'_>> {
         let mut waits = self.waits.lock();
         let chain = std::iter::successors(Some(holder.id), |id| waits.get(id).copied());
@@ -83,11 +79,29 @@ impl Volume {
         held.map_or_else(|| Ok(self.state.lock().inodes.get(target.1)?.stat.path.clone()), Ok)
     }
 
+    /// What is in the way within this mount. A path has several inodes here once another mount has replaced its
+    /// file, as the later of two creators does. They share one lock, as they do at the site.
+    fn obstacle(&self, path: &Path, (kind, ino): Target, owner: Owner, want: Span) -> Option<Obstacle> {
+        let conflicts: Vec<_> = {
+            let held = self.locks.held.lock();
+            let same =
+                held.iter().filter(|(other, (at, _))| other.0 == kind && (other.1 == ino || at == path));
+            same.filter_map(|(other, (_, owners))| Some((other.1, owners.conflict(owner, want)?))).collect()
+        };
+        let inodes = &mut self.state.lock().inodes;
+        let mut is_replaced = |ino| inodes.get(ino).is_ok_and(|inode| matches!(inode.link, Link::Stale));
+        let (_, (holder, span)) = conflicts
+            .into_iter()
+            .find(|&(other, _)| other == ino || is_replaced(other) || is_replaced(ino))?;
+        Some((Some(holder), span))
+    }
+
     pub async fn test_lock(&self, target: Target, owner: Owner, want: Span) -> Result<Option<Obstacle>> {
-        if let Some(obstacle) = self.locks.obstacle(target, owner, want) {
+        let path = self.locked_path(target)?;
+        if let Some(obstacle) = self.obstacle(&path, target, owner, want) {
             return Ok(Some(obstacle));
         }
-        let key = LockKey::new(target.0, &self.locked_path(target)?);
+        let key = LockKey::new(target.0, &path);
         Ok(self.session.test_lock(key, want).await.map_err(lock_errno)?.map(|span| (None, span)))
     }
 
@@ -99,7 +113,7 @@ impl Volume {
         want: Span,
     ) -> Result<Option<Obstacle>> {
         let _turn = self.locks.turns.take(path).await;
-        if let Some(obstacle) = self.locks.obstacle(target, owner, want) {
+        if let Some(obstacle) = self.obstacle(path, target, owner, want) {
             return Ok(Some(obstacle));
         }
         let busy = self.session.try_lock(LockKey::new(target.0, path), want).await.map_err(lock_errno)?;
@@ -188,7 +202,7 @@ impl Volume {
         let volume = self.clone();
         let task = tokio::spawn(async move {
             let turn = volume.locks.turns.take(&path).await;
-            volume.write_back(target.1).await;
+            volume.write_back_all().await;
             volume.drain().await;
             let keep = {
                 let mut held = volume.locks.held.lock();

@@ -182,6 +182,14 @@ impl Volume {
         }
     }
 
+    /// Likewise for every file, since a lock may guard any.
+    pub(super) async fn write_back_all(self: &Arc<Self>) {
+        let open: Vec<_> = self.state.lock().pages.keys().copied().collect();
+        for ino in open {
+            self.write_back(ino).await;
+        }
+    }
+
     /// Changed pages are written back first.
     async fn drop_pages(self: &Arc<Self>, ino: u64) {
         let dropping = move |volume: &Volume, kernel: &Notifier| {
