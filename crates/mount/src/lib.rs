@@ -122,7 +122,7 @@ impl Mount {
         let options = Options { read_only: options.read_only || session.is_snapshot(), ..options };
 
         let streams = Streams::new(config.clone(), container.into(), waiting(timeout));
-        let closes = (options.close_to_open && !session.is_snapshot()).then(|| Closes::new(timeout / 3));
+        let closes = (options.close_to_open && !session.is_snapshot()).then(|| Closes::new(timeout));
         let volume = Arc::new(Volume::new(session, streams, !options.allow_other, closes));
         let mut tasks = JoinSet::new();
         tasks.spawn(volume.clone().pump());

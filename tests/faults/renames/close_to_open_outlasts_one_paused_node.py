@@ -1,4 +1,3 @@
-# xfail
 """Two mounts at a site of three nodes have `--timeout 1` (or the number given as an argument). A program
 appends to a file in one and closes it, and then renames it in the other, file after file. Now and then one
 node, the cutter, pauses for four seconds. Most nodes always run, so each closed append must be in some file

@@ -8,10 +8,9 @@
 //! Every other change by name does both: it asks first, and tells afterwards. A directory that moves or goes takes all
 //! names below it along, so that is told under the first component of its path, where everybody below asks too.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use fuser::Errno;
 use plait_client::Path;
 use plait_model::path::{ancestors, hash};
 
@@ -19,15 +18,13 @@ use super::{Volume, parent_of};
 use crate::errors::{Result, errno, warn};
 
 pub struct Closes {
-    /// How long a panel may be silent. Without a majority the site publishes nothing, and files must still close.
+    /// How long a panel may be silent before the call fails.
     patience: Duration,
-    /// The calls that have outlasted that. No others are made meanwhile.
-    overdue: Arc<AtomicUsize>,
 }
 
 impl Closes {
     pub fn new(patience: Duration) -> Self {
-        Self { patience, overdue: Arc::default() }
+        Self { patience }
     }
 }
 
@@ -50,25 +47,12 @@ impl Volume {
     where
         F: Future<Output = plait_client::Result<T>> + Send + 'static,
     {
-        let is_answering = |closes: &&Closes| closes.overdue.load(Relaxed) == 0;
-        let Some(Closes { patience, overdue }) = self.closes.as_ref().filter(is_answering) else {
-            return Ok(T::default());
+        let Some(Closes { patience }) = self.closes else { return Ok(T::default()) };
+        let Ok(answer) = tokio::time::timeout(patience, call()).await else {
+            warn("a call fails, since the site's nodes do not answer about closed files".into());
+            return Err(Errno::EIO);
         };
-        let mut call = Box::pin(call());
-        if let Ok(answer) = tokio::time::timeout(*patience, &mut call).await {
-            return answer.map_err(errno);
-        }
-        warn(
-            "most nodes do not answer; until they do, a file that another mount has closed may open late"
-                .into(),
-        );
-        let overdue = overdue.clone();
-        overdue.fetch_add(1, Relaxed);
-        tokio::spawn(async move {
-            _ = call.await;
-            overdue.fetch_sub(1, Relaxed);
-        });
-        Ok(T::default())
+        answer.map_err(errno)
     }
 
     /// Makes later answers about `path` show what other mounts have announced. `meanwhile` can fetch them in advance.
@@ -124,7 +108,7 @@ impl Volume {
     /// Comes after [`Self::catch_up`], before a rename. Without the panel's word only the whole site can tell
     /// what others have closed.
     pub(super) async fn catch_up_unless_told(&self) -> Result<()> {
-        if self.closes.as_ref().is_none_or(|closes| closes.overdue.load(Relaxed) > 0) {
+        if self.closes.is_none() {
             self.session.await_site().await.map_err(errno)?;
         }
         Ok(())
