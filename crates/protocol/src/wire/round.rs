@@ -229,6 +229,8 @@ pub struct Need {
     pub container: Option<u32>,
     /// See [`plait_model::batch::BatchIndex::unproven`].
     pub is_unproven: bool,
+    /// Enough of the id of the log's session to tell it from others, if the chunk shows it.
+    pub session: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -54,7 +54,20 @@ pub fn needs_of(
         let container = container.map(codec::checksum);
         let (from, end, deps) = (range.start, range.end, chunk.deps.clone());
         let is_unproven = index.unproven.binary_search(&chunk.log).is_ok();
-        Some((chunk.log, Need { from, end, deps, kind, unchecked, borrowed, container, is_unproven }))
+        Some((
+            chunk.log,
+            Need {
+                from,
+                end,
+                deps,
+                kind,
+                unchecked,
+                borrowed,
+                container,
+                is_unproven,
+                session: chunk.session as u16,
+            },
+        ))
     })
 }
 
@@ -68,6 +81,7 @@ fn unknown(range: Range<Offset>) -> Need {
         borrowed: None,
         container: None,
         is_unproven: false,
+        session: 0,
     }
 }
 

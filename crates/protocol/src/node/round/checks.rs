@@ -81,6 +81,11 @@ impl Checks {
         })
     }
 
+    /// Whether no node that is up has copies of which nothing is known yet.
+    pub fn have_all_checked(&self, roster: &Roster, since: Moment) -> bool {
+        roster.reports().all(|(node, _)| self.is_checked(roster, node, since))
+    }
+
     /// Whether sweeps could add to what [`Self::copies`] gives.
     pub fn are_pending(&self, roster: &Roster, since: Moment) -> bool {
         let is_clear = |node| roster.listing(node).is_some_and(|it| it.card.in_doubt.is_empty());

@@ -4,7 +4,7 @@
 //! its promise, or was never acknowledged and comes from an old disk. Its batch is stored and indexed like any
 //! other, so the next sweeps keep its bytes, or fetch them from wherever they are. If they are nowhere, its log stays
 //! held back and the files that it would have replaced stay as they are, until an operator declares them lost. It is also
-//! taken without them if another site has published it, or another log depends on it: the sites would otherwise differ,
+//! taken without them if another site has published it, or another session depends on it: the sites would otherwise differ,
 //! or that log wait, for good.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -65,13 +65,14 @@ impl Late {
             if lacking.is_empty() || had_shown(position) {
                 continue;
             }
-            let is_hopeless = gaps(Wanted::Extant).is_empty();
+            let is_hopeless = gaps(Wanted::Extant).is_empty()
+                && since.is_some_and(|since| checks.have_all_checked(roster, since));
             let is_published = || {
                 let mut cuts = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
                 cuts.any(|cut| cut.contains(position))
             };
             if is_hopeless
-                && (is_published() || is_awaited(offers, position))
+                && (is_published() || was_read(offers, position, need.session))
                 && is_gone_elsewhere(cx, &borrowed.ranges)
             {
                 continue;
@@ -93,9 +94,11 @@ impl Late {
     }
 }
 
-/// Whether another log depends on this chunk, which must then have been acknowledged.
-fn is_awaited(offers: &[(&Offer, Offset)], chunk: Position) -> bool {
-    let mut deps = offers.iter().flat_map(|(offer, _)| &offer.needs).map(|(_, need)| &need.deps);
+/// Whether another session depends on this chunk, which must then have been published. Its own session's next log,
+/// at another node, says nothing of that.
+fn was_read(offers: &[(&Offer, Offset)], chunk: Position, session: u16) -> bool {
+    let needs = offers.iter().flat_map(|(offer, _)| &offer.needs).map(|(_, need)| need);
+    let mut deps = needs.filter(|need| need.session != session).map(|need| &need.deps);
     deps.any(|deps| {
         deps.positions.iter().any(|it| it.same_log(&chunk) && it.end >= chunk.end)
             || deps.whole.as_ref().is_some_and(|cut| cut.contains(chunk))

@@ -54,7 +54,20 @@ mod tests {
                 let bearer = Bearer { name: "kim".into(), key: Default::default(), issued: 0 };
                 let (deps, unchecked) = (Deps { positions, whole: None }, is_revoked.then(|| bearer.into()));
                 let (from, kind, container) = (end - 1, NeedKind::Plain, Some(container));
-                (log, Need { from, end, deps, kind, unchecked, borrowed: None, container, is_unproven: true })
+                (
+                    log,
+                    Need {
+                        from,
+                        end,
+                        deps,
+                        kind,
+                        unchecked,
+                        borrowed: None,
+                        container,
+                        is_unproven: true,
+                        session: 0,
+                    },
+                )
             };
         let needs = (1..).zip(chunks).map(need).collect();
         let offer = Offer { lane, upto: 9, time: 0, needs, only: None };
