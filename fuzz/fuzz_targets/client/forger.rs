@@ -209,6 +209,8 @@ impl<'a> Forger<'a> {
             source: if self.pick(8)? == 7 { self.deps()?.whole } else { None },
             snapshot: self.pick(16)? == 15,
             locks: if self.pick(16)? == 15 { self.few(Self::grant)? } else { Vec::new() },
+            staged_before: if self.pick(16)? == 15 { self.near(0)? } else { 0 },
+            keeps_dir: self.pick(16)? == 15,
         })
     }
 

@@ -91,8 +91,8 @@ proptest! {
         let outline = batch.outline();
         let index = outline.decode().unwrap();
         let claims = index.claims.iter().flat_map(codec::encode);
-        let unproven = Some(&index.unproven).filter(|it| !it.is_empty()).into_iter().flat_map(codec::encode);
-        prop_assert_eq!(codec::encode(&index).into_iter().chain(claims).chain(unproven).collect::<Vec<_>>(), outline.index);
+        let rest = codec::encode(&(&index.unproven, index.sealed.unwrap()));
+        prop_assert_eq!(codec::encode(&index).into_iter().chain(claims).chain(rest).collect::<Vec<_>>(), outline.index);
     }
 
     #[test]

@@ -76,8 +76,8 @@ written[run].fill(true);
                 if held[n] {
                     prop_assert!(block.is_some_and(|block| block == batches[n].bytes));
                 } else {
-                    // What is left of a damaged batch is given as blocks, which readers verify.
-                    prop_assert!(block.is_none() || written[n]);
+                    // A damaged stretch is given as blocks, which readers verify. It may have holes.
+                    prop_assert!(written[n] || block.is_none_or(|block| block.iter().all(|&byte| byte == 0)));
                     prop_assert!(rig.batches(span(&batches[n]), 1).is_empty());
                 }
             }
