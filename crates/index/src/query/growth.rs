@@ -12,7 +12,7 @@ use crate::record::Record;
 use crate::table::Cursor;
 use crate::version::{Version, Wanted};
 
-/// An answer with pieces is decided by the appends that it carries: the follower has seen the rest.
+/// An answer with pieces is decided by the new writes that it covers: the follower has seen the rest.
 pub fn growth(
     now: Reader,
     before: Option<Reader>,
@@ -103,7 +103,8 @@ fn gains(
         let Some(edit) = edit.filter(|_| is_new) else { return Ok(Continue(())) };
         let skip = if record.key == start.key { start.skip } else { 0 };
         let reached = page.add(name, record, &edit, skip)?;
-        if reached > skip {
+        // A write of no bytes may begin the file earlier, without which a later one would be void.
+        if reached > skip || edit.size == edit.was {
             decided_by.extend(record.positions());
         }
         if reached < edit.size.saturating_sub(edit.was) {

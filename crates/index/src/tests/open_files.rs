@@ -164,3 +164,15 @@ fn the_start_of_an_encoded_change_says_what_it_does() {
         assert_eq!(Verb::of(&codec::encode(&change)), Some(verb));
     }
 }
+
+#[test]
+fn a_follower_is_told_of_the_empty_write_that_admits_an_append() {
+    let mut script = Script::new(Replica::in_memory_tuned(rig::tiny()));
+    script.write(0, 2, "f", append(10, 4));
+    let shown = script.cut.clone();
+    let begins = script.write(1, 1, "f", Change::Append { pieces: Vec::new() });
+    let appends = script.write(2, 3, "f", append(11, 4).to_file(key(1, 1)));
+    let (gained, decided_by) = script.since(&shown).growth("f");
+    assert_eq!(gained, Some(rig::bytes(&[data(11, 4)])));
+    assert!(decided_by.contains(&begins) && decided_by.contains(&appends), "{decided_by:?}");
+}
