@@ -208,11 +208,9 @@ impl Session {
     /// `from` is a link too. The copy is no more open to others than what it replaces.
     pub async fn cp(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
         let (from, to) = self.ends(from.as_ref(), to.as_ref(), Last::Follow).await?;
-        self.copy(&from.path, &to.path).await?;
-        match to.narrow(from.attrs()).mode {
-            mode if mode == Some(from.mode) || from.last.is_none() => Ok(()),
-            mode => self.set_attrs(to.path, mode, None, Default::default()).await,
-        }
+        let old = to.stat.filter(|old| old.last.is_some());
+        let kind = old.map_or(Relocation::Copy, |old| Relocation::CopyOver(old.kind, old.mode));
+        self.relocate(from.path.as_bytes(), to.path.as_bytes(), kind, |_| Ok(())).await.map(drop)
     }
 
     async fn ends(&self, from: &[u8], to: &[u8], last: Last) -> Result<(Stat, Place)> {

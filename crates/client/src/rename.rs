@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use plait_model::change::{Moved, meta_bytes};
 use plait_model::late::Departure;
 use plait_model::query::{Detail, File, Stat};
-use plait_model::{Change, OrderKey, Path, Piece, limits, path};
+use plait_model::{Change, Kind, OrderKey, Path, Piece, limits, mode, path};
 use plait_protocol::Error;
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::{Edit, Read};
@@ -23,9 +23,27 @@ const DRAFT_BYTES: usize = 256 << 10;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Relocation {
     Copy,
+    /// A copy that is no more open to others than the record of this kind and mode, which it replaces.
+    CopyOver(Kind, u16),
     Rename,
     /// It does nothing unless the source exists, and neither path is or was a directory's.
     RenameIfFile,
+}
+
+impl Relocation {
+    fn keeps_source(self) -> bool {
+        matches!(self, Self::Copy | Self::CopyOver(..))
+    }
+
+    /// The source's top, with the mode that it gets at the target.
+    fn narrow(self, mut top: File) -> File {
+        if let Self::CopyOver(kind, old) = self
+            && kind == top.stat.kind
+        {
+            top.stat.mode = mode::narrow(top.stat.mode, old);
+        }
+        top
+    }
 }
 
 /// The edits of one atomic change.
@@ -116,7 +134,7 @@ async fn plan(
     view: &Reader,
     from: &Path,
     to: &Path,
-    keep_source: bool,
+    kind: Relocation,
     mut each: impl FnMut(&Stat) -> Result<()>,
 ) -> Result<Plan> {
     let mut children = view.listing(from.clone(), true, Detail::Layout);
@@ -145,12 +163,16 @@ async fn plan(
     {
         return Err(Error::IsDirectory(to.clone()));
     }
+    let keep_source = kind.keeps_source();
     let moves_implicit = top.is_none() && !keep_source;
     match top {
         Some(file) => {
             each(&file.stat)?;
-            plan.add(view, file, to.clone(), keep_source).await?
+            plan.add(view, kind.narrow(file), to.clone(), keep_source).await?
         }
+        // The source has no record to put in the place of the directory's own.
+        None if matches!(kind, Relocation::CopyOver(..))
+            && target.as_ref().is_some_and(|old| old.stat.is_dir()) => {}
         None if target.is_some() => plan.push(to.clone(), Change::Delete)?,
         None => {}
     }
@@ -279,7 +301,7 @@ impl Session {
         if self.port().inspect(|machine| machine.paths_under_way().any(|path| gate::touches(&ends, path))) {
             self.port().drain(self.0.timeout).await?;
         }
-        let (mut view, keep_source) = (self.latest(), kind == Relocation::Copy);
+        let mut view = self.latest();
         let read = Read::PlainLayout { from: from.clone(), to: to.clone() };
         let (is_behind, mut layout, ()) =
             futures::try_join!(async { Ok(news.await) }, view.request_file(read.clone()), self.learn_time())?;
@@ -292,10 +314,10 @@ impl Session {
             Some(file) if from != to => {
                 let mut plan = Plan::default();
                 each(&file.stat)?;
-                plan.add(&view, file, to, keep_source).await.map(|()| plan)?
+                plan.add(&view, kind.narrow(file), to, kind.keeps_source()).await.map(|()| plan)?
             }
             _ if kind == Relocation::RenameIfFile => return Ok(None),
-            _ => plan(&view, &from, &to, keep_source, each).await?,
+            _ => plan(&view, &from, &to, kind, each).await?,
         };
         drafts.iter_mut().for_each(|draft| draft.lease.clone_from(&view.lease));
         if drafts.is_empty() {

@@ -1,4 +1,3 @@
-# xfail
 """A user makes an empty directory of mode 700, and copies results into it within the container. The results were written by
 `put`, so their directory is implicit. The target must stay private. In the control the source directory was made by `mkdir`."""
 
