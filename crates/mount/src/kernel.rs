@@ -274,8 +274,10 @@ impl Filesystem for Kernel {
     ) {
         let (mode, allowed) = (set.mode.map(|mode| mode.bits()), self.owner.allows_chown(set.uid, set.gid));
         let changes = Changes { size: set.size, mode, mtime: set.mtime, ..Changes::default() };
+        let truncated = fh.filter(|_| set.size.is_some()).map(|fh| self.files.get(fh));
         serve!(self, request, reply, |volume| {
             ensure(allowed, Errno::EPERM)?;
+            truncated.map_or(Ok(()), |file| file?.check_truncation())?;
             volume.setattr(ino.0, changes, fh.is_none()).await
         });
     }

@@ -1,4 +1,3 @@
-# xfail
 """Two programs in two mounts at one site update a file under `flock`. One has it open and waits for the lock,
 while the holder saves it with `>`. The first then gets the lock, reads, empties the file with `ftruncate` and
 writes the next value. It may get `ESTALE`, but the file must end with one of the two values. Control: both

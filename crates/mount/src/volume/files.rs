@@ -35,6 +35,8 @@ pub struct OpenFile {
     pub caching: Caching,
     /// It was opened with `O_TRUNC`.
     pub(super) truncates: bool,
+    /// It was opened with `O_APPEND`.
+    appends: bool,
     /// The inode's takeovers when it was opened. After another, its offsets mean nothing.
     takeovers: u64,
     /// It has written at an offset.
@@ -95,6 +97,7 @@ impl Volume {
             writes,
             caching: Caching::None,
             truncates,
+            appends: flags.contains(OFlags::APPEND),
             takeovers,
             has_placed: false.into(),
             ahead: Mutex::default(),
@@ -400,8 +403,7 @@ impl OpenFile {
     pub async fn write(&self, edits: Vec<Edit>) -> Result<()> {
         let volume = &self.volume;
         volume.room().await;
-        // Programs that wait for a lock file open it with `O_TRUNC`, and that must not fail the one that has it.
-        let shares = self.truncates && volume.locks.has_any(self.ino);
+        let shares = self.shares();
         if shares {
             volume.confirm(self.ino).await?;
         }
@@ -433,9 +435,26 @@ impl OpenFile {
         Ok(())
     }
 
+    /// Programs that wait for a lock file open it with `O_TRUNC`, and that must not fail the one that has it.
+    fn shares(&self) -> bool {
+        self.truncates && self.volume.locks.has_any(self.ino)
+    }
+
+    /// A writer whose next write would be refused must not cut the contents that took the place of its own.
+    pub fn check_truncation(&self) -> Result<()> {
+        if self.appends || self.shares() {
+            return Ok(());
+        }
+        self.check_not_taken(&mut self.volume.state.lock())
+    }
+
     fn check_takeovers(&self, state: &mut State) -> Result<()> {
+        if self.has_placed.load(Relaxed) { self.check_not_taken(state) } else { Ok(()) }
+    }
+
+    fn check_not_taken(&self, state: &mut State) -> Result<()> {
         let inode = state.inodes.get(self.ino)?;
-        if self.has_placed.load(Relaxed) && inode.takeovers != self.takeovers {
+        if inode.takeovers != self.takeovers {
             let path = inode.stat.path.clone();
             state.note_stale(path);
             return Err(Errno::ESTALE);
