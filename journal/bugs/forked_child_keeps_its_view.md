@@ -6,7 +6,8 @@
 
 **Cause.** The child took a lease only at its first call.
 
-**Fix.** A thread in the child leases each open view and large file at once. So every child of a process with an open view opens a
-session, and holds back freeing until it closes the view or ends.
+**Fix.** A thread in each `multiprocessing` worker leases each open view and large file at once. So every worker of a process with an
+open view opens a session, and holds back freeing until it closes the view or ends. The child of a bare `os.fork` still leases at its
+first read, since [a thread there did harm](a_child_that_closes_its_descriptors_keeps_its_files.md).
 
 **Test.** The case of this name.

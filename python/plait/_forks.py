@@ -1,6 +1,7 @@
 """What a forked child needs to carry on."""
 
 import contextlib
+import multiprocessing.util
 import os
 import threading
 import weakref
@@ -28,7 +29,7 @@ _leasing: dict[int, "weakref.ref[Leasing]"] = {}
 
 
 def keep_in_children(holder: Leasing) -> None:
-    """The parent's lease may end before a child first reads, so each child takes its own at once."""
+    """The parent's lease may end before a worker first reads, so each worker takes its own at once."""
     key, holders = id(holder), _leasing
     holders[key] = weakref.ref(holder, lambda _: holders.pop(key, None))
 
@@ -45,9 +46,10 @@ def _lease_all(holders: list["weakref.ref[Leasing]"]) -> None:
                 holder._lease_again()
 
 
-def _in_child() -> None:
+def _in_worker(_: object) -> None:
     if holders := list(_leasing.values()):
         threading.Thread(target=_lease_all, args=[holders], name="plait", daemon=True).start()
 
 
-os.register_at_fork(after_in_child=_in_child)
+# Not after every fork: a daemon or a subprocess closes the thread's descriptors, and reuses their numbers.
+multiprocessing.util.register_after_fork(_in_worker, _in_worker)
