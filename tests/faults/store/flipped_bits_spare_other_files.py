@@ -1,13 +1,15 @@
+# also: mended; xfail
 """100 small files are written together, and published. One bit flips in one of them on one disk, and one bit
 in another of them on the other disk. Every file still has a sound copy, and 98 have two. All must be
-readable. The control flips only the first bit."""
+readable. The control flips only the first bit. With `mended`, the site must also come to lack nothing."""
 
 import itertools
+import json
 import os
 import sys
 import time
 
-from rig import CLUSTER, A, at, attempt, check, dev, run, threads, up, verdict
+from rig import CLUSTER, A, at, attempt, check, config, dev, run, threads, up, verdict
 
 up()
 files = {f"results/{number}": os.urandom(2000) for number in range(100)}
@@ -42,5 +44,10 @@ check(
     f"{len(failed)} of 100, such as {[repr(got[it])[:80] for it in failed[:1]]}",
 )
 print(run("plait", "health", "--strict").stderr.strip())
+if "mended" in sys.argv:
+    assert not failed
+    time.sleep(10)
+    missing = json.loads(run("plait", "--config", config(), "status", "--json").stdout)["missing"]
+    check("ranges that the status lists as missing", not missing, missing)
 
 verdict("every file with a sound copy to be readable")

@@ -10,6 +10,7 @@ mod floor;
 mod forged;
 mod freeing;
 mod hollow;
+mod known_issues;
 mod last_copies;
 mod locks;
 mod old_disks;

@@ -1,0 +1,205 @@
+//! Bugs that are open. Each test asserts what should hold, and has a file of its name in journal/bugs.
+
+use futures::future::join_all;
+use plait_client::{LockKey, LockKind, Path, Span};
+use plait_model::SiteId;
+use plait_protocol::wire::locks::LEASE;
+use plait_protocol::wire::peer::Message;
+use plait_sim::{Crash, Fullness, node, noise, users};
+
+use crate::access::revocation;
+use crate::freeing::{SIZE, freed, frees, put_all};
+use crate::restarts::restart_site;
+use crate::*;
+
+const HERE: SiteId = SiteId(0);
+const THERE: SiteId = SiteId(1);
+const HOME: NodeId = node(0, 0);
+
+#[test]
+#[should_panic(expected = "no path shows the flushed bytes")]
+fn a_rename_of_a_partly_lost_file_keeps_the_rest_of_it() {
+    unsettled_case(&[BRIEF, BRIEF], async |sim| {
+        let client = open(sim, HOME).await;
+        client.put("target", "replaced").await.unwrap();
+        client.put("source", "flushed").await.unwrap();
+        client.flush(SOON).await.unwrap();
+        fill(sim, THERE.0, Fullness::Small);
+        sim.sleep(SOON).await;
+        client.write("source", append(" and lost")).await.unwrap();
+        client.rename("source", "target").await.unwrap();
+        sim.sleep(AGES * 2).await;
+        client.kill();
+        sim.world().destroy_site(HERE);
+        sim.retire(HERE).await;
+        sim.sleep(AGES).await;
+        sim.declare_lost(&sim.status_of(THERE).await.unwrap()).await;
+        sim.sleep(AGES).await;
+        let shown = [read(sim, node(1, 0), "source").await, read(sim, node(1, 0), "target").await];
+        assert!(shown.contains(&Some("flushed".into())), "no path shows the flushed bytes: {shown:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "is not visible, yet Status")]
+fn a_gap_among_a_lanes_last_batches_raises_an_alarm() {
+    unsettled_case(&[THREE], async |sim| {
+        let (first, others) = (open(sim, HOME).await, join_all((0..6).map(|_| open(sim, HOME))).await);
+        let unpublished =
+            sim.world().lose(|_, _, it| !matches!(it, Message::Copy { .. } | Message::Copied { .. }));
+        // The second batch is full, so it is made before the first is sealed.
+        let unsealed = sim.world().lose(|_, _, it| matches!(it, Message::Copied { .. }));
+        let gap = first.start("gap", Effect::Put("rots".into())).await.unwrap();
+        sim.sleep(ms(30)).await;
+        let rotten = sim.world().back_up(HOME).sound().next().unwrap();
+        let mut behind = Vec::new();
+        for (file, client) in (0..).zip(&others) {
+            let put = Effect::Put(noise(file, 200_000).into());
+            behind.push(client.start(&format!("behind{file}"), put).await.unwrap());
+        }
+        sim.sleep(ms(200)).await;
+        sim.world().heal([unsealed]);
+        gap.acknowledged().await.unwrap();
+        behind.remove(0).acknowledged().await.unwrap();
+        others.iter().chain([&first]).for_each(Client::kill);
+        for (holder, _) in back_up(sim, 0).into_iter().filter(|(_, disk)| disk.sound().next().is_some()) {
+            sim.world().damage_the_batch(holder, rotten);
+        }
+        restore(sim, back_up(sim, 0));
+        restart_with(sim, HOME, None);
+        sim.world().heal([unpublished]);
+        sim.sleep(AGES * 2).await;
+        // The oracle checks a status that says "caught up".
+        let status = sim.status_of(HERE).await.unwrap();
+        assert!(
+            !status.missing.is_empty() || open(sim, HOME).await.get("behind0").await.unwrap().is_some(),
+            "an acknowledged write is hidden without an alarm: {status:?}"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write does not show")]
+fn a_write_that_can_never_show_is_refused_while_a_node_is_unheard() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        let client = open(sim, HOME).await;
+        client.put("f", "flushed").await.unwrap();
+        client.flush(SOON).await.unwrap();
+        sim.sleep(ms(500)).await;
+        let disks = back_up(sim, 0);
+        let unshipped = stop_pulling(sim, |_| true);
+        let apart = sim.world().isolate(HERE);
+        client.put("f", "lost").await.unwrap();
+        restore(sim, disks);
+        sim.world().end_process(node(0, 2), Crash::Kill);
+        sim.world().heal(apart);
+        sim.world().heal([unshipped]);
+        let is_acknowledged = client.put("g", "later").await.is_ok();
+        sim.heal_everything();
+        sim.sleep(AGES * 3).await;
+        let shows = read(sim, node(1, 0), "g").await.is_some();
+        assert!(shows || !is_acknowledged, "an acknowledged write does not show");
+    });
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write does not show")]
+fn an_early_sessions_write_outlasts_a_site_that_it_read_from() {
+    unsettled_case(&[THREE, THREE, THREE], async |sim| {
+        stop_shipping(sim, |lane| lane.author().site == HERE);
+        publish(sim, HOME, "input", "1").await;
+        let client = sim.open_early(node(1, 0)).await.unwrap();
+        sees(sim, &client, "input", "1").await;
+        client.put("output", "2").await.unwrap();
+        sim.world().destroy_site(HERE);
+        sim.retire(HERE).await;
+        sim.sleep(AGES * 3).await;
+        assert!(read(sim, node(1, 1), "output").await.is_some(), "an acknowledged write does not show");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a flushed write does not show")]
+fn a_revoked_users_flushed_write_outlasts_lost_disks_at_two_sites() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        let kim = sim.open_as(HOME, users::limited("kim".into()), None, false).await.unwrap();
+        kim.put("f", "flushed").await.unwrap();
+        let disks = back_up(sim, 0);
+        sim.world().heal(apart);
+        kim.flush(AGES).await.unwrap();
+        kim.kill();
+        sim.world().destroy_site(THERE);
+        restore(sim, disks);
+        assert!(sim.amend(HOME, &revocation()).await);
+        sim.settle().await;
+        assert!(read(sim, HOME, "f").await.is_some(), "a flushed write does not show");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a site that is cut off refuses a put")]
+fn a_large_put_that_changes_nodes_at_a_waiting_site_succeeds() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        let client = open(sim, HOME).await;
+        let lose_its_node = async {
+            sim.sleep(ms(500)).await;
+            sim.world().end_process(client.home().unwrap(), Crash::Kill);
+            sim.sleep(ms(500)).await;
+        };
+        let put = client.put_slowly("f", noise(1, 3 << 20).into(), lose_its_node).await;
+        assert!(put.is_ok(), "a site that is cut off refuses a put: {put:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a dead holder keeps its lock")]
+fn a_lock_is_freed_while_its_holder_and_its_node_are_silent() {
+    unsettled_case(&[THREE], async |sim| {
+        let (holder, rival) = (open(sim, HOME).await, open(sim, node(0, 1)).await);
+        let takes = async |client: &Client| {
+            let key = LockKey::new(LockKind::File, &Path::file("lock").unwrap());
+            matches!(client.session.try_lock(key, Span::whole(true)).await, Ok(None))
+        };
+        assert!(takes(&holder).await);
+        let uncopied =
+            sim.world().lose(|_, _, it| matches!(it, Message::Copy { run, .. } if run.lane.author() == HOME));
+        assert!(sim.within(ms(50), holder.put("f", "halfway")).await.is_none());
+        sim.world().end_process(HOME, Crash::PowerLoss);
+        holder.kill();
+        sim.world().heal([uncopied]);
+        let taken = sim.within(LEASE * 6, async {
+            while !takes(&rival).await {
+                sim.sleep(ms(500)).await;
+            }
+        });
+        assert!(taken.await.is_some(), "a dead holder keeps its lock");
+    });
+}
+
+#[test]
+#[should_panic(expected = "bytes that no file has are kept")]
+fn bytes_that_a_withheld_record_names_are_freed() {
+    unsettled_case(&[BRIEF, BRIEF], async |sim| {
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        let kim = sim.open_as(HOME, users::limited("kim".into()), None, false).await.unwrap();
+        put_all(&kim, &["f"]).await;
+        kim.kill();
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        let client = open(sim, HOME).await;
+        assert_eq!(client.get("f").await.unwrap(), None);
+        client.write("f", Effect::Delete).await.unwrap();
+        // Other bytes are freed meanwhile.
+        put_all(&client, &["g"]).await;
+        client.write("g", Effect::Delete).await.unwrap();
+        frees(sim, HERE.0, 1).await;
+        sim.sleep(AGES * 10).await;
+        assert!(freed(sim, HERE.0).await >= 4 * SIZE as u64, "bytes that no file has are kept");
+    });
+}

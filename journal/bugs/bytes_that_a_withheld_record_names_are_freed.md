@@ -1,0 +1,12 @@
+# Bytes that a withheld record names are never freed
+
+**Found by** the simulator.
+
+**How it showed.** A waiting site took a write from a user who was already revoked. It never showed, and its bytes stayed on disk after its
+path was deleted.
+
+**Cause.** A record dies only below the floor, and no cut ever has this one.
+
+**Fix.** None yet.
+
+**Test.** `bytes_that_a_withheld_record_names_are_freed` in `crates/sim/tests/sim/known_issues.rs`, expected to fail.

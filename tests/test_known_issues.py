@@ -1,0 +1,128 @@
+"""Bugs that are open. Each test asserts what should hold, and has a file of its name in journal/bugs."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import time
+
+import pytest
+from conftest import running
+from harness import PATIENCE, eventually, noise, paths
+from mounts import mounted, opened
+
+MIB = 1 << 20
+# Only an assertion with this message is expected to fail, so a broken set-up fails its test.
+PROMISE = "the promise is broken"
+pytestmark = pytest.mark.xfail(
+    raises=pytest.RaisesExc(AssertionError, match=PROMISE), strict=True, reason="a known issue"
+)
+
+
+@pytest.fixture(scope="module")
+def own_cluster(tmp_path_factory):
+    with running(tmp_path_factory.mktemp("two"), "--sites", "arden,brisk") as cluster:
+        yield cluster
+
+
+@contextlib.contextmanager
+def partitioned(cluster):
+    cluster.dev("partition", "arden")
+    try:
+        yield
+    finally:
+        cluster.dev("heal")
+
+
+def token(top):
+    return os.getxattr(top, "user.plait.token").decode()
+
+
+def catch_up(top, token):
+    os.getxattr(top, f"user.plait.after.{token}")
+
+
+@pytest.mark.parametrize("call", ["put", "append"])
+@pytest.mark.parametrize("kind", ["link", "directory"])
+def test_a_plain_write_spares_a_link_or_an_empty_directory(mount, arden, kind, call):
+    top = mount()
+    (top / "target").write_bytes(b"old")
+    (top / "name").symlink_to("target") if kind == "link" else (top / "name").mkdir()
+    arden.wait_for(token(top), PATIENCE)
+    with contextlib.suppress(IsADirectoryError):
+        getattr(arden, call)("name", b"new")
+    after = mount("arden", "--after", arden.token()) / "name"
+    assert after.is_symlink() if kind == "link" else after.is_dir(), PROMISE
+
+
+def test_no_marker_follows_a_refused_file_once_there_is_room(cluster, container, arden, tmp_path):
+    def limit(size):
+        eventually(lambda: b"all 9 nodes" in cluster.admin("quota", container, "--bytes", size).stdout)
+
+    limit("1MiB")
+    with mounted(cluster, "arden", container, tmp_path, code=1) as top:
+        with pytest.raises(OSError) as refusal:
+            (top / "data").write_bytes(noise(3 * MIB))
+        assert refusal.value.errno == errno.EDQUOT
+        limit("none")
+        deadline = time.monotonic() + 30
+        while not (top / "done").exists() and time.monotonic() < deadline:
+            with contextlib.suppress(OSError):
+                (top / "done").touch()
+            time.sleep(0.05)
+    arden.wait_for(arden.site_token(), PATIENCE)
+    sizes = {it.path: it.size for it in arden.list()}
+    assert "done" not in sizes or sizes.get("data") == 3 * MIB, PROMISE
+
+
+def test_an_implicit_directory_that_has_gone_is_not_its_successor(mount, arden):
+    arden.put("run/result", b"old")
+    top = mount("arden", "--after", arden.token())
+    with opened(top / "run", os.O_PATH) as folder:
+        arden.delete("run/result")
+        assert paths(arden.list()) == []
+        arden.put("run/result", b"the next job's")
+        catch_up(top, arden.token())
+        with contextlib.suppress(OSError):
+            os.close(os.open("result", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, dir_fd=folder))
+    arden.wait_for(token(top), PATIENCE)
+    assert arden.get("run/result") == b"the next job's", PROMISE
+
+
+def test_directories_renamed_to_one_name_at_two_sites_do_not_mix(own_cluster, container):
+    here, there = (own_cluster.connect(site, container) for site in ("arden", "brisk"))
+    for session in (here, there):
+        session.put_many({f"{session.site}/{name}": b"x" for name in ("manifest", session.site)})
+    here.wait_for(there.token(), PATIENCE)
+    there.wait_for(here.token(), PATIENCE)
+    with partitioned(own_cluster):
+        for session in (here, there):
+            session.rename(session.site, "out")
+    here.wait_for(there.token(), PATIENCE)
+    assert paths(here.list("out")) in (["out/arden", "out/manifest"], ["out/brisk", "out/manifest"]), PROMISE
+
+
+def test_a_new_mount_dates_a_directory_after_its_late_change(own_cluster, container, tmp_path):
+    here, there = (own_cluster.connect(site, container) for site in ("arden", "brisk"))
+    here.put("d/first", b"")
+    there.wait_for(here.token(), PATIENCE)
+    with partitioned(own_cluster):
+        there.put("d/late", b"")
+        time.sleep(0.1)
+        here.put("target", b"built from d")
+        assert paths(here.list("d")) == ["d/first"]
+    here.wait_for(there.token(), PATIENCE)
+    with mounted(own_cluster, "arden", container, tmp_path, "--after", here.token()) as top:
+        assert sorted(os.listdir(top / "d")) == ["first", "late"]
+        assert (top / "d").stat().st_mtime_ns > (top / "target").stat().st_mtime_ns, PROMISE
+
+
+def test_a_lock_follows_a_rename(mount):
+    one, two = mount(), mount()
+    with opened(one / "old") as held:
+        fcntl.flock(held, fcntl.LOCK_EX)
+        (one / "old").rename(one / "new")
+        catch_up(two, token(one))
+        with opened(two / "new", os.O_RDWR) as rival, contextlib.suppress(BlockingIOError):
+            fcntl.flock(rival, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            raise AssertionError(PROMISE)
