@@ -1,4 +1,4 @@
-# One full disk can stop a site's mounts
+# One full disk stopped a site's mounts
 
 **Found by** an independent test of the mount.
 
@@ -6,12 +6,13 @@
 started. In four runs of six, `plait mount` or the first read then failed with `EIO` after 30 s, while plain writes went
 on. Release 0.4.0 waits 10 s and then works without close-to-open.
 
-**Cause.** A voter on locks starts with a roundup, which waits for a batch that a partner holds and its full author
-cannot seal (`Roundup::receive` ignores `sealed` for locks). That is also why locks stall there. Every look-up asks
+**Cause.** A voter on locks starts with a roundup, which waited for a batch that a partner holds and its full author
+cannot seal (`Roundup::receive` ignored `sealed` for locks). That is also why locks stalled there, and beside a hung disk. Every look-up asks
 those voters, and [now fails](close_to_open_outlasts_one_paused_node.md) if they are silent.
 
-**Fix.** None yet. A build that honours `sealed` for locks too passed three runs of three. But an unsealed write could
-then show after a lock's next holder has looked, so it should do that only in the first roundup of a voter that has
-heard of no hold.
+**Fix.** The first roundup of a voter that has heard of no hold ends at each author's seal, unless that author says that
+it has writes under a file's lock on their way. Other roundups for locks still wait for unsealed batches, so a dead
+holder's lock can still stall beside a hung disk.
 
-**Test.** `tests/faults/locks/one_full_disk_does_not_block_mounts.py`.
+**Test.** In `tests/faults/locks`: `one_full_disk_does_not_block_mounts.py`, `one_full_disk_does_not_block_locks.py` and
+`a_hung_disk_does_not_block_locks.py`, whose variant `holder` shows what is still open.

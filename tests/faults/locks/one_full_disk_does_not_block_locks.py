@@ -1,4 +1,4 @@
-# xfail
+# needs root
 """One of seven machines has a disk that is 80% full, and another program then takes the rest, while jobs
 write through that node. They move to the other machines, which have room, and go on. Exclusive creation,
 `mkdir` and `flock` must go on too, each within 15 s. In the control the disk fills while nobody writes. Needs

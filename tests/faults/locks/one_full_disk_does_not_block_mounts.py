@@ -1,4 +1,3 @@
-# xfail sometimes
 # needs root
 """One of seven machines has a disk that another program fills while jobs write through that node. They move to
 the other machines and go on. The site's first mount must then start, and read, write, remove and rename files.

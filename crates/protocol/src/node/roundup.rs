@@ -24,7 +24,7 @@ const RENEW_AFTER: Duration = ms(2000);
 pub fn answer(
     cx: &mut Context,
     keepers: &Keepers,
-    (own, overtaken): ([LaneId; 2], &[Exempt]),
+    (own, overtaken, has_passages): ([LaneId; 2], &[Exempt], bool),
     to: NodeId,
     id: RequestId,
     container: Option<Container>,
@@ -45,7 +45,15 @@ pub fn answer(
     let sealed = own.into_iter().filter_map(|lane| Some((lane, keepers.get(lane)?.sealed()))).collect();
     cx.send(
         to,
-        Message::Roundup(roundup::Roundup::Answer { id, held, exempt, sealed, seals, doubt: cx.doubt }),
+        Message::Roundup(roundup::Roundup::Answer {
+            id,
+            held,
+            exempt,
+            sealed,
+            has_passages,
+            seals,
+            doubt: cx.doubt,
+        }),
     );
 }
 
@@ -53,6 +61,8 @@ pub struct Roundup {
     container: Option<Container>,
     /// It does not wait for a minority that is listed as down, and does wait for what is not sealed yet.
     is_for_locks: bool,
+    /// No hold is known, so it waits for what is not sealed only if the author has writes under a lock.
+    pub is_before_holds: bool,
     /// Whether it waits for the container's logs that are held back.
     pub awaits_held: bool,
     id: RequestId,
@@ -81,6 +91,7 @@ impl Roundup {
         Self {
             container,
             is_for_locks,
+            is_before_holds: false,
             awaits_held,
             id,
             began,
@@ -102,12 +113,16 @@ impl Roundup {
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
-        let roundup::Roundup::Answer { id, held, exempt, sealed, seals, doubt } = message else { return };
+        let roundup::Roundup::Answer { id, held, exempt, sealed, has_passages, seals, doubt } = message
+        else {
+            return;
+        };
         if *id != self.id || from.site != cx.me.site {
             return;
         }
         self.exempt.extend(exempt.iter().map(|it| ((it.lane, it.log), *it)));
-        for &(lane, end) in sealed.iter().filter(|_| !self.is_for_locks) {
+        let ends_at_seal = !self.is_for_locks || (self.is_before_holds && !has_passages);
+        for &(lane, end) in sealed.iter().filter(|_| ends_at_seal) {
             self.sealed.entry(lane).or_insert(end);
         }
         // A node that was in doubt may answer again as a witness.
@@ -159,9 +174,15 @@ impl Roundup {
             self.set_goal(cx, cut);
             if cx.now > self.began + RENEW_AFTER {
                 let (goal, doubts) = (self.goal.take(), std::mem::take(&mut self.doubts));
-                let Self { awaits_held, is_for_locks, .. } = *self;
-                *self =
-                    Self { goal, doubts, awaits_held, is_for_locks, ..Self::new(cx, self.container.take()) };
+                let Self { awaits_held, is_for_locks, is_before_holds, .. } = *self;
+                *self = Self {
+                    goal,
+                    doubts,
+                    awaits_held,
+                    is_for_locks,
+                    is_before_holds,
+                    ..Self::new(cx, self.container.take())
+                };
             }
         }
         let lagging = cut.zip(self.goal.as_ref()).map(|(cut, goal)| self.lagging(&cut, goal));

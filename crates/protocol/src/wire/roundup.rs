@@ -26,6 +26,8 @@ pub enum Roundup {
         exempt: Vec<Exempt>,
         /// How far the lanes that the node is writing are sealed. It has acknowledged nothing beyond.
         sealed: Vec<(LaneId, Offset)>,
+        /// Whether a write under a file's lock may be among what it has not sealed.
+        has_passages: bool,
         /// How far other lanes were sealed at least, by its batches beyond a gap.
         seals: BTreeMap<LaneId, Offset>,
         /// It may be on an empty or older disk.

@@ -75,7 +75,7 @@ pub struct Home {
     gatherings: Gatherings,
     doubts: Doubts,
     stocktaking: Stocktaking,
-    locks: Locks,
+    pub locks: Locks,
     bereaved: Bereaved,
     referrals: Referrals,
     /// How many lost ranges the sessions have been told of.

@@ -100,6 +100,10 @@ impl Locks {
         panels
     }
 
+    pub fn has_passages(&self) -> bool {
+        self.passages.are_open()
+    }
+
     pub fn is_congested(&self, conn: ConnId) -> bool {
         self.fences.get(&conn).is_some_and(|(_, fence)| fence.is_congested())
             || self.calls.range(caller::all_on(conn)).nth(4 * MOST_LOCKS).is_some()

@@ -46,6 +46,10 @@ impl Passages {
         self.last
     }
 
+    pub fn are_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
     fn first_open(&self) -> u64 {
         self.open.keys().next().map_or(self.last + 1, |&first| first)
     }

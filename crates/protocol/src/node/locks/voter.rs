@@ -160,7 +160,8 @@ impl LockVoter {
         }
         if self.roundup.is_none() && self.table.needed_roundup > self.table.last_roundup {
             self.table.next_roundup += 1;
-            self.roundup = Some(Roundup::new(cx, None));
+            let roundup = self.roundup.insert(Roundup::new(cx, None));
+            roundup.is_before_holds = self.table.last_roundup == 0 && self.table.holds().next().is_none();
         }
     }
 
