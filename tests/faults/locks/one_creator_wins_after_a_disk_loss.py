@@ -1,4 +1,4 @@
-# xfail
+# xfail sometimes
 """While one node of three is down and the site is cut off, a session creates names exclusively. Then a second
 node loses its disk, and the third is paused, with its disk sound. The first two start, and the link is back.
 Other sessions create the same names. They may wait or fail, and must not succeed too. The control keeps the
