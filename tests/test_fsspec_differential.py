@@ -90,6 +90,11 @@ class Reference(LocalFileSystem):
             super().cp_file(path1, path2, **options)
         except shutil.SameFileError:
             return
+        except FileNotFoundError as error:
+            # A recursive copy would take a target below a link to nothing for a missing source, and skip it.
+            if self.exists(path1):
+                raise OSError(f"cannot write {path2}") from error
+            raise
 
     def _open(self, path, mode="rb", autocommit=True, **options):
         """A write goes through a link in a transaction too, and a directory is refused at once."""
