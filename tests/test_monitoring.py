@@ -202,3 +202,11 @@ def test_a_node_logs_json_and_tells_systemd_how_it_is(tmp_path, monkeypatch):
             event["message"]: event for event in map(json.loads, deployment.log("arden-0").splitlines())
         }
         assert events["serving"]["node"] == "arden-0"
+
+
+def test_a_restarted_node_of_two_stops_counting_as_just_started(new_cluster):
+    cluster = new_cluster("--sites", "arden", "--nodes", "2")
+    [other] = set(cluster.nodes("arden")) - {cluster.status("arden")["cutter"]}
+    cluster.kill(other)
+    cluster.dev("start", other)
+    health(cluster, "arden", "--strict")

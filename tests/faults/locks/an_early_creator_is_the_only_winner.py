@@ -6,9 +6,7 @@ ordinary one. Variant: `slow` (no fault at all; the backlog lasts over ten minut
 
 import os
 import sys
-from pathlib import Path
 
-sys.path[:0] = [str(place) for place in Path(__file__).resolve().parents[1:3]]
 from rig import A, at, attempt, check, dev, kill, now, refused, start, up, verdict
 
 slow = "slow" in sys.argv

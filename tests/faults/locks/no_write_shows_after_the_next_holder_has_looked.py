@@ -10,9 +10,7 @@ import signal
 import sys
 import threading
 import time
-from pathlib import Path
 
-sys.path[:0] = [str(place) for place in Path(__file__).resolve().parents[1:3]]
 import rig
 from rig import CLUSTER, TMP, A, attempt, check, dev, mount, pid_of, refused, run, start, up, verdict
 

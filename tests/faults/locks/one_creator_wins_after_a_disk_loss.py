@@ -1,4 +1,3 @@
-# xfail sometimes
 """While one node of three is down and the site is cut off, a session creates names exclusively. Then a second
 node loses its disk, and the third is paused, with its disk sound. The first two start, and the link is back.
 Other sessions create the same names. They may wait or fail, and must not succeed too. The control keeps the
@@ -9,9 +8,7 @@ import shutil
 import signal
 import sys
 import time
-from pathlib import Path
 
-sys.path[:0] = [str(place) for place in Path(__file__).resolve().parents[1:3]]
 from rig import CLUSTER, A, at, attempt, check, dev, kill, now, pid_of, refused, start, threads, up, verdict
 
 names = [f"task{k}" for k in range(12)]

@@ -5,9 +5,7 @@ metadata gets a longer value; it must then have the new value, or the call must 
 The control makes the directory with `mkdir` first."""
 
 import sys
-from pathlib import Path
 
-sys.path[:0] = [str(place) for place in Path(__file__).resolve().parents[1:3]]
 from rig import at, attempt, check, refused, up, verdict
 
 up()

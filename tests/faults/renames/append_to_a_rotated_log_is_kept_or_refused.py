@@ -10,9 +10,7 @@ site's line comes second."""
 import os
 import sys
 import time
-from pathlib import Path
 
-sys.path[:0] = [str(place) for place in Path(__file__).resolve().parents[1:3]]
 import fsspec
 import rig
 from rig import at, attempt, check, config, dev, mount, refused, run, up, verdict

@@ -1,3 +1,4 @@
+# needs root
 """One of seven machines has a disk that is 80% full, and another program takes the rest while jobs write
 through that node. Two jobs then mount the container, with no options. One appends to a file and closes it,
 and the other then renames it, file after file. All nodes run, so each closed append must be in some file

@@ -1,3 +1,4 @@
+# needs root
 """One machine of three (or of the number given as an argument) has a disk that hangs: its syncs never return.
 Its writers move to the others. Two jobs then mount the container, with no options. One appends to a file and
 closes it, and the other then renames it, file after file. Most nodes are sound, so each closed append must be

@@ -7,9 +7,7 @@ session is an ordinary one."""
 import os
 import sys
 import time
-from pathlib import Path
 
-sys.path[:0] = [str(place) for place in Path(__file__).resolve().parents[1:3]]
 from rig import A, at, attempt, check, kill, now, refused, start, up, verdict
 
 up("--mbit", "2", sites="arden,brisk", nodes=3)

@@ -5,9 +5,7 @@ consumer has also taken one later append."""
 import os
 import sys
 import time
-from pathlib import Path
 
-sys.path[:0] = [str(place) for place in Path(__file__).resolve().parents[1:3]]
 from rig import at, check, disk_mib, now, run, up, verdict
 
 up("--retention", "1s")

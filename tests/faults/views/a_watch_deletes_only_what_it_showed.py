@@ -5,9 +5,7 @@ get no delete of a path that it was never shown, unless its watch fails. In the 
 import os
 import sys
 import time
-from pathlib import Path
 
-sys.path[:0] = [str(place) for place in Path(__file__).resolve().parents[1:3]]
 from rig import at, attempt, check, disk_mib, now, refused, up, verdict
 
 up("--retention", "10m" if "control" in sys.argv else "1s")

@@ -5,9 +5,7 @@ the events applied must equal the folder, or a call must fail. The control publi
 the view."""
 
 import sys
-from pathlib import Path
 
-sys.path[:0] = [str(place) for place in Path(__file__).resolve().parents[1:3]]
 from rig import at, attempt, check, refused, up, verdict
 
 up(nodes=3)

@@ -43,6 +43,8 @@ impl Context {
 
 pub struct Doubts {
     roundup: Option<Roundup>,
+    /// The doubts that are older than the roundup. It ends these too, since it may be done before their nodes answer.
+    earlier: BTreeMap<NodeId, DoubtId>,
     /// How long the site's list of nodes was when last seen. It only grows.
     listed: usize,
     /// The nodes that have been added since this process began, and the first process of each that it heard of.
@@ -63,6 +65,7 @@ impl Doubts {
     pub fn new(cx: &Context) -> Self {
         Self {
             roundup: None,
+            earlier: BTreeMap::new(),
             listed: cx.site().nodes.len(),
             added: BTreeMap::new(),
             reviewing: Every::default(),
@@ -80,7 +83,9 @@ impl Doubts {
 
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) {
         if let Some(done) = self.roundup.take_if(|roundup| roundup.advance(cx, voter)) {
-            done.doubts.into_iter().for_each(|(node, doubt)| clear(cx, node, Some(doubt)));
+            let mut doubts = std::mem::take(&mut self.earlier);
+            doubts.extend(done.doubts);
+            doubts.into_iter().for_each(|(node, doubt)| clear(cx, node, Some(doubt)));
         }
     }
 
@@ -97,7 +102,13 @@ impl Doubts {
             && cx.is_caught_up()
             && cx.members().any(|node| cx.testimony(node) == Testimony::InDoubt)
             && cx.site().hiding(|node| cx.testimony(node)).is_empty();
-        self.roundup = is_wanted.then(|| self.roundup.take().unwrap_or_else(|| Roundup::of_everything(cx)));
+        self.roundup = is_wanted.then(|| {
+            self.roundup.take().unwrap_or_else(|| {
+                let doubt = |node| Some((node, cx.directory.listings().get(&node)?.card.doubt?));
+                self.earlier = cx.members().filter_map(doubt).collect();
+                Roundup::of_everything(cx)
+            })
+        });
     }
 
     /// A node's first process has had no earlier disk. Its first doubt is named after the process.

@@ -103,8 +103,16 @@ pub async fn retirement(cluster: &Cluster, leaving: &Inventory) -> Result<()> {
 
 /// The parts of `listed` that no node has. Unless `force`, every node of every site must say so.
 pub async fn loss(cluster: &Cluster, listed: LaneRanges, force: bool) -> Result<LaneRanges> {
-    let (topology, sites) = (cluster.written(), inventories(cluster, None).await?);
-    let lost = inventory::held_nowhere(listed, &sites);
+    let (topology, deadline) = (cluster.written(), Instant::now() + PATIENCE);
+    // A node knows that it lacks bytes only once it has sought them, which may be after the status has listed them.
+    let (sites, lost) = loop {
+        let sites = inventories(cluster, None).await?;
+        let lost = inventory::held_nowhere(listed.clone(), &sites);
+        if listed.clone().without(&lost).is_empty() || Instant::now() > deadline {
+            break (sites, lost);
+        }
+        tokio::time::sleep(POLL).await;
+    };
     ensure!(!lost.is_empty(), "some node has a copy of all of that, so nothing was declared lost");
     let silent = silent(topology, &sites);
     ensure!(
