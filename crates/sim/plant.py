@@ -59,7 +59,8 @@ class Scratch:
         return dict(re.findall(r"^(seed \d+) panicked at \S+ (.*)", run.stdout, re.MULTILINE))
 
     def failing_scripts(self, threads: int) -> dict[str, str]:
-        run = self.cargo("test", "--test", "sim", "--", "--skip", "seeds::", f"--test-threads={threads}")
+        skipped = "--skip", "seeds::", "--skip", "known_issues::"
+        run = self.cargo("test", "--test", "sim", "--", *skipped, f"--test-threads={threads}")
         if "test result:" not in run.stdout:
             sys.exit(run.stderr)
         return dict(
