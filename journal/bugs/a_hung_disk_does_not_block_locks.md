@@ -6,6 +6,7 @@
 
 **Cause.** The voters wait for a batch that the partner has, but that its author cannot seal. The roundup's `receive` heeds the author's `sealed` only when given a container, and the lock voter gives none.
 
-**Fix.** None yet. Left to try: heed `sealed` in the voters' roundup too.
+**Fix.** The voters' start is mended with [the full disk's](one_full_disk_does_not_block_mounts.md). None yet for a holder that dies
+with a write at the hung node.
 
-**Test.** `tests/faults/locks/a_hung_disk_does_not_block_locks.py`, which is expected to fail.
+**Test.** `tests/faults/locks/a_hung_disk_does_not_block_locks.py`, whose variant `holder` can still fail.
