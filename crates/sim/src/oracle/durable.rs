@@ -306,6 +306,9 @@ impl Oracle {
         let lost = self.confirmed.flushed.iter().find(|&&(op, flusher)| !is_flushed(op, flusher));
         assert_eq!(lost.map(|&(op, _)| self.history.ops[op].key), None, "flush: it was declared lost");
         drop(is_flushed);
+        // Only now do the earlier writes count again that a lost one had replaced. The site may rightly have freed
+        // them while it had that one's bytes, before a fault took those.
+        self.note_lost_bytes();
         self.review_confirmed();
     }
 

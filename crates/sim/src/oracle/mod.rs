@@ -93,7 +93,6 @@ impl Oracle {
             topology.lost[self.lost.len()..].iter().for_each(|lost| self.history.give_up(lost));
             self.lost.clone_from(&topology.lost);
             self.space.ops_before_the_last_loss = self.history.ops.len();
-            self.note_lost_bytes();
             self.check_declaration();
         }
     }
