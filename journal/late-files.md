@@ -34,6 +34,7 @@ An index test reads every view in every order of arrival. The simulator's oracle
 ## Within a site
 Late files are safe but a nuisance, so a site avoids them. A writer announces its write and then asks for renames. A renamer announces its rename and then asks for writes.
 One of them sees the other: the writer fails with `ESTALE`, or the renamer moves the write from the late file to the new name, in one operation.
+It moves [only appends](bugs/a_rename_does_not_mix_two_versions_of_a_file.md).
 A writer that finds its file gone asks the index whether the rename took its last write, and succeeds if so. If the panel is silent, the late file stays.
 
 Between sites nothing moves a late file. Nor does anything move the write that was told `ESTALE`, unless the renamer still finds it.

@@ -1,13 +1,16 @@
-//! Within a site, a rename fetches the writes that it missed from their [late files](plait_model::late).
+//! Within a site, a rename fetches the appends that it missed from their [late files](plait_model::late).
 //!
 //! A writer and a renamer each announce what they did, and only then look for the other. So either the writer
 //! learns of the rename before it confirms, or the renamer finds the write. If neither can ask, the late file stays.
+//!
+//! Writes at an offset always stay there. The rename may have missed a truncation too, of which a late file knows
+//! nothing, and without it they would mix two versions of the file.
 
 use std::time::Duration;
 
 use plait_model::late::{self, Writes};
 use plait_model::query::{File, Stat};
-use plait_model::{Change, Kind, OrderKey, Path, Piece, limits, path};
+use plait_model::{Change, Kind, OrderKey, Path, limits, path};
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::Edit;
 
@@ -35,21 +38,6 @@ fn outermost(path: &Path) -> Path {
 
 async fn if_prompt<T>(call: impl Future<Output = Result<T>>) -> Option<T> {
     tokio::time::timeout(PATIENCE, call).await.ok()?.ok()
-}
-
-/// The changes that repeat a late file's writes. Each has one run of its pieces.
-fn repeats(writes: Writes, pieces: Vec<Piece>) -> Vec<Change> {
-    if writes == Writes::Appended {
-        return vec![Change::Append { pieces }];
-    }
-    let mut end = 0;
-    let runs = pieces.chunk_by(|a, b| a.block().is_some() == b.block().is_some());
-    let write = |run: &[Piece]| {
-        let offset = end;
-        end += Piece::total_size(run);
-        run[0].block().map(|_| Change::WriteAt { offset, pieces: run.into() })
-    };
-    runs.filter_map(write).collect()
 }
 
 impl Session {
@@ -98,7 +86,7 @@ impl Session {
         Ok(key)
     }
 
-    /// Moves the late writes that the view shows to the files that the rename with this key made, and gives those
+    /// Moves the late appends that the view shows to the files that the rename with this key made, and gives those
     /// files and the late ones. The rename has succeeded whatever happens here, and the writes are in one or the other.
     pub async fn fetch_late(&self, ends: [&Path; 2], key: OrderKey, taken: Taken) -> Vec<Path> {
         let mut changed = Vec::new();
@@ -116,30 +104,26 @@ impl Session {
         changed: &mut Vec<Path>,
     ) -> Result<()> {
         let container = self.0.container.as_str().as_bytes();
-        let late_of =
-            |old: &Path| Writes::ALL.map(|writes| (writes, writes.path(container, old.as_bytes(), key.time)));
+        let late_of = |old: &Path| Writes::Appended.path(container, old.as_bytes(), key.time);
         let mut found = match &files[..] {
             [] => Vec::new(),
-            [file] => Vec::from_iter(
-                self.latest().stat_many(late_of(file).map(|it| it.1)).await?.into_iter().flatten(),
-            ),
+            [file] => Vec::from_iter(self.latest().stat_many([late_of(file)]).await?.into_iter().flatten()),
             _ => self.latest().list(from, true)?.collect().await?,
         };
         found.retain(|stat| late::hash_in(stat.path.as_bytes()).is_some());
         for file in files.iter().take_while(|_| !found.is_empty()) {
-            for (writes, late) in late_of(file) {
-                if found.iter().any(|stat| stat.path == late) {
-                    let target = file.below(from).map_or(Ok(to.clone()), |rest| to.join(rest))?;
-                    changed.extend([late.clone(), target.clone()]);
-                    self.fetch(writes, late, target, key).await?;
-                }
+            let late = late_of(file);
+            if found.iter().any(|stat| stat.path == late) {
+                let target = file.below(from).map_or(Ok(to.clone()), |rest| to.join(rest))?;
+                changed.extend([late.clone(), target.clone()]);
+                self.fetch(late, target, key).await?;
             }
         }
         Ok(())
     }
 
     /// One atomic change, or none if the target has gone or the writes are too many for that.
-    async fn fetch(&self, writes: Writes, late: Path, target: Path, born: OrderKey) -> Result<()> {
+    async fn fetch(&self, late: Path, target: Path, born: OrderKey) -> Result<()> {
         let view = self.view().await?;
         let (Some(file), Some(now)) =
             (view.layout(late.clone()).await?, view.stat_many([&target]).await?.pop().flatten())
@@ -147,30 +131,15 @@ impl Session {
             return Ok(());
         };
         let File { stat, pieces, moved, vouchers } = view.whole_layout(file).await?;
-        // Writes at an offset must not come to lie over later ones.
-        let is_untouched = now.last.is_some_and(|last| last.time == born.time);
-        let is_few = pieces.len() <= limits::PIECES;
-        let (changes, mut vouchers) = (repeats(writes, pieces), vouchers.into_iter());
         let Ok([departure]) = <[_; 1]>::try_from(parts::departures(&stat, moved)) else { return Ok(()) };
-        if now.lineage.born != Some(born)
-            || (writes == Writes::Placed && !is_untouched)
-            || !is_few
-            || !(1..=u8::MAX.into()).contains(&changes.len())
-        {
+        if now.lineage.born != Some(born) || pieces.len() > limits::PIECES {
             return Ok(());
         }
-        let draft = |(change, part): (Change, u8)| Draft {
-            vouchers: vouchers
-                .by_ref()
-                .take(change.pieces().iter().filter_map(Piece::block).count())
-                .collect(),
-            edits: vec![Edit { path: target.clone(), change: change.to_file(born) }],
-            lease: view.lease.clone(),
-            part,
-            ..Draft::default()
-        };
-        let mut drafts: Vec<_> = changes.into_iter().zip(0..).map(draft).collect();
-        drafts[0].edits.push(Edit { path: late, change: departure });
-        self.queue_whole(drafts, self.0.timeout).await?.await
+        let edits = vec![
+            Edit { path: target, change: Change::Append { pieces }.to_file(born) },
+            Edit { path: late, change: departure },
+        ];
+        let draft = Draft { vouchers, edits, lease: view.lease.clone(), ..Draft::default() };
+        self.queue_whole(vec![draft], self.0.timeout).await?.await
     }
 }

@@ -1,0 +1,14 @@
+# A rename mixed two versions of a file
+
+**Found by.** an independent test of renames.
+
+**How it showed.** A job truncated, rewrote and closed a file while its directory was renamed. In 10 of 10 rounds the renamed file
+had new bytes before the tail of an older version.
+
+**Cause.** The renamer repeated the writes that it had missed on the new file, but not the truncation before them. A late file has
+no trace of that.
+
+**Fix.** It repeats only appends. The cost: a write at an offset that succeeds during a rename [stays in its late
+file](a_closed_write_goes_to_the_new_name.md), which can itself hold several versions.
+
+**Test.** The case of this name.

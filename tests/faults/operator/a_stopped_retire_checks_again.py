@@ -1,0 +1,45 @@
+# xfail sometimes
+"""`plait admin retire corvel --yes` is stopped (Ctrl-Z, a frozen VM, a hung home directory) for 65 s while it saves
+topology.toml, after its check. Corvel's pause runs out, and a job there stores and publishes results.
+The command goes on. It must refuse, or the files must survive. In the control it is stopped for 65 s before its check."""
+
+import ctypes
+import os
+import signal
+import subprocess
+import sys
+import time
+
+from rig import CLUSTER, at, attempt, check, dev, refused, spawn, verdict
+
+dev("up", "--sites", "arden,corvel", "--nodes", "2", "--rtt", "20", "--mbit", "4")
+with at("corvel") as s:
+    s.put("old", b"x")
+    s.flush(30)
+libc = ctypes.CDLL(None)
+watch = libc.inotify_init()
+libc.inotify_add_watch(watch, bytes(CLUSTER), 0x100)  # IN_CREATE
+retire = spawn(
+    ["plait", "admin", "retire", "--yes", CLUSTER, "corvel"],
+    stdout=subprocess.PIPE,
+    stderr=subprocess.STDOUT,
+    start_new_session=True,
+)
+while "control" not in sys.argv and b".tmp" not in (event := os.read(watch, 4096)):
+    print(event)
+retire.send_signal(signal.SIGSTOP)
+time.sleep(65)
+files = {f"results/{k}": os.urandom(1 << 16) for k in range(400)}
+with at("corvel") as s:
+    s.put_many(files)
+retire.send_signal(signal.SIGCONT)
+code = retire.wait(60)
+print("retire exits", code, retire.stdout.read())
+if code:
+    check("retire", True, "refused")
+else:
+    time.sleep(10)
+    found = attempt(lambda: {it.path for it in at("arden").list("results")})
+    gone = len(files) if refused(found) else len(set(files) - found)
+    check("Corvel's published files that are gone", not gone, f"{gone} of {len(files)}")
+verdict("`retire` without `--force` to refuse a site that answers and has unflushed data")
