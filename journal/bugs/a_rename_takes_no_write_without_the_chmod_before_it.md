@@ -7,6 +7,6 @@ secret and the old mode. Release 0.4.0 drops both.
 
 **Cause.** A renamer repeats the appends that it missed, but a late file has no trace of a missed change of attributes.
 
-**Fix.** None yet. Left to try: keep those in the late file too.
+**Fix.** Writes at an offset are [no longer repeated](a_rename_does_not_mix_two_versions_of_a_file.md). None yet for appends. Left to try: keep those in the late file too.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name, whose variant `append` is expected to fail.

@@ -1,4 +1,4 @@
-# xfail sometimes
+# also: append; xfail sometimes
 """At one healthy site a job opens a file, makes it private with fchmod, writes a secret and closes it. Another process renames the
 job's directory meanwhile. The secret must not be in a file that others may read. Control: the directory is copied."""
 
@@ -15,7 +15,7 @@ place, session = mount("c"), at()
 
 
 def job(path):
-    fd = os.open(path, os.O_WRONLY)
+    fd = os.open(path, os.O_WRONLY | (os.O_APPEND if "append" in sys.argv else 0))
     try:
         os.fchmod(fd, 0o600)
         os.write(fd, b"SECRET")
@@ -37,7 +37,7 @@ for k in range(10):
     outcome = attempt(lambda: job(place / f"run{k}/a"))
     mover.join()
     session.publish()
-    if session.get(f"done{k}/a") == b"SECRET" and (mode := session.stat(f"done{k}/a").mode) != 0o600:
+    if b"SECRET" in session.get(f"done{k}/a") and (mode := session.stat(f"done{k}/a").mode) != 0o600:
         exposed.append((oct(mode), outcome))
 check("secrets in open files (mode, the job's error)", not exposed, f"{len(exposed)} of 10: {exposed}")
 verdict("none")
