@@ -129,6 +129,13 @@ def test_a_token_file_exists_only_after_a_success(job, tmp_path):
     assert job("arden", "true", "--token-file", "/dev/stdout").startswith(b"tok_")
 
 
+@pytest.mark.parametrize("rest", [["--help"], ["-h"], ["c", "dir", "--help"]])
+def test_asking_for_help_spares_the_token_file(tmp_path, rest):
+    (token := tmp_path / "token").write_text("earlier")
+    assert b"Usage" in run("run", "--token-file", token, *rest).stdout
+    assert token.read_text() == "earlier"
+
+
 def test_a_flush_that_cannot_succeed_leaves_no_token_and_ends_at_a_signal(new_cluster, tmp_path):
     cluster = new_cluster("--sites", "arden,brisk", "--rtt", "0")
     (top := tmp_path / "top").mkdir()

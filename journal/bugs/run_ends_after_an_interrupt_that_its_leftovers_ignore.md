@@ -7,6 +7,6 @@
 **Cause.** After a signal that no terminal sent, the run passes it on to the leftovers and waits for them. A shell starts background
 processes with `SIGINT` and `SIGQUIT` ignored.
 
-**Fix.** None yet. Leftovers could get `SIGTERM` in place of those two. Meanwhile a second signal ends the wait.
+**Fix.** A leftover that ignores one of those two gets `SIGTERM` in its place. Others still get the signal that they may handle.
 
-**Test.** The case of this name, which still fails.
+**Test.** The case of this name.

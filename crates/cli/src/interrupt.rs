@@ -41,7 +41,7 @@ pub fn signals(kinds: &[Signal]) -> io::Result<impl Stream<Item = Signal> + Unpi
 }
 
 static WAS_TYPED: AtomicBool = AtomicBool::new(false);
-const KEYS: [Signal; 2] = [Signal::INT, Signal::QUIT];
+pub const KEYS: [Signal; 2] = [Signal::INT, Signal::QUIT];
 
 /// Makes [`was_typed`] work. It comes before [`signals`], whose handler calls the one that it finds.
 pub fn note_senders() {

@@ -1,4 +1,3 @@
-# xfail
 """A job script starts a helper in the background, and `plait run` gets SIGINT from a program such as
 `timeout -s INT`. The shell dies of it. A shell's background processes ignore SIGINT, yet the run must end.
 The control sends SIGTERM."""

@@ -93,7 +93,9 @@ impl Job {
         let leftovers: Vec<_> = children()?.into_iter().filter(is_job).collect();
         if let Some((signal, _)) = self.warning.filter(|&(_, due)| due <= Instant::now()) {
             for &child in leftovers.iter().filter(|child| !self.warned.contains(child)) {
-                let _ = kill_process(child, signal);
+                // A shell starts its background processes deaf to the keys' signals.
+                let is_deaf = interrupt::KEYS.contains(&signal) && ignores(child, signal) == Some(true);
+                let _ = kill_process(child, if is_deaf { Signal::TERM } else { signal });
             }
             self.warned.clone_from(&leftovers);
         }
@@ -119,6 +121,13 @@ impl Job {
 
 pub fn killed_by(signal: i32) -> u8 {
     128 + signal as u8
+}
+
+fn ignores(process: Pid, signal: Signal) -> Option<bool> {
+    let status = std::fs::read(format!("/proc/{process}/status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"))?;
+    Some(u64::from_str_radix(ignored.trim(), 16).ok()? >> (signal.as_raw() - 1) & 1 == 1)
 }
 
 /// It is 0 in a container whose session began outside, which rustix's `Pid` cannot hold.
