@@ -8,6 +8,8 @@ FIFO after `chmod`, if its reader came late.
 **Cause.** A link or FIFO counts as a download's if its mtime is not its ctime. `ln -sfn` makes a link and renames it, and the clock can
 tick in between.
 
-**Fix.** None yet. A tolerance of a second would cover `ln`, if downloads kept their links' times further apart than that. `DST/.` works.
+**Fix.** One whose mtime is its time of birth is the caller's too, since neither a rename nor a `chmod` moves those two. A download
+checks that its own pass neither test. A tolerance was turned down: it would change the mtimes of fresh links. Where the file system
+records no time of birth, the refusal remains, and `DST/.` gets around it.
 
-**Test.** The case of this name, which still fails.
+**Test.** The case of this name.

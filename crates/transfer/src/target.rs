@@ -1,8 +1,8 @@
 //! The local path that a caller names, which may be a link, a pipe or a device.
 //!
 //! The caller's own are followed, as `cp` does. Those that a download has left were chosen by a writer of the
-//! container, and are not. A copy gives them their source's mtime, which sets it apart from their ctime; one
-//! that `ln` or `mkfifo` has made has the two alike.
+//! container, and are not. A copy gives them their source's mtime, which sets it apart from their ctime and their
+//! time of birth. One that `ln` or `mkfifo` has made keeps the latter for its mtime, also through a rename or a `chmod`.
 
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -26,6 +26,7 @@ pub enum Target {
 
 pub fn was_copied(status: &Metadata) -> bool {
     (status.mtime(), status.mtime_nsec()) != (status.ctime(), status.ctime_nsec())
+        && status.created().ok() != status.modified().ok()
 }
 
 /// Whether `to` is a directory, or the caller's own link to one.

@@ -1,4 +1,3 @@
-# xfail sometimes
 """A user points a link at a directory with `ln -sfn`, again and again, and downloads through it. Then she
 downloads into a FIFO of her own, whose mode she has set and whose reader starts a second later. No download
 has made either, so all must work. In the control the link is removed and made anew, and the mode is left."""
