@@ -1,6 +1,7 @@
 """Python's open files under interrupts, threads, caches and refusals. They hang on the interpreter's ways."""
 
 import contextlib
+import gc
 import gzip
 import io
 import subprocess
@@ -224,3 +225,26 @@ def test_get_follows_no_link_that_a_download_left(fs, container, tmp_path):
         with pytest.raises(plait.LocalError):
             fs.get(f"{container}/{source}", f"{tmp_path}/out/", recursive=True)
     assert not list(outside.iterdir())
+
+
+@pytest.mark.parametrize("how", ["binary", "gzip", "bz2", "zip", "url"])
+def test_a_bad_buffer_leaves_the_file_usable(fs, name, how):
+    (released := memoryview(b"gone")).release()
+    with OPENERS[how](fs, name) as file:
+        with pytest.raises(TypeError):
+            file.write(released)
+        assert file.write(memoryview(b"a-b-c-")[::2]) == 3
+    assert read(fs, name, how) == b"abc"
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize(
+    "opener", [lambda fs, *a, **k: fs.open(*a, **k), lambda _, *a, **k: fsspec.open(*a, **k).open()]
+)
+def test_a_refused_text_option_leaves_no_debt(fs, name, opener, compression, recwarn):
+    fs.pipe(name, OLD)
+    with pytest.raises(LookupError):
+        opener(fs, f"plait://{name}", "w", compression=compression, encoding="nope")
+    gc.collect()
+    assert not [it for it in recwarn if "was not saved" in str(it.message)]
+    assert fs.cat(name) == OLD

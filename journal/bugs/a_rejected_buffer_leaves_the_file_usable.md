@@ -6,6 +6,6 @@
 
 **Cause.** `Watched` takes every exception but `TypeError` for a write that was cut short, also one that comes before any byte is taken.
 
-**Fix.** None yet. `write` could copy such a buffer, or check it before the watched part.
+**Fix.** Every kind of file copies a buffer with gaps, as `Session.writer` does, and raises a `TypeError` for what gives no buffer.
 
-**Test.** The case of this name, which still fails.
+**Test.** The case of this name, and `test_a_bad_buffer_leaves_the_file_usable` in `tests/test_python_files.py`.

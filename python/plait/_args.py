@@ -53,10 +53,15 @@ def data(value: Data) -> bytes:
     return value if isinstance(value, bytes) else bytes(check_data(value))
 
 
+def contiguous(value: Data) -> Data:
+    """What a file of `io` takes. A buffer with gaps is copied, and anything else raises a `TypeError`."""
+    return value if check_data(value).c_contiguous else data(value)
+
+
 def check_data(value: Data) -> memoryview:
     try:
         return memoryview(value)
-    except (TypeError, ValueError):
+    except (TypeError, ValueError, BufferError):
         raise _wrong_type("data", "a bytes-like object", value) from None
 
 

@@ -4,13 +4,14 @@ Text wrappers, compressors, `fsspec.open` and pandas all close a file without sa
 on its way, and so do finalisers.
 """
 
+import contextlib
 import os
 import sys
 import warnings
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import FrameType
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 from . import _handlers, _native
 from ._forks import Lock
@@ -55,6 +56,15 @@ def warn_unsaved(name: str, why: str) -> None:
     """For a finaliser, which has nobody to raise to. Unless it saves `name`, the process will fail."""
     _dropped[name].append(_native.owe(repr(name)))
     warnings.warn(f"the write to {name!r} was not saved: {why}", RuntimeWarning, stacklevel=2)
+
+
+@contextlib.contextmanager
+def closed_on_failure(file: Any) -> Iterator[None]:
+    """Goes around the making of a wrapper. If that fails, the caller never gets a file to close."""
+    with contextlib.ExitStack() as on_failure:
+        on_failure.push(file.__exit__)
+        yield
+        on_failure.pop_all()
 
 
 def check_metadata(lost: str | None, may_lose: bool) -> None:

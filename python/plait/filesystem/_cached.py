@@ -6,6 +6,7 @@ from typing import Any
 
 from fsspec.implementations import cached
 
+from .. import _args
 from .._forks import Lock
 from .._saving import Attempt, SavedOnClose, watched
 from ._base import is_ours
@@ -45,7 +46,7 @@ class CachedFile(SavedOnClose, _Plain):
         self._check_whole()
         if self._attempt:
             self._attempt.note_write()
-        return int(self.fh.write(data))
+        return int(self.fh.write(data if isinstance(data, str) else _args.contiguous(data)))
 
     def _save(self) -> None:
         self.fh.close()

@@ -4,15 +4,15 @@ fsspec's compressors leave that to a finaliser, which saves nothing, and which a
 `fsspec.open` applies them itself, so they are wrapped in its registry. Other files pass through.
 """
 
-import contextlib
 import io
 from collections.abc import Callable
 from typing import Any
 
 from fsspec.compression import compr, register_compression
 
+from .. import _args
 from .._forks import Lock
-from .._saving import SavedOnClose, watched
+from .._saving import SavedOnClose, closed_on_failure, watched
 from ._files import AppendFile, ReadFile
 
 
@@ -50,7 +50,7 @@ class CompressedFile(io.BufferedIOBase):
         if self._attempt:
             self._attempt.note_write()
         with self._lock():
-            self._compressor.write(data)
+            self._compressor.write(_args.contiguous(data))
         return memoryview(data).nbytes
 
     @watched
@@ -94,11 +94,8 @@ class _Closing:
     def __call__(self, file: Any, *args: Any, **options: Any) -> Any:
         if not isinstance(file, ReadFile | SavedOnClose | AppendFile):
             return self._codec(file, *args, **options)
-        with contextlib.ExitStack() as on_failure:
-            on_failure.push(file.__exit__)
-            wrapped = CompressedFile(self._codec(file, *args, **options), file)
-            on_failure.pop_all()
-        return wrapped
+        with closed_on_failure(file):
+            return CompressedFile(self._codec(file, *args, **options), file)
 
 
 def wrap_compressors() -> None:

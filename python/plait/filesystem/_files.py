@@ -163,7 +163,7 @@ class WriteFile(SavedOnClose, AbstractBufferedFile):
             self._check_whole()
             if self._attempt:
                 self._attempt.note_write()
-            count = self.buffer.write(data)
+            count = self.buffer.write(_args.contiguous(data))
             self.loc += count
             if self.buffer.tell() >= self.blocksize:
                 self.flush()
@@ -240,7 +240,7 @@ class AppendFile(AbstractBufferedFile):
                 raise ValueError("I/O operation on closed file.")
             self._check_sure()
             held = self.buffer.tell()
-            count = self.buffer.write(data)
+            count = self.buffer.write(_args.contiguous(data))
             if self.buffer.tell() >= self.blocksize:
                 try:
                     self._send()

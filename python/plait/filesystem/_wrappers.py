@@ -7,7 +7,7 @@ from fsspec.core import OpenFile, PickleableTextIOWrapper
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.zip import ZipFileSystem
 
-from .._saving import SavedOnClose
+from .._saving import SavedOnClose, closed_on_failure
 from ._base import is_ours
 from ._compression import CompressedFile
 from ._files import AppendFile
@@ -19,9 +19,13 @@ def write_text_through() -> None:
     begin = PickleableTextIOWrapper.__init__
 
     def __init__(self: Any, buffer: Any, *args: Any, **options: Any) -> None:
-        if isinstance(buffer, SavedOnClose | AppendFile | CompressedFile) and len(args) < 5:
+        if not isinstance(buffer, SavedOnClose | AppendFile | CompressedFile):
+            begin(self, buffer, *args, **options)
+            return
+        if len(args) < 5:
             options["write_through"] = True
-        begin(self, buffer, *args, **options)
+        with closed_on_failure(buffer):
+            begin(self, buffer, *args, **options)
 
     PickleableTextIOWrapper.__init__ = __init__
 

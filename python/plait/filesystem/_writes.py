@@ -13,6 +13,7 @@ from fsspec.implementations.local import LocalFileSystem
 
 from .. import _args
 from .._args import Data
+from .._saving import closed_on_failure
 from ..errors import InvalidError, _from_errno
 from ._compression import wrap_compressors
 from ._files import AppendFile, ReadFile, WriteFile
@@ -47,8 +48,9 @@ class Writes(Reads):
             binary = self.open(
                 path, mode.replace("t", "") + "b", block_size, cache_options, compression, **options
             )
-            # One that holds bytes back can lose some of them when threads share it.
-            return io.TextIOWrapper(binary, write_through=True, **text)
+            with closed_on_failure(binary):
+                # One that holds bytes back can lose some of them when threads share it.
+                return io.TextIOWrapper(binary, write_through=True, **text)
         return super().open(path, mode, block_size, cache_options, compression, **options)
 
     def _open(self, path: str, mode: str = "rb", **options: Any) -> ReadFile | WriteFile | AppendFile:

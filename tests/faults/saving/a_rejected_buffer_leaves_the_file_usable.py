@@ -1,4 +1,3 @@
-# xfail
 """A program gives `write` a buffer with gaps, which files reject before they take any byte. It catches the
 error and writes a copy. Bad input changes nothing, so the file must be saved. The control writes only the
 copy."""
