@@ -30,8 +30,9 @@ copies of one before any cut has it, the others are listed under `gaps` and rais
 `remove`, `retire` and `declare-lost` went by a status, which has what a cutter last heard, and took it before their question. They now
 ask each node what its disk holds, afterwards. Any node can ask any site, so this works through gateways. A node that does not answer in 3 s is named in the refusal.
 
-While `retire` checks, the site's nodes confirm no copy and no flush, so nothing new comes to rest on it. A refusal lifts that pause, and it ends
-by itself after 60 s. A site that nobody can reach is retired unchecked, since that is how a lost site goes.
+`retire` checks twice, and in between closes the site with a version of the topology. Its nodes then seal nothing and confirm no copy and no
+flush, so nothing new comes to rest on it. A refusal or a signal opens it with the next version. A pause of 60 s in the nodes' memory came first, and lost writes to a
+restart and to a stopped command. A site that nobody can reach is retired unchecked, since that is how a lost site goes.
 
 ## Topologies
 

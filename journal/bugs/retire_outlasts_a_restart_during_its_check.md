@@ -5,8 +5,9 @@
 **How it showed.** A node of the leaving site restarted during the check. The command succeeded without `--force`, and 5 of 131
 acknowledged files were gone.
 
-**Cause.** The pause that keeps the site from acknowledging is only in memory, and the site says only once what it holds.
+**Cause.** The pause that keeps the site from acknowledging was only in memory.
 
-**Fix.** None yet. Left to try: store the pause, and ask again before the change.
+**Fix.** The topology [closes the site](../witnesses.md#inventories), and a node's inventory counts only once that is on its disk.
+The cost is a version of the topology, and a second one for a refusal.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name, with `closed` and `killed`.

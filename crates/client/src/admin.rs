@@ -68,10 +68,9 @@ impl Session {
         self.call(Call::Vouch).await.map(drop)
     }
 
-    /// What the nodes of any site say that they hold. With a `pause`, they first stop confirming writes and flushes for
-    /// that long. It takes administrative credentials.
-    pub async fn inventory(&self, site: SiteId, pause: Option<Duration>) -> Result<Inventory> {
-        match self.call(Call::Inventory { site, pause }).await?.value {
+    /// What the nodes of any site say that they hold. It takes administrative credentials.
+    pub async fn inventory(&self, site: SiteId) -> Result<Inventory> {
+        match self.call(Call::Inventory { site }).await?.value {
             Value::Inventory(inventory) => Ok(*inventory),
             _ => Err(unexpected()),
         }

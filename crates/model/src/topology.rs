@@ -1,5 +1,6 @@
 //! The sites and nodes of a cluster. Nodes pass the highest version on to each other.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,8 @@ pub struct Topology {
     /// Ranges of which an operator has declared every copy gone.
     pub lost: Vec<Lost>,
     pub wan: Wan,
+    /// Sites that confirm no write and no flush, so that nothing new comes to rest on them while they are being retired.
+    pub closed: BTreeSet<SiteId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

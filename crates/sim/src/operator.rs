@@ -151,8 +151,7 @@ impl Sim {
             return;
         }
         let sites = self.world().sites();
-        let take_stock =
-            async |&site| self.open(self.any_node_of(site)).await?.session.inventory(site, None).await;
+        let take_stock = async |&site| self.open(self.any_node_of(site)).await?.session.inventory(site).await;
         let Ok(inventories) = try_join_all(sites.iter().map(take_stock)).await else { return };
         let topology = self.world().topology.clone();
         let mut lost = inventory::held_nowhere(listed, &inventories);

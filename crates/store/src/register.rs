@@ -84,11 +84,15 @@ impl Stored for Policy {
 }
 
 impl Stored for Topology {
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
-        let (sequence, version, sites, lost) = codec::unwrap(1, split_record(slot)?.0, "slot").ok()?;
-        Some((sequence, Self { version, sites, lost, ..Self::default() }))
+        let record = split_record(slot)?.0;
+        let (sequence, version, sites, lost, wan) = codec::unwrap(2, record, "slot").ok().or_else(|| {
+            let (sequence, version, sites, lost) = codec::unwrap(1, record, "slot").ok()?;
+            Some((sequence, version, sites, lost, Default::default()))
+        })?;
+        Some((sequence, Self { version, sites, lost, wan, ..Self::default() }))
     }
 }
 

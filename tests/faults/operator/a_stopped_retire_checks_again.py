@@ -1,6 +1,5 @@
-# xfail sometimes
 """`plait admin retire corvel --yes` is stopped (Ctrl-Z, a frozen VM, a hung home directory) for 65 s while it saves
-topology.toml, after its check. Corvel's pause runs out, and a job there stores and publishes results.
+topology.toml, after a check. A job at Corvel then stores and publishes results.
 The command goes on. It must refuse, or the files must survive. In the control it is stopped for 65 s before its check."""
 
 import ctypes

@@ -1,7 +1,9 @@
-# xfail sometimes
+# also: closed
+# also: killed
 """A job writes at Corvel while `plait admin retire corvel --yes` runs, and the link has a backlog of about three seconds.
 One of Corvel's nodes crashes and restarts during the check. Either the command refuses, or every write that was acknowledged
-reaches Arden. In the control no node restarts."""
+reaches Arden. In the control no node restarts. With `closed` it restarts once the command has closed the site. With `killed`
+the command is killed then, and `plait admin apply` must open the site again."""
 
 import os
 import subprocess
@@ -9,7 +11,7 @@ import sys
 import threading
 import time
 
-from rig import CLUSTER, C, at, attempt, check, dev, kill, now, refused, spawn, start, verdict
+from rig import CLUSTER, C, at, attempt, check, config, dev, kill, now, refused, run, spawn, start, verdict
 
 dev("up", "--sites", "arden,corvel", "--nodes", "3", "--rtt", "40", "--mbit", "8")
 with at("corvel") as s:
@@ -37,6 +39,12 @@ retire = spawn(
     ["plait", "admin", "retire", "--yes", CLUSTER, "corvel"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT
 )
 time.sleep(0.6)
+if {"closed", "killed"} & {*sys.argv}:
+    while "has closed it" not in run("plait", "--config", config("corvel"), "health").stderr:
+        if retire.poll() is not None:
+            break
+if "killed" in sys.argv:
+    retire.kill()
 if "control" not in sys.argv:
     kill(C[1])
     start(C[1])
@@ -48,7 +56,9 @@ print(
     f"the last of {len(acknowledged)} writes was acknowledged at {max(acknowledged.values()) - began:.1f} s"
 )
 if code:
-    check("retire", True, "refused")
+    check("apply", run("plait", "admin", "apply", "--yes", CLUSTER).returncode == 0, "")
+    put = attempt(lambda: at("corvel").put("later", b"x"))
+    check("a write after a retirement that did not happen", not refused(put), put)
 else:
     found = {it.path for it in at("arden").list("results")}
     gone = set(acknowledged) - found

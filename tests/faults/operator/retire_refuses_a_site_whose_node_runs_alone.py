@@ -1,4 +1,3 @@
-# xfail sometimes
 """Corvel is cut off from Arden and has published files that only it holds. Its power fails, and one of its two nodes comes
 back, with all the files. The operator, who reaches that node, runs `plait admin retire corvel --yes`. "If any of its nodes
 answers", that takes `--force`. In the control that node has kept running."""

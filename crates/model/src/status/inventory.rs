@@ -13,6 +13,8 @@ use crate::{Cut, LaneId, NodeId, Offset, Ranges, SiteId, Topology};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holdings {
     pub is_in_doubt: bool,
+    /// The topology on its disk has closed its site.
+    pub is_closed: bool,
     /// It has read what its batches beyond a gap say of the seal, and this is the furthest for each lane.
     pub sealed: BTreeMap<LaneId, Offset>,
     /// All that is on its disk.

@@ -34,6 +34,8 @@ struct SiteEntry {
     #[serde(default, skip_serializing_if = "is_default")]
     retired: bool,
     #[serde(default, skip_serializing_if = "is_default")]
+    closed: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     outbound_only: bool,
     node: Vec<NodeEntry>,
 }
@@ -84,6 +86,7 @@ pub fn load_topology(path: &Path) -> Result<Topology, ConfigError> {
         sites: file.site.iter().map(SiteEntry::to_site).collect(),
         lost: file.lost.iter().map(lost).collect::<Result<_, _>>()?,
         wan: file.to_wan(&source)?,
+        closed: file.site.iter().filter(|site| site.closed).map(|site| SiteId(site.id)).collect(),
     };
     topology.check().map_err(|cause| {
         let blamed = |site: &&SiteEntry| cause.starts_with(&format!("site {:?}", site.name.as_ref()));
@@ -110,7 +113,7 @@ pub fn save_topology(path: &Path, topology: &Topology) -> Result<(), ConfigError
         let name = |site| Some(unplaced(topology.site(site)?.name.clone()));
         Some(CapEntry { from: name(from)?, to: name(to)?, mbit })
     };
-    let sites = topology.sites.iter().map(|site| SiteEntry::from_site(site, &topology.wan));
+    let sites = topology.sites.iter().map(|site| SiteEntry::from_site(site, topology));
     let file = TopologyFile {
         version: topology.version,
         site: sites.collect::<Result<_, _>>().map_err(|cause| ConfigError::new(path, cause))?,
@@ -165,7 +168,7 @@ impl SiteEntry {
         }
     }
 
-    fn from_site(site: &Site, wan: &Wan) -> Result<Self, String> {
+    fn from_site(site: &Site, Topology { wan, closed, .. }: &Topology) -> Result<Self, String> {
         let node = |member: &Member| {
             let address: Address = member.address.parse()?;
             let machine = (member.machine != address.machine()).then(|| member.machine.clone());
@@ -184,6 +187,7 @@ impl SiteEntry {
             shards: site.shards,
             remote_copies: Some(site.remote_copies),
             retired: site.retired,
+            closed: closed.contains(&site.id),
             outbound_only: wan.outbound_only == Some(site.id),
             node: site.nodes.iter().map(node).collect::<Result<_, String>>()?,
         })

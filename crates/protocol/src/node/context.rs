@@ -43,8 +43,8 @@ pub struct Context {
     pub saved_topology: TopologyStamp,
     /// While it has one, it may be on an empty or older disk, and is no witness. See [`super::doubt`].
     pub doubt: Option<DoubtId>,
-    /// Until then it confirms no copy and no flush, so that nothing new comes to rest on a site that is being retired.
-    pub paused_until: Now,
+    /// It has heard of a topology that ends it, and is about to take that.
+    pub is_parting: bool,
     /// No site up to this one was added after this node's own.
     pub last_older_site: SiteId,
     pub pace: Pace,
@@ -105,7 +105,7 @@ impl Context {
             topology_stamp: (0, 0),
             saved_topology: (0, 0),
             doubt: Some(incarnation),
-            paused_until: Now::ZERO,
+            is_parting: false,
             last_older_site: founders.fold(setup.me.site, SiteId::max),
             pace: Pace::new(0, 0.0, 0.0),
             cpu: Cpu::default(),
@@ -189,6 +189,11 @@ impl Context {
         self.cuts.published.is_some()
     }
 
+    /// Whether it must confirm no write, copy or flush.
+    pub fn is_closed(&self) -> bool {
+        self.is_parting || self.topology.closed.contains(&self.me.site)
+    }
+
     pub fn is_active(&self, node: NodeId) -> bool {
         self.topology.member(node).is_some_and(|member| member.state == MemberState::Active)
     }
@@ -236,7 +241,7 @@ impl Context {
     pub fn send_on(&mut self, to: NodeId, channel: Channel, message: Message) {
         let confirms =
             matches!(message, Message::Copied { .. } | Message::Flushed(..) | Message::PassOnFlushed(..));
-        if confirms && self.now < self.paused_until {
+        if confirms && self.is_closed() {
             return;
         }
         if to == self.me {

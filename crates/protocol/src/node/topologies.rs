@@ -60,11 +60,11 @@ impl Topologies {
             return;
         }
         if from.site != cx.me.site && topology.site(cx.me.site).is_some_and(|site| site.retired) {
-            cx.paused_until = Now::MAX;
+            cx.is_parting = true;
             self.last.get_or_insert((topology, cx.now + FAREWELL));
         } else if topology.member(cx.me).is_none() && !cx.is_caught_up() {
             // Stopping within a moment of its start would look like a failure to start. It has nothing to tell.
-            (cx.paused_until, self.is_mute) = (Now::MAX, self.last.is_none() || self.is_mute);
+            (cx.is_parting, self.is_mute) = (true, self.last.is_none() || self.is_mute);
             self.last.get_or_insert((topology, cx.now + FAREWELL));
         } else if self.last.is_none() {
             tracing::info!(version = topology.version, "learned a newer topology");

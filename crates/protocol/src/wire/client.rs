@@ -254,10 +254,9 @@ pub enum Call {
     Usage,
     /// Like [`Self::Gather`], but for the logs that are held back. So it never waits for another site.
     GatherUnheld,
-    /// What each node of a site holds. With a `pause`, they confirm no write and no flush for that long from then on.
+    /// What each node of a site holds.
     Inventory {
         site: SiteId,
-        pause: Option<Duration>,
     },
 }
 

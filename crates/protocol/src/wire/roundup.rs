@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use plait_model::status::Holdings;
 use plait_model::{Container, Cut, LaneId, LogId, Offset, Ranges};
@@ -38,7 +37,6 @@ pub enum Roundup {
     /// For an inventory, from any site. See [`super::client::Call::Inventory`].
     Count {
         id: RequestId,
-        pause: Option<Duration>,
         with_cut: bool,
     },
     Counted {

@@ -188,3 +188,15 @@ fn record_the_sample() {
     _ = fs::remove_dir_all(SAMPLE);
     copy(dir.path(), Path::new(SAMPLE));
 }
+
+#[test]
+fn a_topology_slot_of_version_2_is_read() {
+    let (dir, mut topology) = (tempdir().unwrap(), topology());
+    drop(Rig::open(dir.path(), options(200)));
+    topology.wan.gateways.insert(NODE, "gate:7400".into());
+    let Topology { version, sites, lost, wan, .. } = &topology;
+    let body = codec::wrap(2, &(1u64, version, sites, lost, wan));
+    fs::write(dir.path().join("topology.0"), [&(body.len() as u32).to_le_bytes(), &body[..]].concat())
+        .unwrap();
+    assert_eq!(Rig::open(dir.path(), options(200)).recovered.topology, Some(topology));
+}

@@ -22,6 +22,9 @@ pub fn between(old: &Topology, new: &Topology) -> Result<Vec<Change>> {
             None => note(false, format!("add site {} with {} nodes", site.name, site.nodes.len())),
         }
     }
+    for site in new.live_sites().filter(|site| old.closed.contains(&site.id)) {
+        note(false, format!("let {} take writes again", site.name));
+    }
     for lost in new.lost.iter().filter(|lost| !old.lost.contains(lost)) {
         note(true, format!("declare {:?} of lane {} lost", lost.range, lost.lane));
     }

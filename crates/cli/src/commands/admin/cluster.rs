@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::{join_all, try_join_all};
-use plait_client::{Error, Session};
+use plait_client::{Direct, Error, Session};
 use plait_model::status::{Inventory, Status};
 use plait_model::topology::Site;
-use plait_model::{SiteId, Topology};
+use plait_model::{NodeId, SiteId, Topology};
 use plait_net::config::ClientConfig;
 use plait_net::deploy::{self, Deployment};
+use tokio::time::timeout;
 
 use crate::remote::{self, ANY_CONTAINER};
 
@@ -169,14 +170,25 @@ impl Cluster {
     }
 
     /// Asks through the site itself, or else through the others, which may reach it by its gateways.
-    pub async fn inventory(&self, site: SiteId, pause: Option<Duration>) -> Result<Inventory> {
+    pub async fn inventory(&self, site: SiteId) -> Result<Inventory> {
         let name = self.written().site(site).map(|site| &site.name);
         let askers = match self.sites.iter().find(|reached| Some(&reached.name) == name) {
             Some(own) => vec![own],
             None => self.sites.iter().collect(),
         };
-        let all = try_join_all(askers.iter().map(|asker| asker.session.inventory(site, pause))).await?;
+        let all = try_join_all(askers.iter().map(|asker| asker.session.inventory(site))).await?;
         all.into_iter().max_by_key(|inventory| inventory.nodes.len()).context("no site answered")
+    }
+
+    /// The nodes of a site that take a connection, which takes less than a session does.
+    pub async fn running_nodes(&self, site: &Site) -> Result<Vec<NodeId>> {
+        let reached = self.sites.first().context("no site answered")?;
+        let identity = ClientConfig::load(&deploy::admin_file(&self.dir, &reached.name))?.identity;
+        let knocks = site.members().map(async |(node, member)| {
+            let connection = timeout(PATIENCE, Direct::connect(&identity, &member.address, node)).await;
+            matches!(connection, Ok(Ok(_))).then_some(node)
+        });
+        Ok(join_all(knocks).await.into_iter().flatten().collect())
     }
 
     /// The account of every site that answered.

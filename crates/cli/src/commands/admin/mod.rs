@@ -227,7 +227,11 @@ impl Command {
 
 async fn apply(cluster: &mut Cluster, confirm: &Confirm) -> Result<()> {
     cluster.check_not_behind()?;
-    let topology = cluster.written().clone();
+    let mut topology = cluster.written().clone();
+    // A `retire` that was killed has left its site closed.
+    if !std::mem::take(&mut topology.closed).is_empty() {
+        topology.version += 1;
+    }
     plait_net::deploy::check_machines(cluster.running(), &topology).map_err(anyhow::Error::msg)?;
     let changes = changes::between(cluster.running(), &topology)
         .context("the directory undoes what the cluster has; if it is stale, run `plait admin pull` first")?;

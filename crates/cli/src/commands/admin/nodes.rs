@@ -139,7 +139,7 @@ async fn poll(
         let (None, Some(wanted)) = (unsettled(&status, version), *goal) else {
             return Ok(unsettled(&status, version));
         };
-        let cut = session.inventory(site, None).await?.cut;
+        let cut = session.inventory(site).await?.cut;
         let lag: u64 = wanted.lanes.iter().map(|(&lane, it)| it.upto.saturating_sub(cut.upto(lane))).sum();
         goal.take_if(|_| lag == 0);
         Ok(Some(format!("{} has yet to receive {}", status.site, ByteSize(lag))).filter(|_| lag > 0))

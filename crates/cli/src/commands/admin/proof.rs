@@ -2,11 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use plait_model::ranges::LaneRanges;
 use plait_model::status::{Inventory, inventory};
+use plait_model::topology::Site;
 use plait_model::{NodeId, SiteId, Topology};
 
 use super::cluster::Cluster;
@@ -26,7 +27,7 @@ fn names(topology: &Topology, nodes: &[NodeId]) -> String {
 /// An inventory of each live site, but for `leaving`.
 pub async fn inventories(cluster: &Cluster, leaving: Option<SiteId>) -> Result<Vec<Inventory>> {
     let sites = cluster.written().live_sites().filter(|site| Some(site.id) != leaving);
-    try_join_all(sites.map(|site| cluster.inventory(site.id, None))).await
+    try_join_all(sites.map(|site| cluster.inventory(site.id))).await
 }
 
 fn silent(topology: &Topology, sites: &[Inventory]) -> Vec<NodeId> {
@@ -35,7 +36,7 @@ fn silent(topology: &Topology, sites: &[Inventory]) -> Vec<NodeId> {
 
 /// The node's site must have all that the node has, or may have, without it.
 pub async fn removal(cluster: &Cluster, node: NodeId) -> Result<()> {
-    let (topology, mut site) = (cluster.written(), cluster.inventory(node.site, None).await?);
+    let (topology, mut site) = (cluster.written(), cluster.inventory(node.site).await?);
     let hiding = site.hiding(topology);
     if hiding.contains(&node) {
         let why = if hiding.len() > 1 { "two machines are silent" } else { "another has restarted since" };
@@ -57,7 +58,7 @@ pub async fn removal(cluster: &Cluster, node: NodeId) -> Result<()> {
             size(&short)
         );
         tokio::time::sleep(POLL).await;
-        site = cluster.inventory(node.site, None).await?;
+        site = cluster.inventory(node.site).await?;
     }
 }
 
@@ -65,11 +66,13 @@ pub async fn removal(cluster: &Cluster, node: NodeId) -> Result<()> {
 /// any of it.
 pub async fn retirement(cluster: &Cluster, leaving: &Inventory) -> Result<()> {
     let topology = cluster.written();
-    let name = topology.site(leaving.site).map_or("", |site| &site.name);
+    let site @ Site { name, .. } = topology.site(leaving.site).context("it is not in the topology")?;
     if leaving.nodes.is_empty() {
         let statuses = cluster.statuses().await?;
-        let is_heard = statuses.iter().flat_map(|it| &it.links).any(|it| it.site == name && it.reachable);
+        let is_heard = statuses.iter().flat_map(|it| &it.links).any(|it| it.site == *name && it.reachable);
         ensure!(!is_heard, "another site hears it, but its nodes do not say what they hold");
+        let running = cluster.running_nodes(site).await?;
+        ensure!(running.is_empty(), "{} may hold writes that no other site has", names(topology, &running));
         return Ok(());
     }
     let hiding = leaving.hiding(topology);
@@ -97,6 +100,19 @@ pub async fn retirement(cluster: &Cluster, leaving: &Inventory) -> Result<()> {
                 ),
             }
         }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+/// What a site holds once it has closed. Unlike a silent one, it must say so: it has just been running.
+pub async fn closed_inventory(cluster: &Cluster, site: SiteId) -> Result<Inventory> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let inventory = cluster.inventory(site).await?;
+        if !inventory.nodes.is_empty() && inventory.nodes.values().all(|holdings| holdings.is_closed) {
+            return Ok(inventory);
+        }
+        ensure!(Instant::now() < deadline, "its nodes do not say that they have stopped taking writes");
         tokio::time::sleep(POLL).await;
     }
 }

@@ -1,22 +1,19 @@
 //! Changes to whole sites, and giving up data.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use plait_model::status::{HeldBack, Status};
 use plait_model::topology::{Lost, Site};
-use plait_model::{LaneId, Ranges, Topology};
+use plait_model::{LaneId, Ranges, SiteId, Topology};
 use plait_net::deploy::Deployment;
 
 use super::cluster::{self, Cluster};
 use super::{Confirm, proof};
 use crate::commands::status::held_back;
+use crate::interrupt::unless_interrupted;
 use crate::show;
-
-/// How long a site acknowledges nothing from the moment that it says what it holds, so that it is retired by then.
-const PAUSE: Duration = Duration::from_secs(60);
 
 pub fn find<'a>(topology: &'a mut Topology, name: &str) -> Result<&'a mut Site> {
     let site = topology.sites.iter_mut().find(|site| site.name == name);
@@ -38,36 +35,49 @@ pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
 }
 
 pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Confirm) -> Result<()> {
-    let mut topology = cluster.agreed()?;
-    let site = find(&mut topology, name)?;
+    let mut retired = cluster.agreed()?;
+    let site = find(&mut retired, name)?;
     let id = site.id;
     site.retired = true;
-    topology.check().map_err(anyhow::Error::msg)?;
+    retired.closed.remove(&id);
+    retired.check().map_err(anyhow::Error::msg)?;
     let refusal = || format!("will not retire {name} without --force");
+    let is_running = async |cluster: &Cluster| {
+        let leaving = cluster.inventory(id).await?;
+        proof::retirement(cluster, &leaving).await.with_context(refusal).map(|()| !leaving.nodes.is_empty())
+    };
+    let mut has_run = false;
     if !confirm.yes {
-        if !force {
-            proof::retirement(&cluster, &cluster.inventory(id, None).await?).await.with_context(refusal)?;
-        }
+        has_run = !force && is_running(&cluster).await?;
         confirm.ask(&format!("Retire {name}? Whatever only that site holds is lost."))?;
         cluster.reach().await?;
         cluster.agreed()?;
     }
-    if force {
-        cluster.change(topology).await?;
-    } else {
-        let (began, leaving) = (Instant::now(), cluster.inventory(id, Some(PAUSE)).await?);
-        let proven = proof::retirement(&cluster, &leaving).await.and_then(|()| {
-            ensure!(began.elapsed() < PAUSE / 2, "the sites took too long to answer");
-            Ok(())
-        });
-        if proven.is_err() {
-            // Failing that, the pause runs out.
-            cluster.inventory(id, Some(Duration::ZERO)).await.ok();
-        }
-        proven.with_context(refusal)?;
-        cluster.change(topology).await?;
+    if !force && (is_running(&cluster).await? || has_run) {
+        close_for_good(&mut cluster, id, name).await.with_context(refusal)?;
     }
+    cluster.change(Topology { version: cluster.written().version, ..retired }).await?;
     show::line(format_args!("{name} is retired"))
+}
+
+/// Closes a site and proves that the others have all that it holds, or else opens it again. No time-out opens it, since
+/// it could not know whether it has been retired meanwhile.
+async fn close_for_good(cluster: &mut Cluster, site: SiteId, name: &str) -> Result<()> {
+    let mut open = cluster.written().clone();
+    open.closed.remove(&site);
+    let mut closed = open.clone();
+    closed.closed.insert(site);
+    let check = async {
+        cluster.change(closed).await?;
+        proof::retirement(cluster, &proof::closed_inventory(cluster, site).await?).await
+    };
+    let proven = unless_interrupted(check).await.flatten();
+    if proven.is_err()
+        && let Err(error) = cluster.change(Topology { version: cluster.written().version, ..open }).await
+    {
+        eprintln!("plait: {name} may take no writes until `plait admin apply` succeeds: {error:#}");
+    }
+    proven
 }
 
 /// What the sites list of the lane as missing, as gaps or as freed.

@@ -16,6 +16,7 @@ use crate::remote::{ANY_CONTAINER, parse_time};
 use crate::show;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+const CLOSED: &str = "`plait admin retire` has closed it to writes; if that was killed, run it again or run `plait admin apply`";
 
 #[derive(clap::Args)]
 pub struct Health {
@@ -105,6 +106,8 @@ fn writable_machines(status: &Status, topology: &Topology) -> usize {
 fn failures(status: &Status, topology: &Topology) -> Vec<String> {
     if let Some(waiting) = status.waiting {
         return vec![format!("it gives no views: {waiting}")];
+    } else if topology.site_named(&status.site).is_some_and(|site| topology.closed.contains(&site.id)) {
+        return vec![CLOSED.into()];
     } else if !status.publishing {
         return vec!["it publishes no cuts, which takes a majority of its nodes".into()];
     }

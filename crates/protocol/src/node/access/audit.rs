@@ -8,7 +8,6 @@ use crate::wire::client::Call;
 pub fn act_of(call: &Call, policy: &Policy) -> Option<String> {
     match call {
         Call::Reconfigure(topology) => Some(format!("set topology version {}", topology.version)),
-        Call::Inventory { site, pause: Some(pause) } => Some(format!("pause site {} for {pause:?}", site.0)),
         Call::Vouch => Some("vouch for the site's disks".into()),
         Call::Amend(amendment) => Some(amendment_in_words(amendment, policy)),
         _ => None,

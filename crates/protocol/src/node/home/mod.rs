@@ -240,7 +240,7 @@ impl Home {
                 doubt::vouch(cx);
                 self.errands.vouch(cx, voter, caller)
             }
-            Call::Inventory { site, pause } => self.stocktaking.begin(cx, caller, site, pause),
+            Call::Inventory { site } => self.stocktaking.begin(cx, caller, site),
             Call::Status => self.errands.status(cx, voter, caller),
             Call::Topology => self.errands.topology(cx, voter, caller),
             // The guard answers these.

@@ -24,7 +24,6 @@ const CUTS: usize = 5;
 
 struct Count {
     id: RequestId,
-    pause: Option<Duration>,
     inventory: Inventory,
     since: Now,
     asking: Every,
@@ -38,6 +37,7 @@ fn answer(cx: &mut Context, to: NodeId, id: RequestId, with_cut: bool) {
     let batches = cx.disk.held.iter().flat_map(|(&lane, held)| held.iter().map(move |range| (lane, range)));
     let holdings = Holdings {
         is_in_doubt: cx.doubt.is_some(),
+        is_closed: cx.is_closed() && cx.saved_topology == cx.topology_stamp,
         sealed,
         batches: batches.collect(),
         hollow: cx.disk.thinning.in_doubt(),
@@ -48,12 +48,12 @@ fn answer(cx: &mut Context, to: NodeId, id: RequestId, with_cut: bool) {
 }
 
 impl Stocktaking {
-    pub fn begin(&mut self, cx: &mut Context, caller: Caller, site: SiteId, pause: Option<Duration>) {
+    pub fn begin(&mut self, cx: &mut Context, caller: Caller, site: SiteId) {
         if cx.topology.site(site).is_none() {
             return cx.finish(caller, Err(Error::Invalid("the cluster has no such site".into())));
         }
         let inventory = Inventory { site, nodes: BTreeMap::new(), cut: Arc::default() };
-        let count = Count { id: cx.next_id(), pause, inventory, since: cx.now, asking: Every::default() };
+        let count = Count { id: cx.next_id(), inventory, since: cx.now, asking: Every::default() };
         self.0.insert(caller, count);
     }
 
@@ -67,10 +67,7 @@ impl Stocktaking {
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &Roundup) {
         match message {
-            &Roundup::Count { id, pause, with_cut } => {
-                cx.paused_until = pause.map_or(cx.paused_until, |pause| cx.now.saturating_add(pause));
-                answer(cx, from, id, with_cut);
-            }
+            &Roundup::Count { id, with_cut } => answer(cx, from, id, with_cut),
             Roundup::Counted { id, holdings, cut } => {
                 let is_for = |count: &&mut Count| count.id == *id && count.inventory.site == from.site;
                 if let Some(Count { inventory, .. }) = self.0.values_mut().find(is_for) {
@@ -84,7 +81,7 @@ impl Stocktaking {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.0.retain(|&caller, count| {
-            let Count { id, pause, .. } = *count;
+            let id = count.id;
             let mut silent = count.inventory.silent(&cx.topology);
             let is_done = silent.is_empty() || cx.now > count.since + PATIENCE;
             if is_done {
@@ -92,7 +89,7 @@ impl Stocktaking {
             } else if count.asking.due(cx.now, ASK_EVERY) {
                 silent.sort_by_key(|&node| !cx.directory.is_up(node));
                 for (at, node) in silent.into_iter().enumerate() {
-                    cx.send(node, Message::Roundup(Roundup::Count { id, pause, with_cut: at < CUTS }));
+                    cx.send(node, Message::Roundup(Roundup::Count { id, with_cut: at < CUTS }));
                 }
             }
             !is_done
