@@ -91,6 +91,26 @@ async fn revoking_the_earlier_keys_of_a_node_ends_their_connections() {
     assert_eq!(connect(&renewed, &server).await.1.unwrap().1, Peer::Node(ARDEN_1));
 }
 
+#[tokio::test]
+async fn after_the_switch_the_old_authority_speaks_for_nodes_and_for_no_client() {
+    let dir = deployment();
+    let mut deployment = Deployment::open(dir.path()).unwrap();
+    let old_key = std::fs::read(dir.path().join("authority.key")).unwrap();
+    deployment.step_authority().unwrap();
+    deployment.renew_nodes(&[ARDEN_1]).unwrap();
+    deployment.step_authority().unwrap();
+    deployment.renew_nodes(&[ARDEN_0]).unwrap();
+    let server = node(&deployment, ARDEN_0);
+    assert!(connect(&node(&deployment, ARDEN_1), &server).await.1.is_ok());
+
+    // Its holder has added the new authority's certificate, which is no secret.
+    std::fs::write(dir.path().join("authority.key"), old_key).unwrap();
+    let pem = std::fs::read_to_string(deployment.node_key_file(ARDEN_0)).unwrap();
+    std::fs::write(deployment.node_key_file(ARDEN_0), &pem[..pem.rfind("-----BEGIN").unwrap()]).unwrap();
+    let kim = with_uris(dir.path(), &["plait:client/kim"]).unwrap();
+    assert!(is_rejection(&connect(&kim, &server).await.1.unwrap_err()));
+}
+
 #[test]
 fn a_node_knows_every_name_that_its_cluster_has_had() {
     let dir = deployment();

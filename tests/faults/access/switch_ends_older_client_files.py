@@ -1,4 +1,3 @@
-# xfail
 """The authority is replaced by the manual's steps, as after a leak. After `switch`, which the nodes have taken up, a client file from before
 `add` must have stopped working: also for a job that has it open. The control goes on to `drop`."""
 

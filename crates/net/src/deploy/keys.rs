@@ -3,7 +3,7 @@
 //! ```text
 //! authority.key        signs all credentials
 //! authority.next.key   once added, is trusted too and signs clients' credentials
-//! authority.old.key    after the switch, is only trusted
+//! authority.old.key    after the switch, is only trusted for nodes
 //! authority.former     names those that were dropped, since backups of data directories still do
 //! ```
 
@@ -135,7 +135,8 @@ impl Deployment {
         let pem =
             self.authorities.current.issue_node(node, site, &terms).map_err(|cause| self.error(cause))?;
         private_folder(path.parent().unwrap_or(&self.dir))?;
-        config::save(path, &(self.authorities.with_trusted(pem) + &self.authorities.former))
+        let old: String = self.authorities.old.iter().map(Authority::as_for_nodes_only).collect();
+        config::save(path, &(self.authorities.with_trusted(pem) + &old + &self.authorities.former))
     }
 
     /// Writes a new key file for each of these nodes.

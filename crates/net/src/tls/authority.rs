@@ -11,7 +11,7 @@ use rcgen::{
     SanType,
 };
 
-use super::identity::FORMERLY;
+use super::identity::{FORMERLY, NODES_ONLY};
 use super::peer::{self, Peer};
 
 pub(crate) struct Authority {
@@ -49,6 +49,11 @@ impl Authority {
     /// A line for nodes' key files, by which they still know the data directories of this authority's time.
     pub fn as_former(&self) -> String {
         format!("{FORMERLY}{}\n", name_of(self.issuer.key()))
+    }
+
+    /// A line for nodes' key files, by which they refuse this authority's clients.
+    pub fn as_for_nodes_only(&self) -> String {
+        format!("{NODES_ONLY}{}\n", name_of(self.issuer.key()))
     }
 
     pub fn certificate(&self) -> &str {

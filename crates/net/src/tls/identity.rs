@@ -20,6 +20,14 @@ use crate::config::{ConfigError, Source};
 
 /// Begins a line of a key file that names an authority which the cluster has dropped.
 pub(crate) const FORMERLY: &str = "Formerly ";
+/// Begins a line of a node's key file that names an authority whose clients it refuses.
+pub(crate) const NODES_ONLY: &str = "Nodes only ";
+
+/// An authority's name is the last word of its subject.
+fn name_of(subject: &[u8]) -> String {
+    let word = subject.rsplit(|byte| !byte.is_ascii_alphanumeric()).next().unwrap_or_default();
+    String::from_utf8_lossy(word).into_owned()
+}
 
 /// A private key, its certificate and the authorities that it trusts. Clones share them.
 #[derive(Clone)]
@@ -53,11 +61,7 @@ impl Identity {
 
     /// A cluster is named after its authority. These are that name, and those of its other and earlier authorities.
     pub fn cluster(&self) -> (String, Vec<String>) {
-        let last_word = |subject: &Vec<u8>| {
-            let word = subject.rsplit(|byte| !byte.is_ascii_alphanumeric()).next().unwrap_or_default();
-            String::from_utf8_lossy(word).into_owned()
-        };
-        let mut names: Vec<_> = self.trust.state().keys.authorities.iter().map(last_word).collect();
+        let mut names: Vec<_> = self.trust.state().keys.authorities.iter().map(|it| name_of(it)).collect();
         names.extend(self.former.iter().cloned());
         (names.remove(0), names)
     }
@@ -84,7 +88,8 @@ impl Identity {
 
     fn parse(text: &str) -> Result<Self, Box<dyn std::error::Error>> {
         let pem = text.as_bytes();
-        let former = text.lines().filter_map(|line| line.strip_prefix(FORMERLY)).map(Into::into).collect();
+        let named = |mark: &'static str| text.lines().filter_map(move |line| line.strip_prefix(mark));
+        let former = named(FORMERLY).map(Into::into).collect();
         let key = PrivateKeyDer::pem_slice_iter(pem).next().ok_or("there is no private key")??;
         let certificates = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;
         let Some((own, trusted @ [_, ..])) = certificates.split_first() else {
@@ -94,7 +99,9 @@ impl Identity {
             Holder::of(own).ok_or("the first certificate names no node or client")?;
         let mut roots = RootCertStore::empty();
         trusted.iter().try_for_each(|authority| roots.add(authority.clone()))?;
-        let authorities = roots.roots.iter().map(|root| root.subject.to_vec()).collect();
+        let authorities: Vec<_> = roots.roots.iter().map(|root| root.subject.to_vec()).collect();
+        let mut of_clients = authorities.clone();
+        of_clients.retain(|subject| named(NODES_ONLY).all(|name| name != name_of(subject)));
         let roots = Arc::new(roots);
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![
@@ -120,7 +127,8 @@ impl Identity {
         server.send_tls13_tickets = 0;
         server.session_storage = Arc::new(NoServerSessionStorage {});
 
-        let keys = Keys { credential, authorities, client: Arc::new(client), server: Arc::new(server) };
+        let keys =
+            Keys { credential, authorities, of_clients, client: Arc::new(client), server: Arc::new(server) };
         Ok(Self { peer, former, trust: Arc::new(Trust::new(Arc::new(keys))) })
     }
 }

@@ -13,6 +13,8 @@ pub(super) struct Keys {
     pub credential: Credential,
     /// Their names, as they are encoded.
     pub authorities: Vec<Vec<u8>>,
+    /// Those of them whose clients are admitted.
+    pub of_clients: Vec<Vec<u8>>,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
 }
@@ -65,9 +67,11 @@ impl Remote {
         }
         let (State { keys, policy }, Holder { peer, credential, issuer }) =
             (self.trust.state(), &self.holder);
-        let flaw = if !keys.authorities.contains(issuer) {
+        let is_node = matches!(peer, Peer::Node(_));
+        let trusted = if is_node { &keys.authorities } else { &keys.of_clients };
+        let flaw = if !trusted.contains(issuer) {
             CertificateError::UnknownIssuer
-        } else if matches!(peer, Peer::Node(_)) && policy.revokes(&peer.subject(), credential) {
+        } else if is_node && policy.revokes(&peer.subject(), credential) {
             CertificateError::Revoked
         } else {
             self.judged = changes;
