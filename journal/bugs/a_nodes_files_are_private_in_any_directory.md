@@ -6,6 +6,6 @@
 
 **Cause.** The store's `create` sets mode 700 only on directories that it makes itself. The registers and `index/` follow the umask.
 
-**Fix.** None yet. Left to try: make those files private, or refuse such a directory.
+**Fix.** A node closes its data directory to all other users at each start, which also covers files that are already there. If it may not change the mode, it refuses to start, and says what to do.
 
-**Test.** `tests/faults/access/a_nodes_files_are_private_in_any_directory.py`, which is expected to fail.
+**Test.** `tests/faults/access/a_nodes_files_are_private_in_any_directory.py`.

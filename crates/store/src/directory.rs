@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Advice, fadvise};
@@ -32,11 +32,24 @@ impl Directory {
         let is_in_memory = rustix::fs::fstatfs(&lock).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
         let directory = Self { path: path.into(), is_in_memory, lock };
         identity::establish(path, owner)?;
+        directory.make_private().map_err(failed)?;
         if let Some(reason) = directory.read(BROKEN)? {
             return Err(Error::Broken { dir: path.into(), reason });
         }
         create(&directory.lanes()).map_err(failed)?;
         Ok(directory)
+    }
+
+    /// One that an operator has made may be open to others, and the files in it follow the umask.
+    fn make_private(&self) -> io::Result<()> {
+        let mode = self.lock.metadata()?.permissions().mode();
+        if mode & 0o077 == 0 {
+            return Ok(());
+        }
+        self.lock.set_permissions(fs::Permissions::from_mode(mode & !0o077)).map_err(|error| {
+            let advice = "others may enter it: give it to the node's user, with mode 700";
+            io::Error::new(error.kind(), format!("{advice} ({error})"))
+        })
     }
 
     pub fn lanes(&self) -> PathBuf {

@@ -1,4 +1,3 @@
-# xfail
 """An operator replaces a node's disk, and gives it an empty data directory of mode 755, as `mkdir` and `mkfs`
 make one. The node must refuse it, or keep the containers' names and small files, and its secrets, from the
 machine's other users, who have no credentials. Only modes are looked at. Control: the directory has mode
