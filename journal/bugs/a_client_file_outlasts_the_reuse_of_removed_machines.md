@@ -6,6 +6,6 @@
 
 **Cause.** `Link::run` gives up after two rejections in a row, even with nodes left to try.
 
-**Fix.** None yet. Left to try: try every listed node first.
+**Fix.** A session ends as denied only when every node that it knows has rejected it at its last try. So with wrong credentials and a node down, a call fails as unavailable at its time-out, and the error names the mismatch.
 
-**Test.** `tests/faults/access/a_client_file_outlasts_the_reuse_of_removed_machines.py`, which is expected to fail.
+**Test.** `tests/faults/access/a_client_file_outlasts_the_reuse_of_removed_machines.py`.

@@ -1,6 +1,6 @@
 //! Carries a session to a node of its site, and to another when that one fails.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,7 +56,7 @@ pub async fn run(port: Arc<Port>, config: ClientConfig) {
 
 impl Link {
     async fn run(&mut self) {
-        let (mut dial_limit, mut failures, mut rejections) = (FIRST_DIAL, 0, 0);
+        let (mut dial_limit, mut failures, mut rejections) = (FIRST_DIAL, 0, BTreeMap::new());
         while !self.port.has_ended() {
             if !self.port.is_busy() {
                 self.port.work().await;
@@ -81,17 +81,27 @@ impl Link {
                     Err(elapsed.into())
                 }
             };
+            if began.elapsed() > LONGEST_DIAL {
+                rejections.clear();
+            }
+            rejections.remove(&address);
             if let Err(error) = result {
-                rejections = if tls::is_rejection(&error) { rejections + 1 } else { 0 };
-                if rejections >= self.nodes.len().min(2) {
-                    return self.port.end(Error::Denied(format!(
-                        "{address} does not match these credentials, whose `site` is {:?}: {}",
-                        self.site,
-                        tls::explain_rejection(&error)
-                    )));
-                }
                 tracing::debug!(%address, %error, "lost the home node");
-                self.port.disconnected(&format!("{address}: {error}"));
+                let mut trouble = format!("{address}: {error}");
+                if tls::is_rejection(&error) {
+                    let (site, cause) = (&self.site, tls::explain_rejection(&error));
+                    trouble = format!(
+                        "{address} does not match these credentials, whose `site` is {site:?}: {cause}"
+                    );
+                    rejections.insert(address.clone(), trouble.clone());
+                } else if let Some(rejection) = rejections.values().next() {
+                    trouble = format!("{trouble}; {rejection}");
+                }
+                // Some of the addresses may have gone to another cluster.
+                if self.nodes.iter().all(|node| rejections.contains_key(node)) {
+                    return self.port.end(Error::Denied(trouble));
+                }
+                self.port.disconnected(&trouble);
             }
             if began.elapsed() > 2 * LONGEST_DIAL {
                 (dial_limit, failures) = (FIRST_DIAL, 0);

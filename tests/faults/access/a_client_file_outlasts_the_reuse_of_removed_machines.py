@@ -1,4 +1,3 @@
-# xfail
 """Two of Arden's three machines are replaced by the manual's steps, and then reused for another cluster, on the same port. A user's client file
 still lists all three. It "works while it can reach one of the nodes that it lists". The control leaves the two machines off."""
 
