@@ -6,6 +6,8 @@
 
 **Cause.** Counts are not stored, and at a waiting site `Accounts::decide` treats a missing count as zero.
 
-**Fix.** None yet. Left to try: store the last count.
+**Fix.** A cutter that has not caught up counts at its stored cut, and writes at a waiting site go by that. `plait quota` never gives that number. The first write to such a container waits for the count, for at most 2 s. Storing each count would have cost a write a second for each container.
 
-**Test.** `tests/faults/access/a_quota_holds_after_a_restart_in_a_partition.py`, which is expected to fail.
+What a waiting site has acknowledged is not in that cut, so a further restart during the wait gives back the room that the count left.
+
+**Test.** `tests/faults/access/a_quota_holds_after_a_restart_in_a_partition.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Part::ask` reads each page of the count at the newest cut, so it meets renamed files a second time. For a container that is slow to count, `Accounts::decide` refuses without a recount.
 
-**Fix.** None yet. Left to try: count at one cut.
+**Fix.** All pages of a count are read at one cut. A count takes no lease, so one that outlasts the retention window still goes on at the newest cut.
 
-**Test.** `tests/faults/access/a_rename_does_not_change_the_quotas_count.py`, which is expected to fail.
+**Test.** `tests/faults/access/a_rename_does_not_change_the_quotas_count.py`, and `a_rename_during_a_count_changes_nothing` in the simulator.

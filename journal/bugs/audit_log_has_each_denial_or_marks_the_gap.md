@@ -6,6 +6,6 @@
 
 **Cause.** `Client::deny` logs at most `MOST_LOGGED` events for a connection, and does not count the rest.
 
-**Fix.** None yet. Left to try: report the omitted ones in `events_lost_before`.
+**Fix.** The limit is for each second. When that is over, or the connection is, the last of the further denials gets a line that counts the others in `events_lost_before`. An operation's snapshots, which had the same limit, end likewise.
 
-**Test.** `tests/faults/access/audit_log_has_each_denial_or_marks_the_gap.py`, which is expected to fail.
+**Test.** `tests/faults/access/audit_log_has_each_denial_or_marks_the_gap.py`.

@@ -45,7 +45,7 @@ impl AuditLog {
         let [sessions, admin] =
             ["sessions.log", "admin.log"].map(|name| Rotating { path: folder.join(name), size });
         let ((entries, queue), lost) = (mpsc::sync_channel(QUEUE), Arc::<AtomicU64>::default());
-        let mut scribe = Scribe { node, sessions, admin, lost: lost.clone() };
+        let mut scribe = Scribe { node, sessions, admin, lost: lost.clone(), is_failing: false };
         let write = move || queue.iter().for_each(|(time, entry)| scribe.write(time, entry));
         std::thread::Builder::new().name("audit".into()).spawn(write)?;
         Ok(Self { entries, lost })
@@ -83,8 +83,9 @@ struct Scribe {
     node: String,
     sessions: Rotating,
     admin: Rotating,
-    /// Events that found the queue or the disk full. The next line that is written says how many.
+    /// Events that were too many, or found the queue or the disk full. The next line that is written says how many.
     lost: Arc<AtomicU64>,
+    is_failing: bool,
 }
 
 impl Scribe {
@@ -93,7 +94,8 @@ impl Scribe {
             Entry::Drain(done) => return done.send(()).unwrap_or_default(),
             Entry::Node { admin, fields } => (admin, fields),
             Entry::Protocol(audit) => {
-                let Audit { who, container, event } = *audit;
+                let Audit { who, container, event, omitted } = *audit;
+                self.lost.fetch_add(omitted, Relaxed);
                 let mut line = json!(event);
                 line["name"] = json!(who.name);
                 line["key"] = json!(who.credential.key.to_string());
@@ -109,9 +111,11 @@ impl Scribe {
             line["events_lost_before"] = json!(lost);
         }
         let log = if admin { &mut self.admin } else { &mut self.sessions };
-        if let Err(error) = log.append(format!("{line}\n").as_bytes(), admin) {
+        let written = log.append(format!("{line}\n").as_bytes(), admin);
+        let was_failing = std::mem::replace(&mut self.is_failing, written.is_err());
+        if let Err(error) = written {
             self.lost.fetch_add(lost + 1, Relaxed);
-            if lost == 0 {
+            if !was_failing {
                 tracing::warn!(%error, path = ?log.path, "cannot write the audit log");
             }
         }

@@ -1,4 +1,3 @@
-# xfail
 """A container is at its quota of 100 files, and Arden has counted that. Arden is cut off and its nodes restart. One session, through one
 node, then writes on. The container must not get past its quota. The control leaves out the restarts."""
 

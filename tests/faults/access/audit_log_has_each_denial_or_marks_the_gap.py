@@ -1,4 +1,3 @@
-# xfail
 """A user who may only read tries 40 puts in one session, and each is denied. The audit log must have every
 denial, or counts that cover those that are missing. With `control` there are 10."""
 

@@ -100,6 +100,8 @@ pub struct Audit {
     pub who: Arc<Principal>,
     pub container: Option<Container>,
     pub event: AuditEvent,
+    /// How many like it, of the same connection, came just before and have no line.
+    pub omitted: u64,
 }
 
 #[derive(Debug, Serialize)]

@@ -32,6 +32,11 @@ pub enum Notice {
         ticket: Option<u64>,
         count: Count,
     },
+    /// All that a cutter which has not caught up can say: what the container holds at its stored cut.
+    Stored {
+        container: Container,
+        usage: Usage,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

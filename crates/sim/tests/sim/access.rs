@@ -1,9 +1,11 @@
-//! Limited credentials, through wrong clocks and old disks.
+//! Limited credentials and quotas, through wrong clocks and old disks.
 
 use futures::future::join;
 use plait_client::{Error, Result};
 use plait_model::SiteId;
-use plait_model::access::{Policy, Subject};
+use plait_model::access::{Policy, Quota, QuotaSetting, Subject, Usage};
+use plait_model::query::Query;
+use plait_protocol::wire::peer::Message;
 use plait_sim::{node, users};
 
 use crate::*;
@@ -140,5 +142,36 @@ fn an_allowance_counts_once_a_wiped_site_has_its_secret_again() {
             assert!(error.is_ended() && error.to_string().contains("lost every copy"), "{error}");
             assert_eq!(read(sim, node(0, 0), "f").await, None);
         }
+    });
+}
+
+fn quota() -> Policy {
+    let setting = QuotaSetting { set: 1, quota: Quota { bytes: None, files: Some(100) } };
+    Policy { quotas: [(users::container(), setting)].into(), ..Policy::default() }
+}
+
+#[test]
+fn a_rename_during_a_count_changes_nothing() {
+    case(&[THREE], async |sim| {
+        let (client, nodes) = (sim.open(node(0, 0)).await.unwrap(), sim.world().nodes());
+        for number in 0..12 {
+            client.put(&format!("a/{number}"), vec![0; 1 << number]).await.unwrap();
+        }
+        sim.sleep(SOON).await;
+        for node in nodes {
+            assert!(sim.amend(node, &quota()).await);
+        }
+        // The cutter's own shards answer at once, and the others after the rename.
+        let late = sim.world().lose(|_, _, message| {
+            matches!(message, Message::Query { asks, .. } if matches!(asks[0].query, Query::Usage { .. }))
+        });
+        let rename = async {
+            sim.sleep(ms(20)).await;
+            client.rename("a", "z").await.unwrap();
+            sim.sleep(ms(50)).await;
+            sim.world().heal([late]);
+        };
+        let (_, usage) = join(client.session.quota(), rename).await.0.unwrap().unwrap();
+        assert_eq!(usage, Usage { bytes: 4095, files: 12 });
     });
 }

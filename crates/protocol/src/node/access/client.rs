@@ -15,8 +15,9 @@ use crate::node::context::Context;
 use crate::node::io::{Audit, AuditEvent, Output, Principal};
 use crate::wire::client::{Hello, Op, Request};
 
-/// A connection's refusals, or an operation's snapshots, put no more lines than this in the audit log.
-const MOST_LOGGED: u32 = 16;
+/// A connection's refusals in a second, or an operation's snapshots, have this many lines in the audit log. The last of
+/// any others has one too, which counts those before it.
+const MOST_LOGGED: usize = 16;
 
 pub struct Session {
     pub id: SessionId,
@@ -38,7 +39,9 @@ pub struct Client {
     pub allowed: Time,
     /// One that it has shown, until this node has its secret.
     pub unproven: Option<Allowance>,
-    denials: u32,
+    denials: usize,
+    /// The reason for the last of them, if that has no line yet.
+    unlogged: Option<String>,
 }
 
 impl Client {
@@ -54,6 +57,7 @@ impl Client {
             allowed: 0,
             unproven: None,
             denials,
+            unlogged: None,
         }
     }
 
@@ -76,16 +80,32 @@ impl Client {
     }
 
     pub fn audit(&self, cx: &mut Context, event: AuditEvent) {
+        self.audit_last(cx, event, 0);
+    }
+
+    /// Records the last of `count` events.
+    fn audit_last(&self, cx: &mut Context, event: AuditEvent, count: usize) {
         let container = self.session.as_ref().map(|session| session.container.clone());
-        cx.outputs.push(Output::Audit(Box::new(Audit { who: self.who.clone(), container, event })));
+        let omitted = count.saturating_sub(MOST_LOGGED + 1) as u64;
+        cx.outputs.push(Output::Audit(Box::new(Audit { who: self.who.clone(), container, event, omitted })));
     }
 
     pub fn deny(&mut self, cx: &mut Context, reason: String) -> Error {
         self.denials = self.denials.saturating_add(1);
         if self.denials <= MOST_LOGGED {
             self.audit(cx, AuditEvent::Deny { reason: reason.clone() });
+        } else {
+            self.unlogged = Some(reason.clone());
         }
         Error::Denied(reason)
+    }
+
+    /// Accounts for the refusals that have no line, and begins a new count.
+    pub fn sum_up_denials(&mut self, cx: &mut Context) {
+        if let Some(reason) = self.unlogged.take() {
+            self.audit_last(cx, AuditEvent::Deny { reason }, self.denials);
+        }
+        self.denials = 0;
     }
 
     /// Why its credentials are good for nothing any more.
@@ -149,9 +169,11 @@ impl Client {
 
     pub fn admitted(&mut self, cx: &mut Context, op: &Op) {
         self.writes += 1;
-        for edit in op.edits.iter().take(if op.snapshot { MOST_LOGGED as usize } else { 0 }) {
+        let snapshots = if op.snapshot { &op.edits[..] } else { &[] };
+        let has_line = |&(count, _): &(usize, _)| count <= MOST_LOGGED || count == snapshots.len();
+        for (count, edit) in (1..).zip(snapshots).filter(has_line) {
             let record = String::from_utf8_lossy(edit.path.as_bytes()).into();
-            self.audit(cx, AuditEvent::Snapshot { create: op.source.is_some(), record });
+            self.audit_last(cx, AuditEvent::Snapshot { create: op.source.is_some(), record }, count);
         }
     }
 

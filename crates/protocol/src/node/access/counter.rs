@@ -35,8 +35,10 @@ struct Part {
 
 struct Walk {
     began: Now,
-    /// Later pages may use later cuts, so it has at least this.
+    /// All pages are read at it, or a rename would show its files twice or never.
     cut: Arc<Cut>,
+    /// The cut is only a stored one, since the site gives no views.
+    is_unsure: bool,
     shards: u16,
     usage: Usage,
     parts: BTreeMap<RequestId, Part>,
@@ -47,6 +49,8 @@ struct Walk {
 struct Tally {
     /// The last result, if it was slow in coming, and its cut.
     slow: Option<(Usage, Arc<Cut>)>,
+    /// What a walk found at a stored cut.
+    stored: Option<Usage>,
     walk: Option<Walk>,
     /// Who waits for the next walk, with their tickets.
     askers: BTreeMap<NodeId, u64>,
@@ -74,16 +78,17 @@ fn report(
 }
 
 impl Part {
-    fn ask(&mut self, cx: &mut Context, id: RequestId, container: &Container) {
+    fn ask(&mut self, cx: &mut Context, id: RequestId, container: &Container, cut: &Arc<Cut>) {
         (self.asked, self.attempts) = (cx.now, self.attempts + 1);
         let mut replicas = cx.directory.replicas(self.shard).to_vec();
         replicas.sort_by_key(|&(_, ready)| !ready);
-        let (Some((name, cut)), Some(turn)) =
-            (&cx.cuts.published, (self.attempts - 1).checked_rem(replicas.len()))
-        else {
-            return;
+        let Some(turn) = (self.attempts - 1).checked_rem(replicas.len()) else { return };
+        // A walk that outlasts the retention window can only go on at a later cut.
+        let cut = match &cx.cuts.published {
+            Some((_, newest)) if !cut.covers(&cx.floor.pledge.bar) => newest,
+            _ => cut,
         };
-        let cut = if self.attempts == 1 { CutRef::Named(*name) } else { CutRef::Whole(cut.clone()) };
+        let cut = if self.attempts == 1 { cx.cuts.refer(cut) } else { CutRef::Whole(cut.clone()) };
         let scope = Scope { cut, ahead: Vec::new(), since: None };
         let asks =
             vec![Ask { container: container.clone(), query: Query::Usage { after: self.after.clone() } }];
@@ -94,7 +99,7 @@ impl Part {
 impl Walk {
     fn add_part(&mut self, cx: &mut Context, container: &Container, shard: ShardId, after: Option<Path>) {
         let (id, mut part) = (cx.next_id(), Part { shard, after, attempts: 0, asked: cx.now });
-        part.ask(cx, id, container);
+        part.ask(cx, id, container, &self.cut);
         self.parts.insert(id, part);
     }
 }
@@ -102,10 +107,14 @@ impl Walk {
 impl Tally {
     fn begin_if_due(&mut self, cx: &mut Context, container: &Container) {
         let due = self.walk.is_none() && !self.askers.is_empty() && cx.now >= self.not_before;
-        let Some((_, cut)) = cx.cuts.published.clone().filter(|_| due) else { return };
+        let is_unsure = !cx.is_caught_up();
+        if !due || (is_unsure && (self.stored.is_some() || !cx.cuts.has_any())) {
+            return;
+        }
+        let cut = cx.cuts.published.as_ref().map_or(&cx.cuts.known, |(_, cut)| cut).clone();
         let (shards, askers) = (cx.directory.layout(cx.site().shards), std::mem::take(&mut self.askers));
         let (usage, parts) = Default::default();
-        let walk = self.walk.insert(Walk { began: cx.now, cut, shards, usage, parts, askers });
+        let walk = self.walk.insert(Walk { began: cx.now, cut, is_unsure, shards, usage, parts, askers });
         ShardId::all(shards).for_each(|shard| walk.add_part(cx, container, shard, None));
     }
 }
@@ -117,6 +126,8 @@ impl Counter {
         tally.wanted = cx.now;
         if let Some((usage, cut)) = &tally.slow {
             report(cx, from, &container, None, cut, (*usage, true));
+        } else if let Some(usage) = tally.stored.filter(|_| !cx.is_caught_up()) {
+            tell(cx, from, Notice::Stored { container: container.clone(), usage });
         }
         tally.begin_if_due(cx, &container);
     }
@@ -138,7 +149,14 @@ impl Counter {
             if until.is_some() {
                 walk.add_part(cx, container, part.shard, until.clone());
             }
-            if let Some(Walk { began, cut, usage, askers, .. }) =
+            if let Some(Walk { usage, askers, .. }) =
+                tally.walk.take_if(|walk| walk.parts.is_empty() && walk.is_unsure)
+            {
+                tally.stored = Some(usage);
+                for to in askers.into_keys() {
+                    tell(cx, to, Notice::Stored { container: container.clone(), usage });
+                }
+            } else if let Some(Walk { began, cut, usage, askers, .. }) =
                 tally.walk.take_if(|walk| walk.parts.is_empty())
             {
                 // A small container whose count met a stalled node is still a small one.
@@ -156,16 +174,19 @@ impl Counter {
     pub fn tick(&mut self, cx: &mut Context) {
         self.tallies.retain(|_, tally| cx.now < tally.wanted + FORGET);
         for (container, tally) in &mut self.tallies {
-            if let Some(walk) =
-                tally.walk.take_if(|walk| walk.shards != cx.directory.layout(cx.site().shards))
-            {
+            let is_outdated = |walk: &mut Walk| {
+                walk.shards != cx.directory.layout(cx.site().shards) || (walk.is_unsure && cx.is_caught_up())
+            };
+            if let Some(walk) = tally.walk.take_if(is_outdated) {
                 walk.askers
                     .into_iter()
                     .for_each(|(node, ticket)| _ = tally.askers.entry(node).or_insert(ticket));
             }
-            for (&id, part) in tally.walk.iter_mut().flat_map(|walk| &mut walk.parts) {
-                if cx.now > part.asked + ASK_AGAIN * part.attempts.min(20) as u32 {
-                    part.ask(cx, id, container);
+            if let Some(Walk { parts, cut, .. }) = &mut tally.walk {
+                for (&id, part) in parts {
+                    if cx.now > part.asked + ASK_AGAIN * part.attempts.min(20) as u32 {
+                        part.ask(cx, id, container, cut);
+                    }
                 }
             }
             tally.begin_if_due(cx, container);

@@ -59,6 +59,7 @@ pub struct Guard {
     counter: Counter,
     calls: Calls,
     reassuring: Every,
+    summing_up: Every,
     clock: Time,
     ceiling: Ceiling,
 }
@@ -84,6 +85,7 @@ impl Guard {
             counter,
             calls,
             reassuring,
+            summing_up: Every::default(),
             clock,
             ceiling: Ceiling::default(),
         }
@@ -115,6 +117,7 @@ impl Guard {
 
     fn remove(&mut self, cx: &mut Context, conn: ConnId) -> Option<Client> {
         let mut client = self.clients.remove(&conn)?;
+        client.sum_up_denials(cx);
         self.holding.remove(&conn);
         self.expiring.remove(&(client.who.credential.terms.expires.unwrap_or(0), conn));
         self.calls.forget(conn);
@@ -144,6 +147,7 @@ impl Guard {
             Notice::Counted { container, ticket, count } => {
                 self.accounts.counted(cx, &container, ticket, count)
             }
+            Notice::Stored { container, usage } => self.accounts.stored(&container, usage),
         }
         cx.wake_now();
     }
@@ -209,6 +213,9 @@ impl Guard {
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.gossip.tick(cx, voter);
         self.counter.tick(cx);
+        if self.summing_up.due(cx.now, ms(1000)) {
+            self.clients.values_mut().for_each(|client| client.sum_up_denials(cx));
+        }
         if self.reassuring.due(cx.now, ms(100)) {
             // At a node that was paused or is alone, a session whose greeting is held hears nothing, and so tries another.
             let is_brief = is_catching_up(cx, voter);

@@ -53,8 +53,10 @@ fn charge_of(op: &Op) -> Charge {
 /// One container at this node.
 #[derive(Default)]
 struct Account {
-    /// `None` until the first count, and writes go ahead as if it were zero.
+    /// `None` until the first count.
     counted: Option<Usage>,
+    /// Stands in for it at a site that waits. Without either, writes go ahead as if it were zero.
+    stored: Option<Usage>,
     slow: bool,
     /// The highest ticket that a count has answered, and when one last did.
     answered: (u64, Now),
@@ -127,7 +129,7 @@ impl Accounts {
         let (account, charge, staging) = (self.of(cx, container), charge_of(op), op.edits.is_empty());
         let adds = Usage { bytes: if staging { op.staged_before.min(limits::FILE) } else { 0 }, files: 0 }
             + charge.usage;
-        let before = account.counted.unwrap_or_default() + account.uncounted;
+        let before = account.counted.or(account.stored).unwrap_or_default() + account.uncounted;
         let after = before + adds;
         let excess = match quota {
             Quota { bytes: Some(most), .. } if charge.usage.bytes > 0 && after.bytes > most => {
@@ -141,8 +143,9 @@ impl Accounts {
         // The rest of a change that has begun cannot be left out.
         if (charge.usage.bytes > 0 || charge.may_create) && (!spender.mid_change || op.payload.is_some()) {
             let since = spender.waiting_since.unwrap_or(cx.now);
-            // A site that waits has no view to count at.
-            if !account.slow && !voter.site_is_waiting(cx) && cx.now < since + PATIENCE {
+            // A site that waits gets no newer count.
+            let is_final = voter.site_is_waiting(cx) && account.counted.or(account.stored).is_some();
+            if !account.slow && !is_final && cx.now < since + PATIENCE {
                 let doubtful =
                     spender.waiting_since.is_none() || account.unacknowledged + account.charges.len() > 0;
                 let answered = spender.ticket.is_some_and(|ticket| ticket <= account.answered.0);
@@ -156,7 +159,9 @@ impl Accounts {
                 }
             }
             // If no count came in all that time, later writes need not each find that out.
-            account.slow |= spender.waiting_since.take().is_some() && cx.now >= account.answered.1 + PATIENCE;
+            account.slow |= spender.waiting_since.take().is_some()
+                && !is_final
+                && cx.now >= account.answered.1 + PATIENCE;
             if let Some((most, held, unit)) = excess {
                 let reason = format!("container {container} may hold {most} {unit}, and has about {held}");
                 return Decision::Refuse(Error::OverQuota(reason));
@@ -222,9 +227,18 @@ impl Accounts {
         });
     }
 
+    pub fn stored(&mut self, container: &Container, usage: Usage) {
+        if let Some(account) = self.0.get_mut(container) {
+            account.stored = Some(usage);
+        }
+    }
+
     /// Asks for the counts that are wanted or due.
     pub fn advance(&mut self, cx: &mut Context, voter: &Voter) {
-        self.0.retain(|_, account| account.unacknowledged > 0 || cx.now < account.used + FORGET);
+        self.0.retain(|_, account| {
+            let is_owed = !account.charges.is_empty() && voter.site_is_waiting(cx);
+            account.unacknowledged > 0 || is_owed || cx.now < account.used + FORGET
+        });
         for (container, account) in &mut self.0 {
             let waited = cx.now - account.sent.1;
             let active = account.used > account.answered.1 || !account.charges.is_empty();
