@@ -117,6 +117,9 @@ impl Batch {
             codec::encode_into(&index.unproven, &mut buffer);
         }
         index.sealed.iter().for_each(|sealed| codec::encode_into(sealed, &mut buffer));
+        if !index.cleared.is_empty() {
+            codec::encode_into(&index.cleared, &mut buffer);
+        }
         let header = Header {
             lane,
             start,
@@ -158,7 +161,12 @@ impl Outline {
             (index.unproven, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         }
         if !rest.is_empty() {
-            index.sealed = Some(codec::decode(rest, "batch index")?);
+            let sealed;
+            (sealed, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            index.sealed = Some(sealed);
+        }
+        if !rest.is_empty() {
+            index.cleared = codec::decode(rest, "batch index")?;
         }
         Ok(index)
     }
@@ -182,9 +190,13 @@ pub struct BatchIndex<'a> {
     /// the claims, unless it is empty and last.
     #[serde(skip)]
     pub unproven: Vec<LogId>,
-    /// How far the lane was sealed when the batch was made. This comes last, and batches from before 0.5.0 lack it.
+    /// How far the lane was sealed when the batch was made. This follows those, and batches from before 0.5.0 lack it.
     #[serde(skip)]
     pub sealed: Option<Offset>,
+    /// Logs, and the ends of earlier chunks that borrow and that the bar still allowed when they were sealed. No such
+    /// chunk is acknowledged before a sealed batch clears it. This comes last, unless it is empty.
+    #[serde(skip)]
+    pub cleared: Vec<(LogId, Offset)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,4 +1,3 @@
-# xfail sometimes
 """Jobs rename their files while one node of three is paused. They move to other nodes, finish and delete
 their files, and the room comes back. The node then goes on, and is later restarted. Without an operator the
 site must come to say "caught up", and `plait token` must work. With `control`, no job is running when the

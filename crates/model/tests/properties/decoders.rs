@@ -39,6 +39,7 @@ fn batch() -> impl Strategy<Value = Batch> {
             hints: vec![Hint { container: "c", dir: b"dir" }],
             claims: Some(Vec::new()),
             unproven: if time % 2 == 0 { Vec::new() } else { vec![1] },
+            cleared: if time % 3 == 0 { Vec::new() } else { vec![(1, 7)] },
         };
         Batch::finish(LANE, start, [&[0; HEADER], &data[..]].concat(), &index)
     })

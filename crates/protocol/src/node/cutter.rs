@@ -275,6 +275,7 @@ impl Cutter {
         let scene = Scene {
             roster: &self.roster,
             sites: &self.sites,
+            late: &self.late,
             cut: &cut,
             base: &self.base,
             round: self.round,
@@ -301,6 +302,7 @@ impl Cutter {
         let scene = Scene {
             roster: &self.roster,
             sites: &self.sites,
+            late: &self.late,
             cut: &cut,
             base: &self.base,
             round: self.round,

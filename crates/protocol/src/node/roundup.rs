@@ -24,7 +24,7 @@ const RENEW_AFTER: Duration = ms(2000);
 pub fn answer(
     cx: &mut Context,
     keepers: &Keepers,
-    (own, overtaken, has_passages): ([LaneId; 2], &[Exempt], bool),
+    (own, has_passages): ([LaneId; 2], bool),
     to: NodeId,
     id: RequestId,
     container: Option<Container>,
@@ -37,11 +37,7 @@ pub fn answer(
         lane.author().site == cx.me.site && ranges.end() > published(**lane)
     };
     let held = cx.disk.held.iter().filter(is_open).map(|(&lane, ranges)| (lane, ranges.clone())).collect();
-    let mut exempt = container.map_or(Vec::new(), |container| keepers.exempt(cx, &container));
-    let is_held = |it: &&Exempt| cx.cuts.known.reach(it.lane, it.log) < cx.cuts.known.upto(it.lane);
-    let is_new = |it: &&Exempt| exempt.iter().all(|other| (other.lane, other.log) != (it.lane, it.log));
-    let overtaken: Vec<_> = overtaken.iter().filter(is_held).filter(is_new).copied().collect();
-    exempt.extend(overtaken);
+    let exempt = container.map_or(Vec::new(), |container| keepers.exempt(cx, &container));
     let sealed = own.into_iter().filter_map(|lane| Some((lane, keepers.get(lane)?.sealed()))).collect();
     cx.send(
         to,

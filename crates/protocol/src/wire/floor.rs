@@ -129,4 +129,6 @@ pub struct Borrowed {
     pub claim: Claim,
     /// They cover the blocks.
     pub ranges: LaneRanges,
+    /// No later batch has [cleared](plait_model::batch::BatchIndex::cleared) them, so they are not acknowledged.
+    pub is_uncleared: bool,
 }

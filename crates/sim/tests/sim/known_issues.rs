@@ -1,6 +1,5 @@
 //! Bugs that are open. Each test asserts what should hold, and has a file of its name in journal/bugs.
 
-use futures::future::join_all;
 use plait_client::{LockKey, LockKind, Path, Span};
 use plait_model::SiteId;
 use plait_protocol::wire::locks::LEASE;
@@ -37,44 +36,6 @@ fn a_rename_of_a_partly_lost_file_keeps_the_rest_of_it() {
         sim.sleep(AGES).await;
         let shown = [read(sim, node(1, 0), "source").await, read(sim, node(1, 0), "target").await];
         assert!(shown.contains(&Some("flushed".into())), "no path shows the flushed bytes: {shown:?}");
-    });
-}
-
-#[test]
-#[should_panic(expected = "is not visible, yet Status")]
-fn a_gap_among_a_lanes_last_batches_raises_an_alarm() {
-    unsettled_case(&[THREE], async |sim| {
-        let (first, others) = (open(sim, HOME).await, join_all((0..6).map(|_| open(sim, HOME))).await);
-        let unpublished =
-            sim.world().lose(|_, _, it| !matches!(it, Message::Copy { .. } | Message::Copied { .. }));
-        // The second batch is full, so it is made before the first is sealed.
-        let unsealed = sim.world().lose(|_, _, it| matches!(it, Message::Copied { .. }));
-        let gap = first.start("gap", Effect::Put("rots".into())).await.unwrap();
-        sim.sleep(ms(30)).await;
-        let rotten = sim.world().back_up(HOME).sound().next().unwrap();
-        let mut behind = Vec::new();
-        for (file, client) in (0..).zip(&others) {
-            let put = Effect::Put(noise(file, 200_000).into());
-            behind.push(client.start(&format!("behind{file}"), put).await.unwrap());
-        }
-        sim.sleep(ms(200)).await;
-        sim.world().heal([unsealed]);
-        gap.acknowledged().await.unwrap();
-        behind.remove(0).acknowledged().await.unwrap();
-        others.iter().chain([&first]).for_each(Client::kill);
-        for (holder, _) in back_up(sim, 0).into_iter().filter(|(_, disk)| disk.sound().next().is_some()) {
-            sim.world().damage_the_batch(holder, rotten);
-        }
-        restore(sim, back_up(sim, 0));
-        restart_with(sim, HOME, None);
-        sim.world().heal([unpublished]);
-        sim.sleep(AGES * 2).await;
-        // The oracle checks a status that says "caught up".
-        let status = sim.status_of(HERE).await.unwrap();
-        assert!(
-            !status.missing.is_empty() || open(sim, HOME).await.get("behind0").await.unwrap().is_some(),
-            "an acknowledged write is hidden without an alarm: {status:?}"
-        );
     });
 }
 

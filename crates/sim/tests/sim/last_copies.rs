@@ -79,6 +79,44 @@ fn and_if_one_copy_of_what_follows_says_that_it_was_sealed() {
 }
 
 #[test]
+fn a_gap_among_a_lanes_last_batches_raises_an_alarm() {
+    unsettled_case(&[THREE], async |sim| {
+        let (first, others) =
+            (open(sim, HOME).await, futures::future::join_all((0..6).map(|_| open(sim, HOME))).await);
+        let unpublished =
+            sim.world().lose(|_, _, it| !matches!(it, Message::Copy { .. } | Message::Copied { .. }));
+        // The second batch is full, so it is made before the first is sealed.
+        let unsealed = sim.world().lose(|_, _, it| matches!(it, Message::Copied { .. }));
+        let gap = first.start("gap", Effect::Put("rots".into())).await.unwrap();
+        sim.sleep(ms(30)).await;
+        let rotten = sim.world().back_up(HOME).sound().next().unwrap();
+        let mut behind = Vec::new();
+        for (file, client) in (0..).zip(&others) {
+            let put = Effect::Put(noise(file, 200_000).into());
+            behind.push(client.start(&format!("behind{file}"), put).await.unwrap());
+        }
+        sim.sleep(ms(200)).await;
+        sim.world().heal([unsealed]);
+        gap.acknowledged().await.unwrap();
+        behind.remove(0).acknowledged().await.unwrap();
+        others.iter().chain([&first]).for_each(Client::kill);
+        for (holder, _) in back_up(sim, 0).into_iter().filter(|(_, disk)| disk.sound().next().is_some()) {
+            sim.world().damage_the_batch(holder, rotten);
+        }
+        restore(sim, back_up(sim, 0));
+        restart_with(sim, HOME, None);
+        sim.world().heal([unpublished]);
+        sim.sleep(AGES * 2).await;
+        // The oracle checks a status that says "caught up".
+        let status = sim.status_of(HOME.site).await.unwrap();
+        assert!(
+            !status.missing.is_empty() || open(sim, HOME).await.get("behind0").await.unwrap().is_some(),
+            "an acknowledged write is hidden without an alarm: {status:?}"
+        );
+    });
+}
+
+#[test]
 fn a_node_on_an_older_disk_is_no_witness_while_the_other_holder_is_silent() {
     case(&[Shape::of(5)], async |sim| {
         let (writer, before) = (open(sim, HOME).await, sim.world().back_up(HOME));

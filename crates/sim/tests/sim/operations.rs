@@ -178,7 +178,8 @@ async fn rename_in_three_batches(sim: &Sim) -> [Lost; 3] {
     futures::future::join(client.rename("from", "to"), spacing).await.0.unwrap();
     sim.world().heal([listening]);
     client.session.close().await.unwrap();
-    batches.take().try_into().unwrap()
+    let [first, second, third, _clears_them]: [Lost; 4] = batches.take().try_into().unwrap();
+    [first, second, third]
 }
 
 async fn files_in(client: &Client, dir: &str) -> usize {

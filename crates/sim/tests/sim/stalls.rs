@@ -7,6 +7,7 @@ use plait_protocol::wire::round::{ToCutter, ToVoter};
 use plait_sim::{Crash, Fullness, Shape, ms, node, noise};
 
 use crate::adoption::position;
+use crate::floor::published;
 use crate::freeing::{frees, put_all};
 use crate::*;
 
@@ -304,25 +305,43 @@ fn a_read_that_an_old_shortcut_began_below_the_floor_takes_a_newer_view() {
     });
 }
 
-/// The node wakes to a rename whose bytes have been freed, and stores it before it hears of that.
+/// The node wakes to a rename whose bytes have been freed, and stores it before it hears of that. Or it has died with
+/// the only copy.
 #[test]
-fn a_late_rename_that_its_node_did_not_acknowledge_holds_up_no_token_of_the_site() {
-    unsettled_case(&[BRIEF], async |sim| {
-        publish(sim, node(0, 1), "f", "bytes").await;
-        let client = open(sim, node(0, 0)).await;
-        client.stop_before_writing(ms(100));
-        assert!(sim.within(ms(50), client.rename("f", "g")).await.is_none());
-        sim.world().set_paused(node(0, 0), true);
-        sim.sleep(ms(100)).await;
-        client.kill();
-        let deleter = open(sim, node(0, 1)).await;
-        deleter.write("f", Effect::Delete).await.unwrap();
-        deleter.session.close().await.unwrap();
-        sim.sleep(AGES * 2).await;
-        sim.world().set_paused(node(0, 0), false);
-        sim.sleep(SOON).await;
-        let other = open(sim, node(0, 2)).await;
-        assert_eq!(other.status().await.unwrap().held_back.len(), 1);
-        other.site_token(SOON).await.unwrap();
-    });
+fn a_late_rename_that_its_node_did_not_acknowledge_needs_no_operator() {
+    for dies in [false, true] {
+        case(&[BRIEF, BRIEF], async move |sim| {
+            let home = node(0, 0);
+            publish(sim, node(0, 1), "f", "bytes").await;
+            let client = open(sim, home).await;
+            let uncopied =
+                sim.world().lose(move |from, _, it| from == home && matches!(it, Message::Copy { .. }));
+            client.stop_before_writing(ms(if dies { 0 } else { 100 }));
+            assert!(sim.within(ms(50), client.rename("f", "g")).await.is_none());
+            sim.world().set_paused(home, true);
+            sim.sleep(ms(100)).await;
+            client.kill();
+            if dies {
+                sim.world().end_process(home, Crash::Kill);
+            }
+            sim.world().heal([uncopied]);
+            let deleter = open(sim, node(0, 1)).await;
+            deleter.write("f", Effect::Delete).await.unwrap();
+            deleter.session.close().await.unwrap();
+            sim.sleep(AGES * 2).await;
+            for _ in 0..2 {
+                sim.heal_everything();
+                sim.sleep(AGES).await;
+                let other = open(sim, node(0, 2)).await;
+                assert!(published(sim, home).await.cut.lanes.values().any(|lane| !lane.held.is_empty()));
+                for site in [SiteId(0), SiteId(1)] {
+                    let status = sim.status_of(site).await.unwrap();
+                    assert!(status.caught_up && status.gone_bytes == 0, "{status:?}");
+                }
+                other.site_token(SOON).await.unwrap();
+                assert_eq!(text(&other, "g").await, None);
+                sim.world().end_process(home, Crash::Kill);
+            }
+        });
+    }
 }

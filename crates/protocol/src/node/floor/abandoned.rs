@@ -1,7 +1,8 @@
-//! Finds the changes in several parts that will never be finished, so that the bytes which they name can go.
+//! Finds the changes that will never be finished or acknowledged, so that the bytes which they name can go.
 //!
 //! A rename reads its view before it stores its first part. Once the floor has passed that part, no node takes
-//! another. A last part that an old disk brings makes the change late, like any other record.
+//! another. A last part that an old disk brings makes the change late, like any other record. So does the batch that
+//! clears it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,14 +16,18 @@ use crate::wire::round::NeedKind;
 pub fn find(scene: &Scene, floor: &Cut, before: &Retained) -> Vec<(LaneId, LogId, Offset)> {
     let mut found: BTreeMap<_, _> = before.abandoned().map(|(lane, log, from)| ((lane, log), from)).collect();
     let offers = scene.roster.reports().flat_map(|(_, report)| &report.offers);
-    for offer in offers.filter(|offer| offer.upto >= scene.base.upto(offer.lane)) {
-        for (log, need) in &offer.needs {
-            match need.kind {
-                NeedKind::Unfinished if need.end <= floor.upto(offer.lane) => {
+    let offers = offers.filter(|offer| offer.upto >= scene.base.upto(offer.lane));
+    let logs = offers.flat_map(|offer| offer.needs.chunk_by(|a, b| a.0 == b.0).map(move |it| (offer, it)));
+    for (offer, needs) in logs {
+        for (log, need) in needs {
+            match scene.late.is_given_up(offer.lane, *log, need) {
+                true if need.end <= floor.upto(offer.lane) => {
                     found.insert((offer.lane, *log), need.from);
+                    // What follows in the log waits behind it.
+                    break;
                 }
-                NeedKind::Finished | NeedKind::Plain => _ = found.remove(&(offer.lane, *log)),
-                NeedKind::Unfinished | NeedKind::Unknown => {}
+                false if need.kind != NeedKind::Unknown => _ = found.remove(&(offer.lane, *log)),
+                _ => {}
             }
         }
     }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use plait_model::topology::Site;
 use plait_model::{Cut, CutName, LaneId, NodeId, Offset};
 
-use crate::node::round::{roster::Roster, sites::Sites, status};
+use crate::node::round::{late::Late, roster::Roster, sites::Sites, status};
 
 pub struct Scene<'a> {
     pub roster: &'a Roster,
     pub sites: &'a Sites,
+    pub late: &'a Late,
     /// Its last published cut, and the one that it is working on.
     pub cut: &'a Cut,
     pub base: &'a Arc<Cut>,

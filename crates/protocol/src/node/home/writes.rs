@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::access::Bearer;
-use plait_model::{Change, Container, Cut, Deps, LaneId, Offset, Position, SessionId};
+use plait_model::{Change, Container, Cut, Deps, LaneId, Offset, SessionId};
 
 use super::borrowing;
 use super::clock::RECENT;
@@ -21,7 +21,6 @@ use crate::node::refusal::Refusal;
 use crate::node::round::voter::Voter;
 use crate::wire::client::{Op, Reply};
 use crate::wire::round::Standing;
-use crate::wire::roundup::Exempt;
 use crate::{Error, Now, ms};
 
 /// A session that writes fewer bytes a second gains too little from another node.
@@ -36,8 +35,6 @@ pub struct Writes {
     authors: [Author; 2],
     borrowers: [Borrowers; 2],
     writers: BTreeMap<ConnId, Writer>,
-    /// Logs that the bar overtook, and from where nothing in them is acknowledged. They may be held back for good.
-    pub overtaken: Vec<Exempt>,
     /// As of the last tick that looked.
     full_since: Option<Now>,
     /// A partner promptly stored a batch of this node's that its own disk has yet to sync.
@@ -58,7 +55,6 @@ impl Writes {
             authors,
             borrowers: Default::default(),
             writers: BTreeMap::new(),
-            overtaken: Vec::new(),
             full_since: None,
             is_outrun: false,
             waiting_since: None,
@@ -209,20 +205,18 @@ impl Writes {
         for which in 0..self.authors.len() {
             let Some(keeper) = keepers.get_mut(self.authors[which].lane) else { continue };
             self.borrowers[which].sealed(keeper.sealed());
-            let acks: Vec<_> = self.authors[which].take_acks(cx.now, keeper.sealed()).collect();
-            for Ack { conn, seq, position, start, staged, claim } in acks {
+            let acks = self.authors[which].take_acks(cx.now, keeper.sealed(), |ack| {
+                let writer = self.writers.get_mut(&ack.conn).filter(|writer| !writer.is_dismissed);
+                let Some(writer) = writer else { return false };
                 // The partner may have consented to a bar while this node was silent, and no promise counts this.
-                let is_overtaken = !claim.allows(&cx.floor.pledge.bar);
-                let Position { lane, log, .. } = position;
-                if is_overtaken && self.overtaken.iter().all(|it| (it.lane, it.log) != (lane, log)) {
-                    self.overtaken.push(Exempt { lane, log, from: start, upto: Offset::MAX });
+                if !ack.claim.allows(&cx.floor.pledge.bar) {
+                    writer.is_dismissed = true;
+                    cx.reply(ack.conn, Reply::Leave);
                 }
+                !writer.is_dismissed
+            });
+            for Ack { conn, seq, position, staged, .. } in acks {
                 if let Some(writer) = self.writers.get_mut(&conn).filter(|writer| !writer.is_dismissed) {
-                    if is_overtaken {
-                        writer.is_dismissed = true;
-                        cx.reply(conn, Reply::Leave);
-                        continue;
-                    }
                     writer.acknowledge(cx.now, seq, position);
                     let vouchers = Vec::new();
                     cx.reply(conn, Reply::Acked { seq, position, staged, vouchers, clock, time, is_guess });

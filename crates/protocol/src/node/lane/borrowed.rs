@@ -20,7 +20,8 @@ pub fn borrowed_by(
         Some(claims) => Some(&claims[claims.binary_search_by_key(&chunk.log, |(log, _)| *log).ok()?].1),
         None => None,
     };
-    let mut borrowed = Borrowed::default();
+    // Earlier releases cleared nothing.
+    let mut borrowed = Borrowed { is_uncleared: index.sealed.is_some(), ..Borrowed::default() };
     for change in chunk.records.iter().filter_map(|record| codec::decode(record.change, "change").ok()) {
         match change {
             Change::Put { attrs, .. } if chunk.container == Container::snapshots().as_str() => {
@@ -47,6 +48,7 @@ pub fn borrowed_by(
 impl Borrowed {
     pub(crate) fn merge(&mut self, other: &Borrowed) {
         self.claim.merge(&other.claim);
+        self.is_uncleared |= other.is_uncleared;
         self.ranges.extend(other.ranges.iter());
         self.ranges.coarsen(MOST_RANGES);
     }

@@ -89,6 +89,8 @@ fn unknown(range: Range<Offset>) -> Need {
 struct Queue {
     needs: VecDeque<Need>,
     offers_without_progress: u32,
+    /// How far batches have cleared the log.
+    cleared: Offset,
 }
 
 impl Queue {
@@ -105,6 +107,24 @@ impl Queue {
             _ if crowded => self.needs.push_back(unknown(need.from..need.end)),
             _ => self.needs.push_back(need),
         }
+    }
+
+    /// Whether the need borrows, and is known not to be cleared. An unknown stretch may hold the batch that does that.
+    fn is_uncleared(&self, need: &Need) -> bool {
+        need.borrowed.as_ref().is_some_and(|it| it.is_uncleared)
+            && self.cleared < need.end
+            && self
+                .needs
+                .iter()
+                .rev()
+                .take_while(|it| it.end > need.end)
+                .all(|it| it.kind != NeedKind::Unknown)
+    }
+
+    fn offered(&self, need: &Need) -> Need {
+        let mut offered = need.clone();
+        offered.borrowed.iter_mut().for_each(|it| it.is_uncleared = self.is_uncleared(need));
+        offered
     }
 
     fn is_stuck(&self) -> bool {
@@ -173,6 +193,15 @@ impl Tracker {
         self.upto = range.end;
         self.time = index.chunks.iter().fold(self.time, |time, chunk| time.max(chunk.time));
         needs_of(index, (self.lane, range), cut).for_each(|(log, need)| self.queue(log).push(need));
+        self.clear(&index.cleared);
+    }
+
+    pub fn clear(&mut self, cleared: &[(LogId, Offset)]) {
+        for &(log, end) in cleared {
+            if let Some(queue) = self.logs.get_mut(&log).or(self.resting.get_mut(&log)) {
+                queue.cleared = queue.cleared.max(end);
+            }
+        }
     }
 
     /// Passes over batches that are lost, or that `cut` has but for the logs that it holds back.
@@ -213,14 +242,18 @@ impl Tracker {
     }
 
     /// The waiting logs that belong to other containers, or end in a change that nobody was told is saved.
-    pub fn exempt(&self, container: &Container, policy: &Policy) -> impl Iterator<Item = Exempt> {
+    pub fn exempt(&self, container: &Container, policy: &Policy, bar: &Cut) -> impl Iterator<Item = Exempt> {
         let ours = codec::checksum(container.as_str().as_bytes());
         self.logs.iter().chain(&self.resting).filter_map(move |(&log, queue)| {
             let is_foreign = queue.needs.iter().any(|need| need.container.is_some_and(|it| it != ours));
             let mut unchecked = queue.needs.iter().filter_map(|need| need.unchecked.as_ref());
             let never_shows = unchecked.any(|bearer| bearer.is_revoked(policy));
             let unfinished = queue.needs.back().filter(|need| need.kind == NeedKind::Unfinished);
-            let from = if is_foreign || never_shows { 0 } else { unfinished?.from };
+            let is_overtaken = |need: &&Need| {
+                need.borrowed.as_ref().is_some_and(|it| !it.claim.allows(bar)) && queue.is_uncleared(need)
+            };
+            let unsaved = queue.needs.iter().find(is_overtaken).or(unfinished);
+            let from = if is_foreign || never_shows { 0 } else { unsaved?.from };
             Some(Exempt { lane: self.lane, log, from, upto: self.upto })
         })
     }
@@ -267,7 +300,7 @@ impl Tracker {
             let shown = if queue.is_stuck() { 1 } else { MOST_PER_LOG + 1 };
             let small = |need: &&Need| need.deps.entries() <= MOST_OFFERED;
             let shown = queue.needs.iter().take(shown).take_while(small).count();
-            needs.extend(queue.needs.iter().take(shown).map(|need| (log, need.clone())));
+            needs.extend(queue.needs.iter().take(shown).map(|need| (log, queue.offered(need))));
             needs.extend(queue.needs.get(shown).map(|next| (log, unknown(next.from..self.upto))));
             // A brief offer must name a log to release it.
             !queue.needs.is_empty() || (only.is_some() && reach < upto)

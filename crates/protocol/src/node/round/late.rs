@@ -6,6 +6,9 @@
 //! held back and the files that it would have replaced stay as they are, until an operator declares them lost. It is also
 //! taken without them if another site has published it, or another session depends on it: the sites would otherwise differ,
 //! or that log wait, for good.
+//!
+//! A late record that no batch has cleared was never acknowledged, as when its node stood still or died before it had a
+//! second copy. If its bytes are nowhere and it has not been shown, it is given up, and nobody waits for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +18,7 @@ use plait_model::{Cut, LaneId, LogId, Offset, Position};
 use super::checks::{Checks, Moment, Wanted};
 use super::roster::Roster;
 use crate::node::context::Context;
-use crate::wire::round::{NeedKind, Offer, Presence};
+use crate::wire::round::{Need, NeedKind, Offer, Presence};
 
 #[derive(Default)]
 pub struct Late {
@@ -23,6 +26,8 @@ pub struct Late {
     seen: BTreeMap<Position, Option<Moment>>,
     /// Those that wait for their bytes.
     pub waiting: BTreeSet<Position>,
+    /// Those of them that are given up.
+    given_up: BTreeSet<Position>,
     /// The bytes that they name and no holder at any site has, for each log.
     pub hopeless: BTreeMap<(LaneId, LogId), LaneRanges>,
 }
@@ -38,6 +43,7 @@ impl Late {
         had_shown: impl Fn(Position) -> bool,
     ) {
         let (before, mut copies) = (std::mem::take(&mut self.seen), BTreeMap::new());
+        let given_up = std::mem::take(&mut self.given_up);
         (self.waiting, self.hopeless) = Default::default();
         for (lane, (log, need)) in
             offers.iter().flat_map(|(it, _)| it.needs.iter().map(|need| (it.lane, need)))
@@ -46,6 +52,22 @@ impl Late {
             let borrowed =
                 need.borrowed.as_ref().filter(|it| !it.claim.allows(floor) && !base.contains(position));
             let Some(borrowed) = borrowed else { continue };
+            let is_published = |cx: &Context| {
+                let mut cuts = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
+                cuts.any(|cut| cut.contains(position)) || was_read(offers, position, need.session)
+            };
+            let may_have_been_cleared =
+                cx.topology.lost.iter().any(|lost| lost.lane == lane && lost.range.end > need.end);
+            let is_unwanted =
+                borrowed.is_uncleared && !may_have_been_cleared && !had_shown(position) && !is_published(cx);
+            // Sweeps no longer seek its bytes, so they say nothing of them.
+            if is_unwanted
+                && (given_up.contains(&position) || cx.floor.pledge.retained.is_abandoned(position))
+            {
+                self.waiting.insert(position);
+                self.given_up.insert(position);
+                continue;
+            }
             let passed = || (base.upto(lane) >= need.end).then(|| cx.next_id());
             let since = before.get(&position).copied().flatten().or_else(passed);
             self.seen.insert(position, since);
@@ -67,23 +89,24 @@ impl Late {
             }
             let is_hopeless = gaps(Wanted::Extant).is_empty()
                 && since.is_some_and(|since| checks.have_all_checked(roster, since));
-            let is_published = || {
-                let mut cuts = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
-                cuts.any(|cut| cut.contains(position))
-            };
-            if is_hopeless
-                && (is_published() || was_read(offers, position, need.session))
-                && is_gone_elsewhere(cx, &borrowed.ranges)
-            {
+            if is_hopeless && is_published(cx) && is_gone_elsewhere(cx, &borrowed.ranges) {
                 continue;
             }
             self.waiting.insert(position);
-            if is_hopeless {
+            if is_hopeless && is_unwanted {
+                self.seen.remove(&position);
+                self.given_up.insert(position);
+            } else if is_hopeless {
                 self.hopeless.entry((lane, *log)).or_default().extend(lacking.iter());
             } else if let Some(since) = since.filter(|&since| checks.are_pending(roster, since)) {
                 checks.await_sweeps(cx.now, since.max(checks.doubted));
             }
         }
+    }
+
+    /// Whether the need's chunks are not acknowledged, and stay held back unless their lane brings more.
+    pub fn is_given_up(&self, lane: LaneId, log: LogId, need: &Need) -> bool {
+        need.kind == NeedKind::Unfinished || self.given_up.contains(&Position { lane, log, end: need.end })
     }
 
     /// Tells `checks` of the late records that a round has taken on its way to `cut`.

@@ -278,9 +278,8 @@ fn held_back(
         };
         positions.chain(lanes.map(|(&lane, theirs)| (lane, theirs.upto))).take(8).map(awaited).collect()
     };
-    // An atomic change without its last chunk is not acknowledged, and stays so if its writer has gone.
     let held = stragglers::holds(cut).filter(|&(lane, log, _)| {
-        first_needs.get(&(lane, log)).is_none_or(|need| need.kind != NeedKind::Unfinished)
+        first_needs.get(&(lane, log)).is_none_or(|need| !late.is_given_up(lane, log, need))
             && !unshown.contains_key(&(lane, log))
     });
     let describe = |(lane, log, at): (LaneId, _, _)| HeldBack {

@@ -35,8 +35,7 @@ fn and_that_machine_acknowledges_no_rename_of_what_the_others_have_freed() {
         sim.world().heal_all();
         sim.sleep(SOON).await;
         assert_eq!(read(sim, node(0, 1), "g").await.unwrap(), "good");
-        let held_back = sim.status_of(SiteId(0)).await.unwrap().held_back;
-        assert!(matches!(&held_back[..], [log] if !log.lacks.is_empty()), "{held_back:?}");
+        assert!(sim.status_of(SiteId(0)).await.unwrap().caught_up);
     });
 }
 

@@ -40,8 +40,8 @@ fn an_old_disks_rename_does_not_show_after_its_source_is_freed() {
         restart_with(sim, HOME, Some(disk));
         g_stays_good(sim).await;
         for site in [SiteId(0), SiteId(1)] {
-            let held_back = sim.status_of(site).await.unwrap().held_back;
-            assert!(matches!(&held_back[..], [log] if !log.lacks.is_empty()), "{held_back:?}");
+            let status = sim.status_of(site).await.unwrap();
+            assert!(status.caught_up, "it was never acknowledged, yet {status:?}");
         }
         let later = open(sim, HOME).await;
         later.put("flushed", "in spite of it").await.unwrap();
