@@ -90,16 +90,29 @@ impl Sim {
     pub async fn drain(&self, node: NodeId) -> bool {
         self.set_state(node, MemberState::Draining).await;
         let version = self.world().topology.version;
+        let began = self.now();
         let drained = async || match self.status_of(node.site).await? {
             status if status.topology_version < version => Err(format!("{status:?}")),
             status if !status.missing.is_empty() && self.world().oracle.has_lost_data() => Ok(false),
             status if status.waiting.is_some() && self.world().sites().len() == 1 => Ok(false),
             status if status.short_of_copies_bytes > 0 || !status.index_complete => {
+                // Bytes that only a destroyed site had are listed as missing once it is retired.
+                if self.now() > began + PATIENCE / 2 && self.world().oracle.has_lost_data() {
+                    self.retire_destroyed().await;
+                }
                 Err(format!("{status:?}"))
             }
             _ => Ok(true),
         };
         self.insist("a drain", drained).await
+    }
+
+    pub(crate) async fn retire_destroyed(&self) {
+        let sites = self.world().sites();
+        let listed = self.world().topology.sites.clone();
+        for site in listed.iter().filter(|site| !site.retired && !sites.contains(&site.id)) {
+            self.retire(site.id).await;
+        }
     }
 
     pub async fn reshard(&self, site: SiteId, shards: u16) {

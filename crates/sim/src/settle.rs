@@ -93,10 +93,7 @@ impl Sim {
     /// Retires the destroyed site, if any, and declares lost what went with it.
     async fn repair_all(&self) {
         let sites = self.world().sites();
-        let listed = self.world().topology.sites.clone();
-        for site in listed.iter().filter(|site| !site.retired && !sites.contains(&site.id)) {
-            self.retire(site.id).await;
-        }
+        self.retire_destroyed().await;
         let repaired = async || {
             // One site's gap can hold up another.
             let mut result = Ok(());
