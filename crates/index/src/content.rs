@@ -165,8 +165,8 @@ impl Reader<'_> {
         Ok(())
     }
 
-    /// What earlier renames took needs no mention: they are never masked, and they are among the
-    /// positions that the new one depends on.
+    /// What earlier renames took stays hidden: they are never masked, and they are among the positions that the
+    /// new one depends on. It is named only where it would pass for a part of this file.
     fn moved(&self, name: &[u8], version: &Version, after: Option<SessionId>, most: usize) -> Result<Moved> {
         let mut seen = BTreeMap::new();
         self.replay(name, version, Wanted::KeysFrom(OrderKey::default()), |record, _, _| {
@@ -178,6 +178,9 @@ impl Reader<'_> {
             }
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok(Moved { through: version.floor.max(version.hollow_put), seen: seen.into_values().collect() })
+        let born = version.state.inode.as_ref().map(|inode| inode.born);
+        let earlier = |session| version.mask.last_of(session).filter(|&key| Some(key) > born);
+        let seen = seen.into_values().flat_map(|key| earlier(key.session).into_iter().chain([key]));
+        Ok(Moved { through: version.floor.max(version.hollow_put), seen: seen.collect() })
     }
 }

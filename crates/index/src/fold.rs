@@ -38,6 +38,11 @@ impl Mask {
         Some(key) <= self.through || self.seen.get(&key.session).is_some_and(|&time| key.time <= time)
     }
 
+    /// The highest key of this session that it hides by name.
+    pub fn last_of(&self, session: SessionId) -> Option<OrderKey> {
+        self.seen.get(&session).map(|&time| OrderKey { time, session })
+    }
+
     /// The highest key that it hides.
     pub fn highest(&self) -> Option<OrderKey> {
         self.seen.iter().map(|(&session, &time)| OrderKey { time, session }).max().max(self.through)
@@ -143,7 +148,7 @@ pub struct Inode {
     pub last: OrderKey,
     /// The put that made it, if one did.
     pub put: Option<OrderKey>,
-    born: OrderKey,
+    pub born: OrderKey,
     rewritten: Option<OrderKey>,
     taken: Option<OrderKey>,
     /// The operations on its bytes since it was made, that one included.

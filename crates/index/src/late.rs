@@ -5,7 +5,7 @@
 
 use plait_model::change::Verb;
 use plait_model::late::{Departure, Fate, Writes};
-use plait_model::{Change, OrderKey, Piece, Position, Time, codec};
+use plait_model::{Change, Moved, OrderKey, Piece, Position, Time, codec};
 use rustc_hash::FxHashMap;
 
 use crate::error::Result;
@@ -36,6 +36,8 @@ pub struct Kept {
 struct Rename {
     time: Time,
     mask: Mask,
+    /// What its mask has only because earlier renames took it.
+    earlier: Mask,
     began: OrderKey,
     opening: OrderKey,
     position: Position,
@@ -55,16 +57,28 @@ impl Rename {
     fn ended_by(whole @ (key, position, last): &Part, earlier: &[&Part]) -> Self {
         let (began, opening, mut mask) = (last.began, last.opening, Mask::default());
         let is_own = |(other, at, part): &&Part| other <= key && at.same_log(position) && part.began == began;
-        let own = earlier.iter().copied().filter(is_own).chain([whole]);
-        own.for_each(|(key, _, part)| mask.add(*key, &part.moved));
-        Self { time: key.time, mask, began, opening, position: *position }
+        let mut seen = Vec::new();
+        for (key, _, part) in earlier.iter().copied().filter(is_own).chain([whole]) {
+            mask.add(*key, &part.moved);
+            seen.extend(&part.moved.seen);
+        }
+        seen.sort_unstable_by_key(|key: &OrderKey| (key.session, key.time));
+        // A part that was sent again comes twice.
+        seen.dedup();
+        let lower = seen.windows(2).filter(|pair| pair[0].session == pair[1].session).map(|pair| pair[0]);
+        let mut earlier = Mask::default();
+        earlier.add(*key, &Moved { through: None, seen: lower.collect() });
+        Self { time: key.time, mask, earlier, began, opening, position: *position }
+    }
+
+    /// Whether it took the file that began at `born`.
+    fn took(&self, born: OrderKey) -> bool {
+        born >= self.began && self.mask.hides(born) && !self.earlier.hides(born)
     }
 
     /// Whether it took the file that began at `born` without this write. One at an offset has already lost to a rewrite.
     fn leaves(&self, born: OrderKey, has_offset: bool, write: OrderKey) -> bool {
-        born >= if has_offset { self.opening } else { self.began }
-            && self.mask.hides(born)
-            && !self.mask.hides(write)
+        self.took(born) && (born >= self.opening || !has_offset) && !self.mask.hides(write)
     }
 }
 
@@ -114,7 +128,7 @@ pub fn fate(
     let Some(write) = write else {
         return if all.is_empty() { removal(reader, name, born, decided_by) } else { Ok(Fate::Renamed) };
     };
-    for rename in all.iter().filter(|rename| rename.began <= born && rename.mask.hides(born)) {
+    for rename in all.iter().filter(|rename| rename.took(born)) {
         if rename.mask.hides(write) {
             return Ok(Fate::Carried);
         }

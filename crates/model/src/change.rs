@@ -106,7 +106,8 @@ impl Piece {
 pub struct Moved {
     /// Everything up to and including this key.
     pub through: Option<OrderKey>,
-    /// And above it, each named session's operations up to and including its key.
+    /// And above it, each named session's operations up to and including its key. If a session is named twice, an
+    /// earlier rename had taken those up to the lower key, so they were part of another file.
     pub seen: Vec<OrderKey>,
 }
 

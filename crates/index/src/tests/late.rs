@@ -169,3 +169,30 @@ fn a_rewrite_sets_its_mode_only_if_it_begins_the_file() {
     script.write(2, 2, "f", Change::Delete);
     assert_eq!(mode(&script), 0o600);
 }
+
+#[test]
+fn a_second_rename_leaves_behind_no_write_to_the_file_that_the_first_took() {
+    let (far, near, mut script) = (key(1, 3), key(3, 0), Script::new(Replica::in_memory()));
+    let rotate = |script: &mut Script, time| {
+        let file = script.now().file("f", Detail::Layout).0.unwrap();
+        let began = file.stat.lineage.born.unwrap();
+        let departure = Departure { moved: file.moved, began, opening: began, is_last: true };
+        script.write(2, time, "f", Change::Departed(departure.into()));
+    };
+    script.write(0, 3, "f", append(100, 4));
+    script.write(1, 4, "f", append(200, 4).to_file(near));
+    rotate(&mut script, 5);
+    script.write(0, 6, "f", append(300, 4).to_file(near));
+    // Two more writers had begun the file before all that.
+    script.write(3, 1, "f", append(400, 4));
+    script.write(4, 2, "f", append(500, 4));
+    script.write(0, 7, "f", append(600, 4));
+    rotate(&mut script, 8);
+    for (writer, id, born) in [(1, 700, near), (3, 800, far), (4, 900, key(2, 4))] {
+        script.write(writer, 9, "f", append(id, 4).to_file(born));
+    }
+    let late = |renamed| script.now().blocks(&late_path(Writes::Appended, renamed));
+    assert_eq!([late(5), late(8)], [Some(vec![300, 700]), Some(vec![800, 900])]);
+    let fate = script.now().ask(Query::Fate { path: rig::path("f"), born: near, write: Some(key(6, 0)) });
+    assert_eq!(fate.found, Found::Fate(Fate::Renamed));
+}

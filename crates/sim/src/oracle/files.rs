@@ -169,6 +169,16 @@ impl Entry {
     }
 }
 
+/// A rename from a path.
+#[derive(Clone)]
+struct Departure {
+    renamed: OrderKey,
+    /// Where its file began.
+    began: OrderKey,
+    /// The renames from there that its view had.
+    earlier: Vec<OrderKey>,
+}
+
 /// A write through an open file at `old`, which a rename of that file did not see.
 struct Late {
     old: Path,
@@ -181,8 +191,7 @@ struct Late {
 #[derive(Default)]
 pub struct Files {
     entries: BTreeMap<Path, BTreeMap<OrderKey, (OpId, Entry)>>,
-    /// The key of each rename from a path, and where its file began.
-    departures: BTreeMap<Path, Vec<(OrderKey, OrderKey)>>,
+    departures: BTreeMap<Path, Vec<Departure>>,
     /// By the late file that keeps them.
     late: BTreeMap<Path, Vec<Late>>,
     /// The paths at which each operation names bytes that are declared lost, and those where it has holes.
@@ -202,11 +211,12 @@ impl Files {
     pub fn add(&mut self, path: Path, key: OrderKey, op: OpId, effect: Effect, attrs: Attrs) {
         self.entries.entry(path.clone()).or_default().insert(key, (op, Entry::Effect(effect, attrs)));
         for departure in self.departures.get(&path).cloned().unwrap_or_default() {
-            self.keep_if_late(&path, key, departure);
+            self.keep_if_late(&path, key, &departure);
         }
     }
 
-    fn keep_if_late(&mut self, old: &Path, key: OrderKey, (renamed, began): (OrderKey, OrderKey)) {
+    fn keep_if_late(&mut self, old: &Path, key: OrderKey, departure: &Departure) {
+        let Departure { renamed, began, ref earlier } = *departure;
         let (&(write, ref entry), &(rename, ref moved)) =
             (&self.entries[old][&key], &self.entries[old][&renamed]);
         let Entry::Effect(Effect::ToFile(born, effect), _) = entry else { return };
@@ -215,7 +225,8 @@ impl Files {
             Effect::WriteAt(..) => Writes::Placed,
             _ => return,
         };
-        if began <= *born && moved.passes(*born) && !moved.passes(key) {
+        let had_left = earlier.iter().any(|rename| self.entries[old][rename].1.passes(*born));
+        if began <= *born && !had_left && moved.passes(*born) && !moved.passes(key) {
             let entry =
                 Entry::Effect(Effect::clone(effect), Attrs { mode: Some(late::MODE), ..Attrs::default() });
             let path =
@@ -259,15 +270,17 @@ impl Files {
             };
             let moved =
                 Entry::MovedAway(through.max(), shown.iter().map(|&(key, ..)| key).filter(is_seen).collect());
+            let earlier = shown.iter().filter(|(.., entry)| matches!(entry, Entry::MovedAway(..)));
+            let earlier = earlier.map(|&(key, ..)| key).collect();
             let target = path.below(from).map_or(Ok(to.clone()), |rest| to.join(rest));
             let attrs = Attrs { kind: Kind::File, mode: Some(mode), mtime: Some(mtime), meta };
             self.add(target.expect("the path is short"), key, op, Effect::Put(state.bytes().into()), attrs);
             if !keeps_source {
-                let (entries, departure) =
-                    (self.entries.entry(path.clone()).or_default(), (key, born.expect("it exists")));
+                let departure = Departure { renamed: key, began: born.expect("it exists"), earlier };
+                let entries = self.entries.entry(path.clone()).or_default();
                 entries.insert(key, (op, moved));
                 for write in entries.keys().copied().collect::<Vec<_>>() {
-                    self.keep_if_late(&path, write, departure);
+                    self.keep_if_late(&path, write, &departure);
                 }
                 self.departures.entry(path).or_default().push(departure);
             }
