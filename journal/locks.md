@@ -37,11 +37,25 @@ the write's time, so that the next holder's writes sorted after it. In a scripte
 | The panel waits for word of what it let through | Chosen. Either the session or its home node can give it. |
 
 Waiting would let one dead machine keep a lock, since a session prefers the node on its own machine. So it moves away before it
-writes under a lock. One case is left: votes are in memory, so a panel that restarts forgets what it let through. Waiting for every
-node then would stop all locks at a site that comes back from a power cut with one node dead.
+writes under a lock. Votes are in memory, so a panel that restarts forgets what it let through, and needs a [proof](#proofs).
 
 A create skips its check if it is stamped before a time that its claim named: the next creator's file replaces it. Its `close` first
 waited for the release only if the claim was a second old, which trusted the mount's clock to run while it was stopped. It now always waits.
+
+## Proofs
+
+A voter's roundup does without a minority that is down, and without held-back logs. That lost a dead holder's synced write, and gave a name two creators.
+Making it strict would have stopped every look-up in a mount, since those ask the same voters. So it stays, and a voter that may have lost track of a write
+says so in its vote. The home node then runs a roundup by the [witness rule](witnesses.md) for that container, before it answers. The voter runs one too, and stops asking when that ends.
+
+| A voter has lost track | Of | The roundup also waits for |
+| --- | --- | --- |
+| A hold on a file has expired, or its session gave up a write | That lock | Held-back logs, if the session was early |
+| A released write is unpublished after ten minutes | That lock | Held-back logs |
+| It has started, and too few of those that helped it had kept track | All locks | Held-back logs, and unsealed writes under a lock |
+
+A voter takes over its helpers' knowledge, so one restart beside one dead node costs nothing at a site of five. Removals and renames ask for no proof.
+Look-ups do not either, so they can miss a closed, unpublished write whose two disks are absent after most of a panel has restarted.
 
 ## Cost
 
@@ -60,4 +74,5 @@ the median and range of five runs, in turn with 0.3.0. Other work kept the 32 co
 What is left is one trip from the mount through its node to the panel. To save that too, a session would have to claim a whole new directory.
 
 In the simulation, at 333 nodes with four dead, a claim took 2 ms, and 19 messages with its release. The first 20 took 250 ms and 119,000
-messages, because each voter asks every node twice before its first vote. Voters therefore start when they are first asked, and not with their node.
+messages, because each voter asks every node twice before its first vote. Voters started when they were first asked, until that
+[lost locks in a rolling restart](bugs/a_lock_outlasts_a_rolling_restart.md).

@@ -6,6 +6,8 @@
 
 **Cause.** A restarted voter recovers its votes, which live in memory, only when it is first asked. An idle holder renews every 2 s, and the health check passes sooner, so the other voters stop before the first has recovered.
 
-**Fix.** None yet. Left to try: recover votes at start, and have the strict health check wait for that.
+**Fix.** A node recovers its votes as soon as it is a witness. Until it has, the status lists it as just started, so the strict
+health check waits. Each start of a node now costs two questions to every other node of its site, and three after a start of the whole site.
 
-**Test.** `tests/faults/locks/a_lock_outlasts_a_rolling_restart.py`, which is expected to fail.
+**Test.** `tests/faults/locks/a_lock_outlasts_a_rolling_restart.py`, and in the simulation
+`an_idle_holder_keeps_its_lock_while_each_node_restarts_as_soon_as_the_status_allows`.

@@ -6,6 +6,7 @@
 
 **Cause.** Voters forget a write when it is on two disks, and learn of it again only from a release. After an expiry they rely on a roundup, and `has_heard_enough` does without a silent minority, which may have both copies.
 
-**Fix.** None yet. Left to try: wait or fail in that state, as `plait flush` does.
+**Fix.** The grant that follows an expiry waits for a [proof](../locks.md#proofs). While two machines are silent, that one lock fails with `ENOLCK`.
 
-**Test.** `tests/faults/locks/a_locks_next_holder_sees_what_the_dead_one_synced.py`, which is expected to fail.
+**Test.** `tests/faults/locks/a_locks_next_holder_sees_what_the_dead_one_synced.py`, and in the simulation
+`the_next_holder_waits_for_a_dead_ones_write_whose_two_disks_are_down`.

@@ -6,6 +6,8 @@
 
 **Cause.** Voters track writes under way only in memory. After the restart, `Roundup::has_heard_enough` does without the absent node, and the end of its lane is not fenced.
 
-**Fix.** None yet. Left to try: fence that lane, or wait for its node.
+**Fix.** Grants wait for a [proof](../locks.md#proofs) once most of a panel has restarted. So a site that comes back with a node
+absent has no locks and no exclusive creation until that node returns or is removed, or an operator vouches.
 
-**Test.** `tests/faults/locks/no_write_shows_after_the_next_holder_has_looked.py`, which is expected to fail.
+**Test.** `tests/faults/locks/no_write_shows_after_the_next_holder_has_looked.py`, and in the simulation
+`a_write_that_a_power_cut_left_on_one_disk_does_not_show_behind_the_next_holder`.

@@ -10,9 +10,7 @@ on. Release 0.4.0 waits 10 s and then works without close-to-open.
 cannot seal (`Roundup::receive` ignored `sealed` for locks). That is also why locks stalled there, and beside a hung disk. Every look-up asks
 those voters, and [now fails](close_to_open_outlasts_one_paused_node.md) if they are silent.
 
-**Fix.** The first roundup of a voter that has heard of no hold ends at each author's seal, unless that author says that
-it has writes under a file's lock on their way. Other roundups for locks still wait for unsealed batches, so a dead
-holder's lock can still stall beside a hung disk.
+**Fix.** The voters' roundups end at each author's seal.
 
 **Test.** In `tests/faults/locks`: `one_full_disk_does_not_block_mounts.py`, `one_full_disk_does_not_block_locks.py` and
-`a_hung_disk_does_not_block_locks.py`, whose variant `holder` shows what is still open.
+`a_hung_disk_does_not_block_locks.py`.

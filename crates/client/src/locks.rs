@@ -102,11 +102,12 @@ impl Session {
         async move { port::outcome(awaited.await).map(|_| drop(session)) }
     }
 
-    /// Like [`Self::claim`], whatever is at the path. Later views have what earlier holders put there.
+    /// Like [`Self::claim`], whatever is at the path. Later views have what earlier holders put there, as far as the
+    /// nodes that answer know, so it is for removing and moving and not for creating.
     pub async fn reserve(&self, path: &Path) -> Result<Claim> {
         let key = LockKey::new(LockKind::Name, path);
         self.persist(|| async {
-            let (granting, version) = self.attempt(key, Span::whole(true));
+            let (granting, version) = self.attempt(key, Span::RESERVATION);
             let claim = Claim { session: self.clone(), grant: Grant { key, version } };
             Ok(matches!(ruling(granting.await?)?, Ruling::Yes { .. }).then_some(claim))
         })

@@ -97,6 +97,7 @@ pub struct NodeStatus {
     pub state: MemberState,
     pub up: bool,
     /// It has started, and the site has yet to make sure that no write rests on the disk that it had before.
+    /// Or it has yet to learn which locks are held.
     pub in_doubt: bool,
     pub has_room: bool,
     pub held_bytes: u64,

@@ -35,7 +35,7 @@ impl Shape {
         }
     }
 
-    pub(crate) fn site(self, id: SiteId) -> Site {
+    pub fn site(self, id: SiteId) -> Site {
         let nodes = (0..self.nodes).map(|number| member(node(id.0, number), number / self.nodes_per_machine));
         let Self { shards, remote_copies, .. } = self;
         Site { id, name: format!("s{}", id.0), shards, remote_copies, retired: false, nodes: nodes.collect() }

@@ -271,7 +271,19 @@ impl<'a> Forger<'a> {
                 let (granted, held) = (self.maybe(Self::number)?, self.few(Self::span)?);
                 let (want, wrote) = (self.maybe(Self::span)?, self.maybe(Self::position)?);
                 let (unasked_until, saved) = (self.number()?, self.number()?);
-                LockCall::Tell(key, Telling { version, granted, held, want, wrote, unasked_until, saved })
+                LockCall::Tell(
+                    key,
+                    Telling {
+                        version,
+                        granted,
+                        held,
+                        want,
+                        wrote,
+                        unasked_until,
+                        saved,
+                        is_early: saved % 2 == 1,
+                    },
+                )
             }
         })
     }

@@ -1,5 +1,5 @@
 # needs root
-# also: holder; xfail sometimes
+# also: holder
 """One of seven machines has a disk that hangs: its syncs never return. Its writers move to the others, and go
 on. Exclusive creation, `mkdir` and `flock` must go on too, each within 25 s, as they do when the machine is
 silent altogether, which is the control. No mount uses that machine.

@@ -1,4 +1,3 @@
-# xfail sometimes
 """A job holds an `flock` in a mount while the operator restarts the site's nodes as the manual says: one at a
 time, and the next only once `plait health --strict --wait` has passed. A node's restart is a pause at most
 for a lock. So no other mount may get the lock meanwhile, and the holder's next write must be saved. With

@@ -1,4 +1,3 @@
-# xfail
 """During a burst from another site, an early session lists the new names and claims a task with `create`. The
 sending site is then cut off, and the session's own site restarts on its own disks. A second session there
 creates the same name. It may wait or fail, and must not succeed too. The control's first session is an

@@ -1,4 +1,3 @@
-# xfail sometimes
 """Running jobs hold `flock` locks in a mount. A machine of their site dies, and the operator replaces it as
 the manual says: `grow`, `apply`, `drain`, `remove`. That happens up to three times. Variant: `grow` (nothing
 fails; three machines are added and taken away again). The holders are alive and in touch throughout, so they

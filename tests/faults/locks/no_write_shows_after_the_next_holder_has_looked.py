@@ -1,4 +1,3 @@
-# xfail sometimes
 """A program appends to a file under `flock` when its site loses power, so that the write is on one disk only.
 The other two nodes start, and a program in a new mount takes the lock and reads the file. While it holds the
 lock, the third node returns. The file must not change under the holder; locking or reading may fail. In the

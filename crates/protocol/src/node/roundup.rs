@@ -13,11 +13,14 @@ use super::context::Context;
 use super::lane::keeper::Keepers;
 use super::pace::Every;
 use super::round::voter::Voter;
+use crate::wire::locks::Proof;
 use crate::wire::peer::{Message, RequestId};
 use crate::wire::round::Ticket;
 use crate::wire::roundup::{self, DoubtId, Exempt};
-use crate::{Now, ms};
+use crate::{Error, Now, ms};
 
+/// After this a session tries through another node, which may be better connected.
+pub const GIVE_UP_AFTER: Duration = ms(3000);
 /// The only copy of an unsealed batch may have gone since its node answered, so a slow roundup starts anew.
 const RENEW_AFTER: Duration = ms(2000);
 
@@ -37,7 +40,7 @@ pub fn answer(
         lane.author().site == cx.me.site && ranges.end() > published(**lane)
     };
     let held = cx.disk.held.iter().filter(is_open).map(|(&lane, ranges)| (lane, ranges.clone())).collect();
-    let exempt = container.map_or(Vec::new(), |container| keepers.exempt(cx, &container));
+    let exempt = keepers.exempt(cx, container.as_ref());
     let sealed = own.into_iter().filter_map(|lane| Some((lane, keepers.get(lane)?.sealed()))).collect();
     cx.send(
         to,
@@ -55,10 +58,10 @@ pub fn answer(
 
 pub struct Roundup {
     container: Option<Container>,
-    /// It does not wait for a minority that is listed as down, and does wait for what is not sealed yet.
-    is_for_locks: bool,
-    /// No hold is known, so it waits for what is not sealed only if the author has writes under a lock.
-    pub is_before_holds: bool,
+    /// It does not wait for a minority that is listed as down, or for a gap, and so proves nothing.
+    is_lenient: bool,
+    /// It waits for what is not sealed yet, where the author has writes under a lock on their way.
+    awaits_passages: bool,
     /// Whether it waits for the container's logs that are held back.
     pub awaits_held: bool,
     id: RequestId,
@@ -82,12 +85,11 @@ impl Roundup {
     pub fn new(cx: &mut Context, container: Option<Container>) -> Self {
         let (asking, heard, doubts, seals, held, ticket, goal, exempt, sealed) = Default::default();
         cx.wake_now();
-        let (awaits_held, is_for_locks, id, began) =
-            (container.is_some(), container.is_none(), cx.next_id(), cx.now);
+        let (awaits_held, id, began) = (container.is_some(), cx.next_id(), cx.now);
         Self {
             container,
-            is_for_locks,
-            is_before_holds: false,
+            is_lenient: false,
+            awaits_passages: false,
             awaits_held,
             id,
             began,
@@ -105,7 +107,17 @@ impl Roundup {
 
     /// For all containers, but not for the logs that are held back.
     pub fn of_everything(cx: &mut Context) -> Self {
-        Self { is_for_locks: false, ..Self::new(cx, None) }
+        Self::new(cx, None)
+    }
+
+    /// Likewise, as far as the nodes that are up know.
+    pub fn lenient(cx: &mut Context) -> Self {
+        Self { is_lenient: true, ..Self::new(cx, None) }
+    }
+
+    pub fn proving(cx: &mut Context, container: Option<Container>, proof: Proof) -> Self {
+        let all = proof == Proof::All;
+        Self { awaits_held: all, awaits_passages: all, ..Self::new(cx, container) }
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
@@ -117,7 +129,7 @@ impl Roundup {
             return;
         }
         self.exempt.extend(exempt.iter().map(|it| ((it.lane, it.log), *it)));
-        let ends_at_seal = !self.is_for_locks || (self.is_before_holds && !has_passages);
+        let ends_at_seal = !(self.awaits_passages && *has_passages);
         for &(lane, end) in sealed.iter().filter(|_| ends_at_seal) {
             self.sealed.entry(lane).or_insert(end);
         }
@@ -134,7 +146,19 @@ impl Roundup {
         cx.wake_now();
     }
 
-    pub fn silent(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+    /// Why a call cannot wait for it any longer, unless it waits only for a cut.
+    pub fn holdup(&self, cx: &Context) -> Option<Error> {
+        if self.ticket.is_some() || self.goal.is_some() {
+            return None;
+        }
+        let names: Vec<_> = self.silent(cx).take(8).map(|it| cx.topology.node_name(it)).collect();
+        let names = names.join(", ");
+        Some(Error::Unavailable(format!(
+            "no answer from {names}, which may hold the only copies of a write; see `plait status`"
+        )))
+    }
+
+    fn silent(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
         cx.members().filter(|node| !self.heard.contains_key(node))
     }
 
@@ -144,16 +168,11 @@ impl Roundup {
             .map_or(Testimony::Silent, |doubt| Testimony::of_one_that_answers(doubt.is_some()))
     }
 
-    /// Whether it waits only for a cut.
-    pub fn has_answers(&self) -> bool {
-        self.ticket.is_some() || self.goal.is_some()
-    }
-
     fn has_heard_enough(&self, cx: &Context) -> bool {
         let are_others_down = || self.silent(cx).all(|node| !cx.directory.is_up(node));
         self.silent(cx).all(|node| node != cx.me)
             && (cx.site().hiding(|node| self.testimony(node)).is_empty()
-                || (self.is_for_locks && self.heard.len() >= cx.majority() && are_others_down()))
+                || (self.is_lenient && self.heard.len() >= cx.majority() && are_others_down()))
     }
 
     /// Whether the published cut will do.
@@ -170,13 +189,13 @@ impl Roundup {
             self.set_goal(cx, cut);
             if cx.now > self.began + RENEW_AFTER {
                 let (goal, doubts) = (self.goal.take(), std::mem::take(&mut self.doubts));
-                let Self { awaits_held, is_for_locks, is_before_holds, .. } = *self;
+                let Self { awaits_held, is_lenient, awaits_passages, .. } = *self;
                 *self = Self {
                     goal,
                     doubts,
                     awaits_held,
-                    is_for_locks,
-                    is_before_holds,
+                    is_lenient,
+                    awaits_passages,
                     ..Self::new(cx, self.container.take())
                 };
             }
@@ -205,7 +224,7 @@ impl Roundup {
         let reach = |lane| {
             let held = self.held.get(&lane).map_or(cut.upto(lane), |held| {
                 let run = held.run_from(cut.upto(lane));
-                let hides_writes = !self.is_for_locks && self.seals.get(&lane).is_some_and(|&it| it > run);
+                let hides_writes = !self.is_lenient && self.seals.get(&lane).is_some_and(|&it| it > run);
                 if hides_writes { held.end() } else { run }
             });
             self.sealed.get(&lane).map_or(held, |&sealed| sealed.min(held))

@@ -110,6 +110,7 @@ impl<W> Locks<W> {
             wrote: *wrote,
             unasked_until: 0,
             saved: 0,
+            is_early: false,
         }
     }
 
@@ -163,7 +164,9 @@ impl<W> Session<W> {
                 let holding = self.locks.revise(key);
                 holding.unasked_until = unasked_until;
                 (holding.wants, holding.due) = (true, now + RENEW_EVERY);
-                let telling = Telling { want: Some(want), unasked_until, ..self.locks.telling(key) };
+                let is_early = self.is_early();
+                let telling =
+                    Telling { want: Some(want), unasked_until, is_early, ..self.locks.telling(key) };
                 let version = telling.version;
                 return Some((
                     self.call(now, Call::Lock(LockCall::Tell(key, telling)), deadline, waiter),
@@ -242,7 +245,8 @@ impl<W> Session<W> {
             (holding.granted, holding.is_lost) = (None, false);
         }
         let open = self.locks.given_up.or(self.outbox.first());
-        let telling = Telling { saved: open.map_or(self.next_id, |seq| seq - 1), ..telling };
+        let saved = open.map_or(self.next_id, |seq| seq - 1);
+        let telling = Telling { saved, is_early: self.is_early(), ..telling };
         self.start_call(now, Call::Lock(LockCall::Tell(key, telling)), deadline, waiter);
     }
 

@@ -49,6 +49,9 @@ pub struct Span {
 }
 
 impl Span {
+    /// Wanted of a name by those who remove or move it. It keeps creators away, and needs no [`Proof`].
+    pub const RESERVATION: Self = Self { first: 0, last: 0, exclusive: true };
+
     pub const fn whole(exclusive: bool) -> Self {
         Self { first: 0, last: u64::MAX, exclusive }
     }
@@ -100,6 +103,8 @@ pub struct Telling {
     pub unasked_until: Time,
     /// Each of its operations up to here is acknowledged, or stored nowhere.
     pub saved: Seq,
+    /// It reads early, so its writes may be held back for as long as a backlog takes.
+    pub is_early: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,7 +139,7 @@ pub enum LockMessage {
     },
     Recovered {
         id: RequestId,
-        experience: Experience,
+        memory: Memory,
         holds: Vec<(LockId, SessionId, Hold)>,
     },
     /// Asks a home node for `Settled`, about its present process or an earlier one.
@@ -162,9 +167,29 @@ pub struct Passage {
 pub enum Experience {
     /// It has not voted since it started.
     None,
-    /// It has voted in earlier panels, of this size.
-    Earlier(usize),
+    /// It has voted in earlier panels.
+    Earlier,
     Present,
+}
+
+/// What a voter's word counts for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Memory {
+    pub experience: Experience,
+    /// The size of the panels under which it voted before, until the site's nodes all vote under the present ones.
+    pub former_size: Option<usize>,
+    /// Its holds and its floor account for all that earlier holders wrote.
+    pub is_whole: bool,
+}
+
+/// The writes that a roundup has to find before a grant, because no voter knows where they lie.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Proof {
+    #[default]
+    None,
+    Acknowledged,
+    /// Also those in logs that are held back, and those under a lock that are on their way.
+    All,
 }
 
 /// A lock within a site: its kind, and a hash of its container and path.
@@ -222,6 +247,7 @@ pub struct Legacy {
     pub time: Time,
     /// The holds that the voter has ended.
     pub expired: Vec<(SessionId, Version)>,
+    pub proof: Proof,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -248,4 +274,7 @@ pub struct Hold {
     pub passages: Vec<Passage>,
     /// The last operation that it has let through.
     pub passed: Seq,
+    pub is_early: bool,
+    /// What it takes to find its writes, if it has ended without word of them.
+    pub proof: Proof,
 }

@@ -267,6 +267,8 @@ pub struct Card {
     pub standing: Standing,
     /// It may be on an empty or older disk.
     pub doubt: Option<DoubtId>,
+    /// It has recovered the votes on locks, since it started and since the site's nodes last changed.
+    pub has_votes: bool,
     /// The last topology that is synced on its disk.
     pub topology: TopologyStamp,
     /// For the site's lanes in which it has batches beyond a gap.

@@ -227,3 +227,26 @@ fn no_records_travel_ahead_unless_a_session_asks_and_the_link_is_behind() {
         assert!(scans.get() > 0);
     });
 }
+
+#[test]
+fn a_name_that_an_early_session_has_created_stays_taken_through_a_restart_and_a_long_backlog() {
+    for restarts in [true, false] {
+        case(&[THREE, THREE], async move |sim| {
+            let (client, backlog) = read_ahead(sim).await;
+            let claim = client.session.claim("task").await.unwrap();
+            client.put("task", "first").await.unwrap();
+            claim.release().await.unwrap();
+            if restarts {
+                (0..3).for_each(|number| sim.world().end_process(node(1, number), Crash::PowerLoss));
+                (0..3).for_each(|number| sim.world().start(node(1, number)));
+            }
+            sim.sleep(if restarts { SOON * 2 } else { ms(610_000) }).await;
+            let rival = open(sim, node(1, 1)).await;
+            assert!(matches!(rival.session.claim("task").await, Err(Error::Unavailable(_))));
+            assert!(restarts || rival.session.claim("other").await.is_ok());
+            sim.world().heal([backlog]);
+            sim.sleep(SOON * 2).await;
+            assert!(matches!(rival.session.claim("task").await, Err(Error::Exists(_))));
+        });
+    }
+}

@@ -226,7 +226,7 @@ fn a_holder_that_has_sent_its_write_elsewhere_hands_on_the_lock_without_its_dead
 }
 
 #[test]
-fn when_a_whole_site_restarts_its_holders_are_refused_and_locks_work_with_a_node_dead() {
+fn when_a_whole_site_restarts_with_a_node_dead_its_holders_are_refused_and_locks_wait_for_an_operator() {
     case(&[THREE], async |sim| {
         let holder = open(sim, node(0, 0)).await;
         lock(&holder, "lock").await;
@@ -234,11 +234,135 @@ fn when_a_whole_site_restarts_its_holders_are_refused_and_locks_work_with_a_node
         (0..3).for_each(|number| sim.world().end_process(node(0, number), Crash::PowerLoss));
         (0..2).for_each(|number| sim.world().start(node(0, number)));
         sim.sleep(SOON * 2).await;
-        let rival = open(sim, node(0, 1)).await;
+        let (rival, name) = (open(sim, node(0, 1)).await, Path::file("f").unwrap());
+        assert!(matches!(rival.session.try_lock(key("lock"), ALL).await, Err(Error::Unavailable(_))));
+        assert!(matches!(rival.session.claim("new").await, Err(Error::Unavailable(_))));
+        // Look-ups, removals and renames go on.
+        rival.session.await_announced(&name).await.unwrap();
+        rival.session.reserve(&name).await.unwrap().release().await.unwrap();
+        assert!(sim.vouch(SiteId(0)).await);
         lock(&rival, "lock").await;
         assert_eq!(text(&rival, "f").await.unwrap(), "before");
         assert_eq!(holder.put("f", "after").await, Err(Error::LockLost));
     });
+}
+
+/// Takes the lock and reads `f`, while all faults heal after a few leases.
+async fn read_as_next_holder(sim: &Sim, home: NodeId) -> Option<String> {
+    let heal = async {
+        sim.sleep(LEASE * 3).await;
+        sim.heal_everything();
+    };
+    let take_over = async {
+        let rival = open(sim, home).await;
+        lock(&rival, "lock").await;
+        text(&rival, "f").await
+    };
+    futures::join!(heal, take_over).1
+}
+
+#[test]
+fn a_write_that_a_power_cut_left_on_one_disk_does_not_show_behind_the_next_holder() {
+    case(&[THREE], async |sim| {
+        let holder = open(sim, node(0, 0)).await;
+        let uncopied = write_halfway(sim, &holder).await;
+        holder.kill();
+        (0..3).for_each(|number| sim.world().end_process(node(0, number), Crash::PowerLoss));
+        sim.world().heal([uncopied]);
+        (1..3).for_each(|number| sim.world().start(node(0, number)));
+        sim.sleep(SOON * 2).await;
+        assert_eq!(read_as_next_holder(sim, node(0, 1)).await.as_deref(), Some("halfway"));
+    });
+}
+
+/// Notes the nodes that get a copy of what `home` writes from now on, and itself.
+fn note_disks(sim: &Sim, home: NodeId) -> Rc<RefCell<Vec<NodeId>>> {
+    let disks = Rc::new(RefCell::new(vec![home]));
+    let noted = disks.clone();
+    sim.world().lose(move |from, to, message| {
+        noted.borrow_mut().extend((from == home && matches!(message, Message::Copy { .. })).then_some(to));
+        false
+    });
+    disks
+}
+
+#[test]
+fn the_next_holder_waits_for_a_dead_ones_write_whose_two_disks_are_down() {
+    case(&[Shape::of(5)], async |sim| {
+        let (holder, disks) = (open(sim, node(0, 3)).await, note_disks(sim, node(0, 3)));
+        lock(&holder, "lock").await;
+        keep_unpublished(sim, node(0, 3));
+        holder.put("f", "synced").await.unwrap();
+        sim.sleep(ms(20)).await;
+        holder.kill();
+        let (dead, nodes) = (disks.borrow().clone(), sim.world().nodes());
+        let (dead, rest): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|it| dead.contains(it));
+        dead.into_iter().for_each(|node| sim.world().end_process(node, Crash::PowerLoss));
+        sim.sleep(SOON).await;
+        assert!(!is_busy(&open(sim, rest[0]).await, "other").await);
+        assert_eq!(read_as_next_holder(sim, rest[0]).await.as_deref(), Some("synced"));
+    });
+}
+
+#[test]
+fn locks_work_when_a_node_restarts_while_another_of_five_is_dead() {
+    case(&[Shape::of(5)], async |sim| {
+        sim.world().end_process(node(0, 4), Crash::PowerLoss);
+        restart_with(sim, node(0, 1), None);
+        sim.sleep(SOON).await;
+        let client = open(sim, node(0, 1)).await;
+        for name in (0..10).map(|number| format!("lock{number}")) {
+            assert!(!is_busy(&client, &name).await);
+        }
+    });
+}
+
+#[test]
+fn an_idle_holder_keeps_its_lock_while_each_node_restarts_as_soon_as_the_status_allows() {
+    case(&[THREE, THREE], async |sim| {
+        let holder = open(sim, node(0, 0)).await;
+        lock(&holder, "lock").await;
+        holder.stop_for(LEASE / 2);
+        for (victim, disk) in back_up(sim, 0) {
+            restart_with(sim, victim, Some(disk));
+            sim.sleep(ms(300)).await;
+            let is_ready = async || match sim.status_of(SiteId(0)).await? {
+                status if status.nodes.iter().all(|node| node.up && !node.in_doubt) => Ok(()),
+                status => Err(format!("{status:?}")),
+            };
+            sim.insist("a restart", is_ready).await;
+        }
+        assert!(is_busy(&open(sim, node(0, 1)).await, "lock").await);
+        sim.sleep(LEASE / 2).await;
+        holder.put("f", "still mine").await.unwrap();
+    });
+}
+
+#[test]
+fn locks_stay_held_when_their_panels_grow_beside_a_silent_node() {
+    for added in 1..=3 {
+        case(&[THREE], async move |sim| {
+            let (holder, rival) = (open(sim, node(0, 1)).await, open(sim, node(0, 2)).await);
+            let names: Vec<_> = (0..12).map(|number| format!("lock{number}")).collect();
+            join_all(names.iter().map(|name| lock(&holder, name))).await;
+            match added {
+                1 => sim.world().end_process(node(0, 0), Crash::PowerLoss),
+                // The two others are too few for a larger site to catch up from.
+                _ => drop(sim.world().lose(|from, to, it| {
+                    matches!(it, Message::Locks(_)) && [from, to].contains(&node(0, 0))
+                })),
+            }
+            sim.sleep(SOON).await;
+            let grow = |topology: &mut plait_model::Topology| {
+                let nodes = &mut topology.sites[0].nodes;
+                *nodes = Shape::of(3 + added).site(SiteId(0)).nodes;
+            };
+            sim.reconfigure(grow).await;
+            sim.sleep(LEASE * 3).await;
+            assert!(join_all(names.iter().map(|name| is_busy(&rival, name))).await.iter().all(|&busy| busy));
+            holder.put("f", "still mine").await.unwrap();
+        });
+    }
 }
 
 #[test]
@@ -412,14 +536,7 @@ fn a_name_stays_taken_when_its_panel_changes_while_both_disks_of_its_write_are_c
         let (home, names) = (node(0, 11), [0, 1, 2, 3, 4, 5].map(|number| format!("name{number}")));
         let creator = open(sim, home).await;
         let claims = join_all(names.iter().map(|name| creator.session.claim(name))).await;
-        let (unpublished, disks) = (keep_unpublished(sim, home), Rc::new(RefCell::new(vec![home])));
-        let noted = disks.clone();
-        sim.world().lose(move |from, to, message| {
-            noted
-                .borrow_mut()
-                .extend((from == home && matches!(message, Message::Copy { .. })).then_some(to));
-            false
-        });
+        let (unpublished, disks) = (keep_unpublished(sim, home), note_disks(sim, home));
         for (name, claim) in names.iter().zip(claims) {
             creator.put(name, "first").await.unwrap();
             claim.unwrap().release().await.unwrap();

@@ -2,21 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use plait_model::{NodeId, View};
 
+use crate::Now;
 use crate::node::caller::{self, Caller};
 use crate::node::context::Context;
 use crate::node::io::ConnId;
 use crate::node::round::voter::Voter;
-use crate::node::roundup::Roundup;
+use crate::node::roundup::{GIVE_UP_AFTER, Roundup};
 use crate::wire::client::{Basis, Response, Value};
 use crate::wire::roundup;
-use crate::{Error, Now, ms};
 
-/// After this the session tries through another node, which may be better connected.
-const GIVE_UP_AFTER: Duration = ms(3000);
 /// A connection is not read while it has this many.
 const MOST_EACH: usize = 64;
 
@@ -55,15 +52,10 @@ impl Gatherings {
                 }
                 None if cx.now < *since + GIVE_UP_AFTER => return true,
                 None if voter.is_stale(cx) => Err(voter.holdup(cx)),
-                None if roundup.has_answers() => return true,
-                None => {
-                    let names: Vec<_> =
-                        roundup.silent(cx).take(8).map(|it| cx.topology.node_name(it)).collect();
-                    let names = names.join(", ");
-                    Err(Error::Unavailable(format!(
-                        "no answer from {names}, which may hold the only copies of a write; see `plait status`"
-                    )))
-                }
+                None => match roundup.holdup(cx) {
+                    Some(error) => Err(error),
+                    None => return true,
+                },
             };
             cx.finish(caller, result);
             false

@@ -242,10 +242,16 @@ impl Tracker {
     }
 
     /// The waiting logs that belong to other containers, or end in a change that nobody was told is saved.
-    pub fn exempt(&self, container: &Container, policy: &Policy, bar: &Cut) -> impl Iterator<Item = Exempt> {
-        let ours = codec::checksum(container.as_str().as_bytes());
+    pub fn exempt(
+        &self,
+        container: Option<&Container>,
+        policy: &Policy,
+        bar: &Cut,
+    ) -> impl Iterator<Item = Exempt> {
+        let ours = container.map(|container| codec::checksum(container.as_str().as_bytes()));
         self.logs.iter().chain(&self.resting).filter_map(move |(&log, queue)| {
-            let is_foreign = queue.needs.iter().any(|need| need.container.is_some_and(|it| it != ours));
+            let is_foreign =
+                queue.needs.iter().any(|need| need.container.zip(ours).is_some_and(|(it, ours)| it != ours));
             let mut unchecked = queue.needs.iter().filter_map(|need| need.unchecked.as_ref());
             let never_shows = unchecked.any(|bearer| bearer.is_revoked(policy));
             let unfinished = queue.needs.back().filter(|need| need.kind == NeedKind::Unfinished);

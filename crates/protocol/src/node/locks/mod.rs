@@ -33,19 +33,20 @@ use super::context::Context;
 use super::io::ConnId;
 use super::refusal::Refusal;
 use super::round::voter::Voter;
+use super::roundup::{GIVE_UP_AFTER, Roundup};
 use crate::wire::TopologyStamp;
 use crate::wire::client::{Basis, Response, Value};
 use crate::wire::locks::*;
 use crate::wire::round::Ticket;
-use crate::wire::roundup::Roundup;
+use crate::wire::roundup;
 use crate::{Error, Now};
 
 /// Whose request it is.
 pub type Holder = (SessionId, Container);
 
 enum Stage {
-    /// With the basis of a session that wants something.
-    Polling(Option<(Basis, Option<Ticket>)>),
+    /// With the basis and container of a session that wants something.
+    Polling(Option<(Basis, Option<Ticket>, Container)>),
     /// The lock is granted, and the answer waits for a cut with what earlier holders wrote.
     Granted {
         basis: Basis,
@@ -53,6 +54,8 @@ enum Stage {
         legacy: Legacy,
         floors: Vec<CutName>,
         since: Now,
+        /// Finds those of their writes that the voters have lost track of.
+        proof: Option<Box<Roundup>>,
     },
     Pausing(Now),
 }
@@ -98,6 +101,12 @@ impl Locks {
             self.polls.restart_all(cx, &panels);
         }
         panels
+    }
+
+    /// Whether the node has what the others have granted, so that one of them may stop.
+    pub fn has_votes(&self, cx: &Context) -> bool {
+        self.voter.has_recovered()
+            && self.panels.as_ref().is_some_and(|(stamp, _)| *stamp == cx.topology_stamp)
     }
 
     pub fn has_passages(&self) -> bool {
@@ -146,7 +155,8 @@ impl Locks {
             LockCall::Test(key, span) => (key, Question::Test(span)),
         };
         let panels = self.panels(cx);
-        self.calls.insert(caller, Stage::Polling(wanting.map(|(ticket, basis)| (basis, ticket))));
+        let wanting = wanting.map(|(ticket, basis)| (basis, ticket, holder.1.clone()));
+        self.calls.insert(caller, Stage::Polling(wanting));
         self.polls.begin(cx, &panels, Asker::Call(caller), lock_of(holder, key), question);
     }
 
@@ -209,8 +219,8 @@ impl Locks {
                 self.voter.help(cx, &panels, from, id)
             }
             LockMessage::Recover { .. } => {}
-            LockMessage::Recovered { id, experience, holds } => {
-                self.voter.helped(&panels, (from, id, experience), holds);
+            LockMessage::Recovered { id, memory, holds } => {
+                self.voter.helped(&panels, (from, id, memory), holds);
                 cx.wake_now()
             }
             LockMessage::Settle { process } => self.passages.asked(cx, from, process),
@@ -218,9 +228,13 @@ impl Locks {
         }
     }
 
-    pub fn rounded_up(&mut self, cx: &mut Context, from: NodeId, answer: &Roundup) {
-        let roundups = self.voter.roundup.iter_mut().chain(&mut self.passages.roundup);
-        roundups.for_each(|roundup| roundup.receive(cx, from, answer));
+    pub fn rounded_up(&mut self, cx: &mut Context, from: NodeId, answer: &roundup::Roundup) {
+        let own = [&mut self.voter.roundup, &mut self.voter.proof, &mut self.passages.roundup];
+        let of_grants = self.calls.values_mut().filter_map(|stage| match stage {
+            Stage::Granted { proof, .. } => proof.as_deref_mut(),
+            _ => None,
+        });
+        own.into_iter().flatten().chain(of_grants).for_each(|roundup| roundup.receive(cx, from, answer));
     }
 
     /// Gives the turns that have waited and may now go to their logs.
@@ -288,9 +302,12 @@ impl Locks {
     fn decided(&mut self, cx: &mut Context, caller: Caller, decision: Decision) {
         let Some(Stage::Polling(wanting)) = self.calls.remove(&caller) else { return };
         match (decision, wanting) {
-            (Decision::Yes(mut legacy, floors), Some((basis, ticket))) => {
+            (Decision::Yes(mut legacy, floors), Some((basis, ticket, container))) => {
                 keep_highest(&mut legacy.wrote);
-                self.calls.insert(caller, Stage::Granted { basis, ticket, legacy, floors, since: cx.now });
+                let proof = (legacy.proof != Proof::None)
+                    .then(|| Box::new(Roundup::proving(cx, Some(container), legacy.proof)));
+                self.calls
+                    .insert(caller, Stage::Granted { basis, ticket, legacy, floors, since: cx.now, proof });
             }
             (Decision::Yes(..), None) => rule(cx, caller, Ruling::Yes { enough: Vec::new() }),
             (Decision::No(ruling), _) => rule(cx, caller, ruling),
@@ -299,7 +316,7 @@ impl Locks {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        if self.panels.is_some() {
+        if self.panels.is_some() || cx.doubt.is_none() {
             let panels = self.panels(cx);
             self.voter.tick(cx, &panels);
             self.polls.tick(cx, &panels);
@@ -308,7 +325,12 @@ impl Locks {
 }
 
 /// Answers the call if it waits for nothing more, and says whether it has.
-fn finish(cx: &mut Context, voter: &Voter, caller: Caller, stage: &mut Stage) -> bool {
+fn finish(cx: &mut Context, voter: &mut Voter, caller: Caller, stage: &mut Stage) -> bool {
+    if let Stage::Granted { proof, floors, .. } = stage
+        && proof.take_if(|proof| proof.advance(cx, voter)).is_some()
+    {
+        floors.extend(cx.cuts.published.as_ref().map(|&(name, _)| name));
+    }
     let result = match stage {
         Stage::Polling(_) => return false,
         Stage::Pausing(until) if cx.now < *until => {
@@ -316,6 +338,12 @@ fn finish(cx: &mut Context, voter: &Voter, caller: Caller, stage: &mut Stage) ->
             return false;
         }
         Stage::Pausing(_) => Ok(Value::Nothing.into()),
+        Stage::Granted { proof: Some(_), since, .. } if cx.now < *since + GIVE_UP_AFTER => return false,
+        Stage::Granted { proof: Some(_), .. } if voter.is_stale(cx) => Err(voter.holdup(cx)),
+        Stage::Granted { proof: Some(proof), .. } => match proof.holdup(cx) {
+            Some(error) => Err(error),
+            None => return false,
+        },
         Stage::Granted { basis, ticket, legacy, floors, .. } => {
             let suits = |(_, cut): &&(CutName, Arc<plait_model::Cut>)| {
                 ticket.is_none_or(|ticket| voter.is_served(ticket))

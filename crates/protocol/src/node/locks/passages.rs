@@ -61,7 +61,7 @@ impl Passages {
             tell(cx, voter, process, u64::MAX);
         } else {
             self.askers.insert((voter, process));
-            self.roundup.get_or_insert_with(|| Roundup::new(cx, None));
+            self.roundup.get_or_insert_with(|| Roundup::lenient(cx));
         }
     }
 

@@ -57,10 +57,10 @@ impl Poll {
         }
         let (mut legacy, mut floors) = (Legacy::default(), Vec::new());
         for (_, floor, verdict) in &self.votes {
-            if let Verdict::Yes(Legacy { wrote, time, expired }) = verdict {
+            if let Verdict::Yes(Legacy { wrote, time, expired, proof }) = verdict {
                 legacy.wrote.extend(wrote);
                 legacy.expired.extend(expired);
-                legacy.time = legacy.time.max(*time);
+                (legacy.time, legacy.proof) = (legacy.time.max(*time), legacy.proof.max(*proof));
                 floors.push(*floor);
             }
         }

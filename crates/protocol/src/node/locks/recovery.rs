@@ -11,7 +11,7 @@ use super::panels::{self, Panels};
 use crate::Now;
 use crate::node::context::Context;
 use crate::node::pace::Every;
-use crate::wire::locks::{Experience, Hold, LEASE, LockId, LockMessage};
+use crate::wire::locks::{Experience, Hold, LEASE, LockId, LockMessage, Memory};
 use crate::wire::peer::{Message, RequestId};
 
 #[derive(Default)]
@@ -27,8 +27,17 @@ pub struct Recovery {
     id: RequestId,
     began: Now,
     asking: Every,
-    heard: BTreeMap<NodeId, Experience>,
+    heard: BTreeMap<NodeId, Memory>,
     witnesses: BTreeMap<(LockId, SessionId), Witnesses>,
+}
+
+/// The panels that may have granted what now falls to the node.
+fn relevant<'a>(
+    me: NodeId,
+    panels: &'a Panels,
+    former: Option<&'a Panels>,
+) -> impl Iterator<Item = &'a Vec<NodeId>> {
+    former.unwrap_or(panels).all.iter().filter(move |panel| former.is_some() || panel.contains(&me))
 }
 
 impl Recovery {
@@ -41,17 +50,17 @@ impl Recovery {
     pub fn note(
         &mut self,
         panels: &Panels,
-        (from, id, experience): (NodeId, RequestId, Experience),
+        (from, id, memory): (NodeId, RequestId, Memory),
         holds: &[(LockId, SessionId, Hold)],
     ) -> bool {
         if id != self.id || self.heard.contains_key(&from) {
             return false;
         }
-        self.heard.insert(from, experience);
-        let size = match experience {
-            Experience::None => return true,
-            Experience::Earlier(size) => size,
-            Experience::Present => panels.size(),
+        self.heard.insert(from, memory);
+        let size = match (memory.experience, memory.former_size) {
+            (Experience::None, _) => return true,
+            (Experience::Earlier, Some(size)) => size,
+            _ => panels.size(),
         };
         for (lock, session, hold) in holds {
             let witnesses = self.witnesses.entry((*lock, *session)).or_default();
@@ -62,15 +71,32 @@ impl Recovery {
         true
     }
 
-    fn count(&self, panel: &[NodeId], test: impl Fn(Experience) -> bool) -> usize {
+    fn count(&self, panel: &[NodeId], test: impl Fn(Memory) -> bool) -> usize {
         panel.iter().filter(|node| self.heard.get(node).is_some_and(|&it| test(it))).count()
     }
 
     pub fn is_sure(&self, panels: &Panels, hold: &(LockId, SessionId)) -> bool {
-        let voters = self.count(panels.of(hold.0), |it| it == Experience::Present);
+        let panel = panels.of(hold.0);
+        let voters = self.count(panel, |it| it.experience == Experience::Present);
+        // While panels grow, a hold has only the witnesses that it had before. They do, unless the silent nodes and
+        // an earlier process of this one could have ended it.
+        let is_heard = panel.len() - self.count(panel, |_| true) + 1 < panels::majority(panel);
+        let former = self.heard.values().filter_map(|it| it.former_size).max().filter(|_| is_heard);
         self.witnesses.get(hold).is_some_and(|witnesses| {
+            let were_enough = former.is_some_and(|size| witnesses.vouching >= size.div_ceil(2));
             witnesses.vouching >= witnesses.needed
-                || (voters >= panels.size().div_ceil(2) && !witnesses.is_doubted)
+                || ((were_enough || voters >= panels.size().div_ceil(2)) && !witnesses.is_doubted)
+        })
+    }
+
+    /// Whether it has heard of every release from a voter whose memory is whole.
+    pub fn is_whole(&self, me: NodeId, panels: &Panels, former: Option<&Panels>) -> bool {
+        let was_there = |it: Memory| match former {
+            Some(_) => it.former_size.is_some(),
+            None => it.experience == Experience::Present,
+        };
+        relevant(me, panels, former).all(|panel| {
+            panel.len() - self.count(panel, |it| it.is_whole && was_there(it)) < panels::majority(panel)
         })
     }
 
@@ -87,17 +113,16 @@ impl Recovery {
         let is_settled = |panel: &Vec<NodeId>| {
             let silent = panel.iter().filter(|node| is_silent(node)).count();
             let (informed, majority) =
-                (self.count(panel, |it| it != Experience::None), panels::majority(panel));
+                (self.count(panel, |it| it.experience != Experience::None), panels::majority(panel));
             // Silent nodes that are a majority could go on renewing a lease. Fewer can only outlast one.
             silent == 0
                 || panel.len() - informed < majority
                 || (silent < majority && (is_late || informed == 0))
         };
-        let mut relevant =
-            former.unwrap_or(panels).all.iter().filter(|it| former.is_some() || it.contains(&cx.me));
         let silent: Vec<_> = cx.members().filter(is_silent).collect();
         // Under earlier panels, which a new node does not know, any other may have had its locks.
-        if (is_late || !silent.iter().any(|&node| cx.directory.is_up(node))) && relevant.all(is_settled) {
+        let has_asked_all = cx.is_caught_up() && !silent.iter().any(|&node| cx.directory.is_up(node));
+        if (is_late || has_asked_all) && relevant(cx.me, panels, former).all(is_settled) {
             return true;
         } else if self.asking.due(cx.now, cx.pace.heartbeat * 2) {
             let ask = LockMessage::Recover { id: self.id, panels: panels.checksum };

@@ -12,6 +12,8 @@ use crate::{Now, ms};
 const LINGER: Duration = ms(5000);
 /// A hold that nobody renews or contests expires after this.
 const ABANDONED: Duration = ms(600_000);
+/// A hold that has gone to another panel stays this long at most.
+pub const HANDED_OVER: Duration = LEASE.saturating_mul(3);
 /// Past this many holds the voter agrees to no new ones.
 const MOST_HOLDS: usize = 4 << 20;
 /// Expired holds stay, to refuse their sessions however late they come back, until there are this many.
@@ -23,6 +25,8 @@ struct Entry {
     heard: Now,
     /// It has expired, and stands in the way until the roundup with this number has found what it wrote.
     settled_by: u64,
+    /// The number of the proof that its hold waits for.
+    proven_by: u64,
 }
 
 #[derive(Default)]
@@ -36,11 +40,15 @@ pub struct Table {
     pub next_roundup: u64,
     pub last_roundup: u64,
     pub needed_roundup: u64,
+    /// The number of the next proof to begin.
+    pub next_proof: u64,
+    /// The votes before its own, which it has not recovered, may have been on any lock.
+    pub has_lapse: bool,
 }
 
 impl Table {
     fn entry(&mut self, lock: LockId, session: SessionId) -> &mut Entry {
-        let new = Entry { hold: Hold::default(), heard: self.clock, settled_by: 0 };
+        let new = Entry { hold: Hold::default(), heard: self.clock, settled_by: 0, proven_by: 0 };
         self.entries.entry((lock, session)).or_insert(new)
     }
 
@@ -112,11 +120,40 @@ impl Table {
 
     /// Whether any are left.
     fn settle_one(&mut self, key: (LockId, SessionId), is_settled: impl Fn(&Passage) -> bool) -> bool {
-        let Some(Entry { hold, settled_by, .. }) = self.entries.get_mut(&key) else { return false };
-        if hold.passages.extract_if(.., |passage| is_settled(passage)).count() > 0 && hold.spans.is_empty() {
-            (*settled_by, self.needed_roundup) = (self.next_roundup, self.next_roundup);
+        let Some(Entry { hold, .. }) = self.entries.get_mut(&key) else { return false };
+        let has_settled = hold.passages.extract_if(.., |passage| is_settled(passage)).count() > 0;
+        let are_left = !hold.passages.is_empty();
+        if has_settled && hold.spans.is_empty() {
+            self.lose_track(key);
         }
-        !hold.passages.is_empty()
+        are_left
+    }
+
+    /// The hold has ended, and only a roundup can find its last writes.
+    fn lose_track(&mut self, (lock, session): (LockId, SessionId)) {
+        let (roundup, number, entry) = (self.next_roundup, self.next_proof, self.entry(lock, session));
+        entry.settled_by = roundup;
+        // A creator succeeds only with its release, which says where it wrote.
+        if lock.0 != LockKind::Name {
+            entry.need(if entry.hold.is_early { Proof::All } else { Proof::Acknowledged }, number);
+        }
+        self.needed_roundup = roundup;
+    }
+
+    /// The floor has what the proof with this number found.
+    pub fn proven(&mut self, number: u64) {
+        let covered = self.entries.values_mut().filter(|entry| entry.proven_by <= number);
+        covered.for_each(|entry| entry.hold.proof = Proof::None);
+        self.has_lapse = false;
+    }
+
+    fn proof_for<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Proof {
+        let least = if self.has_lapse { Proof::All } else { Proof::None };
+        entries.map(|entry| entry.hold.proof).fold(least, Proof::max)
+    }
+
+    pub fn needed_proof(&self) -> Proof {
+        self.proof_for(self.entries.values())
     }
 
     /// The home nodes and processes for whose word ended holds wait.
@@ -136,7 +173,7 @@ impl Table {
     }
 
     fn tell(&mut self, lock: LockId, session: SessionId, telling: Telling) -> Verdict {
-        let Telling { version, granted, held, want, wrote, unasked_until, saved } = telling;
+        let Telling { version, granted, held, want, wrote, unasked_until, saved, is_early } = telling;
         self.settle_one((lock, session), |passage| passage.last <= saved);
         let is_known = granted.is_none_or(|granted| self.knows(lock, session, granted));
         let is_new = !self.entries.contains_key(&(lock, session));
@@ -156,7 +193,7 @@ impl Table {
             // A crowd that waits for a lock leaves nothing here.
             return verdict;
         }
-        let (clock, roundup, entry) = (self.clock, self.next_roundup, self.entry(lock, session));
+        let (clock, entry) = (self.clock, self.entry(lock, session));
         if version < entry.hold.version || Some(version) <= entry.hold.expired {
             // The session has said more since.
             return if want.is_some() && is_known { Verdict::NotYet } else { verdict };
@@ -164,10 +201,10 @@ impl Table {
             return verdict;
         }
         let hold = &mut entry.hold;
-        (hold.version, hold.wrote) = (version, wrote.or(hold.wrote));
+        (hold.version, hold.wrote, hold.is_early) = (version, wrote.or(hold.wrote), is_early);
         if held.is_empty() && !hold.spans.is_empty() && want.is_none() && hold.passed > saved {
             // The session has given up on a write, which its position does not cover.
-            (entry.settled_by, self.needed_roundup) = (roundup, roundup);
+            self.lose_track((lock, session));
         }
         let entry = self.entry(lock, session);
         let hold = &mut entry.hold;
@@ -193,11 +230,13 @@ impl Table {
         if !conflicts.is_empty() {
             return Verdict::Conflicts(conflicts);
         }
-        let mut all = self.entries.range((lock, 0)..=(lock, SessionId::MAX));
-        if all.any(|(_, entry)| entry.is_unsettled(self.last_roundup)) {
+        let all = self.entries.range((lock, 0)..=(lock, SessionId::MAX)).map(|(_, entry)| entry);
+        if all.clone().any(|entry| entry.is_unsettled(self.last_roundup)) {
             return Verdict::NotYet;
         }
-        let mut legacy = Legacy::default();
+        let is_reservation = lock.0 == LockKind::Name && want == Span::RESERVATION;
+        let proof = if is_reservation { Proof::None } else { self.proof_for(all) };
+        let mut legacy = Legacy { proof, ..Legacy::default() };
         for (other, Entry { hold, heard, .. }) in self.others(lock, session) {
             legacy.wrote.extend(hold.wrote);
             legacy.time = legacy.time.max(hold.time);
@@ -208,11 +247,12 @@ impl Table {
     }
 
     fn adopt(&mut self, lock: LockId, session: SessionId, telling: Telling) {
-        let Telling { version, granted, mut held, want, wrote, unasked_until, .. } = telling;
+        let Telling { version, granted, mut held, want, wrote, unasked_until, is_early, .. } = telling;
         let Some(granted) = want.map(|_| version).or(granted) else { return };
         let (clock, Entry { hold, heard, .. }) = (self.clock, self.entry(lock, session));
         if version >= hold.version && Some(granted) > hold.expired {
             held.extend(want);
+            hold.is_early = is_early;
             (hold.time, hold.wrote) = (hold.time.max(unasked_until), wrote.or(hold.wrote));
             (*heard, hold.version, hold.grants, hold.spans) =
                 (clock, version, Some((granted, granted)), held);
@@ -221,12 +261,12 @@ impl Table {
 
     /// Ends a session's hold for good, unless it has been heard of within its lease.
     fn expire(&mut self, lock: LockId, session: SessionId, version: Version) {
-        let (clock, roundup, entry) = (self.clock, self.next_roundup, self.entry(lock, session));
+        let (clock, entry) = (self.clock, self.entry(lock, session));
         if entry.hold.spans.is_empty() {
             entry.hold.expired = entry.hold.expired.max(Some(version));
         } else if clock > entry.heard + LEASE {
-            entry.expire(version, roundup);
-            self.needed_roundup = roundup;
+            entry.expire(version);
+            self.lose_track((lock, session));
         }
     }
 
@@ -234,7 +274,8 @@ impl Table {
     pub fn merge(&mut self, lock: LockId, session: SessionId, mut theirs: Hold) {
         let ours = std::mem::take(&mut self.entry(lock, session).hold.passages);
         let passages = [ours, std::mem::take(&mut theirs.passages)].concat();
-        let (clock, entry) = (self.clock, self.entry(lock, session));
+        let (clock, number, entry) = (self.clock, self.next_proof, self.entry(lock, session));
+        let proof = entry.hold.proof.max(theirs.proof);
         let (hold, heard) = (&mut entry.hold, &mut entry.heard);
         let (time, expired) = (hold.time.max(theirs.time), hold.expired.max(theirs.expired));
         // A voter that missed the grant has seen the versions, and has no spans.
@@ -246,6 +287,7 @@ impl Table {
         if hold.grants.is_some_and(|(first, _)| Some(first) <= expired) {
             (hold.grants, hold.spans) = (None, Vec::new());
         }
+        entry.need(proof, number);
         passages.into_iter().for_each(|passage| self.pass(lock, session, passage));
     }
 
@@ -257,6 +299,13 @@ impl Table {
             .for_each(|(_, entry)| entry.hold.grants = None);
     }
 
+    /// Keeps of these locks only what earlier holders wrote.
+    pub fn give_away(&mut self, is_theirs: impl Fn(LockId) -> bool) {
+        for (_, Entry { hold, .. }) in self.entries.iter_mut().filter(|((lock, _), _)| is_theirs(*lock)) {
+            (hold.grants, hold.spans, hold.passages) = Default::default();
+        }
+    }
+
     pub fn holds(&self) -> impl Iterator<Item = (LockId, SessionId, &Hold)> {
         self.entries.iter().map(|(&(lock, session), entry)| (lock, session, &entry.hold))
     }
@@ -264,18 +313,24 @@ impl Table {
     /// Forgets the ended holds whose writes are in `floor`, and expires the abandoned ones.
     pub fn sweep(&mut self, floor: &Cut, is_ours: impl Fn(LockId) -> bool) {
         let mut expired = self.entries.values().filter(|entry| entry.hold.expired.is_some()).count();
-        self.entries.retain(|&(lock, _), entry| {
+        let mut abandoned = Vec::new();
+        self.entries.retain(|&(lock, session), entry| {
             let silence = self.clock - entry.heard;
-            if silence > 3 * LEASE && !is_ours(lock) {
+            if silence > HANDED_OVER && !is_ours(lock) {
                 return false;
             } else if silence > ABANDONED && !entry.hold.spans.is_empty() {
-                entry.expire(0, self.next_roundup);
-                self.needed_roundup = self.next_roundup;
+                entry.expire(0);
+                abandoned.push((lock, session));
+                return true;
             }
-            // A write that is still not published by then never will be.
-            entry.hold.wrote.take_if(|wrote| floor.contains(*wrote) || silence > ABANDONED);
-            let Hold { spans, wrote, .. } = &entry.hold;
-            let is_unsettled = wrote.is_some() || entry.is_unsettled(self.last_roundup);
+            entry.hold.wrote.take_if(|wrote| floor.contains(*wrote));
+            if entry.hold.wrote.take_if(|_| silence > ABANDONED).is_some() {
+                // It may never be published. A roundup can tell that from a long backlog.
+                entry.need(Proof::All, self.next_proof);
+            }
+            let Hold { spans, wrote, proof, .. } = &entry.hold;
+            let is_unsettled =
+                wrote.is_some() || *proof != Proof::None || entry.is_unsettled(self.last_roundup);
             if !spans.is_empty() || is_unsettled || silence < LINGER {
                 return true;
             }
@@ -283,6 +338,7 @@ impl Table {
             expired -= usize::from(is_excess);
             entry.hold.expired.is_some() && !is_excess
         });
+        abandoned.into_iter().for_each(|key| self.lose_track(key));
     }
 }
 
@@ -292,9 +348,12 @@ impl Entry {
         self.settled_by > last_roundup || (self.hold.spans.is_empty() && !self.hold.passages.is_empty())
     }
 
-    fn expire(&mut self, version: Version, roundup: u64) {
+    fn need(&mut self, proof: Proof, number: u64) {
+        (self.hold.proof, self.proven_by) = (self.hold.proof.max(proof), number);
+    }
+
+    fn expire(&mut self, version: Version) {
         let hold = &mut self.hold;
         (hold.grants, hold.spans, hold.expired) = (None, Vec::new(), Some(hold.version.max(version)));
-        self.settled_by = roundup;
     }
 }

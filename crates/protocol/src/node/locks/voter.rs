@@ -1,5 +1,9 @@
 //! A node's votes on locks. It stores none, so after a start or a change of the site's nodes it first asks the others
-//! what they have granted, and finds a cut with all that earlier holders wrote. It does so when it is first asked.
+//! what they have granted, and finds a cut with all that earlier holders wrote. It does so once it is a witness, or
+//! when it is first asked.
+//!
+//! That roundup does without nodes that are down, so that look-ups go on. Where it may have missed a holder's write, votes
+//! ask for a [`Proof`] with each grant, until the voter has finished one of its own.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +12,7 @@ use plait_model::{Cut, CutName, NodeId, SessionId};
 
 use super::panels::Panels;
 use super::recovery::Recovery;
-use super::table::Table;
+use super::table::{HANDED_OVER, Table};
 use crate::node::context::Context;
 use crate::node::pace::Every;
 use crate::node::round::voter::Voter;
@@ -29,6 +33,10 @@ pub struct LockVoter {
     table: Table,
     /// The panels under which it last voted, until it votes under the present ones.
     former: Option<Arc<Panels>>,
+    /// Their size, until all nodes do.
+    former_size: Option<usize>,
+    /// When it last recovered, by its table's clock.
+    recovered: Now,
     helped: u64,
     /// The last recovery of each node that it has helped.
     helping: BTreeMap<NodeId, RequestId>,
@@ -37,6 +45,7 @@ pub struct LockVoter {
     /// What home nodes have said meanwhile of their passages, which those asks may name.
     settled_meanwhile: BTreeMap<u64, u64>,
     pub roundup: Option<Roundup>,
+    pub proof: Option<Roundup>,
     floor: Option<(CutName, Arc<Cut>)>,
     /// The floor trails the published cut by a second or two, so that nearly every view covers it.
     next_floor: Option<(CutName, Arc<Cut>)>,
@@ -47,16 +56,19 @@ pub struct LockVoter {
 impl LockVoter {
     pub fn new(cx: &Context) -> Self {
         let (mut table, helping, waiting, sweeping): (Table, _, _, _) = Default::default();
-        table.next_roundup = 1;
+        (table.next_roundup, table.has_lapse) = (1, true);
         Self {
             phase: Phase::Unasked,
             table,
             former: None,
+            former_size: None,
+            recovered: Now::ZERO,
             helped: cx.incarnation,
             helping,
             waiting,
             settled_meanwhile: BTreeMap::new(),
             roundup: None,
+            proof: None,
             floor: None,
             next_floor: None,
             sweeping,
@@ -68,8 +80,13 @@ impl LockVoter {
         matches!(self.phase, Phase::Voting(from) if from <= self.table.last_roundup)
     }
 
+    pub fn has_recovered(&self) -> bool {
+        matches!(self.phase, Phase::Voting(_))
+    }
+
     pub fn leave(&mut self, cx: &mut Context, panels: Arc<Panels>) {
-        if matches!(self.phase, Phase::Voting(_)) {
+        if self.has_recovered() {
+            self.former_size = Some(self.former_size.map_or(panels.size(), |size| size.min(panels.size())));
             self.former = Some(panels);
         }
         self.phase = Phase::Unasked;
@@ -111,16 +128,18 @@ impl LockVoter {
         let holds: Vec<_> = theirs.map(|(lock, session, hold)| (lock, session, hold.clone())).collect();
         let experience = match (&self.phase, &self.former) {
             (Phase::Voting(_), _) => Experience::Present,
-            (_, Some(former)) => Experience::Earlier(former.size()),
+            (_, Some(_)) => Experience::Earlier,
             (_, None) => Experience::None,
         };
-        cx.send_on(to, Channel::Bulk, Message::Locks(LockMessage::Recovered { id, experience, holds }));
+        let former_size = self.former.as_ref().map(|former| former.size()).or(self.former_size);
+        let memory = Memory { experience, former_size, is_whole: !self.table.has_lapse };
+        cx.send_on(to, Channel::Bulk, Message::Locks(LockMessage::Recovered { id, memory, holds }));
     }
 
     pub fn helped(
         &mut self,
         panels: &Panels,
-        answer: (NodeId, RequestId, Experience),
+        answer: (NodeId, RequestId, Memory),
         holds: Vec<(LockId, SessionId, Hold)>,
     ) {
         if let Phase::Recovering(recovery) = &mut self.phase
@@ -144,9 +163,18 @@ impl LockVoter {
         if let Phase::Recovering(recovery) = &mut self.phase
             && recovery.advance(cx, panels, self.former.as_deref(), self.table.clock)
         {
-            self.table.doubt(|hold| recovery.is_sure(panels, hold));
+            // It has heard nothing of those that now fall to others, who may yet ask for them.
+            self.table.doubt(|hold| !panels.of(hold.0).contains(&cx.me) || recovery.is_sure(panels, hold));
+            self.recovered = self.table.clock;
             self.table.needed_roundup = self.table.next_roundup;
+            (self.table.has_lapse, self.proof) =
+                (!recovery.is_whole(cx.me, panels, self.former.as_deref()), None);
+            self.prove(cx);
             (self.phase, self.former) = (Phase::Voting(self.table.next_roundup), None);
+        }
+        if self.proof.take_if(|proof| proof.advance(cx, voter)).is_some() {
+            self.table.proven(self.table.next_proof - 1);
+            (self.floor, self.next_floor) = (cx.cuts.published.clone(), None);
         }
         if self.roundup.take_if(|roundup| roundup.advance(cx, voter)).is_some() {
             self.table.last_roundup = self.table.next_roundup - 1;
@@ -160,13 +188,24 @@ impl LockVoter {
         }
         if self.roundup.is_none() && self.table.needed_roundup > self.table.last_roundup {
             self.table.next_roundup += 1;
-            let roundup = self.roundup.insert(Roundup::new(cx, None));
-            roundup.is_before_holds = self.table.last_roundup == 0 && self.table.holds().next().is_none();
+            self.roundup = Some(Roundup::lenient(cx));
+        }
+    }
+
+    fn prove(&mut self, cx: &mut Context) {
+        let needed = self.table.needed_proof();
+        if self.proof.is_none() && needed != Proof::None {
+            self.table.next_proof += 1;
+            self.proof = Some(Roundup::proving(cx, None, needed));
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context, panels: &Panels) {
         self.table.clock += (cx.now - std::mem::replace(&mut self.ticked, cx.now)).min(ms(250));
+        if matches!(self.phase, Phase::Unasked) && cx.doubt.is_none() && cx.is_caught_up() {
+            // The next node may stop before any holder asks.
+            self.recover(cx);
+        }
         if self.is_voting() && self.sweeping.due(cx.now, ms(1000)) {
             let next = std::mem::replace(&mut self.next_floor, cx.cuts.published.clone());
             self.floor = next.or(self.floor.take());
@@ -177,6 +216,22 @@ impl LockVoter {
             for (home, process) in self.table.awaited() {
                 cx.send(home, Message::Locks(LockMessage::Settle { process }));
             }
+            self.prove(cx);
+            self.end_transition(cx, panels);
+        }
+    }
+
+    /// It stops speaking for the holds that have gone to other panels, since it would not hear of their end.
+    fn end_transition(&mut self, cx: &Context, panels: &Panels) {
+        let needs_no_help = |node| {
+            let card = cx.directory.listings().get(&node).map(|listing| &listing.card);
+            card.is_some_and(|card| card.has_votes && card.topology == cx.topology_stamp)
+                || (cx.directory.has_card(node) && !cx.directory.is_up(node))
+        };
+        let is_over =
+            |_: &mut _| self.table.clock > self.recovered + HANDED_OVER || cx.members().all(needs_no_help);
+        if self.former_size.take_if(is_over).is_some() {
+            self.table.give_away(|lock| !panels.of(lock).contains(&cx.me));
         }
     }
 }
