@@ -221,6 +221,8 @@ class AppendFile(AbstractBufferedFile):
     _was_dropped = _is_unsettled = False
     _is_in_doubt = False
     """An append has ended with an error after which it may or may not take effect."""
+    _debt: int | None = None
+    """For the bytes that nobody has tried to send. Not every file that is left open is finalised."""
 
     def __init__(self, fs: Base, name: str, **options: Any) -> None:
         self._lock = _forks.Lock()
@@ -241,6 +243,8 @@ class AppendFile(AbstractBufferedFile):
             self._check_sure()
             held = self.buffer.tell()
             count = self.buffer.write(_args.contiguous(data))
+            if count and self._debt is None:
+                self._debt = _native.owe(repr(self.path))
             if self.buffer.tell() >= self.blocksize:
                 try:
                     self._send()
@@ -270,6 +274,9 @@ class AppendFile(AbstractBufferedFile):
                 raise
             finally:
                 self._is_sending = False
+                if self._debt is not None:
+                    _native.settle(self._debt)
+                    self._debt = None
 
     def flush(self, force: bool = False) -> None:
         with self._lock():

@@ -10,6 +10,7 @@ use plait_client::{Kind, Listing, Path, Stat};
 use super::{Volume, parent_of};
 use crate::cache::split;
 use crate::errors::{Result, errno, warn};
+use crate::inodes::Link;
 
 /// A directory with more entries is streamed, and not cached.
 const CACHED: usize = 20_000;
@@ -100,12 +101,14 @@ impl Volume {
     pub async fn readdir(&self, ino: u64, dir: &mut OpenDir, offset: u64) -> Result<()> {
         if offset == 0 || dir.entries.is_empty() {
             let _paths = self.paths.read().await;
-            let path = self.path_of(ino)?.ok_or(Errno::ENOENT)?;
+            let path = self.path_to_list(ino)?;
             let mut listed = Err(Errno::EIO);
-            if self.catch_up_entries(&path, async { listed = self.list_in_walk(&path).await }).await? {
+            let listing = self.catch_up_entries(&path, async { listed = self.list_in_walk(&path).await });
+            if futures::try_join!(listing, self.catch_up_inode(ino))?.0 {
                 listed = self.list(&path).await;
             }
             let (children, rest) = listed?;
+            self.check_in_place(ino).await?;
             let above = self.state.lock().inodes.number(&parent_of(&path));
             let dots =
                 [(ino, "."), (above, "..")].map(|(ino, name)| (ino, Kind::Directory, name.as_bytes().into()));
@@ -124,6 +127,20 @@ impl Volume {
             return Err(Errno::ENAMETOOLONG);
         }
         Ok(())
+    }
+
+    /// libc takes `ENOENT` for the end of a listing, which is right only for a directory that was removed.
+    fn path_to_list(&self, ino: u64) -> Result<Path> {
+        let is_stale = matches!(self.state.lock().inodes.get(ino)?.link, Link::Stale);
+        self.path_of(ino)?.ok_or(if is_stale { Errno::ESTALE } else { Errno::ENOENT })
+    }
+
+    /// Follows a listing by path, which may have been of the directory's successor or of nothing.
+    async fn check_in_place(&self, ino: u64) -> Result<()> {
+        match self.node(ino).await {
+            Err(Errno::ESTALE) => Err(self.missing_from(ino).await),
+            found => found.map(drop),
+        }
     }
 
     fn add_entries(&self, dir: &mut OpenDir, children: Vec<Stat>) {
