@@ -74,6 +74,10 @@ fn access_of(flags: OFlags) -> AccessFlags {
     }
 }
 
+fn as_writer(flags: OFlags) -> OFlags {
+    OFlags::RDWR | flags & (OFlags::TRUNC | OFlags::APPEND)
+}
+
 impl State {
     fn note_stale(&mut self, path: Path) {
         let refusal = Error::Stale(path).to_string();
@@ -143,7 +147,7 @@ impl Volume {
         }
         state.inodes.get(node.ino)?.is_new = true;
         // Creating is a write, for which `close` waits.
-        let file = self.hold(node.ino, state.inodes.get(node.ino)?, OFlags::RDWR | flags & OFlags::TRUNC);
+        let file = self.hold(node.ino, state.inodes.get(node.ino)?, as_writer(flags));
         Ok((node, file))
     }
 
@@ -173,7 +177,7 @@ impl Volume {
             self.admit(Intent::Discard(&node.stat.path)).await?;
         }
         let mut file = if truncates || access == AccessFlags::W_OK {
-            self.hold(ino, self.state.lock().inodes.get(ino)?, OFlags::RDWR | flags & OFlags::TRUNC)
+            self.hold(ino, self.state.lock().inodes.get(ino)?, as_writer(flags))
         } else if is_last_try {
             // The look-up has kept its bytes.
             self.hold(ino, self.state.lock().inodes.get(ino)?, flags)
