@@ -157,6 +157,23 @@ def test_a_program_in_a_directory_that_has_gone_leaves_its_successor_alone(mount
         assert shows(here, b"new")
 
 
+@pytest.mark.parametrize("is_explicit", [False, True])
+@pytest.mark.parametrize("inside", ["run", "run/sub"])
+def test_a_removed_tree_is_not_the_implicit_one_that_follows(mount, arden, is_explicit, inside):
+    if is_explicit:
+        arden.mkdir(inside)
+    arden.put(f"{inside}/result", b"old")
+    top = mount("arden", "--after", arden.token())
+    with opened(top / inside, os.O_PATH) as folder:
+        arden.delete("run", recursive=True)
+        arden.put(f"{inside}/result", b"new")
+        os.getxattr(top, f"user.plait.after.{arden.token()}")
+        with pytest.raises(OSError) as raised:
+            os.open("result", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, dir_fd=folder)
+        assert raised.value.errno == errno.ESTALE
+        assert (top / inside / "result").read_bytes() == b"new"
+
+
 def test_two_sites_that_make_one_directory_share_it(own_cluster, container, tmp_path):
     with (
         mounted(own_cluster, "arden", container, tmp_path / "a") as here,

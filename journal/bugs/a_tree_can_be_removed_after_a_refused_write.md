@@ -7,6 +7,8 @@
 **Cause.** The fence refuses to remove what is empty, since that can be a sign of success. The mount's manual says so, but the guarantees
 say that deletes go on.
 
-**Fix.** None yet: it is the price of the fence. A second `rm -rf` finishes the work once there is room.
+**Fix.** Once a program has had the error, an empty entry can go from a directory that is open, as it is under `rm -r`, `find -delete` and
+`shutil.rmtree`. The removal of an empty marker by its name is still refused. The cost: a program that ignores the error can remove a marker from a
+directory that happens to be open. To let all removals pass after the error would have undone the fence for every such marker.
 
-**Test.** The case of this name, which still fails.
+**Test.** The case of this name.

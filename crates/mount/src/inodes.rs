@@ -51,6 +51,8 @@ pub struct Inode {
     lookups: u64,
     pub handles: u32,
     pub writers: u32,
+    /// Each handle of a directory has a clone.
+    pub listers: Arc<()>,
     /// How often someone else has been seen to start it over.
     pub takeovers: u64,
     pub version: Option<Arc<Version>>,
@@ -72,6 +74,8 @@ pub struct Inode {
     pub last_write: Option<(Path, OrderKey, OrderKey)>,
     /// For an implicit directory: it is the one that was there at this key, and still was at that answer.
     pub anchor: Option<(OrderKey, Option<Asked>)>,
+    /// It is an explicit directory that was missing at the last look.
+    pub has_lost_record: bool,
     /// This mount has created it, and others' listings do not wait for that yet.
     pub is_new: bool,
     /// When a look-up last found it.
@@ -90,6 +94,7 @@ impl Inode {
             paged: None,
             lookups: 0,
             handles: 0,
+            listers: Arc::default(),
             writers: 0,
             takeovers: 0,
             version: None,
@@ -102,6 +107,7 @@ impl Inode {
             check_at: Some(Instant::now() + CHECK_EVERY),
             last_write: None,
             anchor: None,
+            has_lost_record: false,
             is_new: false,
             found_at: None,
         }
@@ -242,6 +248,11 @@ impl Inodes {
         self.by_path.get(path).copied()
     }
 
+    /// The name by which the inode at `path` is read.
+    pub fn first_name(&self, path: &Path) -> Option<&Path> {
+        Some(&self.by_number.get(&self.at(path)?)?.stat.path)
+    }
+
     pub fn stat_at(&self, path: &Path) -> Option<&Stat> {
         self.by_number.get(&self.at(path)?)?.names().find(|name| name.path == *path)
     }
@@ -275,6 +286,13 @@ impl Inodes {
         }
     }
 
+    pub fn dirs_below(&self, top: &Path) -> impl Iterator<Item = &Inode> {
+        let nearby =
+            self.by_path.range(top..).take_while(|(path, _)| path.as_bytes().starts_with(top.as_bytes()));
+        let below = nearby.filter(|(path, _)| path.below(top).is_some());
+        below.filter_map(|(_, ino)| self.by_number.get(ino)).filter(|inode| inode.stat.is_dir())
+    }
+
     /// A file that a program may still write to.
     pub fn open_for_writing(&self) -> Option<&Path> {
         self.by_number
@@ -306,7 +324,8 @@ impl Inodes {
             Some(now)
                 if is_first
                     && inode.can_be(now, self.own)
-                    && (!is_linked || inode.stat.lineage.born == now.lineage.born) =>
+                    // A call that is under way may have come by another name, and must not undo this change.
+                    && (!is_linked || (inode.handles > 0 && inode.stat.lineage.born == now.lineage.born)) =>
             {
                 let rewritten = now.lineage.rewritten.filter(|_| now.lineage.rewritten != UNSTAMPED);
                 inode.takeovers += u64::from(rewritten > inode.stat.lineage.opening());
@@ -318,6 +337,7 @@ impl Inodes {
             None if inode.stat.is_dir() => {}
             _ => return self.detach(path, |_| Link::Stale),
         }
+        inode.has_lost_record = now.is_none() && inode.stat.last.is_some();
         inode.former.take_if(|_| is_changed);
     }
 

@@ -517,8 +517,7 @@ impl Filesystem for Kernel {
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let dirs = self.dirs.clone();
         serve!(self, request, reply, |volume| {
-            volume.opendir(ino.0).await?;
-            Ok((FopenFlags::empty(), dirs.add(Default::default())))
+            Ok((FopenFlags::empty(), dirs.add(volume.opendir(ino.0).await?.into())))
         });
     }
 

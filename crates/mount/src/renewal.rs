@@ -1,4 +1,4 @@
-//! Moves open files that have not changed on to newer views.
+//! Moves open files that have not changed on to newer views, and looks for directories that have gone.
 //!
 //! A large open file is read at a fixed view, whose lease holds back reclaiming in the whole cluster. So only
 //! a file that has since been changed or removed should keep an old one.
@@ -11,15 +11,28 @@ use plait_client::{Result, Session};
 use crate::volume::Volume;
 
 const PERIOD: Duration = Duration::from_secs(3);
+/// Half a minute by default, and less with a short retention window.
+const RENEWALS_PER_LOOK: u32 = 6;
 
 /// `session` shows nothing to any program, so no write comes to depend on what it sees.
 pub async fn keep(volume: Arc<Volume>, session: Session) {
-    loop {
-        tokio::time::sleep(PERIOD).await;
-        if let Err(error) = renew(&volume, &session).await {
-            tracing::debug!("open files stay at their views for now: {error}");
+    let files = async {
+        loop {
+            tokio::time::sleep(PERIOD).await;
+            if let Err(error) = renew(&volume, &session).await {
+                tracing::debug!("open files stay at their views for now: {error}");
+            }
         }
-    }
+    };
+    let dirs = async {
+        loop {
+            tokio::time::sleep(session.lease_renewal() * RENEWALS_PER_LOOK).await;
+            if let Err(errno) = volume.notice_ends(&session).await {
+                tracing::debug!("directories stay unchecked for now: {errno:?}");
+            }
+        }
+    };
+    futures::join!(files, dirs);
 }
 
 async fn renew(volume: &Volume, session: &Session) -> Result<()> {

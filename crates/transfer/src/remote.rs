@@ -1,8 +1,11 @@
 //! Work on trees that touches no local file.
 
+use std::collections::HashSet;
+
 use futures::{TryStreamExt, future};
 use plait_client::{Attrs, Bytes, Path, Prepared, Reader, Session, Stat, Write};
 use plait_model::Change;
+use plait_model::path::ancestors;
 
 use crate::batch::{self, AT_ONCE, Work, blocking};
 use crate::extras::Source;
@@ -98,18 +101,27 @@ pub(crate) async fn put_batch(
 pub async fn remove_tree(session: &Session, top: &Path, progress: &Progress) -> Result<()> {
     let mut listing = session.latest().list(top, true)?;
     let mut page = listing.next_page().await?;
+    let delete = async |paths: Vec<Path>| {
+        let mut queued = Vec::with_capacity(paths.len());
+        for path in paths {
+            queued.push(session.start_change(path, Change::Delete).await?);
+        }
+        future::try_join_all(queued).await
+    };
+    let (mut dirs, mut implicit) = (HashSet::new(), Vec::new());
     while !page.is_empty() {
-        let delete = async {
-            let mut queued = Vec::with_capacity(page.len());
-            for stat in &page {
-                queued.push(session.start_change(&stat.path, Change::Delete).await?);
-            }
-            future::try_join_all(queued).await
-        };
-        let (deleted, next) = futures::try_join!(delete, listing.next_page())?;
+        for stat in &page {
+            let above = ancestors(stat.path.as_bytes()).filter_map(|dir| Path::file(dir).ok());
+            implicit.extend(above.take_while(|dir| dir.below(top).is_some() && dirs.insert(dir.clone())));
+            dirs.extend(stat.is_dir().then(|| stat.path.clone()));
+        }
+        let paths = page.into_iter().map(|stat| stat.path).collect();
+        let (deleted, next) = futures::try_join!(delete(paths), listing.next_page())?;
         deleted.into_iter().try_for_each(|()| progress.settle(Ok(())))?;
         page = next;
     }
+    // By these records a mount tells such a directory from its successor.
+    delete(implicit).await?;
     if !top.is_root() {
         session.delete_unseen(top.clone()).await?;
     }

@@ -1,4 +1,3 @@
-# xfail
 """A job's write is refused at the quota. It sees the error, and makes room with `rm -rf` of an old tree that
 has empty files and directories. Deletes go on at a quota, so the tree must go. In the control the job writes
 nothing first."""

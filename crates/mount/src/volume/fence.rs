@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
 
 use fuser::Errno;
 use plait_client::{Error, Path};
@@ -42,6 +43,8 @@ pub enum Intent<'a> {
     Create(&'a Path),
     /// Remove or empty it.
     Discard(&'a Path),
+    /// Remove it from a directory that a program has open, as `rm -r` has.
+    Sweep(&'a Path),
 }
 
 impl Fence {
@@ -76,6 +79,7 @@ impl Volume {
         let (own, frees) = match intent {
             Intent::Change => (None, false),
             Intent::Create(path) => (Some(path), false),
+            Intent::Sweep(path) => (Some(path), true),
             Intent::Discard(path) => {
                 (Some(path), lacks_files || self.stat(path).await?.is_some_and(|found| found.size > 0))
             }
@@ -85,7 +89,7 @@ impl Volume {
         let mut others = fence.losses.iter().filter(|(path, _)| !is_own(path));
         if let Some((path, loss)) = others.clone().next() {
             // To remove what is empty makes no room, and is how some programs say that they are done.
-            let clears = matches!(intent, Intent::Discard(_))
+            let clears = matches!(intent, Intent::Discard(_) | Intent::Sweep(_))
                 && (frees || fence.clearing_after.is_some() || fence.losses.keys().any(is_own));
             if !(clears && others.all(|(_, loss)| loss.is_told)) {
                 warn(format!(
@@ -99,6 +103,13 @@ impl Volume {
         }
         fence.losses.retain(|path, _| !is_own(path));
         Ok(())
+    }
+
+    /// Likewise for the removal of `path` from `parent`.
+    pub(super) async fn admit_removal(&self, parent: u64, path: &Path) -> Result<()> {
+        let is_open =
+            self.state.lock().inodes.get(parent).is_ok_and(|dir| Arc::strong_count(&dir.listers) > 1);
+        self.admit(if is_open { Intent::Sweep(path) } else { Intent::Discard(path) }).await
     }
 
     /// Likewise for a change to an inode. One that has lost a write takes no other while it is open.

@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
 
 use fuser::{AccessFlags, Errno};
 use futures::future::{join, join_all};
@@ -26,6 +27,7 @@ pub struct OpenDir {
     rest: Option<Listing>,
     /// A path whose name the kernel cannot take. The pass ends with an error.
     omitted: Option<Path>,
+    _lister: Arc<()>,
 }
 
 impl OpenDir {
@@ -93,8 +95,9 @@ impl Volume {
         Ok((children, Some(listing)))
     }
 
-    pub async fn opendir(&self, ino: u64) -> Result<()> {
-        self.access(ino, AccessFlags::R_OK).await
+    pub async fn opendir(&self, ino: u64) -> Result<OpenDir> {
+        self.access(ino, AccessFlags::R_OK).await?;
+        Ok(OpenDir { _lister: self.state.lock().inodes.get(ino)?.listers.clone(), ..OpenDir::default() })
     }
 
     /// Makes `dir` hold the entry at `offset`, if there is one. Offset zero starts a new pass.
@@ -112,7 +115,7 @@ impl Volume {
             let above = self.state.lock().inodes.number(&parent_of(&path));
             let dots =
                 [(ino, "."), (above, "..")].map(|(ino, name)| (ino, Kind::Directory, name.as_bytes().into()));
-            *dir = OpenDir { entries: dots.into(), rest, omitted: None };
+            (dir.entries, dir.rest, dir.omitted) = (dots.into(), rest, None);
             self.add_entries(dir, children);
         }
         while dir.entries.len() as u64 <= offset

@@ -53,6 +53,7 @@ impl Volume {
             // That may have shown that the directory has gone.
             self.child(parent, name, AccessFlags::X_OK).await?;
         }
+        self.check_first_name(&path).await?;
         let node = self.node_at(&path).await?.ok_or(missing)?;
         let state = &mut *self.state.lock();
         let inode = state.inodes.get(node.ino)?;
@@ -62,6 +63,20 @@ impl Volume {
             && !node.stat.is_dir()
             && state.cache.written(&path) <= acknowledged;
         Ok((node, is_at_rest))
+    }
+
+    /// Calls on an inode act on its first name. If someone else has changed that, `path` is a file of its own.
+    async fn check_first_name(&self, path: &Path) -> Result<()> {
+        let mut checked = None;
+        loop {
+            let first = self.state.lock().inodes.first_name(path).cloned();
+            let Some(first) = first.filter(|first| first != path && Some(first) != checked.as_ref()) else {
+                return Ok(());
+            };
+            self.catch_up(&first, async {}).await?;
+            self.look(&first, |_, _| ()).await?;
+            checked = Some(first);
+        }
     }
 
     /// Counts as one of the kernel's references.
@@ -155,7 +170,7 @@ impl Volume {
         let shared = self.paths.read().await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
         let claim = self.reserve_existing(&path, false).await?;
-        self.admit(Intent::Discard(&path)).await?;
+        self.admit_removal(parent, &path).await?;
         let (removed, path) = if self.open_at(&path).is_none() {
             let removed = self.remove(&dir, &path, claim);
             drop(shared);
@@ -168,7 +183,7 @@ impl Volume {
             let claim = self.reserve_existing(&path, false).await?;
             // An open file must keep its name if the removal is going to be refused.
             self.drain().await;
-            self.admit(Intent::Discard(&path)).await?;
+            self.admit_removal(parent, &path).await?;
             self.preserve(&path).await?;
             (self.remove(&dir, &path, claim), path)
         };
@@ -182,7 +197,7 @@ impl Volume {
         let claim = self.reserve_existing(&path, true).await?;
         self.catch_up_everywhere().await?;
         ensure(self.list(&path).await?.0.is_empty(), Errno::ENOTEMPTY)?;
-        self.admit(Intent::Discard(&path)).await?;
+        self.admit_removal(parent, &path).await?;
         // A file's listing is empty too, and other interfaces put one there without a claim.
         ensure(self.stat(&path).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
         self.remove(&dir, &path, claim)?.await?;
@@ -232,6 +247,7 @@ impl Volume {
         }
         if is_dir {
             self.catch_up_everywhere().await?;
+            self.check_dirs_below(&from).await?;
         }
         ensure(self.stat(&from).await?.ok_or(Errno::ENOENT)?.is_dir() == is_dir, Errno::ESTALE)?;
         // Either directory may have turned out to be gone.
