@@ -168,7 +168,7 @@ def test_a_node_or_a_site_that_comes_back_old_honours_no_revoked_credentials(new
     shutil.copytree(cluster.dir / "arden-0/data", tmp_path / "old")
     cluster.dev("start", "arden-0")
     assert not is_refused(cluster, at["arden-0"])
-    eventually(lambda: b"all 6 nodes" in cluster.admin("revoke", "--file", cluster.config(kim)).stdout)
+    assert b"all 6 nodes" in cluster.admin("revoke", "--file", cluster.config(kim)).stdout
 
     cluster.destroy("arden-0", "arden-1")
     shutil.copytree(tmp_path / "old", cluster.dir / "arden-0/data")
@@ -203,11 +203,19 @@ def test_a_site_that_the_operator_cannot_reach_learns_of_a_revocation_when_it_is
     )
     text = (operator / "topology.toml").read_text()
     (operator / "topology.toml").write_text(text[: text.rindex("[[site]]")])
-    run("admin", "revoke", operator, "kim")
+    assert run("admin", "revoke", operator, "kim", code=1).stderr.count(b"does not list it") == 2
     session.put("during", b"the partition")
     cluster.dev("heal")
     with pytest.raises(plait.DeniedError, match="revoked"):
         list(session.watch(timeout=PATIENCE))
+    assert b"all 4 nodes" in run("admin", "revoke", operator, "kim").stdout
+
+
+def test_one_limit_is_not_set_while_a_silent_site_may_have_the_other(new_cluster):
+    cluster = new_cluster("--sites", "arden,brisk", "--nodes", "2", "--rtt", "20")
+    cluster.kill(*cluster.nodes("brisk"))
+    assert b"give both" in cluster.admin("quota", "c", "--files", "5", code=1).stderr
+    cluster.admin("quota", "c", "--files", "5", "--bytes", "none")
 
 
 def test_node_keys_and_the_authority_are_replaced_under_load(new_cluster):

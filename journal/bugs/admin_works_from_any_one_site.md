@@ -6,6 +6,6 @@
 
 **Cause.** `connect` and `Everyone::ask` dial every member at its inner address. No node passes on another's status or key id.
 
-**Fix.** None yet. Left to try: relay those through the gateways.
+**Fix.** A node asks those that the command did not reach for their keys and their policy (`Call::Canvass`), and another site's cutter for its status (`Call::StatusOf`). Where a firewall drops packets, each step first waits 10 s for its direct connections. `vouch` still needs the site itself.
 
-**Test.** `tests/faults/operator/admin_works_from_any_one_site.py`, which is expected to fail.
+**Test.** `tests/faults/operator/admin_works_from_any_one_site.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `vouch` does not pass on the revocations in its deployment directory, so `barred` judges the write by the old policy.
 
-**Fix.** None yet. Left to try: have `vouch` send them before it ends the wait.
+**Fix.** The call that vouches carries the directory's revocations, and the node takes them in first.
 
-**Test.** `tests/faults/access/revoked_writer_never_shows_at_a_restarted_site.py`, which is expected to fail.
+**Test.** `tests/faults/access/revoked_writer_never_shows_at_a_restarted_site.py`.

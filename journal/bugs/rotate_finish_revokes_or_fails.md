@@ -6,6 +6,6 @@
 
 **Cause.** When a node's `node.pem` is absent from the deployment directory, `revoke_earlier` passes over that node, and `Uptake::wait` is content with any key.
 
-**Fix.** None yet. Left to try: fail when the file is absent.
+**Fix.** `rotate --finish` fails if a node's key file is absent, and the steps of `authority` count such a node as behind. Like `revoke`, it also fails unless every node confirms; `--force` waives that.
 
-**Test.** `tests/faults/access/rotate_finish_revokes_or_fails.py`, which is expected to fail.
+**Test.** `tests/faults/access/rotate_finish_revokes_or_fails.py`.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use plait_model::access::Policy;
 use plait_model::status::{Inventory, Status};
 use plait_model::{SiteId, Topology};
 use plait_protocol::wire::client::{At, Call, Read, Value};
@@ -11,7 +12,16 @@ use crate::{Quota, Result, Session, Usage};
 
 impl Session {
     pub async fn status(&self) -> Result<Status> {
-        match self.call(Call::Status).await?.value {
+        self.ask_status(Call::Status).await
+    }
+
+    /// The status of any site that this one hears. It takes administrative credentials.
+    pub async fn status_of(&self, site: SiteId) -> Result<Status> {
+        self.ask_status(Call::StatusOf(site)).await
+    }
+
+    async fn ask_status(&self, call: Call) -> Result<Status> {
+        match self.call(call).await?.value {
             Value::Status(status) => Ok(*status),
             _ => Err(unexpected()),
         }
@@ -65,7 +75,12 @@ impl Session {
     /// Gives the operator's word that the site's disks are current, so that it need not hear another site. It
     /// takes administrative credentials, and holds only for the processes that run now.
     pub async fn vouch(&self) -> Result<()> {
-        self.call(Call::Vouch).await.map(drop)
+        self.vouch_with(Policy::default()).await
+    }
+
+    /// Like [`Self::vouch`], after revocations that the site may have missed.
+    pub async fn vouch_with(&self, revocations: Policy) -> Result<()> {
+        self.call(Call::Vouch(revocations)).await.map(drop)
     }
 
     /// What the nodes of any site say that they hold. It takes administrative credentials.

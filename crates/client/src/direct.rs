@@ -1,8 +1,9 @@
 //! A connection to one particular node, for administrative calls that each node has to confirm.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use plait_model::access::{ANY_CONTAINER, Credential, Policy, SessionKey};
+use plait_model::access::{ANY_CONTAINER, Credential, KeyId, Policy, SessionKey};
 use plait_model::{Container, NodeId};
 use plait_net::frame::{Reader, Writer};
 use plait_net::tls::{Dialer, Identity, Stream};
@@ -40,6 +41,14 @@ impl Direct {
     /// Returns when the node enforces the amendment and has it on disk. From there it spreads to all others.
     pub async fn amend(self, amendment: Policy) -> Result<()> {
         self.call(Call::Amend(amendment)).await.map(drop)
+    }
+
+    /// Has the node pass its policy to all other members but these. It gives each one's key, if that has the policy on disk.
+    pub async fn canvass(self, except: BTreeSet<NodeId>) -> Result<BTreeMap<NodeId, Option<KeyId>>> {
+        match self.call(Call::Canvass { except }).await? {
+            Value::Keys(keys) => Ok(keys),
+            _ => Err(unexpected()),
+        }
     }
 
     async fn call(self, call: Call) -> Result<Value> {

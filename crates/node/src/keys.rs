@@ -2,11 +2,13 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use plait_net::tls::Identity;
+use plait_protocol::node::Input;
 
-use crate::audit::AuditLog;
+use crate::shared::Shared;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -17,8 +19,9 @@ fn warn_if_exposed(path: &Path) {
 }
 
 /// A file that is half copied, or is another node's, changes nothing.
-pub fn follow(path: PathBuf, identity: Identity, audit: AuditLog) -> std::io::Result<()> {
+pub fn follow(path: PathBuf, identity: Identity, shared: Arc<Shared>) -> std::io::Result<()> {
     warn_if_exposed(&path);
+    shared.handle([Input::Key(identity.credential().key)]);
     let mut seen = None;
     let mut look = move || {
         let Some(bytes) = std::fs::read(&path).ok().filter(|bytes| seen.as_ref() != Some(bytes)) else {
@@ -32,7 +35,8 @@ pub fn follow(path: PathBuf, identity: Identity, audit: AuditLog) -> std::io::Re
             Ok(()) => {
                 let new = identity.credential().key;
                 tracing::info!(key = %new, "took up a new key");
-                audit.acted(format!("replace this node's key {old} with {new}"));
+                shared.handle([Input::Key(new)]);
+                shared.audit.acted(format!("replace this node's key {old} with {new}"));
                 warn_if_exposed(&path);
             }
             Err(cause) => tracing::warn!(?path, cause, "keeping the key in use"),

@@ -93,10 +93,10 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     };
     let audit_limit = config.audit_limit.unwrap_or(audit::default_limit(config.space_limit));
     let audit = AuditLog::open(&config.audit, audit_limit, config.topology.node_name(config.id))?;
-    keys::follow(config.key_file.clone(), config.identity.clone(), audit.clone())?;
     let (shared, mut halted) =
         Shared::new(setup, store, index_dir, threads, (lookups, lookup_threads()), audit, &config);
     introduce.send(shared.clone())?;
+    keys::follow(config.key_file.clone(), config.identity.clone(), shared.clone())?;
     standstill::watch(shared.clone())?;
     let listener = tls::listen(config.bind).with_context(|| format!("cannot listen on {}", config.bind))?;
     let (node, version) = (config.topology.node_name(config.id), env!("CARGO_PKG_VERSION"));

@@ -1,4 +1,3 @@
-# xfail
 """A user is revoked while one site is down. That site starts again, cut off from the other, and the user
 replaces a file there. The operator vouches for the site's disks, from the directory that recorded the
 revocation, and later the link returns. The user's write must be refused, or never show. With `control` the

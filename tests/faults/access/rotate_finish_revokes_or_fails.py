@@ -1,4 +1,3 @@
-# xfail
 """An operator replaces a node's key: `plait admin rotate`, then moves (rather than copies) the new key file
 to the node's machine, then `rotate --finish`. Either that fails, or the earlier key is revoked: a node that
 is started with it again is shut out. The control copies the file."""

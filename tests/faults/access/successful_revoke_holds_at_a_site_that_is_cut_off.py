@@ -1,4 +1,3 @@
-# xfail
 """One site is cut off from the other, and does not answer the operator while a user is revoked. Either `plait
 admin revoke` fails, or the user can then neither read nor make a lasting write at that site. With `control`
 the site answers the operator."""

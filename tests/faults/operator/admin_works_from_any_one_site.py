@@ -1,5 +1,4 @@
 # needs root
-# xfail
 """Two sound sites with gateways. The firewall lets the operator at Arden reach only the public address of Brisk's gateway. docs/wan.md says that
 "`plait admin` works from any one site". The operator replaces all keys and takes a machine of Brisk out, by the manual's steps and without
 `--force`. The control leaves out the firewall. Needs root, `ip` and `nft`."""

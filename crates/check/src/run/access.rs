@@ -52,8 +52,18 @@ impl Operator<'_> {
         self.cluster.sites()?.iter().map(issue).collect()
     }
 
+    /// The command must fail if a node is down, and name only such nodes.
     pub fn revoke(self, name: &str) -> Result<()> {
-        self.run(&["admin", "revoke"], &[name])
+        let (mut down, running) = (self.cluster.nodes()?, self.cluster.pids()?);
+        down.retain(|node| running.iter().all(|(other, _)| other != node));
+        let outcome = self.run(&["admin", "revoke"], &[name]);
+        if down.is_empty() {
+            return outcome;
+        }
+        let said = outcome.err().with_context(|| format!("`revoke` succeeded without {down:?}"))?.to_string();
+        let names = |node| said.contains(&format!("{node} did not confirm"));
+        ensure!(down.iter().all(names) && said.matches(" did not confirm:").count() == down.len(), said);
+        Ok(())
     }
 
     fn set_quota(self, limit: &str) -> Result<()> {

@@ -100,6 +100,13 @@ impl Policy {
         self.secrets.retain(|secret| newest - secret.made <= SECRETS_KEPT);
     }
 
+    /// Whether it has all the revocations and quotas of `other`, or later ones.
+    pub fn includes(&self, other: &Policy) -> bool {
+        self.revoked.is_superset(&other.revoked)
+            && other.revoked_before.iter().all(|(it, time)| self.revoked_before.get(it) >= Some(time))
+            && other.quotas.iter().all(|(it, setting)| self.quotas.get(it) >= Some(setting))
+    }
+
     /// Equal for equal policies, and otherwise not.
     pub fn digest(&self) -> u64 {
         super::proofs::first_word(blake3::hash(&codec::encode(self)))

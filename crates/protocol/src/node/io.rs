@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use plait_model::access::{Credential, Policy, Right};
+use plait_model::access::{Credential, KeyId, Policy, Right};
 use plait_model::disk::{self, Recovered};
 use plait_model::query::{Answer, Ask};
 use plait_model::ranges::LaneRanges;
@@ -64,6 +64,8 @@ pub enum Input {
     Disk(disk::Outcome),
     Index(ShardId, IndexOutcome),
     Cpu(Cpu),
+    /// The key that the node presents from now on.
+    Key(KeyId),
 }
 
 /// Recent shares of the machine's processors, from 0 to 1.

@@ -222,6 +222,7 @@ impl Node {
                 self.home.disconnected(conn);
             }
             Input::Cpu(cpu) => cx.cpu = cpu,
+            Input::Key(key) => self.guard.key = key,
             Input::Disk(outcome) => self.disk_outcome(outcome),
             Input::Index(shard, IndexOutcome::Surveyed { id, found }) => {
                 self.reclaimer.surveyed(cx, shard, id, found)

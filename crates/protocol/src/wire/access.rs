@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use plait_model::access::{Policy, Usage};
+use plait_model::access::{KeyId, Policy, Usage};
 use plait_model::{Container, LaneId, Offset};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,16 @@ pub enum Notice {
         differing: Option<Arc<Policy>>,
     },
     Policy(Arc<Policy>),
+    /// Like [`Self::Compare`], for an operator. It is answered only while the policy is on disk.
+    Canvass {
+        id: u64,
+        digest: u64,
+    },
+    Canvassed {
+        id: u64,
+        key: KeyId,
+        differing: Option<Arc<Policy>>,
+    },
     /// Asks the cutter for a count that begins after this arrives. A node's tickets rise.
     Count {
         container: Container,

@@ -1,9 +1,10 @@
 //! Messages between a session and its home node. One connection carries one log.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use plait_model::access::{Allowance, Policy, Quota, SessionKey, Usage, Voucher};
+use plait_model::access::{Allowance, KeyId, Policy, Quota, SessionKey, Usage, Voucher};
 use plait_model::change::Payload;
 use plait_model::late::Fate;
 use plait_model::page::Pages;
@@ -12,7 +13,7 @@ use plait_model::retained::Claim;
 use plait_model::status::{Inventory, Status};
 use plait_model::topology::Lost;
 use plait_model::{
-    Change, Container, Cut, CutName, Deps, Kind, Path, Piece, Position, SiteId, Time, Topology, View,
+    Change, Container, Cut, CutName, Deps, Kind, NodeId, Path, Piece, Position, SiteId, Time, Topology, View,
 };
 use serde::{Deserialize, Serialize};
 
@@ -240,8 +241,8 @@ pub enum Call {
     Time {
         is_first: bool,
     },
-    /// The site's disks are current. Answered once it gives views.
-    Vouch,
+    /// The site's disks are current. Answered once it gives views, with these revocations in force.
+    Vouch(Policy),
     Status,
     Topology,
     /// Replaces the topology with its next version.
@@ -257,6 +258,12 @@ pub enum Call {
     /// What each node of a site holds.
     Inventory {
         site: SiteId,
+    },
+    /// The status of any site.
+    StatusOf(SiteId),
+    /// Passes the node's policy to all members of the cluster but these, and takes in theirs.
+    Canvass {
+        except: BTreeSet<NodeId>,
     },
 }
 
@@ -380,8 +387,13 @@ pub enum Value {
     List(Pages<File>),
     Changes(Pages<Event>),
     Replaced,
-    Grew { data: Bytes, next: Option<GrowthCursor> },
-    Time { site_is_waiting: bool },
+    Grew {
+        data: Bytes,
+        next: Option<GrowthCursor>,
+    },
+    Time {
+        site_is_waiting: bool,
+    },
     Status(Box<Status>),
     Inventory(Box<Inventory>),
     Topology(Topology),
@@ -393,4 +405,6 @@ pub enum Value {
     Voided(Vec<Voided>),
     Fate(Fate),
     Size(u64),
+    /// The members that were canvassed, each with its key if it has the policy on disk.
+    Keys(BTreeMap<NodeId, Option<KeyId>>),
 }

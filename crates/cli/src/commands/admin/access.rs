@@ -80,14 +80,19 @@ impl Command {
             }
             Self::Quota { place, container, bytes, files } => {
                 let everyone = Everyone::open(&place.dir)?;
-                let policy = everyone.policy().await?;
+                let (policy, silent) = everyone.policy().await?;
                 let Some(container) = container else { return list_quotas(&policy) };
+                ensure!(
+                    silent.is_empty() || (bytes.is_some() && files.is_some()),
+                    "{} did not answer, and may have another limit that this would lift: give both --bytes and --files",
+                    silent.join(", ")
+                );
                 let QuotaSetting { set, mut quota } =
                     policy.quotas.get(&container).copied().unwrap_or_default();
                 quota.bytes = bytes.map_or(quota.bytes, |limit| limit.0);
                 quota.files = files.map_or(quota.files, |limit| limit.0);
                 let quotas = [(container, QuotaSetting { set: next_time(set), quota })].into();
-                everyone.amend(Policy { quotas, ..Policy::default() }).await
+                everyone.amend(Policy { quotas, ..Policy::default() }).await.map(drop)
             }
         }
     }
@@ -166,5 +171,5 @@ async fn revoke(
         }
     }
     register.save()?;
-    everyone.amend(Policy::default()).await
+    everyone.revoke(Policy::default()).await
 }

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures::future::{join_all, try_join_all};
+use futures::TryFutureExt;
+use futures::future::{join_all, select_ok, try_join_all};
 use plait_client::{Direct, Error, Session};
 use plait_model::status::{Inventory, Status};
 use plait_model::topology::Site;
@@ -165,8 +166,21 @@ impl Cluster {
         reached.map(|reached| reached.session.clone()).with_context(|| format!("{site} did not answer"))
     }
 
+    /// A session at the site, or else at another that hears it, perhaps by its gateways.
+    pub async fn way_to(&self, site: &Site) -> Result<Session> {
+        if let Ok(own) = self.session(&site.name) {
+            return Ok(own);
+        }
+        let tries = self
+            .sites
+            .iter()
+            .map(|it| Box::pin(it.session.status_of(site.id).map_ok(|_| it.session.clone())));
+        Ok(select_ok(tries).await.ok().with_context(|| format!("{} did not answer", site.name))?.0)
+    }
+
     pub async fn status(&self, site: &str) -> Result<Status> {
-        Ok(self.session(site)?.status().await?)
+        let site = self.written().site_named(site).with_context(|| format!("there is no site {site:?}"))?;
+        Ok(self.way_to(site).await?.status_of(site.id).await?)
     }
 
     /// Asks through the site itself, or else through the others, which may reach it by its gateways.

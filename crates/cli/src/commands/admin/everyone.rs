@@ -1,13 +1,15 @@
-//! Every node of a deployment, each reached on a connection of its own.
+//! Every node of a deployment, reached on a connection of its own, or else through another node.
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use plait_client::{Direct, Error};
 use plait_model::NodeId;
-use plait_model::access::Policy;
+use plait_model::access::{KeyId, Policy};
 use plait_net::config::ClientConfig;
 use plait_net::deploy::{self, Deployment};
 use plait_net::tls::Identity;
@@ -17,6 +19,10 @@ use crate::show;
 /// Longer than a node that has just started may take to catch up.
 const PATIENCE: Duration = Duration::from_secs(10);
 const AT_ONCE: usize = 512;
+const UNLISTED: &str = "the directory does not list it; run `plait admin pull`";
+
+/// The key that each node presents, or why it has not answered.
+pub type Answers = BTreeMap<NodeId, Result<KeyId, Error>>;
 
 pub struct Everyone {
     pub deployment: Deployment,
@@ -44,7 +50,7 @@ impl Everyone {
     }
 
     /// The outcome at each of `nodes`, in order.
-    pub async fn ask<T>(
+    async fn ask<T>(
         &self,
         nodes: &[NodeId],
         act: impl AsyncFn(Direct) -> Result<T, Error>,
@@ -59,34 +65,74 @@ impl Everyone {
         Ok(futures::stream::iter(nodes).map(ask).buffered(AT_ONCE).collect().await)
     }
 
-    /// All that the nodes which answer know of.
-    pub async fn policy(&self) -> Result<Policy> {
-        let mut outcomes = self.ask(&self.nodes(), Direct::policy).await?;
-        outcomes.sort_by_key(|(_, outcome)| outcome.is_err());
-        if let Some((node, Err(error))) = outcomes.first() {
+    /// Does `act` at every node. One at each site then canvasses the rest, which may be behind gateways or missing from
+    /// a stale directory. Also gives the nodes that canvassed.
+    pub async fn reach(
+        &self,
+        act: impl AsyncFn(Direct) -> Result<(), Error>,
+    ) -> Result<(Answers, Vec<NodeId>)> {
+        let act = async |node: Direct| {
+            let key = node.credential().key;
+            act(node).await.map(|()| key)
+        };
+        let mut answers: Answers = self.ask(&self.nodes(), act).await?.into_iter().collect();
+        let reached: BTreeSet<_> = answers.iter().filter(|(_, it)| it.is_ok()).map(|(&it, _)| it).collect();
+        let mut relays = Vec::from_iter(reached.iter().copied());
+        relays.dedup_by_key(|node| node.site);
+        let canvasses = self.ask(&relays, async |node| node.canvass(reached.clone()).await).await?;
+        for (relay, keys) in canvasses {
+            // Without its word, the directory may not list every node.
+            let keys = keys.map_err(|error| answers.insert(relay, Err(error))).unwrap_or_default();
+            for (node, key) in keys {
+                let answer = answers.entry(node).or_insert_with(|| Err(Error::Unavailable(UNLISTED.into())));
+                if let Some(key) = key {
+                    *answer = Ok(key);
+                }
+            }
+        }
+        Ok((answers, relays))
+    }
+
+    /// All that the nodes which answer know of, and the sites of which none does.
+    pub async fn policy(&self) -> Result<(Policy, Vec<&str>)> {
+        let policy = RefCell::new(Policy::default());
+        let read = async |node: Direct| node.policy().await.map(|theirs| policy.borrow_mut().join(&theirs));
+        let (answers, relays) = self.reach(&read).await?;
+        if let Some((node, Err(error))) = answers.first_key_value().filter(|_| relays.is_empty()) {
             bail!("no node answered; {}: {error}", self.name(*node));
         }
-        let mut policy = Policy::default();
-        outcomes.iter().flat_map(|(_, outcome)| outcome).for_each(|theirs| policy.join(theirs));
-        Ok(policy)
+        self.ask(&relays, &read).await?.into_iter().try_for_each(|(_, outcome)| outcome)?;
+        let heard: BTreeSet<_> = answers.iter().filter(|(_, it)| it.is_ok()).map(|(it, _)| it.site).collect();
+        let silent = self.deployment.topology().live_sites().filter(|site| !heard.contains(&site.id));
+        Ok((policy.into_inner(), silent.map(|site| site.name.as_str()).collect()))
     }
 
     /// Sends the amendment to every node, with all of the directory's revocations, and says who confirmed it.
-    pub async fn amend(&self, mut amendment: Policy) -> Result<()> {
+    /// Whether all did.
+    pub async fn amend(&self, mut amendment: Policy) -> Result<bool> {
         amendment.join(&self.deployment.register()?.policy()?);
-        let outcomes = self.ask(&self.nodes(), async |node| node.amend(amendment.clone()).await).await?;
-        let confirmed = outcomes.iter().filter(|(_, outcome)| outcome.is_ok()).count();
-        for (node, outcome) in &outcomes {
-            if let Err(error) = outcome {
+        let (answers, _) = self.reach(async |node| node.amend(amendment.clone()).await).await?;
+        let (confirmed, all) = (answers.values().filter(|answer| answer.is_ok()).count(), answers.len());
+        for (node, answer) in &answers {
+            if let Err(error) = answer {
                 eprintln!("plait: {} did not confirm: {error}", self.name(*node));
             }
         }
-        match outcomes.len() {
-            _ if confirmed == 0 => bail!("no node has the change: run the command again when one is up"),
-            all if all == confirmed => show::line(format_args!("in force at all {all} nodes")),
-            all => show::line(format_args!(
-                "in force at {confirmed} of {all} nodes, which pass it on to the others"
-            )),
-        }
+        ensure!(confirmed > 0, "no node has confirmed the change: run the command again when one is up");
+        show::line(match confirmed == all {
+            true => format!("in force at all {all} nodes"),
+            false => format!("in force at {confirmed} of {all} nodes, which pass it on to the others"),
+        })?;
+        Ok(confirmed == all)
+    }
+
+    /// Like [`Self::amend`], but fails unless the revocations are in force everywhere.
+    pub async fn revoke(&self, revocations: Policy) -> Result<()> {
+        ensure!(
+            self.amend(revocations).await?,
+            "the nodes that did not confirm may still accept what was revoked: run the command again once they are \
+             back or removed"
+        );
+        Ok(())
     }
 }

@@ -73,8 +73,12 @@ impl Command {
                     names.iter().map(find).collect::<Result<_>>()?
                 };
                 if finish {
-                    uptake.wait(&everyone, &nodes).await?;
-                    return revoke_earlier(&everyone, &nodes).await;
+                    let earlier = earlier_keys(&everyone, &nodes)?;
+                    uptake.wait(&everyone, Some(&nodes[..]).filter(|_| !names.is_empty())).await?;
+                    return match uptake.force {
+                        true => everyone.amend(earlier).await.map(drop),
+                        false => everyone.revoke(earlier).await,
+                    };
                 }
                 renew(&everyone, &nodes, "Then run this command again with --finish.")
             }
@@ -92,7 +96,7 @@ impl Command {
                 };
                 let nodes = everyone.nodes();
                 if !matches!(step, Step::Add) {
-                    uptake.wait(&everyone, &nodes).await?;
+                    uptake.wait(&everyone, None).await?;
                 }
                 everyone.deployment.step_authority()?;
                 renew(&everyone, &nodes, then)
@@ -108,40 +112,46 @@ fn renew(everyone: &Everyone, nodes: &[NodeId], then: &str) -> Result<()> {
     Ok(())
 }
 
-async fn revoke_earlier(everyone: &Everyone, nodes: &[NodeId]) -> Result<()> {
+const NO_FILE: &str =
+    "the directory lacks its node.pem: copy that back, or give it a new one with `plait admin rotate`";
+
+/// The revocation of all keys before those that the directory has.
+fn earlier_keys(everyone: &Everyone, nodes: &[NodeId]) -> Result<Policy> {
     let mut amendment = Policy::default();
     for &node in nodes {
         let newest = everyone.deployment.node_credential(node)?;
-        amendment.revoked_before.extend(newest.map(|newest| (Subject::Node(node), newest.terms.issued)));
+        let newest =
+            newest.with_context(|| format!("nothing was revoked; {}: {NO_FILE}", everyone.name(node)))?;
+        amendment.revoked_before.insert(Subject::Node(node), newest.terms.issued);
     }
-    everyone.amend(amendment).await
+    Ok(amendment)
 }
 
 impl Uptake {
-    /// Waits until each node presents the key that the directory has for it.
-    async fn wait(&self, everyone: &Everyone, nodes: &[NodeId]) -> Result<()> {
-        let (began, mut behind) = (Instant::now(), nodes.to_vec());
+    /// Waits until each node, or `only` these, presents the key that the directory has for it.
+    async fn wait(&self, everyone: &Everyone, only: Option<&[NodeId]>) -> Result<()> {
+        let began = Instant::now();
         loop {
-            let mut troubles = Vec::new();
-            let asked = std::mem::take(&mut behind);
-            for (node, key) in everyone.ask(&asked, async |node| Ok(node.credential().key)).await? {
+            let (mut troubles, (answers, _)) = (Vec::new(), everyone.reach(async |_| Ok(())).await?);
+            for (node, key) in answers.into_iter().filter(|(node, _)| only.is_none_or(|it| it.contains(node)))
+            {
                 let trouble = match (key, everyone.deployment.node_credential(node)?) {
                     (Err(error), _) => error.to_string(),
+                    (Ok(_), None) => NO_FILE.into(),
                     (Ok(key), Some(newest)) if key != newest.key => "it uses an earlier key file".into(),
-                    (Ok(_), _) => continue,
+                    (Ok(_), Some(_)) => continue,
                 };
                 troubles.push(format!("{}: {trouble}", everyone.name(node)));
-                behind.push(node);
             }
-            if behind.is_empty() || began.elapsed() >= self.timeout {
+            if troubles.is_empty() || began.elapsed() >= self.timeout {
                 troubles.iter().for_each(|trouble| eprintln!("plait: {trouble}"));
                 ensure!(
-                    behind.is_empty() || self.force,
+                    troubles.is_empty() || self.force,
                     "nothing was changed; --force goes on without these nodes"
                 );
                 return Ok(());
             }
-            tokio::time::sleep(Duration::from_millis(200)).await;
+            tokio::time::sleep(Duration::from_millis(500)).await;
         }
     }
 }

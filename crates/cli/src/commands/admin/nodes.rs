@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
+use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use plait_client::{Error, Session};
 use plait_model::status::Status;
@@ -98,7 +99,8 @@ pub async fn settle(cluster: Cluster, only: Option<&str>, wait: &Wait) -> Result
     }
     let version = cluster.written().version;
     let sites = cluster.written().live_sites().filter(|site| only.is_none_or(|only| only == site.name));
-    let sessions = sites.map(|site| Ok((site.id, cluster.session(&site.name)?))).collect::<Result<Vec<_>>>();
+    let sessions =
+        try_join_all(sites.map(async |site| anyhow::Ok((site.id, cluster.way_to(site).await?)))).await;
     let sessions = sessions.context("the change is made, but its end cannot be awaited")?;
     // A site counts only the copies of what it shows, and a new one shows little.
     let mut goal = Cut::default();
@@ -135,7 +137,7 @@ async fn poll(
     goal: &mut Option<&Cut>,
 ) -> Result<Option<String>> {
     let reason = async {
-        let status = session.status().await?;
+        let status = session.status_of(site).await?;
         let (None, Some(wanted)) = (unsettled(&status, version), *goal) else {
             return Ok(unsettled(&status, version));
         };

@@ -28,9 +28,14 @@ pub async fn set_shards(cluster: &mut Cluster, name: &str, count: u16) -> Result
 }
 
 pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
-    let mut topology = Deployment::open(dir)?.topology().clone();
+    let deployment = Deployment::open(dir)?;
+    let (mut topology, revocations) = (deployment.topology().clone(), deployment.register()?.policy()?);
+    drop(deployment);
     let session = cluster::connect(dir, find(&mut topology, name)?).await?;
-    session.vouch().await.with_context(|| format!("{name} needs a majority of its nodes to give views"))?;
+    session
+        .vouch_with(revocations)
+        .await
+        .with_context(|| format!("{name} needs a majority of its nodes to give views"))?;
     show::line(format_args!("{name} gives views"))
 }
 

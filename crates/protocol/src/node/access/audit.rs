@@ -8,7 +8,10 @@ use crate::wire::client::Call;
 pub fn act_of(call: &Call, policy: &Policy) -> Option<String> {
     match call {
         Call::Reconfigure(topology) => Some(format!("set topology version {}", topology.version)),
-        Call::Vouch => Some("vouch for the site's disks".into()),
+        Call::Vouch(known) if policy.includes(known) => Some("vouch for the site's disks".into()),
+        Call::Vouch(news) => {
+            Some(format!("{}; vouch for the site's disks", amendment_in_words(news, policy)))
+        }
         Call::Amend(amendment) => Some(amendment_in_words(amendment, policy)),
         _ => None,
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use plait_model::access::{Policy, Quota};
 use plait_model::{Container, codec, limits};
 
+use super::canvass::Canvasses;
 use super::gossip::Gossip;
 use super::quota::Accounts;
 use crate::node::caller::{self, Caller};
@@ -15,26 +16,45 @@ use crate::node::round::voter::Voter;
 use crate::wire::client::{Call, Value};
 use crate::{Error, Now, ms};
 
-const GIVE_UP_AFTER: Duration = ms(10_000);
+/// Less than an operator's command waits, so that it hears why.
+const GIVE_UP_AFTER: Duration = ms(9000);
 /// A connection is not read while it has this many calls waiting.
 const MOST_EACH: usize = 256;
 
 enum Awaited {
+    /// The node's catching up. Until then it cannot know whether the sender of these quotas is revoked. Revocations
+    /// alone do not wait, since they must be in force before the site shows what it has acknowledged.
+    Trust(Policy),
     /// The policy, on this node's disk.
     Saved,
     Count(Container, Quota, u64),
 }
 
 #[derive(Default)]
-pub struct Calls(BTreeMap<Caller, (Awaited, Now)>);
+pub struct Calls {
+    waiting: BTreeMap<Caller, (Awaited, Now)>,
+    pub canvasses: Canvasses,
+}
+
+/// Adds an operator's revocations and quotas to the node's.
+fn amend(cx: &mut Context, voter: &Voter, gossip: &mut Gossip, mut amendment: Policy) -> Result<(), Error> {
+    amendment.secrets.clear();
+    amendment.join(&cx.policy);
+    if codec::encode(&amendment).len() > limits::POLICY {
+        return Err(Error::Invalid(format!("revocations and quotas may take {} bytes", limits::POLICY)));
+    }
+    gossip.join(cx, voter, &amendment, cx.me);
+    Ok(())
+}
 
 impl Calls {
     pub fn is_congested(&self, conn: ConnId) -> bool {
-        !self.0.is_empty() && self.0.range(caller::all_on(conn)).nth(MOST_EACH).is_some()
+        !self.waiting.is_empty() && self.waiting.range(caller::all_on(conn)).nth(MOST_EACH).is_some()
     }
 
     pub fn forget(&mut self, conn: ConnId) {
-        self.0.extract_if(caller::all_on(conn), |_, _| true).for_each(drop);
+        self.waiting.extract_if(caller::all_on(conn), |_, _| true).for_each(drop);
+        self.canvasses.forget(conn);
     }
 
     /// Gives back a call that is for the home role.
@@ -51,21 +71,16 @@ impl Calls {
                 let policy = Policy { secrets: Default::default(), ..Policy::clone(&cx.policy) };
                 cx.finish(caller, Ok(Value::Policy(Box::new(policy)).into()));
             }
-            Call::Amend(mut amendment) => {
-                amendment.secrets.clear();
-                amendment.join(&cx.policy);
-                if codec::encode(&amendment).len() > limits::POLICY {
-                    let reason = format!("revocations and quotas may take {} bytes", limits::POLICY);
-                    cx.finish(caller, Err(Error::Invalid(reason)));
-                } else {
-                    gossip.join(cx, voter, &amendment, cx.me);
-                    self.0.insert(caller, (Awaited::Saved, cx.now));
-                }
-            }
+            Call::Amend(amendment) => _ = self.waiting.insert(caller, (Awaited::Trust(amendment), cx.now)),
+            Call::Vouch(revocations) => match amend(cx, voter, gossip, revocations) {
+                Ok(()) => return Some(Call::Vouch(Policy::default())),
+                Err(error) => cx.finish(caller, Err(error)),
+            },
+            Call::Canvass { except } => self.canvasses.begin(cx, caller, &except),
             Call::Usage => match cx.policy.quota(container) {
                 Some(quota) => {
                     let ticket = accounts.draw(cx, container);
-                    self.0.insert(caller, (Awaited::Count(container.clone(), quota, ticket), cx.now));
+                    self.waiting.insert(caller, (Awaited::Count(container.clone(), quota, ticket), cx.now));
                 }
                 None => cx.finish(caller, Ok(Value::Usage(None).into())),
             },
@@ -75,9 +90,20 @@ impl Calls {
         None
     }
 
-    pub fn advance(&mut self, cx: &mut Context, gossip: &Gossip, accounts: &Accounts) {
-        self.0.retain(|&caller, (awaited, since)| {
+    pub fn advance(&mut self, cx: &mut Context, voter: &Voter, gossip: &mut Gossip, accounts: &Accounts) {
+        self.waiting.retain(|&caller, (awaited, since)| {
+            if let Awaited::Trust(amendment) = awaited
+                && (cx.is_caught_up() || amendment.quotas.is_empty() || cx.policy.includes(amendment))
+            {
+                if let Err(error) = amend(cx, voter, gossip, std::mem::take(amendment)) {
+                    cx.finish(caller, Err(error));
+                    return false;
+                }
+                *awaited = Awaited::Saved;
+                cx.wake_now();
+            }
             let (value, trouble) = match awaited {
+                Awaited::Trust(_) => (None, "it has restarted, and has yet to catch up; see `plait status`"),
                 Awaited::Saved => {
                     (gossip.is_saved().then_some(Value::Nothing), "the node could not save the policy")
                 }

@@ -3,6 +3,7 @@
 
 mod audit;
 mod calls;
+mod canvass;
 mod ceiling;
 mod client;
 mod counter;
@@ -16,7 +17,7 @@ mod vouchers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use plait_model::access::Policy;
+use plait_model::access::{KeyId, Policy};
 use plait_model::disk::JobId;
 use plait_model::query::Answer;
 use plait_model::{NodeId, Time};
@@ -47,6 +48,8 @@ enum Sequel {
 }
 
 pub struct Guard {
+    /// The node's own.
+    pub key: KeyId,
     clients: FxHashMap<ConnId, Client>,
     /// The connections that have requests held.
     holding: BTreeSet<ConnId>,
@@ -75,6 +78,7 @@ impl Guard {
         let (clients, holding, expiring, sequels, accounts, counter, calls, reassuring) = Default::default();
         let (enforced, clock) = (cx.policy.clone(), cx.wall);
         Self {
+            key: KeyId::default(),
             clients,
             holding,
             expiring,
@@ -143,6 +147,15 @@ impl Guard {
                 self.gossip.heard(cx, from, start, informed);
             }
             Notice::Policy(policy) => self.gossip.join(cx, voter, &policy, from),
+            Notice::Canvass { id, digest } if self.gossip.is_saved() => {
+                let differing = (digest != cx.policy_digest).then(|| cx.policy.clone());
+                gossip::tell(cx, from, Notice::Canvassed { id, key: self.key, differing });
+            }
+            Notice::Canvass { .. } => {}
+            Notice::Canvassed { id, key, differing } => {
+                self.calls.canvasses.answered(from, id, key, differing.as_deref());
+                differing.inspect(|theirs| self.gossip.compared(cx, voter, from, theirs));
+            }
             Notice::Count { container, ticket } => self.counter.request(cx, from, container, ticket),
             Notice::Counted { container, ticket, count } => {
                 self.accounts.counted(cx, &container, ticket, count)
@@ -207,12 +220,13 @@ impl Guard {
             self.release(cx, voter, home, conn);
         }
         self.accounts.advance(cx, voter);
-        self.calls.advance(cx, &self.gossip, &self.accounts);
+        self.calls.advance(cx, voter, &mut self.gossip, &self.accounts);
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.gossip.tick(cx, voter);
         self.counter.tick(cx);
+        self.calls.canvasses.tick(cx);
         if self.summing_up.due(cx.now, ms(1000)) {
             self.clients.values_mut().for_each(|client| client.sum_up_denials(cx));
         }

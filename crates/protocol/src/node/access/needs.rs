@@ -41,9 +41,13 @@ pub fn of_call(call: &Call) -> Need {
         | Call::GatherUnheld
         | Call::Status
         | Call::Topology => Need::Nothing,
-        Call::Reconfigure(_) | Call::Inventory { .. } | Call::Vouch | Call::Policy | Call::Amend(_) => {
-            Need::Admin
-        }
+        Call::Reconfigure(_)
+        | Call::Inventory { .. }
+        | Call::StatusOf(_)
+        | Call::Canvass { .. }
+        | Call::Vouch(_)
+        | Call::Policy
+        | Call::Amend(_) => Need::Admin,
     }
 }
 

@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use plait_model::status::{Status, Testimony};
-use plait_model::{CutName, Position, SiteId, Topology};
+use plait_model::topology::Site;
+use plait_model::{CutName, NodeId, Position, SiteId, Topology};
 
 use crate::node::caller::{self, Caller};
 use crate::node::context::{Context, stamp};
@@ -38,7 +39,7 @@ enum Task {
         /// So does this one, by its cutter's word. That is asked only while the site may lack bytes.
         is_whole_here: Option<bool>,
     },
-    Status(RequestId),
+    Status(RequestId, SiteId),
     /// Waits for a round that begins later. Until then the node's reports carry the operator's word.
     Vouch(Ticket),
     /// Waits until the site's cutter has this topology, and its disks do.
@@ -57,6 +58,13 @@ pub struct Errands {
     has_confirmed: bool,
 }
 
+/// Another site's cutter, and any other of its nodes if that may not do.
+fn ways_in(cx: &mut Context, site: &Site, retry: bool) -> impl Iterator<Item = NodeId> + use<> {
+    let cutter = cx.directory.contacts().get(&site.id).map(|contact| contact.cutter);
+    let others: Vec<_> = site.member_ids().filter(|&node| Some(node) != cutter).collect();
+    cutter.into_iter().chain(cx.pick(&others).filter(|_| retry || cutter.is_none()))
+}
+
 fn ask(cx: &mut Context, voter: Option<&Voter>, task: &Task, retry: bool) {
     match *task {
         Task::Flush { id, position, losses, is_confirmed: true, .. } => {
@@ -71,15 +79,17 @@ fn ask(cx: &mut Context, voter: Option<&Voter>, task: &Task, retry: bool) {
             }
             for site in cx.topology.clone().sites.iter().filter(|site| site.id != position.lane.author().site)
             {
-                let cutter = cx.directory.contacts().get(&site.id).map(|contact| contact.cutter);
-                let others: Vec<_> = site.member_ids().filter(|&node| Some(node) != cutter).collect();
-                let anyone = cx.pick(&others).filter(|_| retry || cutter.is_none());
-                for to in cutter.into_iter().chain(anyone) {
+                for to in ways_in(cx, site, retry) {
                     cx.send_errand(to, Errand::Flush { id, position, losses, via: to });
                 }
             }
         }
-        Task::Status(id) => {
+        Task::Status(id, site) if site != cx.me.site => {
+            if let Some(site) = cx.topology.clone().site(site) {
+                ways_in(cx, site, retry).for_each(|to| cx.send_errand(to, Errand::Status(id)));
+            }
+        }
+        Task::Status(id, _) => {
             if let Some(cutter) = voter.and_then(Voter::cutter) {
                 cx.send_errand(cutter, Errand::Status(id));
             }
@@ -139,9 +149,9 @@ impl Errands {
         cx.finish(caller, Err(Error::Flush(failure.into())));
     }
 
-    pub fn status(&mut self, cx: &mut Context, voter: &Voter, caller: Caller) {
+    pub fn status(&mut self, cx: &mut Context, voter: &Voter, caller: Caller, site: SiteId) {
         let id = cx.next_id();
-        self.start(cx, Some(voter), caller, Task::Status(id));
+        self.start(cx, Some(voter), caller, Task::Status(id, site));
     }
 
     /// For a call that the node can judge only once it has caught up.
@@ -247,7 +257,7 @@ impl Errands {
     pub fn got_status(&mut self, cx: &mut Context, answered: RequestId, status: &Status) {
         self.finish_where(
             cx,
-            |task| matches!(task, Task::Status(id) if *id == answered),
+            |task| matches!(task, Task::Status(id, _) if *id == answered),
             || Value::Status(Box::new(status.clone())),
         );
     }

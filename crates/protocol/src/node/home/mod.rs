@@ -236,15 +236,16 @@ impl Home {
                 cx.finish(caller, Err(Error::Unavailable("its node's disk is full or stuck".into())))
             }
             Call::Time { is_first } => self.openings.ask_time(cx, voter, caller, is_first),
-            Call::Vouch => {
+            Call::Vouch(_) => {
                 doubt::vouch(cx);
                 self.errands.vouch(cx, voter, caller)
             }
             Call::Inventory { site } => self.stocktaking.begin(cx, caller, site),
-            Call::Status => self.errands.status(cx, voter, caller),
+            Call::Status => self.errands.status(cx, voter, caller, cx.me.site),
+            Call::StatusOf(site) => self.errands.status(cx, voter, caller, site),
             Call::Topology => self.errands.topology(cx, voter, caller),
             // The guard answers these.
-            Call::Policy | Call::Amend(_) | Call::Usage => {}
+            Call::Policy | Call::Amend(_) | Call::Canvass { .. } | Call::Usage => {}
             Call::Reconfigure(topology) => self.errands.reconfigure(cx, caller, principal, topology),
         }
     }
