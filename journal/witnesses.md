@@ -6,8 +6,9 @@ An acknowledged write is on two machines, so "all machines but one" seemed enoug
 disks, and a node cannot tell a power cut from a restore. `Site::hiding` now has the one rule: a silent machine may hide a write
 unless every node on every other machine is a witness. Roundups, the status and `remove` use it.
 
-A process starts in doubt. The cutter's node runs a roundup once enough nodes could answer, and ends the doubt of those that did when
-the cut has all that they held. A node is in doubt again when an unpublished batch of its disk turns out to be damaged, or when a node that
+A process starts in doubt. The cutter's node runs a roundup once enough nodes could answer. When the cut has all that it found, that ends the doubts
+which the directory listed before it began, [whoever answered](bugs/a_restarted_node_of_two_leaves_doubt.md). A later doubt waits for the next roundup, since a write may have been
+acknowledged after its other holder had answered. No author [counts a copy](bugs/a_lost_partners_confirmation_does_not_count.md) that was confirmed before its answer. A node is in doubt again when an unpublished batch of its disk turns out to be damaged, or when a node that
 was no witness is removed. The first process of an added node is cleared at once, or a dead machine could never be replaced.
 
 **Cost.** If a node restarts while another machine is silent, `plait flush`, `plait token` and a mount's renames of directories fail until that

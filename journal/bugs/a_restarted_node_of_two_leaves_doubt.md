@@ -8,7 +8,7 @@ restarted.
 **Cause.** A [roundup](../witnesses.md) ended only the doubts of the nodes that had answered it. The cutter's own answer was
 enough there, and always came first.
 
-**Fix.** A roundup also ends the doubts that the directory listed before it began. Its cut has every write that was acknowledged
+**Fix.** A roundup ends the doubts that the directory listed before it began. Its cut has every write that was acknowledged
 until then, whoever answered.
 
 **Test.** `test_a_restarted_node_of_two_stops_counting_as_just_started`.

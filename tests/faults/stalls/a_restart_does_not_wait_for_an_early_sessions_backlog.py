@@ -1,4 +1,3 @@
-# xfail
 """During a burst from another site, an early session lists the new names and writes one small file, which it
 neither publishes nor flushes. Its site then restarts on its own disks, with all links up. Only that session's
 log may wait for the backlog: a new session must be able to read an old local file within 45 s. The control's

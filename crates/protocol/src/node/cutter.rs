@@ -457,6 +457,7 @@ impl Cutter {
         self.progressed = self.proposed.as_ref().is_none_or(|(_, cut)| *cut != self.base);
         // The cut that reaches the goal is judged in the next round.
         self.wanted |= self.progressed && !is_sure;
+        self.heard.flushed(cx, self.flushes.done());
         let elsewhere = self.heard.take_change(cx);
         let is_settled = !self.progressed && self.proposed == self.published;
         if is_settled && elsewhere.is_none() && !self.tickets.are_admitting() {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use plait_model::{LaneId, NodeId, Offset, Ranges, ShardId, SiteId, Topology};
 
+use crate::wire::peer::RequestId;
 use crate::wire::round::{Contact, Duty, Listing, Presence, Standing};
 
 pub struct Directory {
@@ -19,12 +20,31 @@ pub struct Directory {
     pinned: BTreeMap<ShardId, Vec<NodeId>>,
     /// Rises with every change.
     pub revision: u64,
+    /// Rises with each word that a node of this site is in doubt anew. What it confirmed before may be gone.
+    pub restarts: u32,
+    last_roundup: RequestId,
 }
 
 impl Directory {
     pub fn new(site: SiteId) -> Self {
         let (listings, contacts, holders, replicas, moved, pinned) = Default::default();
-        Self { site, listings, contacts, holders, replicas, moved, pinned, revision: 1 }
+        Self {
+            site,
+            listings,
+            contacts,
+            holders,
+            replicas,
+            moved,
+            pinned,
+            revision: 1,
+            restarts: 0,
+            last_roundup: 0,
+        }
+    }
+
+    /// This roundup may end doubts of which the listings say nothing yet.
+    pub fn doubts_will_end(&mut self, roundup: RequestId) {
+        self.restarts += u32::from(std::mem::replace(&mut self.last_roundup, roundup) != roundup);
     }
 
     /// Goes by a new topology.
@@ -42,6 +62,9 @@ impl Directory {
         for (node, listing) in listings.into_iter().filter(|&(node, _)| !topology.is_removed(node)) {
             let card = listing.card.clone();
             let old = self.listings.insert(node, listing);
+            let is_new_doubt =
+                card.doubt.is_some() && old.as_ref().is_some_and(|old| old.card.doubt != card.doubt);
+            self.restarts += u32::from(node.site == self.site && is_new_doubt);
             for lane in old.iter().flat_map(|old| old.card.holdings.keys()) {
                 if let Entry::Occupied(mut holders) = self.holders.entry(*lane) {
                     holders.get_mut().retain(|&holder| holder != node);

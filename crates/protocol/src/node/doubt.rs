@@ -43,7 +43,7 @@ impl Context {
 
 pub struct Doubts {
     roundup: Option<Roundup>,
-    /// The doubts that are older than the roundup. It ends these too, since it may be done before their nodes answer.
+    /// The doubts that are older than the roundup. It ends no others: some nodes may have answered before those began.
     earlier: BTreeMap<NodeId, DoubtId>,
     /// How long the site's list of nodes was when last seen. It only grows.
     listed: usize,
@@ -82,9 +82,8 @@ impl Doubts {
     }
 
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) {
-        if let Some(done) = self.roundup.take_if(|roundup| roundup.advance(cx, voter)) {
-            let mut doubts = std::mem::take(&mut self.earlier);
-            doubts.extend(done.doubts);
+        if self.roundup.take_if(|roundup| roundup.advance(cx, voter)).is_some() {
+            let doubts = std::mem::take(&mut self.earlier);
             doubts.into_iter().for_each(|(node, doubt)| clear(cx, node, Some(doubt)));
         }
     }
@@ -106,7 +105,7 @@ impl Doubts {
             self.roundup.take().unwrap_or_else(|| {
                 let doubt = |node| Some((node, cx.directory.listings().get(&node)?.card.doubt?));
                 self.earlier = cx.members().filter_map(doubt).collect();
-                Roundup::of_everything(cx)
+                Roundup::to_end_doubts(cx)
             })
         });
     }

@@ -58,6 +58,7 @@ pub fn answer(
 
 pub struct Roundup {
     container: Option<Container>,
+    ends_doubts: bool,
     /// It does not wait for a minority that is listed as down, or for a gap, and so proves nothing.
     is_lenient: bool,
     /// It waits for what is not sealed yet, where the author has writes under a lock on their way.
@@ -68,8 +69,6 @@ pub struct Roundup {
     began: Now,
     asking: Every,
     heard: BTreeMap<NodeId, Option<DoubtId>>,
-    /// Those that the first answers which were enough came with.
-    pub doubts: BTreeMap<NodeId, DoubtId>,
     seals: BTreeMap<LaneId, Offset>,
     held: BTreeMap<LaneId, Ranges>,
     /// Drawn once enough have answered, for a cut that covers those which they had.
@@ -83,11 +82,12 @@ pub struct Roundup {
 
 impl Roundup {
     pub fn new(cx: &mut Context, container: Option<Container>) -> Self {
-        let (asking, heard, doubts, seals, held, ticket, goal, exempt, sealed) = Default::default();
+        let (asking, heard, seals, held, ticket, goal, exempt, sealed) = Default::default();
         cx.wake_now();
         let (awaits_held, id, began) = (container.is_some(), cx.next_id(), cx.now);
         Self {
             container,
+            ends_doubts: false,
             is_lenient: false,
             awaits_passages: false,
             awaits_held,
@@ -95,7 +95,6 @@ impl Roundup {
             began,
             asking,
             heard,
-            doubts,
             seals,
             held,
             ticket,
@@ -106,8 +105,8 @@ impl Roundup {
     }
 
     /// For all containers, but not for the logs that are held back.
-    pub fn of_everything(cx: &mut Context) -> Self {
-        Self::new(cx, None)
+    pub fn to_end_doubts(cx: &mut Context) -> Self {
+        Self { ends_doubts: true, ..Self::new(cx, None) }
     }
 
     /// Likewise, as far as the nodes that are up know.
@@ -179,20 +178,16 @@ impl Roundup {
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) -> bool {
         if self.ticket.is_none() && self.has_heard_enough(cx) {
             self.ticket = Some(voter.draw_ticket(cx));
-            if self.goal.is_none() {
-                self.doubts = self.heard.iter().filter_map(|(&node, &doubt)| Some((node, doubt?))).collect();
-            }
         }
         let is_served = self.ticket.is_some_and(|ticket| voter.is_served(ticket));
         let cut = cx.cuts.published.as_ref().map(|(_, cut)| cut.clone());
         if let Some(cut) = cut.as_ref().filter(|_| is_served) {
             self.set_goal(cx, cut);
             if cx.now > self.began + RENEW_AFTER {
-                let (goal, doubts) = (self.goal.take(), std::mem::take(&mut self.doubts));
+                let goal = self.goal.take();
                 let Self { awaits_held, is_lenient, awaits_passages, .. } = *self;
                 *self = Self {
                     goal,
-                    doubts,
                     awaits_held,
                     is_lenient,
                     awaits_passages,
@@ -211,7 +206,11 @@ impl Roundup {
             };
             let unheard = cx.members().filter(|_| self.ticket.is_none()).filter(is_wanted);
             let keepers = lagging.into_iter().flatten().filter_map(|lane| cx.keeper_of(lane));
-            let ask = roundup::Roundup::Ask { id: self.id, container: self.container.clone() };
+            let ask = roundup::Roundup::Ask {
+                id: self.id,
+                container: self.container.clone(),
+                ends_doubts: self.ends_doubts,
+            };
             for node in unheard.chain(keepers).collect::<BTreeSet<_>>() {
                 cx.send(node, Message::Roundup(ask.clone()));
             }

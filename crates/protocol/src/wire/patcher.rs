@@ -203,7 +203,7 @@ mod tests {
     fn with_cut(upto: u64) -> Message {
         let lanes = (0..1000).map(|lane| (LaneId(lane), LaneCut::at(if lane < 500 { upto } else { 1 })));
         let bar = Some(Arc::new(Cut { lanes: lanes.collect(), ..Cut::default() }));
-        Message::Copied { lane: LaneId(0), range: 0..1, bar }
+        Message::Copied { lane: LaneId(0), range: 0..1, bar, restarts: 0 }
     }
 
     #[test]

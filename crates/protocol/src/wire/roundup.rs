@@ -17,6 +17,8 @@ pub enum Roundup {
     Ask {
         id: RequestId,
         container: Option<Container>,
+        /// From its answer on, the node must count no copy that was confirmed before.
+        ends_doubts: bool,
     },
     Answer {
         id: RequestId,

@@ -41,30 +41,6 @@ fn a_rename_of_a_partly_lost_file_keeps_the_rest_of_it() {
 
 #[test]
 #[should_panic(expected = "an acknowledged write does not show")]
-fn a_write_that_can_never_show_is_refused_while_a_node_is_unheard() {
-    unsettled_case(&[THREE, THREE], async |sim| {
-        let client = open(sim, HOME).await;
-        client.put("f", "flushed").await.unwrap();
-        client.flush(SOON).await.unwrap();
-        sim.sleep(ms(500)).await;
-        let disks = back_up(sim, 0);
-        let unshipped = stop_pulling(sim, |_| true);
-        let apart = sim.world().isolate(HERE);
-        client.put("f", "lost").await.unwrap();
-        restore(sim, disks);
-        sim.world().end_process(node(0, 2), Crash::Kill);
-        sim.world().heal(apart);
-        sim.world().heal([unshipped]);
-        let is_acknowledged = client.put("g", "later").await.is_ok();
-        sim.heal_everything();
-        sim.sleep(AGES * 3).await;
-        let shows = read(sim, node(1, 0), "g").await.is_some();
-        assert!(shows || !is_acknowledged, "an acknowledged write does not show");
-    });
-}
-
-#[test]
-#[should_panic(expected = "an acknowledged write does not show")]
 fn an_early_sessions_write_outlasts_a_site_that_it_read_from() {
     unsettled_case(&[THREE, THREE, THREE], async |sim| {
         stop_shipping(sim, |lane| lane.author().site == HERE);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use plait_model::SiteId;
 use plait_protocol::wire::peer::{Errand, Message, Run};
 use plait_protocol::wire::sweep::Sweep;
-use plait_sim::{Fullness, World, node, noise};
+use plait_sim::{Crash, Fullness, World, node, noise};
 
 use crate::floor::{delete, space_is_freed};
 use crate::*;
@@ -113,6 +113,53 @@ fn a_gap_among_a_lanes_last_batches_raises_an_alarm() {
             !status.missing.is_empty() || open(sim, HOME).await.get("behind0").await.unwrap().is_some(),
             "an acknowledged write is hidden without an alarm: {status:?}"
         );
+    });
+}
+
+#[test]
+fn a_write_that_can_never_show_is_refused_while_a_node_is_unheard() {
+    for until_a_round in [0, 1000] {
+        unsettled_case(&[THREE, THREE], async move |sim| {
+            let client = open(sim, HOME).await;
+            client.put("f", "flushed").await.unwrap();
+            client.flush(SOON).await.unwrap();
+            sim.sleep(ms(500)).await;
+            let disks = back_up(sim, 0);
+            let unshipped = stop_pulling(sim, |_| true);
+            let apart = sim.world().isolate(HOME.site);
+            client.put("f", "lost").await.unwrap();
+            restore(sim, disks);
+            sim.world().end_process(node(0, 2), Crash::Kill);
+            sim.world().heal(apart);
+            sim.world().heal([unshipped]);
+            let unpolled = sim.world().lose(|_, _, it| matches!(it, Message::ToVoter(_)));
+            let first_round = async {
+                sim.sleep(ms(until_a_round)).await;
+                sim.world().heal([unpolled]);
+            };
+            let is_acknowledged = futures::join!(client.put("g", "later"), first_round).0.is_ok();
+            sim.heal_everything();
+            sim.sleep(AGES * 3).await;
+            let shows = read(sim, node(1, 0), "g").await.is_some();
+            assert!(shows || !is_acknowledged, "an acknowledged write does not show");
+        });
+    }
+}
+
+#[test]
+fn a_partner_that_has_lost_its_disk_since_it_confirmed_is_asked_again() {
+    case(&[THREE], async |sim| {
+        let client = open(sim, HOME).await;
+        let holders = || back_up(sim, 0).into_iter().filter(|(_, disk)| disk.sound().next().is_some());
+        sim.world().change(HOME, |it| it.sync = ms(800));
+        let put = client.start("f", Effect::Put("data".into())).await.unwrap();
+        sim.sleep(ms(30)).await;
+        let (partner, _) = holders().next().unwrap();
+        assert_ne!(partner, HOME);
+        restart_with(sim, partner, None);
+        put.acknowledged().await.unwrap();
+        assert_eq!(client.home(), Some(HOME));
+        assert!(holders().count() >= 2, "a write is acknowledged on one disk");
     });
 }
 
@@ -339,7 +386,11 @@ fn data_that_a_slow_disk_writes_again_after_it_was_freed_is_freed_again() {
         let batches = both.verify();
         sim.world().change(slow, |it| it.sync = ms(2000));
         for run in [f, g, both] {
-            sim.world().deliver_late(HOME, slow, Message::Copy { run, hurried: false, bar_checksum: 0 });
+            sim.world().deliver_late(
+                HOME,
+                slow,
+                Message::Copy { run, hurried: false, bar_checksum: 0, restarts: 0 },
+            );
             sim.sleep(ms(900)).await;
         }
         sim.sleep(AGES * 2).await;

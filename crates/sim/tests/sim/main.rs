@@ -5,6 +5,7 @@ mod adoption;
 mod balancing;
 mod catching_up;
 mod early;
+mod early_restarts;
 mod faults;
 mod floor;
 mod forged;

@@ -58,7 +58,7 @@ fn a_restarted_site_lists_as_missing_what_an_early_session_read_before_it_wrote(
         }
         sim.sleep(AGES).await;
         let status = sim.status_of(SiteId(1)).await.unwrap();
-        assert!(status.waiting.is_some() && !status.missing.is_empty(), "{status:?}");
+        assert!(status.waiting.is_none() && !status.missing.is_empty(), "{status:?}");
         sim.declare_lost(&status).await;
         assert_eq!(read(sim, node(1, 0), "output").await.unwrap(), "2");
     });

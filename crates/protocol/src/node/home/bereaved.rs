@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use plait_model::status::Testimony;
 use plait_model::{Cut, Deps, LaneId, NodeId, Offset, Position, Ranges};
 
 use crate::node::context::Context;
@@ -19,10 +20,22 @@ use crate::{Error, Now, ms};
 /// Only calls that have waited this long are looked into.
 const SUSPECT_AFTER: Duration = ms(1000);
 const REVIEW_EVERY: Duration = ms(250);
+/// A node that has started and reaches a majority knows by then what the others hold.
+const DIRECTORY_COMES_IN: Duration = ms(2000);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Knowledge {
+    #[default]
+    Awaited,
+    Current,
+    Stale,
+}
 
 #[derive(Default)]
 pub struct Bereaved {
     reviewing: Every,
+    directory: Knowledge,
+    first_tick: Option<Now>,
     /// This node may only be behind, so each suspect waits for a round that begins later.
     suspects: BTreeMap<ConnId, Ticket>,
     /// Writes that would wait for something that the site's disks have lost, each with all that came behind it.
@@ -55,10 +68,30 @@ fn unfounded<'a>(cx: &'a Context, deps: &'a Deps) -> impl Iterator<Item = (LaneI
     })
 }
 
-/// While a node is unheard it may hold the write's causes, and any two machines must be able to acknowledge.
-fn must_wait(cx: &Context, turn: &Turn) -> bool {
-    matches!(turn, Turn::Write(op) if unfounded(cx, &op.deps).next().is_some())
-        && cx.members().all(|node| cx.directory.is_up(node) && cx.directory.has_card(node))
+/// The write's causes were on two machines. If all but one lack them, a disk has been lost, and the last may have been
+/// too. Two that are unheard may have them without any loss, and any two others must be able to acknowledge.
+fn must_wait(cx: &Context, turn: &Turn, directory: Knowledge) -> bool {
+    let Turn::Write(op) = turn else { return false };
+    let mut causes = unfounded(cx, &op.deps).peekable();
+    if causes.peek().is_none() {
+        return false;
+    }
+    let mut unheard = cx.members().filter(|&node| cx.testimony(node) == Testimony::Silent);
+    let Some(silent) = unheard.next() else { return true };
+    // The partner of a node that has just failed lists that node's lanes without an end.
+    let may_have = |lane, end: Offset| {
+        cx.directory.holders(lane).any(|(node, held)| {
+            node.site == cx.me.site
+                && held.run_from(end - 1) >= end
+                && cx.testimony(node) == Testimony::Witness
+        })
+    };
+    if directory == Knowledge::Awaited {
+        return causes.any(|(lane, end)| cx.disk.run_from(lane, end - 1) < end && !may_have(lane, end));
+    }
+    directory == Knowledge::Current
+        && unheard.all(|node| cx.machine(node) == cx.machine(silent))
+        && causes.any(|(lane, end)| !may_have(lane, end))
 }
 
 /// What the session's views must cover, and neither `cut` nor any disk has.
@@ -75,7 +108,7 @@ fn loss(cx: &Context, cut: &Cut, basis: &Basis) -> Option<&'static str> {
 impl Bereaved {
     /// Gives the turn back, unless it has to wait until its causes turn up or its session is ended.
     pub fn pass(&mut self, cx: &Context, conn: ConnId, turn: Turn) -> Option<Turn> {
-        if !self.detains(conn) && !must_wait(cx, &turn) {
+        if !self.detains(conn) && !must_wait(cx, &turn, self.directory) {
             return Some(turn);
         }
         self.detained.entry(conn).or_default().push(turn);
@@ -91,8 +124,13 @@ impl Bereaved {
     }
 
     /// The turns that may be offered again.
-    pub fn release(&mut self, cx: &Context) -> Vec<(ConnId, Vec<Turn>)> {
-        self.detained.extract_if(.., |_, turns| !must_wait(cx, &turns[0])).collect()
+    pub fn release(&mut self, cx: &Context, voter: &Voter) -> Vec<(ConnId, Vec<Turn>)> {
+        self.directory = match voter.is_quorate(cx) {
+            _ if cx.now < *self.first_tick.get_or_insert(cx.now) + DIRECTORY_COMES_IN => Knowledge::Awaited,
+            true => Knowledge::Current,
+            false => Knowledge::Stale,
+        };
+        self.detained.extract_if(.., |_, turns| !must_wait(cx, &turns[0], self.directory)).collect()
     }
 
     /// Ends the sessions of those `calls` that can never have a view, and gives their connections.

@@ -301,7 +301,7 @@ impl Home {
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &mut Voter) {
-        for (conn, turns) in self.bereaved.release(cx) {
+        for (conn, turns) in self.bereaved.release(cx, voter) {
             turns.into_iter().for_each(|turn| self.submit(cx, conn, turn));
         }
         let reads = self.reads.all().filter_map(|read| Some((read.caller.0, read.floor()?, read.since)));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use plait_model::access::{Bearer, Policy};
 use plait_model::status::Waiting;
-use plait_model::{Cut, LaneCut, LaneId, NodeId, SiteId};
+use plait_model::{Cut, LaneCut, LaneId, NodeId, Offset, SiteId};
 
 use super::quorum::{Quorum, meet_every_majority};
 use super::status::lead;
@@ -152,7 +152,15 @@ impl CatchUp {
         cx.send(cx.me, Message::Access(Box::new(Notice::Policy(revocations.into()))));
         // A flush can return before word of the cut that published it has left the site.
         let own = cut.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me.site);
-        self.goal.join(&Cut { lanes: own.map(|(&lane, it)| (lane, it.clone())).collect(), ..Cut::default() });
+        let due = |(&lane, shown): (&LaneId, &LaneCut)| {
+            let mut due = shown.clone();
+            // A log that this site held back stays so in the other's word of it, unless that has confirmed a flush.
+            if let Some(LaneCut { held, .. }) = published.lanes.get(&lane) {
+                due.meet(&LaneCut { upto: Offset::MAX, held: held.clone() });
+            }
+            (lane, due)
+        };
+        self.goal.join(&Cut { lanes: own.map(due).collect(), ..Cut::default() });
         self.goal.join(&published);
         self.has_a_past |= !published.lanes.is_empty();
         self.is_known |= from <= cx.last_older_site || self.has_a_past;

@@ -1,10 +1,11 @@
 //! What other sites have published. The cutter hears of it, has its site store it, and tells it to a site that asks.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::cut::Elsewhere;
-use plait_model::{Cut, SiteId};
+use plait_model::{Cut, LaneId, LogId, Offset, Position, SiteId};
 
 use super::sites::Sites;
 use crate::ms;
@@ -20,22 +21,51 @@ pub struct Heard {
     all: Elsewhere,
     /// As of the cutter's last proposal.
     pub proposed: Arc<Elsewhere>,
+    /// The flushes that it has confirmed, until their sites are heard to have published them.
+    flushed: BTreeMap<(LaneId, LogId), Offset>,
     saving: Every,
     announcing: Every,
 }
 
 impl Heard {
     pub fn new(cx: &Context) -> Self {
-        let (proposed, saving, announcing) = Default::default();
-        Self { all: Elsewhere::clone(&cx.cuts.elsewhere), proposed, saving, announcing }
+        let (proposed, flushed, saving, announcing) = Default::default();
+        Self { all: Elsewhere::clone(&cx.cuts.elsewhere), proposed, flushed, saving, announcing }
     }
 
     pub fn join(&mut self, other: &Elsewhere) {
         self.all.join(other);
+        self.release_flushed();
     }
 
     pub fn published(&mut self, site: SiteId, cut: &Cut) {
         self.all.note(site, cut);
+        self.release_flushed();
+    }
+
+    /// The round under way confirms these flushes.
+    pub fn flushed(&mut self, cx: &Context, positions: impl Iterator<Item = Position>) {
+        let mut is_news = false;
+        for Position { lane, log, end } in positions.filter(|it| it.lane.author().site != cx.me.site) {
+            let flushed = self.flushed.entry((lane, log)).or_default();
+            (*flushed, is_news) = (end.max(*flushed), true);
+        }
+        if is_news {
+            self.release_flushed();
+        }
+    }
+
+    /// A site that restarts does not wait for the logs that its cut is known to hold back, so that word must leave
+    /// out what is flushed. It is saved at once.
+    fn release_flushed(&mut self) {
+        self.flushed.retain(|&(lane, log), &mut end| {
+            let Some(cut) = self.all.0.get_mut(&lane.author().site) else { return true };
+            if cut.reach(lane, log) < end.min(cut.upto(lane)) {
+                Arc::make_mut(cut).lanes.entry(lane).or_default().raise(log, end);
+                self.saving = Every::default();
+            }
+            cut.upto(lane) < end
+        });
     }
 
     /// What the next proposal should add, if anything is due.

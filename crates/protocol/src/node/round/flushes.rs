@@ -91,6 +91,10 @@ impl Flushes {
         wants_round
     }
 
+    pub fn done(&self) -> impl Iterator<Item = Position> {
+        self.0.iter().filter(|(_, ask)| ask.is_done).map(|(&(_, position, _), _)| position)
+    }
+
     /// Answers them, once a majority has stored that cut. A later cutter might not let the same logs in.
     pub fn confirm(&mut self, cx: &mut Context) {
         for ((node, _, id), ask) in self.0.extract_if(.., |_, ask| ask.is_done) {
