@@ -13,6 +13,9 @@ use crate::layout::{DUELS, ROTATED};
 
 type Cells = [Option<Stamp>];
 
+/// A refusal is logged after the look that follows it, which may take a mount's time-out.
+const REFUSED_WITHIN: Micros = 30_000_000;
+
 pub fn check_contests(history: &History, destroyed: &[String], report: &mut Report) {
     check_incarnations(history, report);
     check_creators(history, destroyed, report);
@@ -27,9 +30,7 @@ fn check_incarnations(history: &History, report: &mut Report) {
     for (at, writer, contest) in &history.contests {
         let Contest::Saw { path, cells, .. } = contest else { continue };
         let place = &history.sessions[writer].place;
-        if path.starts_with(ROTATED)
-            || history.restore.as_ref().is_some_and(|restore| restore.is_declared(place, *at))
-        {
+        if path.starts_with(ROTATED) {
             continue;
         }
         let is_duel = path.starts_with(DUELS);
@@ -40,6 +41,11 @@ fn check_incarnations(history: &History, report: &mut Report) {
         };
         report.count(Rule::Incarnation);
         let is_one_file = match (late::hash_in(path.as_bytes()), cells.last()) {
+            // Any of its cells may have been declared lost.
+            _ if history.restore.as_ref().is_some_and(|restore| restore.is_declared(place, *at)) => {
+                let mut writers = cells.iter().flatten().map(|cell| cell.writer);
+                writers.next().is_none_or(|first| writers.all(|writer| writer == first))
+            }
             (Some(_), Some(Some(last))) => last.seq == 1 && cells.iter().flatten().all(|cell| cell == last),
             _ => (0..).zip(cells).all(belongs) && (is_duel || !cells.is_empty()),
         };
@@ -158,8 +164,9 @@ fn check_claims(history: &History, report: &mut Report) {
                 .insert(name, *since..*at)
                 .filter(|other| !history.has_lapsed(place, other.start.min(*since)..other.end.max(*at)))
                 .map(|other| format!("{name} was made at {} and at {}", seconds(other.end), seconds(*at))),
-            Contest::Refused { name, is_shown } => (!is_shown && !history.has_lapsed(place, *at..*at))
-                .then(|| format!("{name} existed at {}, and then did not show", seconds(*at))),
+            Contest::Refused { name, is_shown } => (!is_shown
+                && !history.has_lapsed(place, at.saturating_sub(REFUSED_WITHIN)..*at))
+            .then(|| format!("{name} existed at {}, and then did not show", seconds(*at))),
             _ => continue,
         };
         report.count(Rule::Exclusive);
@@ -208,7 +215,11 @@ fn check_holds(history: &History, lock: &str, place: &Place, holds: &[Hold], rep
         else {
             continue;
         };
-        if history.has_lapsed(place, last.asked..hold.granted) {
+        // A write that a restore had hidden may come back.
+        let is_endangered =
+            |granted: &Micros| history.restore.as_ref().is_some_and(|it| it.backup < *granted);
+        let seen = hold.saw.and_then(|saw| grants.get(&saw)).copied().filter(is_endangered);
+        if history.has_lapsed(place, seen.map_or(last.asked, |seen| seen.min(last.asked))..hold.granted) {
             continue;
         }
         report.count(Rule::Locks);

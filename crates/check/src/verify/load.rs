@@ -170,12 +170,14 @@ impl History {
             .any(|(at, steady)| at == place && steady.start <= times.start && times.end <= steady.end)
     }
 
-    /// Whether the site may have shown less than it had acknowledged, at some of those times.
+    /// Whether the site may have lacked, by the end of those times, something that it acknowledged during them.
     pub fn has_lapsed(&self, place: &Place, times: Range<Micros>) -> bool {
         self.lapses
             .iter()
             .any(|(at, lapse)| at == place && lapse.start <= times.end && times.start <= lapse.end)
-            || self.restore.as_ref().is_some_and(|restore| restore.hits(place) && restore.at <= times.end)
+            || self.restore.as_ref().is_some_and(|restore| {
+                restore.hits(place) && times.start < restore.at && restore.at <= times.end
+            })
     }
 
     pub fn sites(&self) -> BTreeSet<&str> {

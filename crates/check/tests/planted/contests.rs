@@ -131,3 +131,26 @@ fn an_expired_holders_write_replaces_its_successors() {
         lock(s, c, 3, Some(if bad { 1 } else { 2 }));
     });
 }
+
+#[test]
+fn a_restore_excuses_nothing_that_begins_after_it() {
+    let restore =
+        |s: &Script| s.event(0, Event::Restored { sites: vec!["brisk".into()], backup: 0, heard: 0 });
+    catches(Rule::Locks, |s, [_, b, c], bad| {
+        restore(s);
+        lock(s, b, 1, None);
+        sync(s, b, 1);
+        lock(s, c, 2, unless(bad, 1).pop());
+    });
+    catches(Rule::Exclusive, |s, [_, b, c], bad| {
+        restore(s);
+        note(s, b, Contest::Won { name: "name".into(), since: now() + 1 });
+        note(s, c, Contest::Won { name: if bad { "name" } else { "other" }.into(), since: now() + 1 });
+    });
+    catches(Rule::Incarnation, |s, [a, ..], bad| {
+        restore(s);
+        s.event(0, Event::Declared);
+        let cells = vec![None, cell(7, 1), cell(if bad { 8 } else { 7 }, 1)];
+        note(s, a, Contest::Saw { path: "jobs/1".into(), cells, is_final: false });
+    });
+}

@@ -14,6 +14,7 @@ mod floors;
 mod fresh;
 mod health;
 mod history;
+mod holders;
 mod results;
 mod sessions;
 mod space;

@@ -86,8 +86,9 @@ pub fn run(seed: u64, trace: Trace) -> Record {
             }
         };
         let faults = join(faults, sizes);
-        join5(join_all(actors), lockers::run(&stage), faults, backlog::run(&stage), policy::run(&stage))
-            .await;
+        let (_, lockers, ..) =
+            join5(join_all(actors), lockers::run(&stage), faults, backlog::run(&stage), policy::run(&stage))
+                .await;
         stage.until_visits_end().await;
         if stage.guarded {
             policy::make_room(&sim).await;
@@ -96,6 +97,9 @@ pub fn run(seed: u64, trace: Trace) -> Record {
             lasting::run(&sim).await;
         }
         sim.settle().await;
+        if let Some(lockers) = lockers {
+            lockers.check_free().await;
+        }
         if seed.is_multiple_of(4) {
             retention::floor_catches_up(&sim).await;
             room::deletes_free_everything(&sim).await;
