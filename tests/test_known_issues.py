@@ -117,12 +117,12 @@ def test_a_new_mount_dates_a_directory_after_its_late_change(own_cluster, contai
         assert (top / "d").stat().st_mtime_ns > (top / "target").stat().st_mtime_ns, PROMISE
 
 
-def test_a_lock_follows_a_rename(mount):
+def test_a_lock_follows_a_rename_in_another_mount(mount):
     one, two = mount(), mount()
     with opened(one / "old") as held:
         fcntl.flock(held, fcntl.LOCK_EX)
-        (one / "old").rename(one / "new")
-        catch_up(two, token(one))
+        os.fsync(held)
+        (two / "old").rename(two / "new")
         with opened(two / "new", os.O_RDWR) as rival, contextlib.suppress(BlockingIOError):
             fcntl.flock(rival, fcntl.LOCK_EX | fcntl.LOCK_NB)
             raise AssertionError(PROMISE)

@@ -95,6 +95,49 @@ def test_ranges_conflict_only_where_they_overlap(pair, other):
         assert in_the_way(ours, fcntl.F_RDLCK, 1 << 40, 1) == (fcntl.F_WRLCK, 40, 0)
 
 
+@pytest.mark.parametrize("change", ["rename", "rename above", "link"])
+def test_a_lock_follows_its_file_to_a_new_name_and_ends_there_too(pair, change):
+    one, two = pair
+    (one / "dir").mkdir()
+    with opened(one / "dir/old") as ours:
+        assert takes(ours, fcntl.LOCK_EX) and set_range(ours, fcntl.F_WRLCK, 10, 20)
+        old, new, name = (
+            ("dir", "moved", "moved/old") if change == "rename above" else ("dir/old", "new", "new")
+        )
+        (os.link if change == "link" else os.rename)(one / old, one / new)
+        with opened(two / name, os.O_RDWR) as theirs:
+            assert not takes(theirs, fcntl.LOCK_SH) and not set_range(theirs, fcntl.F_RDLCK, 15, 1)
+            assert set_range(ours, fcntl.F_UNLCK, 10, 10) and set_range(ours, fcntl.F_WRLCK, 50, 1)
+            assert set_range(theirs, fcntl.F_WRLCK, 0, 20)
+            assert not any(set_range(theirs, fcntl.F_RDLCK, first, 1) for first in (20, 50))
+            assert not set_range(ours, fcntl.F_RDLCK, 0, 1)
+            os.write(ours, b"still mine")
+            os.fsync(ours)
+            fcntl.flock(ours, fcntl.LOCK_UN)
+            assert takes(theirs, fcntl.LOCK_EX)
+
+
+def test_a_locked_file_replaces_one_that_another_mount_has_locked(pair):
+    with opened(pair[0] / "new") as ours, opened(pair[1] / "lock") as theirs:
+        assert takes(ours, fcntl.LOCK_EX) and takes(theirs, fcntl.LOCK_SH)
+        (pair[0] / "new").rename(pair[0] / "lock")
+        os.write(ours, b"still mine")
+        os.fsync(ours)
+
+
+def test_a_close_that_is_not_the_last_keeps_the_lock_and_no_rival_waiting(pair):
+    with opened(pair[0] / "lock") as ours, opened(pair[1] / "lock") as theirs, ThreadPoolExecutor() as pool:
+        assert takes(ours, fcntl.LOCK_EX)
+        os.close(os.dup(ours))
+        attempt, closes = pool.submit(takes, theirs, fcntl.LOCK_EX), 0
+        while not attempt.done():
+            os.close(os.dup(ours))
+            closes += 1
+        assert not attempt.result() and closes < 2000
+        os.close(os.dup(ours))
+        assert not takes(theirs, fcntl.LOCK_EX)
+
+
 def test_a_signal_ends_the_wait_for_a_lock_and_leaves_none(pair):
     script = """
 import fcntl, signal, sys

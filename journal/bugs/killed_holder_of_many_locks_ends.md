@@ -6,6 +6,7 @@
 
 **Cause.** Closing a writable file calls `confirm_locks`, which asks about all of the mount's locks and rebuilds the list of grants for each answer. The total work is cubic in the number of locks.
 
-**Fix.** None yet. Left to try: stop rebuilding that list for each answer.
+**Fix.** An answer looks up only its own grant. A close asks about all locks only if its file has writes since that was last done, and otherwise
+about that file's.
 
-**Test.** `tests/faults/locks/killed_holder_of_many_locks_ends.py`, which is expected to fail.
+**Test.** `tests/faults/locks/killed_holder_of_many_locks_ends.py`.

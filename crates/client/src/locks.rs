@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use plait_model::{Attrs, CutName, Path};
 use plait_protocol::Error;
 use plait_protocol::wire::client::{At, Call, Read, Response, Value};
-use plait_protocol::wire::locks::{Grant, LockCall, LockKey, LockKind, Ruling, Span, Version};
+use plait_protocol::wire::locks::{Busy, Grant, LockCall, LockKey, LockKind, Ruling, Span, Version};
 use tokio::sync::oneshot;
 
 use crate::port::{self, Calling, Machine, unexpected};
@@ -71,25 +71,25 @@ impl Session {
         Err(Error::Unavailable("time ran out while another session contended for the lock".into()))
     }
 
-    async fn conflict(&self, ask: impl Fn() -> Calling) -> Result<Option<Span>> {
+    async fn conflict(&self, ask: impl Fn() -> Calling) -> Result<Option<Busy>> {
         self.persist(|| async {
             Ok(match ruling(ask().await?)? {
                 Ruling::Yes { .. } => Some(None),
-                Ruling::Busy(span) => Some(Some(span)),
+                Ruling::Busy(busy) => Some(Some(busy)),
                 Ruling::Again | Ruling::Lost => None,
             })
         })
         .await
     }
 
-    /// Adds `span` to what the session holds of a lock, or returns another session's that is in the way. Later
+    /// Adds `span` to what the session holds of a lock, or returns what another session has in the way. Later
     /// views have all that earlier holders wrote.
-    pub async fn try_lock(&self, key: LockKey, span: Span) -> Result<Option<Span>> {
+    pub async fn try_lock(&self, key: LockKey, span: Span) -> Result<Option<Busy>> {
         self.conflict(|| self.attempt(key, span).0).await
     }
 
     /// What [`Self::try_lock`] would return. It takes nothing.
-    pub async fn test_lock(&self, key: LockKey, span: Span) -> Result<Option<Span>> {
+    pub async fn test_lock(&self, key: LockKey, span: Span) -> Result<Option<Busy>> {
         self.conflict(|| self.call(Call::Lock(LockCall::Test(key, span)))).await
     }
 
@@ -100,6 +100,22 @@ impl Session {
         let deadline = self.port().now().saturating_add(self.0.timeout);
         self.port().act(|machine, now| machine.unlock(now, key, keep, deadline, waiter));
         async move { port::outcome(awaited.await).map(|_| drop(session)) }
+    }
+
+    /// Has those who find the lock busy told that a close may be about to end it. Gives a number for
+    /// [`Self::end_closing`], and a future for when the panel knows.
+    pub fn begin_closing(&self, key: LockKey) -> (Version, impl Future<Output = Result<()>> + use<>) {
+        let (waiter, awaited) = oneshot::channel();
+        let deadline = self.port().now().saturating_add(self.0.timeout);
+        let version = self.port().act(|machine, now| machine.begin_closing(now, key, deadline, waiter));
+        (version, async move { port::outcome(awaited.await).map(drop) })
+    }
+
+    /// The close has given up all that it is going to.
+    pub fn end_closing(&self, key: LockKey, version: Version) {
+        let deadline = self.port().now().saturating_add(self.0.timeout);
+        self.port()
+            .act(|machine, now| machine.end_closing(now, key, version, deadline, oneshot::channel().0));
     }
 
     /// Like [`Self::claim`], whatever is at the path. Later views have what earlier holders put there, as far as the
@@ -149,13 +165,22 @@ impl Session {
     /// Succeeds only if the next holders of the session's locks will see all that it has had acknowledged.
     pub async fn confirm_locks(&self) -> Result<()> {
         let grants = self.port().inspect(Machine::grants)?;
-        let check = |grant: Grant| async move {
-            let checked = self.conflict(|| self.call(Call::Lock(LockCall::Check(grant)))).await;
-            // Another caller may just have unlocked it.
-            let is_held = self.port().inspect(Machine::grants)?.iter().any(|it| it.key == grant.key);
-            if is_held { checked.map(drop) } else { Ok(()) }
-        };
-        try_join_all(grants.into_iter().map(check)).await.map(drop)
+        try_join_all(grants.into_iter().map(|grant| self.confirm_lock(grant.key))).await.map(drop)
+    }
+
+    /// Fails unless the lock's panel says that what the session holds of it still stands.
+    pub async fn confirm_lock(&self, key: LockKey) -> Result<()> {
+        let grant = || self.port().inspect(|machine| machine.grant(key));
+        let Some(asked) = grant()? else { return Ok(()) };
+        let checked = self.conflict(|| self.call(Call::Lock(LockCall::Check(asked)))).await;
+        // Another caller may just have unlocked it, and may have locked it anew.
+        let is_same = |now: Grant| now == asked || checked != Err(Error::LockLost);
+        if grant()?.is_some_and(is_same) { checked.map(drop) } else { Ok(()) }
+    }
+
+    /// Fails if the session has heard that it has lost the lock. It asks nobody.
+    pub fn check_lock(&self, key: LockKey) -> Result<()> {
+        self.port().inspect(|machine| machine.grant(key)).map(drop)
     }
 
     /// Fails with [`Error::Exists`] if there is something at `path`. Waits while another caller has a claim to it.

@@ -478,10 +478,11 @@ impl Filesystem for Kernel {
                 volume.unlock((LockKind::Bytes, ino.0), move |it| it.id == owner.0, Span::whole(false));
             let file = file?;
             // A reader has nothing to save, but this is the kernel's only word that its `fcntl` locks end.
+            let synced = if file.writes { file.sync().await } else { Ok(()) }.and(unlocked.await);
+            volume.announce_close(ino.0, fh.0).await;
             if !file.writes {
-                return unlocked.await;
+                return synced;
             }
-            let synced = file.sync().await.and(unlocked.await);
             // An exit or a `dup2` closes a file too, and drops the error.
             if synced.is_err() && syscalls.closes(thread) { file.telling(synced) } else { synced }
         });

@@ -282,6 +282,7 @@ impl<'a> Forger<'a> {
                         unasked_until,
                         saved,
                         is_early: saved % 2 == 1,
+                        closing: granted,
                     },
                 )
             }

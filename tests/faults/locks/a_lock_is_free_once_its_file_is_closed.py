@@ -1,5 +1,4 @@
-# xfail sometimes
-# also: ofd; xfail sometimes
+# also: ofd
 """A program takes `flock` on a file and closes it. After that `close` has returned, a program in another mount tries the lock without
 waiting, as HDF5 and `flock -n` do. The first mount still has writes to an unrelated open file under way. In the control it
 has none. With `ofd` the lock is F_OFD_SETLK."""

@@ -1,4 +1,3 @@
-# xfail
 """A mount makes a hard link, as `ln`, `cp -al` and `rsync --link-dest` do. Then a program there and one in
 another mount at the site both lock the new name, by the same path. Exactly one must get an exclusive lock.
 Control: the name is a copy."""

@@ -1,4 +1,3 @@
-# xfail
 """An SQLite database has two accounts, whose sum is always 100. A reader has read one in a transaction when
 its mount is paused for 13 s. A writer in another mount moves money meanwhile. The reader then reads the other
 account, and commits. It must get a sum of 100, or an error. Control: the pause lasts 3 s."""

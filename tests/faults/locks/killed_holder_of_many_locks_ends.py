@@ -1,4 +1,3 @@
-# xfail
 """A program opens 4,000 files in a mount and locks each, which is within the limit of 4,096. It writes
 nothing, and is killed with SIGKILL on a healthy site. It must be gone within a minute. Locks may be refused.
 With `control` it takes no locks."""

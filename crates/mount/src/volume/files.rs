@@ -375,6 +375,7 @@ impl OpenFile {
         let (mut parts, mut from) = (Vec::new(), None);
         if kept != Some(0) {
             let version = volume.version_now(self.ino).await?;
+            volume.confirm_read(self.ino, &version.stat).await?;
             from = Some((version.stat.lineage, version.stat.size));
             let reading = self.ahead.lock().read(&volume.streams, version.clone(), range.clone());
             parts = reading.await?;
@@ -489,6 +490,6 @@ impl OpenFile {
         }
         self.volume.state.lock().inodes.get(self.ino)?.refused.map_or(Ok(()), Err)?;
         self.check_takeovers(&mut self.volume.state.lock())?;
-        if self.writes { self.volume.session.confirm_locks().await.map_err(errno) } else { Ok(()) }
+        if self.writes { self.volume.confirm_saved(self.ino, self.written()?).await } else { Ok(()) }
     }
 }

@@ -1,23 +1,27 @@
 //! Locks and exclusive creation. The mount decides among its own programs, and the site among mounts.
 
+mod closing;
+mod held;
+mod losses;
+mod names;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use parking_lot::Mutex;
-use plait_client::{Claim, LockKey, LockKind, Path, Span};
+use plait_client::{Busy, Claim, LockKey, LockKind, Path, Span};
 use tokio::sync::{Notify, watch};
 
+use self::closing::Patience;
+use self::held::Held;
 use super::Volume;
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::{Inode, Link};
 use crate::owners::{Owner, Owners};
 use crate::turns::Turns;
-
-/// The kernel reports the close that ends a `flock` only after `close` has returned, so one that does not
-/// wait still tries for this long.
-const CLOSING: Duration = Duration::from_millis(30);
 
 /// How long a look-up's claim waits for its create.
 const UNUSED: Duration = Duration::from_millis(50);
@@ -27,20 +31,31 @@ pub type Target = (LockKind, u64);
 
 #[derive(Default)]
 pub struct Locks {
-    /// With the path under which the site knows each, which stays while any of it is held.
-    held: Mutex<BTreeMap<Target, (Path, Owners)>>,
+    held: Mutex<BTreeMap<Target, Held>>,
+    /// All locks are known to have stood after the operations up to here.
+    confirmed: AtomicU64,
     /// Which owner each waits for.
     waits: Mutex<BTreeMap<u64, u64>>,
     /// By inode, a channel for each new file that closes when the claim of its name has ended.
     claims: Mutex<BTreeMap<u64, watch::Receiver<()>>>,
     /// The names that look-ups have claimed for the creates that they expect.
     pub(super) ahead: Mutex<BTreeMap<Path, (Instant, Claim)>>,
-    turns: Turns,
+    /// For each change to a file's locks. A release keeps it while it saves what has been written.
+    files: Turns,
+    /// For each call to the site about a path. Whoever has it waits for nothing else, so a rename can take it.
+    paths: Turns,
     released: Notify,
 }
 
 /// What is in the way of a lock. Another mount's has no owner.
-pub type Obstacle = (Option<Owner>, Span);
+pub type Obstacle<T = Span> = (Option<Owner>, T);
+
+const ON_FILES: [LockKind; 2] = [LockKind::File, LockKind::Bytes];
+
+/// Stands for the inode in [`Locks::files`].
+fn turn_of((_, ino): Target) -> Path {
+    Path::file(ino.to_string()).expect("a number is a name")
+}
 
 /// Notes that an owner waits for another, until it is dropped.
 struct Waiting<'a>(&'a Locks, u64);
@@ -53,11 +68,24 @@ impl Drop for Waiting<'_> {
 
 impl Locks {
     pub(super) fn has_any(&self, ino: u64) -> bool {
-        [LockKind::File, LockKind::Bytes].into_iter().any(|kind| self.owners((kind, ino), |_| ()).is_some())
+        ON_FILES.into_iter().any(|kind| self.is_held((kind, ino), |_, _| true))
     }
 
-    fn owners<T>(&self, target: Target, look: impl FnOnce(&Owners) -> T) -> Option<T> {
-        self.held.lock().get(&target).map(|(_, owners)| look(owners))
+    fn is_held(&self, target: Target, test: impl Fn(Owner, Span) -> bool) -> bool {
+        self.held.lock().get(&target).is_some_and(|held| held.owners.any(test))
+    }
+
+    /// Gives the paths under which the site may now have more of the lock than its owners.
+    fn change(&self, target: Target, change: impl FnOnce(&mut Owners)) -> Vec<Path> {
+        let mut all = self.held.lock();
+        let Some(held) = all.get_mut(&target) else { return Vec::new() };
+        let paths = held.paths().cloned().collect();
+        change(&mut held.owners);
+        held.trim();
+        if held.owners.is_empty() {
+            all.remove(&target);
+        }
+        paths
     }
 
     fn wait(&self, waiter: Owner, holder: Owner) -> Result<Waiting<'_>> {
@@ -74,54 +102,79 @@ fn lock_errno(error: plait_client::Error) -> Errno {
 }
 
 impl Volume {
-    fn locked_path(&self, target: Target) -> Result<Path> {
-        let held = self.locks.held.lock().get(&target).map(|(path, _)| path.clone());
-        held.map_or_else(|| Ok(self.state.lock().inodes.get(target.1)?.stat.path.clone()), Ok)
+    /// The path under which the site knows the lock first, and the other names that need it.
+    fn locked_paths(&self, target: Target) -> Result<(Path, Vec<Path>)> {
+        let held = self.locks.held.lock().get(&target).map(|held| held.path.clone());
+        let mut names = self.names_of(target.1);
+        let path = held.or(names.first().cloned()).ok_or(Errno::ESTALE)?;
+        names.retain(|name| *name != path);
+        Ok((path, names))
     }
 
     /// What is in the way within this mount. A path has several inodes here once another mount has replaced its
     /// file, as the later of two creators does. They share one lock, as they do at the site.
-    fn obstacle(&self, path: &Path, (kind, ino): Target, owner: Owner, want: Span) -> Option<Obstacle> {
+    fn obstacle(&self, path: &Path, (kind, ino): Target, owner: Owner, want: Span) -> Option<Obstacle<Busy>> {
         let conflicts: Vec<_> = {
             let held = self.locks.held.lock();
             let same =
-                held.iter().filter(|(other, (at, _))| other.0 == kind && (other.1 == ino || at == path));
-            same.filter_map(|(other, (_, owners))| Some((other.1, owners.conflict(owner, want)?))).collect()
+                held.iter().filter(|(other, it)| other.0 == kind && (other.1 == ino || it.path == *path));
+            same.filter_map(|(other, it)| Some((other.1, it.owners.conflict(owner, want)?, it.closing)))
+                .collect()
         };
         let inodes = &mut self.state.lock().inodes;
         let mut is_replaced = |ino| inodes.get(ino).is_ok_and(|inode| matches!(inode.link, Link::Stale));
-        let (_, (holder, span)) = conflicts
+        let (_, (holder, span), closing) = conflicts
             .into_iter()
-            .find(|&(other, _)| other == ino || is_replaced(other) || is_replaced(ino))?;
-        Some((Some(holder), span))
+            .find(|&(other, ..)| other == ino || is_replaced(other) || is_replaced(ino))?;
+        Some((Some(holder), Busy { span, closing: closing.map(|number| (0, number)) }))
     }
 
     pub async fn test_lock(&self, target: Target, owner: Owner, want: Span) -> Result<Option<Obstacle>> {
-        let path = self.locked_path(target)?;
+        let (path, names) = self.locked_paths(target)?;
+        if let Some((holder, busy)) = self.obstacle(&path, target, owner, want) {
+            return Ok(Some((holder, busy.span)));
+        }
+        for name in [path].iter().chain(&names) {
+            let key = LockKey::new(target.0, name);
+            if let Some(busy) = self.session.test_lock(key, want).await.map_err(lock_errno)? {
+                return Ok(Some((None, busy.span)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// If it fails or is dropped, the site may have granted something that [`Self::give_up`] must give back.
+    async fn try_lock(&self, target: Target, owner: Owner, want: Span) -> Result<Option<Obstacle<Busy>>> {
+        let file = turn_of(target);
+        let _turn = self.locks.files.take(&file).await;
+        let (path, names) = self.locked_paths(target)?;
         if let Some(obstacle) = self.obstacle(&path, target, owner, want) {
             return Ok(Some(obstacle));
         }
-        let key = LockKey::new(target.0, &path);
-        Ok(self.session.test_lock(key, want).await.map_err(lock_errno)?.map(|span| (None, span)))
-    }
-
-    async fn try_lock(
-        &self,
-        path: &Path,
-        target: Target,
-        owner: Owner,
-        want: Span,
-    ) -> Result<Option<Obstacle>> {
-        let _turn = self.locks.turns.take(path).await;
-        if let Some(obstacle) = self.obstacle(path, target, owner, want) {
-            return Ok(Some(obstacle));
+        self.locks.held.lock().entry(target).or_insert_with(|| Held::new(path.clone()));
+        let obstacle = async {
+            for name in &names {
+                if let Some(busy) = self.lock_name(target, name, want).await? {
+                    return Ok(Some((None, busy)));
+                }
+            }
+            let _turn = self.locks.paths.take(&path).await;
+            if let Some(obstacle) = self.obstacle(&path, target, owner, want) {
+                return Ok(Some(obstacle));
+            }
+            let key = LockKey::new(target.0, &path);
+            let busy = self.session.try_lock(key, want).await.map_err(lock_errno)?;
+            if busy.is_none() {
+                self.locks.held.lock().entry(target).and_modify(|held| held.owners.set(owner, want));
+            }
+            Ok::<_, Errno>(busy.map(|busy| (None, busy)))
+        };
+        let obstacle = obstacle.await?;
+        if obstacle.is_some() {
+            let paths = self.locks.change(target, |_| ());
+            drop(self.give_back(target.0, paths.into_iter().filter(|name| *name != path)).await);
         }
-        let busy = self.session.try_lock(LockKey::new(target.0, path), want).await.map_err(lock_errno)?;
-        if busy.is_none() {
-            let mut held = self.locks.held.lock();
-            held.entry(target).or_insert_with(|| (path.clone(), Owners::default())).1.set(owner, want);
-        }
-        Ok(busy.map(|span| (None, span)))
+        Ok(obstacle)
     }
 
     /// Fails if the site gives no ruling within `timeout`, or once `interrupted` resolves.
@@ -136,20 +189,20 @@ impl Volume {
             let is_it = |other: Owner, span: Span| {
                 other.id == owner.id && span.exclusive == exclusive && span.overlaps(&want)
             };
-            self.locks.owners(target, |owners| owners.any(is_it)) == Some(true)
+            self.locks.is_held(target, is_it)
         };
         let lowers = !want.exclusive && had(true);
         if target.0 == LockKind::File && want.exclusive && had(false) {
             // As in Linux, or two that convert at once would wait for each other.
             self.unlock(target, move |other| other.id == owner.id, want).await?;
         }
-        let (path, began) = (self.locked_path(target)?, Instant::now());
+        let mut patience = Patience::new(target.0, timeout);
         let acquire = async {
             for attempts in 0.. {
                 let released = self.locks.released.notified();
-                let attempt = tokio::time::timeout(timeout, self.try_lock(&path, target, owner, want));
-                let Some((holder, _)) = attempt.await.map_err(|_| Errno::ENOLCK)?? else { break };
-                ensure(waits || (target.0 == LockKind::File && began.elapsed() < CLOSING), Errno::EAGAIN)?;
+                let attempt = tokio::time::timeout(timeout, self.try_lock(target, owner, want));
+                let Some((holder, busy)) = attempt.await.map_err(|_| Errno::ENOLCK)?? else { break };
+                ensure(waits || patience.lasts(busy), Errno::EAGAIN)?;
                 match holder.filter(|_| waits) {
                     Some(holder) => {
                         let _waiting = (target.0 == LockKind::Bytes)
@@ -168,13 +221,16 @@ impl Volume {
             () = interrupted => Err(Errno::EINTR),
         };
         match result {
-            Ok(()) if lowers => self.give_up(path, target, |_| ()).await,
+            Ok(()) => {
+                drop(tokio::time::timeout(timeout, self.follow_missed_names(target)).await);
+                if lowers { self.give_up(target, |_| ()).await } else { Ok(()) }
+            }
+            Err(Errno::EAGAIN | Errno::EDEADLK) => result,
             // The site may have granted it at the last moment.
-            Err(Errno::EINTR | Errno::ENOLCK) => {
-                drop(self.give_up(path, target, |_| ()));
+            Err(_) => {
+                drop(self.give_up(target, |_| ()));
                 result
             }
-            result => result,
         }
     }
 
@@ -185,41 +241,50 @@ impl Volume {
         whose: F,
         span: Span,
     ) -> impl Future<Output = Result<()>> + use<F> {
-        let is_affected =
-            |(_, owners): &&(Path, Owners)| owners.any(|owner, held| whose(owner) && held.overlaps(&span));
-        let path = self.locks.held.lock().get(&target).filter(is_affected).map(|(path, _)| path.clone());
-        let unlocking = path.map(|path| self.give_up(path, target, move |owners| owners.remove(whose, span)));
+        let is_affected = self.locks.is_held(target, |owner, held| whose(owner) && held.overlaps(&span));
+        let unlocking = is_affected.then(|| self.give_up(target, move |owners| owners.remove(whose, span)));
         async { futures::future::OptionFuture::from(unlocking).await.unwrap_or(Ok(())) }
     }
 
     /// Saves what has been written, makes the change, and gives back to the site what no owner has any more.
     fn give_up<F: FnOnce(&mut Owners) + Send + 'static>(
         self: &Arc<Self>,
-        path: Path,
         target: Target,
         change: F,
     ) -> impl Future<Output = Result<()>> + use<F> {
         let volume = self.clone();
         let task = tokio::spawn(async move {
-            let turn = volume.locks.turns.take(&path).await;
+            let file = turn_of(target);
+            let turn = volume.locks.files.take(&file).await;
             volume.write_back_all().await;
             volume.drain().await;
-            let keep = {
-                let mut held = volume.locks.held.lock();
-                held.entry(target).and_modify(|(_, owners)| change(owners));
-                held.retain(|_, (_, owners)| !owners.is_empty());
-                let same = held.iter().filter(|(other, (at, _))| other.0 == target.0 && *at == path);
-                let mut spans: Vec<_> = same.flat_map(|(_, (_, owners))| owners.spans()).collect();
-                spans.sort_unstable();
-                spans.dedup();
-                spans
-            };
-            let unlocked = volume.session.unlock(LockKey::new(target.0, &path), keep);
+            let paths = volume.locks.change(target, change);
+            let unlocked = volume.give_back(target.0, paths).await;
             drop(turn);
             volume.locks.released.notify_waiters();
-            unlocked.await.map_err(errno)
+            futures::future::try_join_all(unlocked).await.map(drop).map_err(errno)
         });
         async { task.await.unwrap_or(Err(Errno::EIO)) }
+    }
+
+    /// Begins to unlock what no inode needs of these paths.
+    async fn give_back<P: IntoIterator<Item = Path>>(
+        &self,
+        kind: LockKind,
+        paths: P,
+    ) -> Vec<impl Future<Output = plait_client::Result<()>> + use<P>> {
+        let mut unlocked = Vec::new();
+        for path in paths {
+            let _turn = self.locks.paths.take(&path).await;
+            let mut keep = Vec::new();
+            for (_, held) in self.locks.held.lock().iter().filter(|(other, _)| other.0 == kind) {
+                keep.extend(held.spans_at(&path));
+            }
+            keep.sort_unstable();
+            keep.dedup();
+            unlocked.push(self.session.unlock(LockKey::new(kind, &path), keep));
+        }
+        unlocked
     }
 
     /// The sole right at the site to create `path`, or `EEXIST`.

@@ -265,6 +265,7 @@ impl Volume {
         self.make_explicit(&mut self.state.lock(), &dir)?;
         let last = self.drain().await;
         self.admit(Intent::Change).await?;
+        self.extend_locks(&from, &to).await?;
         // Once begun it runs to its end, even if the caller gives up: the inodes must follow their files.
         let renaming = tokio::spawn(async move {
             let mut taken = Taken::default();
@@ -360,6 +361,7 @@ impl Volume {
         }
         self.drain().await;
         self.admit(Intent::Change).await?;
+        self.extend_locks(&from, &to).await?;
         // As for a rename, and no write may come before the inode has both names.
         let linking = tokio::spawn(async move {
             let _alone = alone;

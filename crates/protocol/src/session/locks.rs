@@ -30,6 +30,7 @@ struct Holding {
     wrote: Option<Position>,
     due: Now,
     unasked_until: Time,
+    closing: Option<Version>,
 }
 
 struct Release<W> {
@@ -37,6 +38,8 @@ struct Release<W> {
     /// What was held, and still is until the operations up to `after` are settled.
     was: Vec<Span>,
     after: Seq,
+    /// The close that it has all the effects of.
+    closed: Option<Version>,
     deadline: Now,
     waiter: W,
 }
@@ -80,6 +83,12 @@ impl<W> Locks<W> {
         self.holdings.range(..LockKey { kind: LockKind::Name, path: 0 })
     }
 
+    /// Names are counted apart, so that a session with all the locks that it may have can still make and remove files.
+    fn is_full(&self, kind: LockKind) -> bool {
+        let is_alike = |key: &&LockKey| (key.kind == LockKind::Name) == (kind == LockKind::Name);
+        self.holdings.len() >= MOST_LOCKS && self.holdings.keys().filter(is_alike).count() >= MOST_LOCKS
+    }
+
     /// What a change has to name: every lock on a file, and that on the name which it makes.
     pub fn guarding(&self, draft: Option<&Draft>, time: Time) -> Result<Vec<Grant>, Error> {
         let Some(edit) = draft.and_then(|draft| draft.edits.first()).filter(|_| !self.is_empty()) else {
@@ -96,7 +105,7 @@ impl<W> Locks<W> {
     }
 
     fn telling(&self, key: LockKey) -> Telling {
-        let Holding { wrote, version, granted, held, .. } = &self.holdings[&key];
+        let Holding { wrote, version, granted, held, closing, .. } = &self.holdings[&key];
         let pending =
             self.releases.iter().filter(|release| release.key == key).flat_map(|release| &release.was);
         let mut held: Vec<_> = held.iter().chain(pending).copied().collect();
@@ -111,6 +120,7 @@ impl<W> Locks<W> {
             unasked_until: 0,
             saved: 0,
             is_early: false,
+            closing: *closing,
         }
     }
 
@@ -152,7 +162,7 @@ impl<W> Session<W> {
             {
                 Ok(Outcome::Response(Box::new(Value::Lock(Ruling::Again).into())))
             }
-            _ if spans >= MOST_SPANS || (holding.is_none() && self.locks.holdings.len() >= MOST_LOCKS) => {
+            _ if spans >= MOST_SPANS || (holding.is_none() && self.locks.is_full(key.kind)) => {
                 Err(Error::Invalid(format!(
                     "a session may hold {MOST_LOCKS} locks, with {MOST_SPANS} ranges in each"
                 )))
@@ -185,8 +195,30 @@ impl<W> Session<W> {
             return self.events.push_back(Event::Done(waiter, result));
         };
         let (was, after) = (std::mem::replace(&mut holding.held, keep), self.outbox.last().unwrap_or(0));
-        self.locks.releases.push_back(Release { key, was, after, deadline, waiter });
+        self.locks.releases.push_back(Release { key, was, after, closed: None, deadline, waiter });
         self.release_locks(now);
+    }
+
+    /// Tells the lock's panel that a close may be about to end the hold, and returns the number for [`Self::end_closing`].
+    pub fn begin_closing(&mut self, now: Now, key: LockKey, deadline: Now, waiter: W) -> Version {
+        if !matches!(self.grant(key), Ok(Some(_))) {
+            self.events.push_back(Event::Done(waiter, Ok(Outcome::Acknowledged(None))));
+            return 0;
+        }
+        self.begin_waiting(now);
+        let holding = self.locks.revise(key);
+        let version = *holding.closing.insert(holding.version);
+        self.tell(now, key, self.locks.telling(key), deadline, Some(waiter));
+        version
+    }
+
+    /// Takes that back, after the releases so far.
+    pub fn end_closing(&mut self, now: Now, key: LockKey, version: Version, deadline: Now, waiter: W) {
+        if self.locks.holdings.get(&key).is_some_and(|holding| holding.closing == Some(version)) {
+            let (was, closed) = (Vec::new(), Some(version));
+            self.locks.releases.push_back(Release { key, was, after: 0, closed, deadline, waiter });
+            self.release_locks(now);
+        }
     }
 
     /// Tells the lock's panel where the writes so far end, once they are settled, as a release does.
@@ -223,6 +255,12 @@ impl<W> Session<W> {
         self.ended.clone().map_or_else(|| Locks::<W>::grants(self.locks.on_files()), Err)
     }
 
+    /// Likewise for one lock.
+    pub fn grant(&self, key: LockKey) -> Result<Option<Grant>, Error> {
+        let holding = self.locks.holdings.get_key_value(&key).into_iter();
+        self.ended.clone().map_or_else(|| Ok(Locks::<W>::grants(holding)?.pop()), Err)
+    }
+
     /// All locks of which a voter may know.
     pub fn lock_keys(&self) -> Vec<LockKey> {
         self.locks.holdings.keys().copied().collect()
@@ -230,10 +268,12 @@ impl<W> Session<W> {
 
     pub(super) fn release_locks(&mut self, now: Now) {
         let first_open = self.outbox.first().unwrap_or(Seq::MAX);
-        while let Some(Release { key, deadline, waiter, .. }) =
+        while let Some(Release { key, closed, deadline, waiter, .. }) =
             self.locks.releases.pop_front_if(|it| it.after < first_open)
         {
-            self.locks.revise(key).wrote = self.past.last().filter(|_| self.outbox.has_edited);
+            let holding = self.locks.revise(key);
+            holding.wrote = self.past.last().filter(|_| self.outbox.has_edited);
+            holding.closing.take_if(|version| Some(*version) == closed);
             self.tell(now, key, self.locks.telling(key), deadline, Some(waiter));
         }
     }
@@ -242,7 +282,7 @@ impl<W> Session<W> {
         let Some(holding) = self.locks.holdings.get_mut(&key) else { return };
         holding.due = now + RENEW_EVERY;
         if telling.held.is_empty() {
-            (holding.granted, holding.is_lost) = (None, false);
+            (holding.granted, holding.is_lost, holding.closing) = (None, false, None);
         }
         let open = self.locks.given_up.or(self.outbox.first());
         let saved = open.map_or(self.next_id, |seq| seq - 1);

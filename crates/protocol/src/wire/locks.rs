@@ -12,7 +12,7 @@ use crate::ms;
 
 /// A holder that a voter has not heard from for this long may lose its lock to another.
 pub const LEASE: Duration = ms(10_000);
-/// The most locks that a session may hold, and the most spans in each.
+/// The most locks that a session may hold on files, and again on names, and the most spans in each.
 pub const MOST_LOCKS: usize = 4096;
 pub const MOST_SPANS: usize = 1024;
 
@@ -105,6 +105,16 @@ pub struct Telling {
     pub saved: Seq,
     /// It reads early, so its writes may be held back for as long as a backlog takes.
     pub is_early: bool,
+    /// The version at which it learned of a close that may end the hold, until it knows whether that has.
+    pub closing: Option<Version>,
+}
+
+/// What another session holds in the way of a want.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Busy {
+    pub span: Span,
+    /// See [`Telling::closing`].
+    pub closing: Option<(SessionId, Version)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,8 +124,7 @@ pub enum Ruling {
         /// So has any cut that covers all of these.
         enough: Vec<CutName>,
     },
-    /// Another session holds this.
-    Busy(Span),
+    Busy(Busy),
     /// The votes were split.
     Again,
     /// No majority knows the grant.
@@ -256,6 +265,7 @@ pub struct Conflict {
     pub version: Version,
     pub span: Span,
     pub has_expired: bool,
+    pub closing: Option<Version>,
 }
 
 /// What a voter knows of one session and one lock.
@@ -275,6 +285,7 @@ pub struct Hold {
     /// The last operation that it has let through.
     pub passed: Seq,
     pub is_early: bool,
+    pub closing: Option<Version>,
     /// What it takes to find its writes, if it has ended without word of them.
     pub proof: Proof,
 }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use plait_client::{Error, LockKey, LockKind, Path, Span};
 use plait_model::SiteId;
-use plait_protocol::wire::locks::{LEASE, LockMessage};
+use plait_protocol::wire::locks::{LEASE, LockMessage, MOST_LOCKS};
 use plait_protocol::wire::peer::Message;
 use plait_sim::{Crash, node};
 
@@ -613,4 +613,22 @@ fn a_creator_that_was_stopped_past_its_lease_never_replaces_the_next() {
             assert_eq!(read(sim, node(0, 2), "f").await.unwrap(), "next");
         });
     }
+}
+
+#[test]
+fn a_session_with_all_the_locks_that_it_may_have_removes_a_file() {
+    unsettled_case(&[THREE], async |sim| {
+        let (holder, name) = (open(sim, node(0, 0)).await, Path::file("f").unwrap());
+        holder.put("f", "data").await.unwrap();
+        let names: Vec<_> = (0..MOST_LOCKS).map(|number| format!("lock{number}")).collect();
+        for names in names.chunks(512) {
+            join_all(names.iter().map(|name| lock(&holder, name))).await;
+        }
+        assert!(matches!(holder.session.try_lock(key("one more"), ALL).await, Err(Error::Invalid(_))));
+        let claim = holder.session.reserve(&name).await.unwrap();
+        sim.sleep(ms(200)).await;
+        holder.write("f", Effect::Delete).await.unwrap();
+        claim.release().await.unwrap();
+        assert_eq!(text(&holder, "f").await, None);
+    });
 }

@@ -189,8 +189,8 @@ impl Locks {
         turn: Turn,
     ) -> Option<Turn> {
         let turn = match turn {
-            Turn::Write(op) if op.locks.len() > MOST_LOCKS => {
-                let reason = format!("a write may name {MOST_LOCKS} locks");
+            Turn::Write(op) if op.locks.len() > 2 * MOST_LOCKS => {
+                let reason = format!("a write may name {} locks", 2 * MOST_LOCKS);
                 Turn::Refuse(op, Refusal::anywhere(Error::Invalid(reason)))
             }
             turn => turn,

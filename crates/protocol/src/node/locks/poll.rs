@@ -81,7 +81,9 @@ impl Poll {
             return Tally::No(Ruling::Lost);
         } else if let Some(held) = conflicts.clone().filter(is_live).find(|one| same(one).count() >= majority)
         {
-            return Tally::No(Ruling::Busy(held.span));
+            let closing =
+                same(held).max_by_key(|it| it.version).and_then(|it| Some((it.session, it.closing?)));
+            return Tally::No(Ruling::Busy(Busy { span: held.span, closing }));
         }
         let expired: Vec<_> =
             conflicts.clone().filter(|it| !is_live(it)).map(|it| (it.session, it.version)).collect();

@@ -167,13 +167,20 @@ impl Table {
         let conflict = |(session, entry): (SessionId, &Entry)| {
             let span = *entry.hold.spans.iter().find(|span| span.conflicts(&want))?;
             let has_expired = self.clock > entry.heard + LEASE;
-            Some(Conflict { session, version: entry.hold.version, span, has_expired })
+            Some(Conflict {
+                session,
+                version: entry.hold.version,
+                span,
+                has_expired,
+                closing: entry.hold.closing,
+            })
         };
         self.others(lock, session).filter_map(conflict).take(MOST_CONFLICTS).collect()
     }
 
     fn tell(&mut self, lock: LockId, session: SessionId, telling: Telling) -> Verdict {
-        let Telling { version, granted, held, want, wrote, unasked_until, saved, is_early } = telling;
+        let Telling { version, granted, held, want, wrote, unasked_until, saved, is_early, closing } =
+            telling;
         self.settle_one((lock, session), |passage| passage.last <= saved);
         let is_known = granted.is_none_or(|granted| self.knows(lock, session, granted));
         let is_new = !self.entries.contains_key(&(lock, session));
@@ -201,7 +208,8 @@ impl Table {
             return verdict;
         }
         let hold = &mut entry.hold;
-        (hold.version, hold.wrote, hold.is_early) = (version, wrote.or(hold.wrote), is_early);
+        (hold.version, hold.wrote) = (version, wrote.or(hold.wrote));
+        (hold.is_early, hold.closing) = (is_early, closing);
         if held.is_empty() && !hold.spans.is_empty() && want.is_none() && hold.passed > saved {
             // The session has given up on a write, which its position does not cover.
             self.lose_track((lock, session));
@@ -247,12 +255,13 @@ impl Table {
     }
 
     fn adopt(&mut self, lock: LockId, session: SessionId, telling: Telling) {
-        let Telling { version, granted, mut held, want, wrote, unasked_until, is_early, .. } = telling;
+        let Telling { version, granted, mut held, want, wrote, unasked_until, is_early, closing, .. } =
+            telling;
         let Some(granted) = want.map(|_| version).or(granted) else { return };
         let (clock, Entry { hold, heard, .. }) = (self.clock, self.entry(lock, session));
         if version >= hold.version && Some(granted) > hold.expired {
             held.extend(want);
-            hold.is_early = is_early;
+            (hold.is_early, hold.closing) = (is_early, closing);
             (hold.time, hold.wrote) = (hold.time.max(unasked_until), wrote.or(hold.wrote));
             (*heard, hold.version, hold.grants, hold.spans) =
                 (clock, version, Some((granted, granted)), held);
