@@ -32,24 +32,27 @@ When a replica has both a write and a rename that missed it, it stores the write
 An index test reads every view in every order of arrival. The simulator's oracle works late files out by itself, and the history checker's rule `kept` looks for every synced append while mounts at three sites rotate logs.
 
 ## Within a site
-Late files are safe but a nuisance, so a site avoids them. A writer announces its write and then asks for renames. A renamer announces its rename and then asks for writes.
-One of them sees the other: the writer fails with `ESTALE`, or the renamer moves the write from the late file to the new name, in one operation.
-It moves [only appends](bugs/a_rename_does_not_mix_two_versions_of_a_file.md).
-A writer that finds its file gone asks the index whether the rename took its last write, and succeeds if so. If the panel is silent, the late file stays.
+Late files are safe but a nuisance, so a site orders the two. A renamer claims the name that it moves, then asks for writes, and releases the name once it has
+announced the rename. A writer announces its write, waits until nobody claims its path or a directory above, and then asks for renames. So the renamer
+finds the write, or the writer finds the rename. The writer then asks the index whether that took its last write, and fails with `ESTALE` if not.
 
-Between sites nothing moves a late file. Nor does anything move the write that was told `ESTALE`, unless the renamer still finds it.
+At first the renamer claimed nothing, and afterwards moved what it had missed from the late file to the new name. That
+[mixed versions](bugs/a_rename_does_not_mix_two_versions_of_a_file.md), since a late file knows no truncation or `chmod`.
+
+The late file is the net under all this. It keeps a confirmed write if the renamer is stopped for longer than its claim lasts, or if Python or `plait mv`
+get no answer from the panel within 2 s and go on. Nothing moves a late file.
 
 ## Costs
 | What | Cost |
 | --- | --- |
 | A put | One comparison in the path's hash. |
 | A write through an open file | One look-up in the index for each path and feed. |
-| `close`, `fsync` or `flush` after such a write | One more round trip to the panel. Python also looks before each append. |
-| A rename | One more index row for each file and directory, kept for good. A mount makes one more round trip, and Python and `plait mv` three, with a fourth beside the first read. For a directory they wait for the site's writes once more, or twice. |
+| `close`, `fsync` or `flush` after such a write | Two more round trips to the panels, one of them with a question for each directory above. Python also looks before each append. It waits for a rename of its file or of a directory above, or 10 s for a renamer that has died, and then gets `ESTALE` if that missed a write. |
+| A rename | One more index row for each file and directory, kept for good. A mount makes one more round trip for a file, and Python and `plait mv` two. For a directory those claim both names, and wait for the site's writes. |
 | An implicit directory in a mount | One more round trip for each look-up that the cache cannot answer. |
 | A path in a mount | The kernel keeps no directory's name, so each component reaches the mount. |
 
-Those are counted from the code. Timing could not resolve them: with debug builds on an overloaded machine, the median of 200 calls was 0.9 ms for a put, 4.9 ms to open, append
+Those are counted from the code. Timing could not resolve them: with debug builds on an overloaded machine, the median of 200 calls in the first design was 0.9 ms for a put, 4.9 ms to open, append
 and close, 4.8 ms for a mount's rename and 2.9 ms for Python's. The code from before took 1.6, 7.2, 7.7 and 3.1 ms two minutes later, so the load mattered more than the change.
 
 Python's rename first asked the panel and only then read. A silent panel then delayed the rename until its node no longer answered, so the two now run side by side.

@@ -8,7 +8,7 @@ had new bytes before the tail of an older version.
 **Cause.** The renamer repeated the writes that it had missed on the new file, but not the truncation before them. A late file has
 no trace of that.
 
-**Fix.** It repeats only appends. The cost: a write at an offset that succeeds during a rename [stays in its late
-file](a_closed_write_goes_to_the_new_name.md), which can itself hold several versions.
+**Fix.** It [repeats nothing](a_closed_write_goes_to_the_new_name.md). Repeating only the appends was tried first, and left confirmed writes
+at an offset in late files.
 
 **Test.** The case of this name.

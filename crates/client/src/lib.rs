@@ -60,7 +60,6 @@ pub use plait_protocol::wire::client::Content;
 pub use plait_protocol::wire::locks::{Busy, LockKey, LockKind, Span};
 pub use port::{Port, Signal};
 pub use read::{Download, Listing, Reader};
-pub use rename::Taken;
 pub use session::{Options, Session};
 pub use walk::{Last, Place};
 pub use watch::Watch;

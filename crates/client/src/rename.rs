@@ -1,7 +1,7 @@
 //! Renames and copies: they read a view, then write records that name the same stored bytes.
 
-mod late;
 mod parts;
+mod writers;
 
 use std::collections::BTreeSet;
 
@@ -13,7 +13,6 @@ use plait_protocol::Error;
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::{Edit, Read};
 
-pub use self::late::Taken;
 use crate::port::unexpected;
 use crate::{Reader, Result, Session, gate};
 

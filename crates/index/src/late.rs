@@ -128,17 +128,8 @@ pub fn fate(
     let Some(write) = write else {
         return if all.is_empty() { removal(reader, name, born, decided_by) } else { Ok(Fate::Renamed) };
     };
-    for rename in all.iter().filter(|rename| rename.took(born)) {
-        if rename.mask.hides(write) {
-            return Ok(Fate::Carried);
-        }
-        for writes in Writes::ALL {
-            let fetches = renames(reader, &late_name(name, writes, rename.time), write)?;
-            if let Some(fetch) = fetches.iter().find(|fetch| fetch.mask.hides(write)) {
-                decided_by.push(fetch.position);
-                return Ok(Fate::Carried);
-            }
-        }
+    if all.iter().any(|rename| rename.took(born) && rename.mask.hides(write)) {
+        return Ok(Fate::Carried);
     }
     Ok(if all.is_empty() { Fate::Stays } else { Fate::Renamed })
 }

@@ -33,7 +33,7 @@ pub enum Fate {
     /// Said only when no write is asked about.
     Deleted,
     Renamed,
-    /// It was renamed, and the write that was asked about went along, at once or from its late file.
+    /// It was renamed, and the write that was asked about went along.
     Carried,
 }
 

@@ -1,4 +1,3 @@
-# xfail sometimes
 """At one healthy site a job appends a record to a file and updates the count in its header, and closes it. Another process
 renames the job's directory. docs/concepts.md: within a site, a write whose close succeeded goes to the new name.
 With `scatter` the job makes 300 small writes at offsets instead. Control: it only updates the header."""

@@ -1,4 +1,3 @@
-# xfail sometimes
 """At one healthy site two mounts map one file. One counts up in the even bytes and the other in the odd ones, with msync after
 each step. Another process renames the directory. At the new name no byte may be below what its writer had synced.
 Control: the directory is copied, and the original is checked."""

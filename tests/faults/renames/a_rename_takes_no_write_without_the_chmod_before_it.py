@@ -1,4 +1,4 @@
-# also: append; xfail sometimes
+# also: append
 """At one healthy site a job opens a file, makes it private with fchmod, writes a secret and closes it. Another process renames the
 job's directory meanwhile. The secret must not be in a file that others may read. Control: the directory is copied."""
 

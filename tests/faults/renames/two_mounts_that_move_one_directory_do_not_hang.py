@@ -1,4 +1,3 @@
-# xfail sometimes
 """Two workers at one site, each in its own mount, race for a job by renaming its directory from todo/ to doing/.
 One calls renameat2(RENAME_NOREPLACE), as coreutils' `mv` does, and the other rename(2). Meanwhile one node pauses for 0.3 s.
 Both must return promptly. Control: both call rename(2)."""

@@ -123,7 +123,7 @@ fn late_bytes_stay_until_their_late_file_goes_though_the_rename_was_pruned() {
 }
 
 #[test]
-fn a_write_is_carried_if_its_rename_took_it_at_once_or_from_the_late_file() {
+fn a_write_is_carried_only_if_the_rename_of_its_file_took_it() {
     let mut script = Script::new(Replica::in_memory());
     let fate = |script: &Script, born, write| match script
         .now()
@@ -142,7 +142,7 @@ fn a_write_is_carried_if_its_rename_took_it_at_once_or_from_the_late_file() {
     script.write(2, 3, "f", departure(&writes[..1], BORN, true));
     assert_eq!(fates(&script), [Fate::Carried, Fate::Renamed]);
     script.write(2, 5, &late_path(Writes::Appended, 3), departure(&writes[1..], BORN, true));
-    assert_eq!(fates(&script), [Fate::Carried; 2]);
+    assert_eq!(fates(&script), [Fate::Carried, Fate::Renamed]);
     script.write(0, 7, "f", Change::Delete);
     let since = [BORN, key(6, 0), key(8, 0)].map(|since| fate(&script, since, None));
     assert_eq!(since, [Fate::Renamed, Fate::Deleted, Fate::Stays]);

@@ -114,6 +114,12 @@ impl Volume {
         Ok(())
     }
 
+    /// Waits for the renames at or above `path` that may have read before its writes were announced.
+    pub(super) async fn outwait_renames(&self, path: &Path) -> Result<()> {
+        let (session, path) = (self.session.clone(), path.clone());
+        self.ask_panel(|| async move { session.outwait_renames(&path).await }).await
+    }
+
     /// Covers the writes that the session has taken so far.
     pub(super) async fn announce(&self, path: &Path) -> Result<()> {
         self.ask_panel(|| self.session.announce(path)).await

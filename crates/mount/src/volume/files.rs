@@ -329,9 +329,13 @@ impl Volume {
         Ok(())
     }
 
-    /// Makes the next look at the file show the renames that its announced writes came too late for. A renamer
-    /// announces and looks in the same order, so it finds those writes if this does not find the rename.
+    /// Makes the next look at the file show the renames that its announced writes came too late for. Any other
+    /// rename finds those writes.
     async fn meet_renames(&self, ino: u64) -> Result<()> {
+        // Not with the paths held, since the renamer may be waiting for a call that needs them.
+        if let Some(path) = self.path_of(ino)? {
+            self.outwait_renames(&path).await?;
+        }
         let _paths = self.paths.read().await;
         let Some(path) = self.path_of(ino)? else { return Ok(()) };
         self.state.lock().cache.doubt(&path);

@@ -1,12 +1,12 @@
 //! Looking up, making, removing and moving names. Each change returns once it is acknowledged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::{AccessFlags, Errno, RenameFlags};
-use plait_client::{Attrs, Claim, Error, Kind, Path, Stat, Taken};
+use plait_client::{Attrs, Claim, Error, Kind, Path, Stat};
 use plait_model::OrderKey;
 
 use super::fence::Intent;
@@ -231,34 +231,39 @@ impl Volume {
             Ok::<_, Errno>((dir, from, volume.child(to.0, to.1, AccessFlags::W_OK).await?.1))
         };
         let (_, from, to) = ends(&self).await?;
-        // Only what the view has is moved.
         futures::try_join!(self.catch_up(&from, async {}), self.catch_up(&to, async {}))?;
-        self.catch_up_unless_told().await?;
         let is_dir = self.stat(&from).await?.ok_or(Errno::ENOENT)?.is_dir();
         let is_exclusive = flags.contains(RenameFlags::RENAME_NOREPLACE);
         // Of two that move one name, the second must find it gone, and of two directories that move to one name, the
         // second must find the first there. All take their claims in one order.
-        let mut names = vec![&from];
-        names.extend((is_dir && !is_exclusive && to != from).then_some(&to));
-        names.sort_unstable();
-        let mut claims = Vec::new();
-        for name in names {
-            claims.push(self.reserve(name).await?.0);
+        let (mut claims, mut is_taken) = (Vec::new(), false);
+        for name in BTreeSet::from([&from, if is_dir || is_exclusive { &to } else { &from }]) {
+            if !is_exclusive || *name != to {
+                claims.push(self.reserve(name).await?.0);
+                continue;
+            }
+            match self.claim(name).await {
+                // A source that has gone is the better reason.
+                Err(Errno::EEXIST) => is_taken = true,
+                claim => claims.push(claim?),
+            }
         }
+        // Only what the view has is moved. From here on, a writer's `close` waits for the claim.
+        self.catch_up_unless_told().await?;
         if is_dir {
             self.catch_up_everywhere().await?;
             self.check_dirs_below(&from).await?;
+        } else {
+            self.catch_up(&from, async {}).await?;
         }
         ensure(self.stat(&from).await?.ok_or(Errno::ENOENT)?.is_dir() == is_dir, Errno::ESTALE)?;
+        ensure(!is_taken, Errno::EEXIST)?;
         // Either directory may have turned out to be gone.
         let (dir, ..) = ends(&self).await?;
         // The kernel has checked this too, but against what it found earlier.
         if let Some(old) = self.stat(&to).await? {
-            ensure(!flags.contains(RenameFlags::RENAME_NOREPLACE), Errno::EEXIST)?;
+            ensure(!is_exclusive, Errno::EEXIST)?;
             ensure(old.is_dir() == is_dir, if is_dir { Errno::ENOTDIR } else { Errno::EISDIR })?;
-        }
-        if is_exclusive {
-            claims.push(self.claim(&to).await?);
         }
         self.preserve(&to).await?;
         ensure(!self.state.lock().closed, Errno::EIO)?;
@@ -268,9 +273,7 @@ impl Volume {
         self.extend_locks(&from, &to).await?;
         // Once begun it runs to its end, even if the caller gives up: the inodes must follow their files.
         let renaming = tokio::spawn(async move {
-            let mut taken = Taken::default();
             let renamed = self.session.rename_each(&from, &to, |moved| {
-                taken.note(moved);
                 // An open file that someone else has replaced must not follow the replacement.
                 let inodes = &mut self.state.lock().inodes;
                 if let Some(ino) =
@@ -280,38 +283,29 @@ impl Volume {
                 }
             });
             let mut renamed = renamed.await;
+            // A writer below who has waited for the claim looks there next.
+            let left = if is_dir && renamed.is_ok() { self.announce_dir(&from).await } else { Ok(()) };
             renamed =
                 futures::future::try_join_all(claims.into_iter().map(Claim::release)).await.and(renamed);
-            let key = {
+            {
                 let (_alone, mut state) = (alone, self.state.lock());
                 state.cache.moved(&from, &to);
                 if is_dir || renamed.is_err() {
                     state.cache.clear(last);
                 }
-                renamed.map_err(errno)?.inspect(|&key| state.inodes.rename(&from, &to, key))
-            };
+                if let Some(key) = renamed.map_err(errno)? {
+                    state.inodes.rename(&from, &to, key);
+                }
+            }
             let announced = match (is_dir, is_exclusive) {
-                (true, _) => futures::try_join!(self.announce_dir(&from), self.announce_dir(&to)).map(drop),
+                (true, _) => self.announce_dir(&to).await,
                 (false, true) => Ok(()),
                 (false, false) => self.announce(&to).await,
             };
             let listed = futures::try_join!(self.announce_entry(&from), self.announce_entry(&to));
-            if let Some(key) = key {
-                self.fetch_late([&from, &to], is_dir, key, taken).await;
-            }
-            listed.and(announced)
+            listed.and(announced).and(left)
         });
         renaming.await.unwrap_or(Err(Errno::EIO))
-    }
-
-    /// Ends an announced rename, with the writes that others had confirmed before they could know of it. If that
-    /// fails they stay in late files.
-    async fn fetch_late(&self, ends @ [from, _]: [&Path; 2], is_dir: bool, key: OrderKey, taken: Taken) {
-        _ = if is_dir { self.catch_up_everywhere().await } else { self.catch_up(from, async {}).await };
-        for changed in self.session.fetch_late(ends, key, taken).await {
-            self.state.lock().cache.doubt_name(&changed);
-            _ = self.announce(&changed).await;
-        }
     }
 
     /// A name that the inode still has.
