@@ -40,7 +40,7 @@ try:
     reader.execute("commit")
     check("the sum in one transaction", first + second == 100, first + second)
 except sqlite3.Error as error:
-    check("the transaction", True, error)
+    check("the transaction", "malformed" not in str(error), error)
 reader.close()
 transfer.join()
 verdict("100, or an error")

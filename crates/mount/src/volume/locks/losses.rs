@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::try_join_all;
 use plait_client::{LockKey, Stat};
 
-use super::ON_FILES;
+use super::{ON_FILES, lock_errno};
 use crate::errors::{Result, errno};
 use crate::volume::Volume;
 
@@ -17,10 +17,11 @@ impl Volume {
         for kind in ON_FILES {
             let found = self.locks.held.lock().get(&(kind, ino)).map(|held| (held.keys(kind), held.read));
             let Some((keys, read)) = found else { continue };
+            // SQLite takes `EIO` from a read for damage to the database.
             if read == state {
-                keys.into_iter().try_for_each(|key| self.session.check_lock(key)).map_err(errno)?;
+                keys.into_iter().try_for_each(|key| self.session.check_lock(key)).map_err(lock_errno)?;
             } else {
-                self.confirm_keys(keys).await?;
+                self.confirm_keys(keys).await.map_err(lock_errno)?;
                 self.locks.held.lock().entry((kind, ino)).and_modify(|held| held.read = state);
             }
         }
@@ -36,13 +37,10 @@ impl Volume {
             return Ok(());
         }
         let keys = |kind| self.locks.held.lock().get(&(kind, ino)).map(|held| held.keys(kind));
-        self.confirm_keys(ON_FILES.into_iter().filter_map(keys).flatten().collect()).await
+        self.confirm_keys(ON_FILES.into_iter().filter_map(keys).flatten().collect()).await.map_err(errno)
     }
 
-    async fn confirm_keys(&self, keys: Vec<LockKey>) -> Result<()> {
-        try_join_all(keys.into_iter().map(|key| self.session.confirm_lock(key)))
-            .await
-            .map(drop)
-            .map_err(errno)
+    async fn confirm_keys(&self, keys: Vec<LockKey>) -> plait_client::Result<()> {
+        try_join_all(keys.into_iter().map(|key| self.session.confirm_lock(key))).await.map(drop)
     }
 }
