@@ -6,6 +6,8 @@
 
 **Cause.** A mount keeps such a directory from vanishing by putting a record for it, and a put replaces whatever sorts before it, seen or not.
 
-**Fix.** None yet: a record that makes a directory only if the path has nothing was drafted. It adds to the stored format, quotas and full sites do not yet treat it as keeping a directory, and the simulator has not run it.
+**Fix.** A new kind of record makes a directory only if the path has nothing at that point in the order. It also spares a file that another
+writer has put there. Quotas and full sites let it pass, as they did the put. It adds to the stored format of version 5. The index's model test
+draws it; the simulator's workload does not.
 
-**Test.** `tests/faults/saving/removing_a_file_keeps_its_directorys_mode_and_attributes.py`, which is expected to fail.
+**Test.** The case of this name.

@@ -310,9 +310,7 @@ impl Session {
 
     /// Queues a record for a directory that exists only through its files. No quota or full site refuses that.
     pub async fn start_keeping_dir(&self, path: &Path, mtime: i64) -> Result<Pending> {
-        let attrs = Attrs { kind: Kind::Directory, mtime: Some(mtime), ..Attrs::default() };
-        let draft = draft(path, Change::Put { attrs, pieces: Vec::new() }, None)?;
-        self.queue(Draft { keeps_dir: true, ..draft }).await
+        self.start_change(path, Change::EnsureDir { mtime: Some(mtime) }).await
     }
 
     /// Fails as a write of `len` bytes would for lack of room, up to a block. It changes no file.

@@ -112,6 +112,8 @@ impl Shape {
         let (kept, at, len, regular) = match change {
             Change::Put { attrs, pieces } => (0, 0, Piece::total_size(pieces), attrs.kind == Kind::File),
             Change::Delete => (0, 0, 0, false),
+            Change::EnsureDir { .. } if self.born.is_some() => return None,
+            Change::EnsureDir { .. } => (0, 0, 0, false),
             Change::Append { pieces } => (end, end, Piece::total_size(pieces), true),
             Change::WriteAt { offset, pieces } => match Piece::total_size(pieces) {
                 0 => (end, end, 0, true),
@@ -240,6 +242,13 @@ impl State {
                 mtime = attrs.mtime.unwrap_or(mtime);
             }
             Change::Delete => self.inode = None,
+            Change::EnsureDir { mtime: given } if edit.is_some() => {
+                let inode = self.inode.insert(Inode::new(Kind::Directory, key));
+                inode.put = Some(key);
+                inode.date(key);
+                mtime = given.unwrap_or(mtime);
+            }
+            Change::EnsureDir { .. } => self.inode.iter_mut().for_each(|inode| inode.last = key),
             Change::Append { .. } | Change::WriteAt { .. } | Change::Truncate { .. } | Change::Rewrite
                 if !continues =>
             {

@@ -150,6 +150,11 @@ pub enum Change {
     RewriteAs {
         mode: u16,
     },
+    /// Makes a directory with the default mode, unless something has the path. Unlike a put, it undoes nothing
+    /// that its writer has not seen.
+    EnsureDir {
+        mtime: Option<i64>,
+    },
 }
 
 /// The changes that an open file can take.
@@ -291,7 +296,7 @@ impl Change {
                 (0, &[], meta.iter().map(|(k, v)| k.len() + v.as_ref().map_or(0, String::len)).sum())
             }
             Change::Delete | Change::MovedAway(_) | Change::Departed(_) => return Ok(()),
-            Change::Rewrite | Change::RewriteAs { .. } => return Ok(()),
+            Change::Rewrite | Change::RewriteAs { .. } | Change::EnsureDir { .. } => return Ok(()),
             _ if self.stencil().is_some_and(|stencil| !stencil.is_within_limits()) => {
                 return Err("a patch may cover one block".into());
             }

@@ -18,9 +18,10 @@ pub enum Verb {
         how: Amends,
     },
     Rewrite,
-    /// [`Self::of`] gives these two in their plain forms.
+    /// [`Self::of`] gives this and the next in their plain forms.
     Departed,
     RewriteAs,
+    EnsureDir,
 }
 
 /// The start of an [`Amendment`](crate::change::Amendment).

@@ -210,7 +210,6 @@ impl<'a> Forger<'a> {
             snapshot: self.pick(16)? == 15,
             locks: if self.pick(16)? == 15 { self.few(Self::grant)? } else { Vec::new() },
             staged_before: if self.pick(16)? == 15 { self.near(0)? } else { 0 },
-            keeps_dir: self.pick(16)? == 15,
         })
     }
 

@@ -1,4 +1,3 @@
-# xfail
 """A directory exists through the files that Python put in it. While two sites are cut off from each other, a
 mount at one gives it mode 700 and an extended attribute. A mount at the other then removes one of its files,
 and sets nothing. After the heal the directory must have that mode and attribute. Control: the directory was

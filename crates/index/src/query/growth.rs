@@ -72,7 +72,9 @@ fn first_gain(now: Reader, before: Reader, name: &[u8], version: &Version) -> Re
     let (mut first, mut gained, mut only_grew) = (None, 0, true);
     now.replay(name, version, Wanted::KeysFrom(agreed), |record, edit, _| {
         // A put or a delete here is the floor, which the two cuts share or which left no trace.
-        let Some(edit) = edit.filter(|_| !fold::resets(&record.change)) else { return Ok(Continue(())) };
+        // Nor does a directory that was there before the file.
+        let is_write = !fold::resets(&record.change) && !matches!(record.change, Change::EnsureDir { .. });
+        let Some(edit) = edit.filter(|_| is_write) else { return Ok(Continue(())) };
         if record.is_in(&before.sight.view.cut) {
             // An old write at a fixed offset lands on the bytes of a late append below it.
             only_grew = gained == 0 || matches!(record.change, Change::Append { .. });

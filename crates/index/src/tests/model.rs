@@ -71,6 +71,7 @@ impl World {
             5 if rng.random_bool(0.3) => Change::Truncate { size: 0 },
             5 => Change::Truncate { size: rng.random_range(0..40) },
             6 | 7 => Change::Delete,
+            8 if name == "k0" && mode.is_none() => Change::EnsureDir { mtime },
             8 => Change::SetAttrs {
                 mode,
                 mtime,

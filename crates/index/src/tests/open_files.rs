@@ -153,6 +153,7 @@ fn the_start_of_an_encoded_change_says_what_it_does() {
         (Change::MovedAway(Moved::default()), Verb::MovedAway),
         (Change::Rewrite, Verb::Rewrite),
         (Change::RewriteAs { mode: 0 }, Verb::Rewrite),
+        (Change::EnsureDir { mtime: None }, Verb::EnsureDir),
         (append(1, 1).to_file(born), Verb::ToFile { born, how: Amends::Append }),
         (write_at(0, 1).to_file(born), Verb::ToFile { born, how: Amends::WriteAt }),
         (

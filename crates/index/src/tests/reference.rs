@@ -53,7 +53,16 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
     let mut file = Folded::default();
     for (&key, change) in changes.iter().filter(|(key, _)| !is_moved(**key)) {
         let (stencil, has_seen) = (change.stencil(), change.seen().is_some());
-        let (mut change, to_file) = Change::clone(change).split_file();
+        let (mut change, to_file) = match change {
+            &&Change::EnsureDir { mtime } if file.stat.is_none() => {
+                let attrs = plait_model::Attrs { kind: Kind::Directory, mtime, ..Default::default() };
+                (Change::Put { attrs, pieces: Vec::new() }, None)
+            }
+            Change::EnsureDir { .. } => {
+                (Change::SetAttrs { mode: None, mtime: None, meta: BTreeMap::new() }, None)
+            }
+            change => Change::clone(change).split_file(),
+        };
         if let Change::Append { pieces } = &mut change
             && is_emptied(key)
         {
@@ -79,7 +88,11 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             |kind: Kind| Stat { kind, mode: kind.default_mode(), ..Stat::implicit_dir(rig::path(path)) };
         let mut mtime = key.time as i64;
         let (offset, new, size) = match &change {
-            Change::MovedAway(_) | Change::ToFile { .. } | Change::Departed(_) | Change::RewriteAs { .. } => {
+            Change::MovedAway(_)
+            | Change::ToFile { .. }
+            | Change::Departed(_)
+            | Change::RewriteAs { .. }
+            | Change::EnsureDir { .. } => {
                 continue;
             }
             Change::Delete => {

@@ -24,8 +24,6 @@ pub struct Draft {
     pub vouchers: Vec<Voucher>,
     /// See [`Op::staged_before`].
     pub staged_before: u64,
-    /// See [`Op::keeps_dir`].
-    pub keeps_dir: bool,
     pub series: Option<Series>,
 }
 
@@ -74,8 +72,7 @@ impl<W> Session<W> {
             self.patience.progress(now);
         }
         while let Some(draft) = drafts.next() {
-            let Draft { vouchers, lease, snapshot, edits, payload, part, staged_before, keeps_dir, .. } =
-                draft;
+            let Draft { vouchers, lease, snapshot, edits, payload, part, staged_before, .. } = draft;
             // A loss can take the put that a later part belongs to.
             let tie = |Edit { path, change }| match change {
                 Change::WriteAt { .. } => {
@@ -103,7 +100,6 @@ impl<W> Session<W> {
                     follows_unchecked: false,
                     locks: locks.clone(),
                     staged_before,
-                    keeps_dir,
                 },
                 series.clone(),
             );

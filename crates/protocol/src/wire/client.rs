@@ -13,7 +13,7 @@ use plait_model::retained::Claim;
 use plait_model::status::{Inventory, Status};
 use plait_model::topology::Lost;
 use plait_model::{
-    Change, Container, Cut, CutName, Deps, Kind, NodeId, Path, Piece, Position, SiteId, Time, Topology, View,
+    Change, Container, Cut, CutName, Deps, NodeId, Path, Piece, Position, SiteId, Time, Topology, View,
 };
 use serde::{Deserialize, Serialize};
 
@@ -87,17 +87,13 @@ pub struct Op {
     pub locks: Vec<Grant>,
     /// The bytes that the same write has staged before this block. Its commit is held to the quota whatever this says.
     pub staged_before: u64,
-    /// It only gives a record to a directory that exists through its files, so that a delete or a change of attributes
-    /// can follow. That takes no more room than they do.
-    pub keeps_dir: bool,
 }
 
 impl Op {
-    /// See [`Self::keeps_dir`], which counts only for the put of one bare directory.
+    /// It only gives a record to a directory that exists through its files, so that a delete or a change of attributes
+    /// can follow. That takes no more room than they do.
     pub fn only_keeps_dir(&self) -> bool {
-        let [Edit { change: Change::Put { attrs, pieces }, .. }] = &self.edits[..] else { return false };
-        let is_bare = attrs.meta.is_empty() && pieces.is_empty() && self.payload.is_none();
-        self.keeps_dir && attrs.kind == Kind::Directory && is_bare
+        matches!(self.edits[..], [Edit { change: Change::EnsureDir { .. }, .. }]) && self.payload.is_none()
     }
 
     /// Whether it may add bytes or a file to its container.
@@ -105,7 +101,10 @@ impl Op {
         let moves = self.part > 0 || self.edits.iter().any(|edit| edit.change.moved().is_some());
         let adds = |edit: &Edit| {
             use Change::*;
-            matches!(edit.change, Put { .. } | Append { .. } | WriteAt { .. } | Truncate { .. })
+            matches!(
+                edit.change,
+                Put { .. } | Append { .. } | WriteAt { .. } | Truncate { .. } | EnsureDir { .. }
+            )
         };
         self.payload.is_some() || (!moves && !self.only_keeps_dir() && self.edits.iter().any(adds))
     }

@@ -41,11 +41,10 @@ fn charge_of(op: &Op) -> Charge {
     }
     for change in op.edits.iter().map(|edit| &edit.change) {
         let bytes = Piece::total_size(change.pieces());
-        charge.usage = charge.usage + Usage { bytes, files: matches!(change, Change::Put { .. }).into() };
-        charge.may_create |= matches!(
-            change,
-            Change::Put { .. } | Change::Append { .. } | Change::WriteAt { .. } | Change::Truncate { .. }
-        );
+        let is_new = matches!(change, Change::Put { .. } | Change::EnsureDir { .. });
+        charge.usage = charge.usage + Usage { bytes, files: is_new.into() };
+        charge.may_create |= is_new
+            || matches!(change, Change::Append { .. } | Change::WriteAt { .. } | Change::Truncate { .. });
     }
     charge
 }
