@@ -203,6 +203,7 @@ impl Mounting {
         command: &[OsString],
         open_files: Rlimit,
     ) -> Result<u8> {
+        job::check_output(&self.dir)?;
         interrupt::note_senders();
         let mut signals = interrupt::signals(&SIGNALS)?;
         let mount = tokio::select! {

@@ -119,6 +119,18 @@ impl Job {
     }
 }
 
+/// The shell opens `> DIR/out` before there is a mount, so those bytes would stay on the local disk.
+pub fn check_output(dir: &Path) -> anyhow::Result<()> {
+    if let (Ok(output), Ok(dir)) = (std::fs::read_link("/proc/self/fd/1"), dir.canonicalize()) {
+        anyhow::ensure!(
+            !(output.starts_with(dir) && output.is_file()),
+            "the output goes to {output:?}, a local file that the mount would hide; \
+             redirect it within the command, as in sh -c 'COMMAND > FILE', or to another directory"
+        );
+    }
+    Ok(())
+}
+
 pub fn killed_by(signal: i32) -> u8 {
     128 + signal as u8
 }
