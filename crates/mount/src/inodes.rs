@@ -286,11 +286,11 @@ impl Inodes {
         }
     }
 
-    pub fn dirs_below(&self, top: &Path) -> impl Iterator<Item = &Inode> {
+    pub fn below(&self, top: &Path) -> impl Iterator<Item = (&Path, &Inode)> {
         let nearby =
             self.by_path.range(top..).take_while(|(path, _)| path.as_bytes().starts_with(top.as_bytes()));
         let below = nearby.filter(|(path, _)| path.below(top).is_some());
-        below.filter_map(|(_, ino)| self.by_number.get(ino)).filter(|inode| inode.stat.is_dir())
+        below.filter_map(|(path, ino)| Some((path, self.by_number.get(ino)?)))
     }
 
     /// A file that a program may still write to.
@@ -319,8 +319,15 @@ impl Inodes {
         let is_being_written = inode.writers > 0;
         let Some(old) = inode.name_mut(path) else { return };
         let is_changed = is_first && now != Some(old);
+        let is_same = now.is_some_and(|now| is_same_file(old.lineage.born, now));
         match now {
             Some(now) if is_linked && is_untouched(old, now, self.own) => update(old, now, is_being_written),
+            // The names are now two files, and nothing tells by which a writer has opened it.
+            Some(_) if is_linked && is_same && is_being_written => {
+                let names: Vec<_> =
+                    inode.twins.iter().chain([&inode.stat]).map(|it| it.path.clone()).collect();
+                return names.iter().for_each(|name| self.detach(name, |_| Link::Stale));
+            }
             Some(now)
                 if is_first
                     && inode.can_be(now, self.own)

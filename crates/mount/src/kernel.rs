@@ -477,6 +477,7 @@ impl Filesystem for Kernel {
             let unlocked =
                 volume.unlock((LockKind::Bytes, ino.0), move |it| it.id == owner.0, Span::whole(false));
             let file = file?;
+            file.note_close();
             // A reader has nothing to save, but this is the kernel's only word that its `fcntl` locks end.
             let synced = if file.writes { file.sync().await } else { Ok(()) }.and(unlocked.await);
             volume.announce_close(ino.0, fh.0).await;

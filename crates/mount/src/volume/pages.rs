@@ -42,6 +42,8 @@ pub enum Caching {
 /// What the kernel has of one file.
 #[derive(Default)]
 pub struct Pages {
+    /// A writer has closed a descriptor.
+    may_outlast_close: bool,
     /// The states of the file that it has read pages from.
     from: Vec<(Lineage, u64)>,
     reading: u32,
@@ -328,7 +330,17 @@ impl OpenFile {
         // The call may be given up wherever it waits.
         let mut write_back = WriteBack { file: self, outcome: Err(Errno::EIO) };
         write_back.outcome = self.queue_pages(offset, data).await;
-        write_back.outcome
+        write_back.outcome?;
+        if self.volume.with_pages(self.ino, |pages| pages.may_outlast_close) == Some(true) {
+            // The inode keeps a refusal for the next call, and the mount for its exit code.
+            _ = self.sync().await;
+        }
+        Ok(())
+    }
+
+    /// A mapping lasts beyond the `close` of its descriptor, and no call follows its last write-back.
+    pub fn note_close(&self) {
+        self.volume.with_pages(self.ino, |pages| pages.may_outlast_close |= self.writes);
     }
 
     async fn queue_pages(&self, offset: u64, data: Vec<u8>) -> Result<()> {

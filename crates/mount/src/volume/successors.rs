@@ -80,13 +80,15 @@ impl Volume {
         }
     }
 
-    /// Comes before a rename of `top`, after which the site cannot tell what had become of the directories below it.
+    /// Comes before a rename of `top`, after which the site cannot tell what had become of the directories and open
+    /// files below it.
     pub(super) async fn check_dirs_below(&self, top: &Path) -> Result<()> {
-        let paths = self.state.lock().inodes.dirs_below(top).map(|dir| dir.stat.path.clone()).collect();
-        self.check_dirs(paths).await
+        let in_use = |(path, it): (&Path, &Inode)| (it.stat.is_dir() || it.handles > 0).then(|| path.clone());
+        let paths = self.state.lock().inodes.below(top).filter_map(in_use).collect();
+        self.check_paths(paths).await
     }
 
-    async fn check_dirs(&self, paths: Vec<Path>) -> Result<()> {
+    async fn check_paths(&self, paths: Vec<Path>) -> Result<()> {
         let check = async |path: Path| {
             self.state.lock().cache.doubt(&path);
             self.look(&path, |_, _| ()).await
@@ -98,12 +100,11 @@ impl Volume {
     /// The site forgets a removal after the retention window, and a program may sit in the directory for longer.
     /// `session` shows nothing to any program.
     pub async fn notice_ends(&self, session: &Session) -> Result<()> {
-        let explicit = |dir: &Inode| {
-            let born = dir.stat.lineage.born.filter(|_| !dir.has_lost_record)?;
+        let explicit = |(_, dir): (&Path, &Inode)| {
+            let born = dir.stat.lineage.born.filter(|_| dir.stat.is_dir() && !dir.has_lost_record)?;
             Some((dir.stat.path.clone(), born))
         };
-        let dirs: Vec<_> =
-            self.state.lock().inodes.dirs_below(&Path::default()).filter_map(explicit).collect();
+        let dirs: Vec<_> = self.state.lock().inodes.below(&Path::default()).filter_map(explicit).collect();
         for dirs in dirs.chunks(STATS_AT_ONCE) {
             let found = session.latest().stat_many(dirs.iter().map(|(path, _)| path)).await.map_err(errno)?;
             let changed = dirs
@@ -112,7 +113,7 @@ impl Volume {
                 .filter(|((_, born), now)| Some(*born) != now.as_ref().and_then(|now| now.lineage.born));
             let changed = changed.map(|((path, _), _)| path.clone()).collect();
             let _paths = self.paths.read().await;
-            self.check_dirs(changed).await?;
+            self.check_paths(changed).await?;
         }
         Ok(())
     }
