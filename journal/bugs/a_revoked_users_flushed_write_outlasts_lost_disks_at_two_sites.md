@@ -7,6 +7,10 @@ The write was kept, and never showed.
 
 **Cause.** No remaining disk remembers letting the log in. The disks are just as if the user had been revoked before writing.
 
-**Fix.** None yet.
+**Fix.** None exists without giving up another promise. In a second run the user is revoked at the other site first, and then writes at the waiting one. The other
+site is destroyed, and the operator repeats the revocation. The remaining disks and messages are the same as in the first run, and there the write must never show.
+No mark can tell them apart, since the restore takes back whatever was stored after the write.
+
+So Plait keeps the write, lists it under `unshown`, and does not show it. That takes the loss of disks at two sites together, where the promise of a flush ends.
 
 **Test.** `a_revoked_users_flushed_write_outlasts_lost_disks_at_two_sites` in `crates/sim/tests/sim/known_issues.rs`, expected to fail.

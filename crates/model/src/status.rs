@@ -165,6 +165,8 @@ pub struct FloorStatus {
     pub held_by: Vec<FloorHold>,
     /// The site knows what it has published: it is not [`Status::waiting`], and has not just started.
     pub sure: bool,
+    /// The site lacks records that come before the floor, as a new one can, and serves no reads until it has them.
+    pub unreached: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

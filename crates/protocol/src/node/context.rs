@@ -137,6 +137,7 @@ impl Context {
 
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         self.doubt_after_removals(&topology);
+        self.doubt_copies_after_losses(&topology);
         (self.topology_stamp, self.topology) = (stamp(&topology), topology.clone());
         self.adjust_pace();
         self.directory.reconfigure(&topology);

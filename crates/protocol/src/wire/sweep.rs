@@ -21,6 +21,8 @@ pub struct Question {
     /// have all of its horizon.
     pub term: u64,
     pub revisions: RangeInclusive<u64>,
+    /// The answer must go by at least so many of the topology's losses.
+    pub losses: usize,
     pub lanes: BTreeSet<LaneId>,
     /// The regions whose blocks should be listed, and not only counted.
     pub listed: BTreeSet<Region>,

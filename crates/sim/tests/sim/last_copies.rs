@@ -164,6 +164,24 @@ fn a_partner_that_has_lost_its_disk_since_it_confirmed_is_asked_again() {
 }
 
 #[test]
+fn a_file_that_a_loss_brings_back_without_bytes_is_listed() {
+    unsettled_case(&[Shape { nodes: 5, ..BRIEF }], async |sim| {
+        let losers = [node(0, 2), node(0, 3)];
+        publish(sim, HOME, "f", "first").await;
+        publish(sim, losers[0], "f", "second").await;
+        space_is_freed(sim, HOME).await;
+        losers.iter().for_each(|&node| sim.world().replace_disk(node, None));
+        losers.iter().for_each(|&node| sim.world().start(node));
+        for _ in 0..3 {
+            sim.sleep(AGES * 2).await;
+            sim.declare_lost(&sim.status_of(HOME.site).await.unwrap()).await;
+        }
+        let file = open(sim, HOME).await.get("f").await;
+        assert!(matches!(file, Err(plait_client::Error::Lost(_))), "{file:?}");
+    });
+}
+
+#[test]
 fn a_node_on_an_older_disk_is_no_witness_while_the_other_holder_is_silent() {
     case(&[Shape::of(5)], async |sim| {
         let (writer, before) = (open(sim, HOME).await, sim.world().back_up(HOME));

@@ -119,6 +119,10 @@ fn failures(status: &Status, topology: &Topology) -> Vec<String> {
     let checks = [
         (writable_machines(status, topology) < 2, "fewer than two machines can take writes"),
         (!ready.iter().any(is_whole), "part of its index has no ready replica"),
+        (
+            status.floor.unreached,
+            "it serves no reads until it has the cluster's older data, or that is declared lost",
+        ),
     ];
     checks.into_iter().filter(|check| check.0).map(|check| check.1.into()).collect()
 }

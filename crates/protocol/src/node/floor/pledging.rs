@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::Cut;
 use plait_model::disk::Job;
 use plait_model::retained::Pledged;
+use plait_model::{Cut, Topology};
 
 use crate::ms;
 use crate::node::context::Context;
@@ -35,14 +35,28 @@ impl Context {
         let old = std::mem::replace(&mut self.floor.pledge.retained, revision.retained.clone());
         assert!(revision.retained.floor.covers(&old.floor), "a node's floor went back");
         let names_more = revision.retained.revives(&old) || revision.retained.resumes(&old);
-        if self.disk.thinning.is_thinned && names_more {
-            for (&lane, held) in &self.disk.held {
-                held.within(0..old.floor.upto(lane)).for_each(|range| self.disk.thinning.doubt(lane, range));
-            }
+        if names_more {
+            self.doubt_thinned_copies(&old.floor);
         }
         self.lift_bar(&revision.retained.floor);
         self.floor.latest = Some(revision);
         self.save_pledge();
+    }
+
+    /// A loss can uncover records whose bytes were freed.
+    pub fn doubt_copies_after_losses(&mut self, new: &Topology) {
+        if new.lost.len() > self.topology.lost.len() && self.disk.thinning.is_thinned {
+            self.doubt_thinned_copies(&self.floor.pledge.retained.floor.clone());
+            self.save_pledge();
+        }
+    }
+
+    fn doubt_thinned_copies(&mut self, floor: &Cut) {
+        if self.disk.thinning.is_thinned {
+            for (&lane, held) in &self.disk.held {
+                held.within(0..floor.upto(lane)).for_each(|range| self.disk.thinning.doubt(lane, range));
+            }
+        }
     }
 
     pub fn save_pledge(&mut self) {

@@ -188,6 +188,7 @@ impl Surveyor {
             in_window_bytes: status::lead(scene.cut, goal.unwrap_or(&nothing)),
             overdue_bytes: status::lead(goal.unwrap_or(&nothing), &retained.floor),
             held_by,
+            unreached: !scene.cut.covers(&cx.floor.pledge.bar),
             ..FloorStatus::default()
         }
     }

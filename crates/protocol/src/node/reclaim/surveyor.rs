@@ -64,6 +64,8 @@ impl Surveyor {
             [self.waiting.get(&from), self.running.as_ref().and_then(|pass| pass.questions.get(&from))];
         if known.into_iter().flatten().any(|known| known.id == question.id) {
             self.answer(cx, from, &question, Finding::Pending);
+        } else if question.losses > cx.topology.lost.len() {
+            self.answer(cx, from, &question, Finding::Unable);
         } else {
             self.waiting.insert(from, question);
         }

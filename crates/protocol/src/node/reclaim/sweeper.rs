@@ -268,6 +268,7 @@ impl Sweeper {
             id: cx.next_id(),
             term: revision.term,
             revisions: earliest..=revision.id,
+            losses: cx.topology.lost.len(),
             lanes: tallies.keys().chain(shown.keys()).map(|region| region.lane).collect(),
             listed: due.into_iter().chain(above_floor.copied()).collect(),
             asks_what_shows: !shown.is_empty(),

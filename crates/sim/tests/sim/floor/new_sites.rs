@@ -102,7 +102,7 @@ fn a_new_site_whose_source_is_destroyed_lists_what_it_lacks_of_the_bar() {
         sim.retire(SiteId(0)).await;
         sim.sleep(SOON).await;
         let status = sim.status_of(SiteId(1)).await.unwrap();
-        assert!(!status.caught_up && !status.missing.is_empty(), "{status:?}");
+        assert!(!status.caught_up && !status.missing.is_empty() && status.floor.unreached, "{status:?}");
         sim.declare_lost(&status).await;
         assert_eq!(read(sim, node(1, 0), "f").await, None);
     });
