@@ -54,6 +54,17 @@ pub struct Lack {
     pub lane: LaneId,
     pub batches: Range<Offset>,
     pub bytes: Ranges,
+    /// Those bytes, each widened up to the next data that the disk has. Adjacent batches without any make one range.
+    pub bare: Ranges,
+}
+
+impl Lack {
+    /// `kept` is the data that the disk has.
+    pub fn new(lane: LaneId, batches: Range<Offset>, bytes: Ranges, kept: &Ranges) -> Self {
+        let bare =
+            kept.gaps(batches.clone()).iter().filter(|gap| bytes.bytes_within(gap.clone()) > 0).collect();
+        Self { lane, batches, bytes, bare }
+    }
 }
 
 #[derive(Debug)]

@@ -20,13 +20,13 @@ pub struct Thinning {
     /// In doubt since the last sweep began, and since before that.
     pub unchecked: LaneRanges,
     pub checking: LaneRanges,
-    /// Batches that lack bytes which another holder may have.
+    /// The stretches without data in which it lacks bytes that another holder may have.
     pub sought: LaneRanges,
     /// Bytes that no holder has.
     pub gone: LaneRanges,
     /// See [`crate::wire::round::Card::excused`].
     pub excused: LaneRanges,
-    /// The sought batches of the last sweep, each whole, so that a repair can begin and end at them.
+    /// The batches in which the last sweep found those, each whole, so that a repair can begin and end at them.
     pub hollow: LaneRanges,
 }
 

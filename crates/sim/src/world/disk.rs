@@ -203,7 +203,8 @@ impl Disk {
             let bytes =
                 checked.within(batch.header.data()).collect::<Ranges>().without(&batch.remains().ranges);
             let bytes = bytes.without(&unused.within(batch.header.data()).collect());
-            let lack = Lack { lane: *lane, batches: batch.header.start..batch.header.end(), bytes };
+            let lack =
+                Lack::new(*lane, batch.header.start..batch.header.end(), bytes, &batch.remains().ranges);
             lacks.extend(Some(lack).filter(|lack| !lack.bytes.is_empty()));
         }
         lacks

@@ -1,9 +1,11 @@
-//! Sessions that outlive all the disks of their site.
+//! A site that has lost all its disks, and the sessions that outlive them.
 
 use plait_client::Error;
 use plait_model::SiteId;
 use plait_model::status::Waiting;
-use plait_sim::node;
+use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::sweep::Sweep;
+use plait_sim::{node, noise};
 
 use crate::*;
 
@@ -129,5 +131,28 @@ fn a_site_with_old_disks_hears_the_bar_before_it_takes_a_rename() {
             Ok(()) => assert_eq!(read(sim, node(1, 0), "g").await.unwrap(), "v2"),
             Err(error) => assert!(matches!(error, plait_client::Error::Expired(_)), "{error}"),
         }
+    });
+}
+
+/// Its index is rebuilt with the records of freed versions too, and names those while it doubts the newer ones.
+#[test]
+fn a_wiped_site_stops_seeking_freed_versions_beside_those_that_replaced_them() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let (client, mut queued) = (open(sim, node(1, 0)).await, Vec::new());
+        for version in 0..20 {
+            queued.push(client.start("f", Effect::Put(noise(version, 100).into())).await.unwrap());
+        }
+        for put in queued {
+            put.acknowledged().await.unwrap();
+        }
+        sim.sleep(AGES).await;
+        // At a busy site the searches never come to an end.
+        let searches =
+            sim.world().lose(|_, _, message| matches!(message, Message::Sweep(Sweep::Seek { .. })));
+        wipe(sim, 0);
+        sim.sleep(AGES * 2).await;
+        let status = sim.status_of(SiteId(0)).await.unwrap();
+        assert!(status.caught_up && status.short_of_copies_bytes == 0, "{status:?}");
+        sim.world().heal([searches]);
     });
 }

@@ -20,18 +20,19 @@ pub fn find(disk: &Arc<Disk>, lane: &Arc<Lane>, checked: &Ranges, unused: &Range
             let lists = each_frame(disk, lane, pack, &stretch, Reader::kept_ranges).unwrap_or_default();
             kept.extend(lists.iter().flat_map(Ranges::iter));
         }
-        let absent = Ranges::union(kept.into_iter().chain(unused.within(stretch.clone())).collect())
-            .gaps(stretch.clone());
+        let kept = Ranges::union(kept);
+        let absent =
+            Ranges::union(kept.iter().chain(unused.within(stretch.clone())).collect()).gaps(stretch.clone());
         let lack_in = |reader: &Reader, frame: &Frame| {
             let is_affected = absent.bytes_within(frame.range.clone()) > 0;
             let outlines = if is_affected { reader.outlines(frame)? } else { Vec::new() };
             let bytes = outlines.iter().flat_map(|outline| absent.within(outline.header.data())).collect();
-            Ok(Lack { lane: lane.id, batches: frame.range.clone(), bytes })
+            Ok(Lack::new(lane.id, frame.range.clone(), bytes, &kept))
         };
         for pack in &packs {
             let whole = || {
                 let bytes = absent.within(pack.range.clone()).collect();
-                vec![Lack { lane: lane.id, batches: pack.range.clone(), bytes }]
+                vec![Lack::new(lane.id, pack.range.clone(), bytes, &kept)]
             };
             lacks.extend(each_frame(disk, lane, pack, &stretch, lack_in).unwrap_or_else(whole));
         }

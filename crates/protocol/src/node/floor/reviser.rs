@@ -20,7 +20,7 @@ use crate::wire::floor::{Permit, Revision};
 use crate::wire::round::Presence;
 
 /// A revision joins the ranges that a lane lacks when they are more.
-const MOST_LACKED: usize = 4096;
+const MOST_LACKED: usize = 256 << 10;
 
 struct Draft {
     id: u64,

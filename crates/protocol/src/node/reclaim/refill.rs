@@ -94,7 +94,7 @@ impl Seeker {
     }
 
     fn go_on(&mut self, cx: &mut Context, mut search: Search) {
-        let Lack { lane, batches, bytes } = &search.lack;
+        let Lack { lane, batches, bytes, .. } = &search.lack;
         if bytes.is_empty() {
         } else if let Some(holder) = search.holders.pop() {
             let id = cx.next_id();

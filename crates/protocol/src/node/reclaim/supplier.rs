@@ -60,13 +60,16 @@ impl Supplier {
             }
             // A neighbour goes by the same index. A declared loss can make that name bytes again unnoticed.
             let (lane, range) = (batch.header.lane, batch.header.start..batch.header.end());
+            let missed =
+                supply.lack.bytes.within(batch.header.data()).collect::<Ranges>().without(&wanted.ranges);
             if supply.asker.site == cx.me.site
-                && wanted.ranges.bytes() < supply.lack.bytes.bytes_within(batch.header.data())
+                && !missed.is_empty()
                 && !self.doubted.of(lane).covers(&range)
                 && cx.disk.thinning.lacks().of(lane).bytes_within(range.clone()) == 0
             {
                 self.doubted.insert(lane, range.clone());
-                cx.disk.thinning.doubt(lane, range);
+                let Lack { bare, .. } = Lack::new(lane, range, missed, &batch.remains().ranges);
+                bare.iter().for_each(|range| cx.disk.thinning.doubt(lane, range));
             }
             supply.lack.batches.start = batch.header.end();
         }

@@ -22,6 +22,8 @@ use crate::{Now, ms};
 
 /// Regions whose blocks one sweep lists.
 const MOST_LISTED: usize = 256;
+/// A card lists whole batches in place of more ranges than this.
+const MOST_SOUGHT: usize = 64 << 10;
 /// A region is listed again when its count has changed by one part in this many.
 const CHANGE: u64 = 64;
 /// And after this long in any case, since a copy and a delete can cancel out in the count.
@@ -404,18 +406,18 @@ impl Sweeper {
             return;
         };
         put_off.into_iter().for_each(|(lane, range)| self.unsettle(lane, range));
-        let sought: LaneRanges = lacking
-            .iter()
-            .filter(|it| !refill::is_gone(cx, it))
-            .map(|it| (it.lane, it.batches.clone()))
-            .collect();
+        let open = || lacking.iter().filter(|it| !refill::is_gone(cx, it));
+        let hollow: LaneRanges = open().map(|it| (it.lane, it.batches.clone())).collect();
+        // Data that passes for lacked supersedes nothing, so the index would name older versions that are rightly freed.
+        let bare: LaneRanges = open().flat_map(|it| it.bare.iter().map(|range| (it.lane, range))).collect();
+        let sought = if bare.iter().count() <= MOST_SOUGHT { bare } else { hollow.clone() };
         let absent: LaneRanges =
             lacking.iter().flat_map(|it| it.bytes.iter().map(|range| (it.lane, range))).collect();
         let sufficient = sufficient(cx, shown, &checked, &lacking);
         let thinning = &mut cx.disk.thinning;
         thinning.sought = std::mem::take(&mut thinning.sought).without(&checked);
         thinning.sought.extend(sought.iter());
-        thinning.hollow = sought;
+        thinning.hollow = hollow;
         thinning.gone = std::mem::take(&mut thinning.gone).without(&checked.clone().without(&absent));
         thinning.checking = std::mem::take(&mut thinning.checking).without(&checked);
         thinning.excused = thinning.lacks().without(&thinning.lacks().without(&sufficient));
