@@ -17,7 +17,7 @@ Only the last was built. The others were ruled out by argument, not by trial.
 | A reader of the new path also asks the old path's shard | Every look-up, listing and watch of a renamed file would need two shards, and more after each further rename. |
 | A node forwards the write to the new name | Until it has, a cut shows the write in no file, although its token has been waited for. A forwarder needs an owner, a session and rights, and two of them need one key for the copy, which must sort above the rename. |
 | A whole second copy of the file, with the late writes | The first part would have to be kept for as long as anyone might have the file open. |
-| **The index itself shows such writes in a late file beside the old path** | Chosen. |
+| **The index itself shows such writes in a late file** | Chosen. |
 
 ## Late files
 A rename's record now says where its file began. That tells a write to that file from one to an earlier file, which a put or a delete had beaten.
@@ -25,7 +25,8 @@ When a replica has both a write and a rename that missed it, it stores the write
 
 - `HASH` is the old path's, and places the name in the same shard. So nothing is sent, and nobody has to be alive.
 - The copy counts in just the views that have both records. Every replica and every rebuilt index therefore gives the same answer at a cut.
-- From there on it is a plain file. Freeing, snapshots, watches, deletes and renames needed no rule for it beyond the second position.
+- From there on it is a plain file. Freeing, snapshots, watches and renames needed no rule for it beyond the second position. A [delete](bugs/deleting_a_late_file_spares_writes_that_it_never_showed.md) takes only what it has seen.
+- It lies at the container's top, and `NAME` is the old path with `%` for `/`. Beside that path it [hid links](bugs/a_late_file_does_not_hide_a_link.md).
 - The mode is 600, because the writer's file, or its directory, may have been private.
 - `TIME` is the rename's. At first it was the file's beginning, but of two concurrent renames each would then fetch what only the other had missed.
 

@@ -57,11 +57,16 @@ def test_what_another_sites_rename_missed_is_in_a_late_file(
         finally:
             own_cluster.dev("heal")
         far.wait_for(token(top))
-        (late,) = (it for it in far.list("d") if it.path.startswith(f"d/log.late-{label}-"))
+        (late,) = (it for it in far.list("") if it.path.startswith(f"d%log.late-{label}-"))
         assert files(far) == {"d/log": b"successor", "e/log": b"first", late.path: kept}
         assert late.mode == 0o600
         eventually((top / late.path).exists)
-        (top / late.path).rename(top / "found")
+        if label == "appends":
+            (top / late.path).rename(top / "found")
+        else:
+            shutil.copy(top / late.path, top / "found")
+            (top / late.path).unlink()
+        assert not (top / late.path).exists()
         far.wait_for(token(top))
         assert files(far) == {"d/log": b"successor", "e/log": b"first", "found": kept}
 

@@ -223,7 +223,7 @@ impl Reader {
 impl Session {
     /// Moves a file or a directory atomically, as the session's view shows it, and replaces a file at
     /// the target. A concurrent write that the view lacks stays at the old path or, if it came through an open file,
-    /// in a [late file](plait_model::late) beside it.
+    /// in a [late file](plait_model::late).
     pub async fn rename(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
         self.rename_each(from, to, |_| {}).await.map(drop)
     }
@@ -272,6 +272,17 @@ impl Session {
             }
         }
         futures::future::try_join_all(queued).await.map(drop)
+    }
+
+    /// The changes that remove a file as the session now finds it, and spare the writes that are still on their way.
+    pub(crate) async fn removals(&self, path: &Path) -> Result<Vec<Change>> {
+        if self.port().inspect(|machine| machine.paths_under_way().any(|other| other == path)) {
+            self.port().drain(self.0.timeout).await?;
+        }
+        let view = self.latest();
+        let Some(file) = view.layout(path.clone()).await? else { return Ok(Vec::new()) };
+        let File { stat, moved, .. } = view.whole_layout(file).await?;
+        Ok(parts::departures(&stat, moved).into_iter().map(|change| change.split_file().0).collect())
     }
 
     pub(crate) async fn relocate(

@@ -1,4 +1,4 @@
-//! Writes. None reads anything first, and each is atomic whatever its size.
+//! Writes. Only the delete of a late file reads first, and each is atomic whatever its size.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
@@ -10,7 +10,7 @@ use plait_model::access::Voucher;
 use plait_model::change::{Amendment, Payload};
 use plait_model::compression::looks_compressible;
 use plait_model::stencil::Stencil;
-use plait_model::{Attrs, Change, Kind, OrderKey, Path, Piece, limits};
+use plait_model::{Attrs, Change, Kind, Moved, OrderKey, Path, Piece, late, limits};
 use plait_protocol::Error;
 use plait_protocol::session::{Draft, Lease, Outcome};
 use plait_protocol::wire::client::Edit;
@@ -305,7 +305,20 @@ impl Session {
 
     /// Like [`Self::start`], for a change without data: a delete, a truncation or new attributes.
     pub async fn start_change(&self, path: impl AsRef<[u8]>, change: Change) -> Result<Pending> {
+        if change == Change::Delete && late::hash_in(path.as_ref()).is_some() {
+            return self.start_deleting_late(Path::file(path)?).await;
+        }
         self.queue(draft(path, change, None)?).await
+    }
+
+    /// More writes may reach a late file that sort before any delete, and nobody has seen those yet.
+    async fn start_deleting_late(&self, path: Path) -> Result<Pending> {
+        let mut changes = self.removals(&path).await?;
+        let last = changes.pop().unwrap_or(Change::MovedAway(Moved::default()));
+        for change in changes {
+            self.queue(draft(&path, change, None)?).await?.await?;
+        }
+        self.queue(draft(path, last, None)?).await
     }
 
     /// Queues a record for a directory that exists only through its files. No quota or full site refuses that.

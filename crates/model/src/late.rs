@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Moved, OrderKey, Path, Time, limits, path};
+use crate::{Moved, OrderKey, Path, Time, path};
 
 /// Only their owner may use them, since the file may have been private.
 pub const MODE: u16 = 0o600;
@@ -54,15 +54,14 @@ impl Writes {
         }
     }
 
-    /// Where those are kept that the rename from `old` at this `time` missed: beside it, or as little above as leaves room.
+    /// Where those are kept that the rename from `old` at this `time` missed. It lies at the container's top, since
+    /// anywhere else it could bring back a directory that has gone, and so hide what has that name now.
     pub fn path(self, container: &[u8], old: &[u8], time: Time) -> Path {
         let ending = format!("{}{time:016x}-{:016x}", self.label(), path::hash(container, old));
-        let name = old.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-        let mut starts = path::ancestors(old).map(|dir| dir.len() + 1);
-        let start = starts.find(|start| start + ending.len() <= limits::PATH).unwrap_or(0);
-        let room = NAME.min(limits::PATH - start) - ending.len();
-        let kept = str::from_utf8(name).map_or(room.min(name.len()), |name| name.floor_char_boundary(room));
-        Path::file([&old[..start], &name[..kept], ending.as_bytes()].concat()).expect("it fits")
+        let cut = old.len().saturating_sub(NAME - ending.len());
+        let kept = &old[str::from_utf8(old).map_or(cut, |old| old.ceil_char_boundary(cut))..];
+        let name = kept.iter().map(|&byte| if byte == b'/' { b'%' } else { byte });
+        Path::file(name.chain(ending.bytes()).collect::<Vec<_>>()).expect("it fits")
     }
 }
 
@@ -78,6 +77,7 @@ pub fn hash_in(path: &[u8]) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limits;
 
     #[test]
     fn a_late_file_has_a_name_that_fits_and_the_shard_of_its_old_path() {
@@ -88,8 +88,7 @@ mod tests {
             for late in [late, again] {
                 assert_eq!(path::hash("c", late.as_bytes()), path::hash("c", old.as_bytes()));
                 let late = str::from_utf8(late.as_bytes()).unwrap();
-                let (dir, name) = late.rsplit_once('/').unwrap_or(("", late));
-                assert!(old.starts_with(dir) && name.len() <= NAME);
+                assert!(!late.contains('/') && late.len() <= NAME);
             }
         }
     }

@@ -1,4 +1,3 @@
-# xfail sometimes
 """A job at Brisk has run/log open. Arden archives the directory and leaves a link in its place (`mv run archive;
 ln -s archive run`). A line that the job wrote meanwhile arrives afterwards. The link must still work.
 Control: the job writes nothing."""

@@ -1,4 +1,3 @@
-# xfail sometimes
 """Jobs at Brisk and Corvel append to a log, and fsync, while Arden rotates it. Corvel is cut off for longer. At Arden a user does what
 docs/concepts.md says: adds the late file to the renamed one, and deletes it. Corvel's line must still be in some file at
 the end. Control: the late file is not deleted."""

@@ -133,8 +133,9 @@ impl Actor {
     /// Returns whether it has read them all.
     async fn read_contests(&mut self) -> Result<bool> {
         let reader = self.session.latest();
-        for dir in [layout::DUELS, layout::JOBS, layout::ROTATED] {
-            let Ok(stats) = self.call("read", reader.list(dir, true)?.collect()).await? else {
+        // The only files at the top are late ones.
+        for dir in [layout::DUELS, layout::JOBS, layout::ROTATED, ""] {
+            let Ok(stats) = self.call("read", reader.list(dir, !dir.is_empty())?.collect()).await? else {
                 return Ok(false);
             };
             for stat in stats.iter().filter(|stat| !stat.is_dir()) {
