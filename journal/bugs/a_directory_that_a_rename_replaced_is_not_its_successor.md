@@ -1,11 +1,13 @@
-# A job in an empty directory that a rename has replaced writes into the new one
+# A job in a directory that a rename had replaced overwrote the new one's files
 
-**Found by** an independent test of the mount.
+**Found by.** an independent test of the mount.
 
-**How it showed.** Another mount ran `mv -T done run/work`. The job's `echo stale > out` then replaced the new directory's file.
+**How it showed.** A job's directory was still empty when another mount ran `mv -T` over it. The job's `echo stale > out` then replaced the
+new directory's file.
 
-**Cause.** The rename puts its record over the target's, which looks like a second `mkdir` of the same directory.
+**Cause.** The rename put its record over the old one, which looks like two sites that make one directory side by side.
 
-**Fix.** None yet. All parts of a rename share one key, so it cannot also delete the target, and a delete before it would not be atomic. The put needs a mark of its own.
+**Fix.** Such a rename first writes a departure at its target that takes nothing. That costs it one more round trip. If the rename then fails,
+the directory stays, but programs inside get `ESTALE` once another site makes it too.
 
-**Test.** The case of this name, which still fails.
+**Test.** The case of this name.

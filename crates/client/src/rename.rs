@@ -52,6 +52,13 @@ struct Plan {
     room: usize,
     /// The directories that it takes, each with the numbers of the draft and the edit that put it.
     dirs: Vec<(Stat, usize, usize)>,
+    /// The empty directory whose record it replaces.
+    replaced: Option<Path>,
+}
+
+/// It takes nothing, but it dates the parent, and tells programs that are inside that the directory has gone.
+fn bare_departure() -> Change {
+    Change::Departed(Departure { is_last: true, ..Departure::default() }.into())
 }
 
 impl Plan {
@@ -98,8 +105,7 @@ impl Plan {
         Ok(())
     }
 
-    /// Gives those of `dirs` a departure that have no record yet. It takes nothing, but it dates the parent, and
-    /// tells programs that are inside that the directory has gone.
+    /// Gives those of `dirs` a departure that have no record yet.
     fn leave_implicit(&mut self, mut dirs: BTreeSet<Vec<u8>>) -> Result<()> {
         self.drafts
             .iter()
@@ -110,8 +116,7 @@ impl Plan {
                 self.drafts.push(Draft::default());
                 self.room = DRAFT_BYTES;
             }
-            let departure = Departure { is_last: true, ..Departure::default() };
-            self.push(Path::file(dir)?, Change::Departed(departure.into()))?;
+            self.push(Path::file(dir)?, bare_departure())?;
         }
         Ok(())
     }
@@ -163,6 +168,8 @@ async fn plan(
         return Err(Error::IsDirectory(to.clone()));
     }
     let keep_source = kind.keeps_source();
+    let replaces_dir = !keep_source && target.as_ref().is_some_and(|old| old.stat.is_dir());
+    plan.replaced = replaces_dir.then(|| to.clone());
     let moves_implicit = top.is_none() && !keep_source;
     match top {
         Some(file) => {
@@ -319,7 +326,7 @@ impl Session {
             view = self.latest();
             layout = view.request_file(read).await?;
         }
-        let Plan { mut drafts, .. } = match layout {
+        let Plan { mut drafts, replaced, .. } = match layout {
             // Only the shards that own the two paths have been asked.
             Some(file) if from != to => {
                 let mut plan = Plan::default();
@@ -332,6 +339,11 @@ impl Session {
         drafts.iter_mut().for_each(|draft| draft.lease.clone_from(&view.lease));
         if drafts.is_empty() {
             return Ok(None);
+        }
+        if let Some(path) = replaced {
+            // It must sort before the new directory's record, so it is an operation of its own.
+            let draft = Draft { edits: vec![Edit { path, change: bare_departure() }], ..Draft::default() };
+            self.queue_whole(vec![draft], self.0.timeout).await?.await?;
         }
         let parts = drafts.iter().filter(|draft| draft.part > 0).count();
         let timeout = self.0.timeout.saturating_mul(1 + (drafts.len() / 256 + parts / 2) as u32);

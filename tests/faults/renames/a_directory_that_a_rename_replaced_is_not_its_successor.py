@@ -1,4 +1,3 @@
-# xfail
 """A job works in a directory that is still empty. Another mount renames a finished one over it, with `mv -T`. The job then
 writes its own result by a relative name. That must fail. Control: the other mount first removes the empty one."""
 
