@@ -12,7 +12,7 @@ counted each whole run of batches with such a lack as lacked, with the live data
 end. A lane with over 4,096 lacked ranges also counted as lacked from the first to the last.
 
 **Fix.** A holder lists only the stretches in which it has no data, also when a neighbour's search raises its doubt. So the second sweep
-finds the newest versions whole, and names no older ones. The same command failed in 1 of 1 runs before, and passed afterwards. Cards and revisions
+finds the newest versions whole, and names no older ones. The same command failed in 1 of 1 runs before, and passed 2 of 2 afterwards. Cards and revisions
 can be longer meanwhile, and the log still has a burst of those warnings.
 
 Beyond 65,536 such stretches a node lists whole batches again, so a much larger site with many rewritten files may still not settle. That was not tried. A cure needs
