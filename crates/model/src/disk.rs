@@ -178,6 +178,8 @@ pub enum Outcome {
         lane: LaneId,
         range: Range<Offset>,
     },
+    /// All batches of a cut that are not held, but of which a damaged file may serve some blocks.
+    Scraps(LaneRanges),
     /// Sent about once a second.
     Space {
         free: u64,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::{collections::BTreeMap, fs::File, io, time::Duration};
 
 use parking_lot::{Condvar, Mutex, RwLock};
-use plait_model::{LaneId, Offset, Ranges, SiteId, disk::Outcome};
+use plait_model::{Cut, LaneId, Offset, Ranges, SiteId, disk::Outcome};
 use quick_cache::sync::Cache;
 
 use crate::ballast::Ballast;
@@ -40,6 +40,8 @@ pub struct Disk {
     pub cached: Cached,
     pub calls: Calls,
     registers: Registers,
+    /// The last that it was asked to save.
+    pub cut: Mutex<Arc<Cut>>,
     /// Open files, by segment id.
     pub files: Cache<u64, Arc<File>>,
     /// Open packs, by id.
@@ -69,6 +71,7 @@ impl Disk {
             space: Space::new(options.space_limit, lanes.iter().map(Lane::stored_bytes).sum()),
             cached: Cached::default(),
             calls: Calls::default(),
+            cut: Mutex::default(),
             precedence: Precedence::default(),
             site,
             files: Cache::new(options.open_files),

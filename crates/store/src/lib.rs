@@ -18,6 +18,7 @@ mod precedence;
 mod read;
 mod recover;
 mod register;
+mod remnant;
 mod reserve;
 mod salvage;
 mod scan;
@@ -78,6 +79,7 @@ impl Store {
             ballast,
             Box::new(report),
         ));
+        *disk.cut.lock() = stored.cut.clone().unwrap_or_default().into();
         upkeep::start(&disk);
         Ok((Store { disk }, Recovered { held, thinned, ..stored }))
     }
@@ -96,7 +98,10 @@ impl Store {
             Job::ReadBatches { id, lane, range, budget } => read::batches(disk, id, lane, range, budget),
             Job::ReadOutlines { id, lane, range, budget } => read::outlines(disk, id, lane, range, budget),
             Job::Verify { lane, offset } => verify::around(disk, lane, offset),
-            Job::SaveCut { id, cut } => disk.save(|it| &it.cut, cut, Some(Outcome::CutSaved { id })),
+            Job::SaveCut { id, cut } => {
+                *disk.cut.lock() = cut.clone();
+                disk.save(|it| &it.cut, cut, Some(Outcome::CutSaved { id }))
+            }
             Job::SaveTopology(topology) => {
                 disk.save(|it| &it.topology, topology.clone(), Some(Outcome::TopologySaved(topology)))
             }

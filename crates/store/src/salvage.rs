@@ -8,54 +8,100 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use plait_model::batch::Batch;
+use plait_model::batch::{Batch, Outline};
 use plait_model::disk::Outcome;
+use plait_model::ranges::LaneRanges;
 use plait_model::{Offset, Ranges};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::pack::{file::Reader, keep};
 use crate::scan::{self, Scanner};
 use crate::scrap::{Origin, Scrap};
-use crate::{disk::Disk, lane::Lane, write};
+use crate::{disk::Disk, lane::Lane, remnant, write};
 
 const TICK: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// The pause by which a whole copy would have come, if one were near.
+const REMNANTS_FROM: Duration = Duration::from_secs(2);
 /// A failing disk is slow, and is left alone this many times as long as it took.
 const RESTS: u32 = 10;
 
+struct Attempts {
+    due: Instant,
+    pause: Duration,
+    /// The batches of which the last found only the outline sound.
+    damaged: Ranges,
+}
+
 pub fn run(disk: &Arc<Disk>) {
-    let mut waits = HashMap::new();
+    let (mut attempts, mut reported) = (HashMap::new(), LaneRanges::default());
     while disk.rest(TICK) {
-        let mut earlier = std::mem::take(&mut waits);
+        let (mut earlier, mut unheld) = (std::mem::take(&mut attempts), LaneRanges::default());
         for lane in disk.lanes().iter().filter(|lane| !lane.scraps.all().is_empty()) {
             lane.scraps.replace(&lane.held());
             for scrap in lane.scraps.all() {
                 let began = Instant::now();
-                let (mut due, mut pause) = earlier.remove(&scrap.path).unwrap_or((began, TICK));
-                if due <= began && !disk.is_broken() {
-                    try_again(disk, lane, &scrap);
-                    pause = LONGEST_PAUSE.min(2 * pause);
-                    due = began + pause.max(began.elapsed() * RESTS);
+                let first = Attempts { due: began, pause: TICK, damaged: Ranges::default() };
+                let mut it = earlier.remove(&scrap.path).unwrap_or(first);
+                if it.due <= began && !disk.is_broken() {
+                    if let Some(damaged) = try_again(disk, lane, &scrap) {
+                        it.damaged = damaged.iter().map(span).collect();
+                        if it.pause >= REMNANTS_FROM {
+                            pack_remnants(disk, lane, &scrap, &damaged);
+                        }
+                    }
+                    it.pause = LONGEST_PAUSE.min(2 * it.pause);
+                    it.due = began + it.pause.max(began.elapsed() * RESTS);
                 }
-                waits.insert(scrap.path.clone(), (due, pause));
+                let wanted = wanted(disk, lane);
+                unheld.extend(it.damaged.iter().flat_map(|it| wanted.within(it)).map(|it| (lane.id, it)));
+                attempts.insert(scrap.path.clone(), it);
             }
+        }
+        if unheld != reported {
+            reported = unheld.clone();
+            (disk.report)(Outcome::Scraps(unheld));
         }
     }
 }
 
-fn try_again(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap) {
+fn span(outline: &Outline) -> Range<Offset> {
+    outline.header.start..outline.header.end()
+}
+
+/// What a cut has and the lane does not hold. A later batch may be a torn write, which was never acknowledged.
+fn wanted(disk: &Disk, lane: &Lane) -> Ranges {
+    lane.held_anywhere().gaps(0..disk.cut.lock().upto(lane.id))
+}
+
+fn try_again(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap) -> Option<Vec<Outline>> {
     let outcome = match &scrap.origin {
         Origin::Segment { start } => from_segment(disk, lane, scrap, *start),
         Origin::Pack { range } => from_pack(disk, lane, scrap, range),
     };
-    match outcome {
+    match &outcome {
         Err(error) if error.kind() == ErrorKind::NotFound => *scrap.left.lock() = Ranges::default(),
         Err(error) => tracing::debug!(path = ?scrap.path, %error, "cannot read a scrap"),
-        Ok(()) => {}
+        Ok(_) => {}
     }
+    outcome.ok()
 }
 
-fn from_segment(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap, start: Offset) -> io::Result<()> {
+/// The scrap stays, since the other blocks may read well again.
+fn pack_remnants(disk: &Disk, lane: &Lane, scrap: &Scrap, damaged: &[Outline]) {
+    let wanted = wanted(disk, lane);
+    let damaged = damaged.iter().filter(|outline| wanted.covers(&span(outline)));
+    let remnants = damaged.filter_map(|outline| remnant::of(scrap, outline)).collect();
+    _ = keep::commit(disk, lane, remnants, |range| report_packed(disk, lane, range));
+}
+
+/// Gives the outlines of batches that are still damaged, as `from_pack` does.
+fn from_segment(
+    disk: &Arc<Disk>,
+    lane: &Arc<Lane>,
+    scrap: &Scrap,
+    start: Offset,
+) -> io::Result<Vec<Outline>> {
     let (asked, mut batches) = (scrap.left.lock().clone(), Vec::new());
     let scanner = Scanner::new(scan::open_uncached(&scrap.path)?, start, scan::AT_ONCE)?;
     let survey = scanner.survey(lane.id, &asked, |batch| batches.push(batch))?;
@@ -68,7 +114,8 @@ fn from_segment(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap, start: Offset
     pack(disk, lane, scrap, thinned);
     write::submit(disk, whole);
     let left = scrap.left.lock().clone();
-    shrink(scrap, start, &packed.without(&left))
+    shrink(scrap, start, &packed.without(&left))?;
+    Ok(survey.marred.iter().flat_map(|range| remnant::outlines(scrap, lane.id, range)).collect())
 }
 
 /// Gives back the room of what has been packed, once the segment itself is gone.
@@ -82,21 +129,31 @@ fn shrink(scrap: &Scrap, start: Offset, packed: &Ranges) -> io::Result<()> {
     Ok(())
 }
 
-fn from_pack(disk: &Disk, lane: &Lane, scrap: &Scrap, range: &Range<Offset>) -> io::Result<()> {
+fn from_pack(disk: &Disk, lane: &Lane, scrap: &Scrap, range: &Range<Offset>) -> io::Result<Vec<Outline>> {
     scrap.forget_frames();
     let (reader, is_proven) = Reader::rescue(&scrap.path, lane.id, range)?;
     let left = scrap.left.lock().clone();
     let frames = reader.frames.iter().filter(|frame| is_proven && left.bytes_within(frame.range.clone()) > 0);
-    let sound = frames.filter_map(|frame| reader.batches(frame).ok()).flatten();
-    pack(disk, lane, scrap, sound.map(|(outline, kept)| Batch::thinned(&outline, &kept)).collect());
-    Ok(())
+    let (mut sound, mut damaged) = (Vec::new(), Vec::new());
+    for frame in frames {
+        match reader.batches(frame) {
+            Ok(batches) => sound.extend(batches.iter().map(|(outline, kept)| Batch::thinned(outline, kept))),
+            Err(_) => damaged.extend(reader.outlines(frame).unwrap_or_default()),
+        }
+    }
+    pack(disk, lane, scrap, sound);
+    Ok(damaged)
 }
 
 fn pack(disk: &Disk, lane: &Lane, scrap: &Scrap, batches: Vec<Batch>) {
     // What finds no room is still left, and is tried again.
     _ = keep::commit(disk, lane, batches, |range| {
         scrap.left.lock().remove(range.clone());
-        (disk.report)(Outcome::Thinner { lane: lane.id, range: range.clone() });
-        disk.report_durable(Outcome::Synced { lane: lane.id, range });
+        report_packed(disk, lane, range);
     });
+}
+
+fn report_packed(disk: &Disk, lane: &Lane, range: Range<Offset>) {
+    (disk.report)(Outcome::Thinner { lane: lane.id, range: range.clone() });
+    disk.report_durable(Outcome::Synced { lane: lane.id, range });
 }

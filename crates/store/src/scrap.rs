@@ -66,7 +66,7 @@ impl Scrap {
         *self.frames.lock() = None;
     }
 
-    fn block(&self, lane: LaneId, range: &Range<Offset>) -> Option<Bytes> {
+    pub fn block(&self, lane: LaneId, range: &Range<Offset>) -> Option<Bytes> {
         match &self.origin {
             Origin::Segment { start } => {
                 let mut bytes = vec![0; (range.end - range.start) as usize];

@@ -1,4 +1,4 @@
-# also: mended; xfail
+# also: mended
 """100 small files are written together, and published. One bit flips in one of them on one disk, and one bit
 in another of them on the other disk. Every file still has a sound copy, and 98 have two. All must be
 readable. The control flips only the first bit. With `mended`, the site must also come to lack nothing."""

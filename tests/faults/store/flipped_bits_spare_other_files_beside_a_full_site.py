@@ -1,4 +1,3 @@
-# xfail sometimes
 """Both sites are full, so Brisk has only the records of 100 small files of Arden's. One bit flips in one of them on one of
 Arden's disks, and one bit in another on the other disk. Every file has a sound copy, and 98 have two. All must be readable,
 as they are at sites with room (flipped_bits_spare_other_files). The control flips only the first bit."""

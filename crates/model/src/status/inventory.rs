@@ -23,9 +23,16 @@ pub struct Holdings {
     pub hollow: LaneRanges,
     /// Named bytes that it lacks, and has sought everywhere.
     pub gone: LaneRanges,
+    /// Damaged batches that it does not hold, though some of their files may be readable there.
+    pub scraps: LaneRanges,
 }
 
 impl Holdings {
+    /// Where it has anything at all.
+    pub fn traces(&self) -> impl Iterator<Item = (LaneId, std::ops::Range<Offset>)> {
+        self.batches.iter().chain(self.scraps.iter())
+    }
+
     /// What it is sure to have with its bytes.
     pub fn copies(&self) -> LaneRanges {
         self.batches.clone().without(&self.hollow).without(&self.gone)
@@ -68,7 +75,7 @@ impl Inventory {
     /// crash has left beyond a gap is no part of that.
     pub fn kept(&self, topology: &Topology) -> LaneRanges {
         let lost: LaneRanges = topology.lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect();
-        let held: LaneRanges = self.nodes.values().flat_map(|holdings| holdings.batches.iter()).collect();
+        let held: LaneRanges = self.nodes.values().flat_map(Holdings::traces).collect();
         let is_acknowledged = |(lane, range): &(LaneId, std::ops::Range<Offset>)| {
             let passable: Ranges = held.of(*lane).iter().chain(lost.of(*lane).iter()).collect();
             let run = passable.run_from(self.cut.upto(*lane));

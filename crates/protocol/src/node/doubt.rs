@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use plait_model::status::Testimony;
+use plait_model::topology::{Member, Site};
 use plait_model::{NodeId, Topology};
 
 use super::context::Context;
@@ -32,10 +33,18 @@ impl Context {
         self.directory.listings().get(&node).map_or(Testimony::Silent, Listing::testimony)
     }
 
-    /// A node that leaves unheard may take one of the two copies of a write along, as a lost disk does.
+    /// A node that leaves unheard may take one of the two copies of a write along, as a lost disk does. While its machine has
+    /// other nodes, they bear that doubt: the rest lack only what one machine had.
     pub(super) fn doubt_after_removals(&mut self, new: &Topology) {
-        if self.members().any(|node| new.member(node).is_none() && self.testimony(node) != Testimony::Witness)
+        let staying = new.site(self.me.site).into_iter().flat_map(Site::members);
+        let takes_a_copy = |(node, Member { machine, .. }): (NodeId, &Member)| match staying
+            .clone()
+            .any(|(_, other)| other.machine == *machine)
         {
+            true => new.member(self.me).is_some_and(|own| own.machine == *machine),
+            false => self.testimony(node) != Testimony::Witness,
+        };
+        if self.site().members().filter(|&(node, _)| new.member(node).is_none()).any(takes_a_copy) {
             self.doubt = Some(self.next_id());
         }
     }

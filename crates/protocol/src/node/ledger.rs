@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use plait_model::ranges::LaneRanges;
 use plait_model::{LaneId, Offset, Ranges};
 
 use super::delays::Delays;
@@ -20,6 +21,7 @@ const STALLED_FOR: std::time::Duration = ms(10_000);
 pub struct Ledger {
     pub held: BTreeMap<LaneId, Ranges>,
     pub thinning: Thinning,
+    pub scraps: LaneRanges,
     pub freed: u64,
     /// `None` until the disk has reported.
     space: Option<Space>,
@@ -30,8 +32,8 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(held: BTreeMap<LaneId, Ranges>, thinning: Thinning) -> Self {
-        let (writing, stalled_until, delays) = Default::default();
-        Self { held, thinning, freed: 0, space: None, writing, stalled_until, delays }
+        let (scraps, writing, stalled_until, delays) = Default::default();
+        Self { held, thinning, scraps, freed: 0, space: None, writing, stalled_until, delays }
     }
 
     pub fn run_from(&self, lane: LaneId, offset: Offset) -> Offset {

@@ -160,6 +160,8 @@ pub struct Report {
     pub has_data: bool,
     /// The members that were added while it ran, and of which no cutter has told it since.
     pub strangers: Vec<NodeId>,
+    /// Those that were added while it ran, and that it has never known to have data.
+    pub novices: Vec<NodeId>,
     /// An operator is telling the node that the site's disks are current.
     pub is_vouched: bool,
     /// Its policy, if the poll gave the digest of another.
@@ -269,6 +271,8 @@ pub struct Card {
     pub doubt: Option<DoubtId>,
     /// It has recovered the votes on locks, since it started and since the site's nodes last changed.
     pub has_votes: bool,
+    /// As in its [`Report`].
+    pub has_data: bool,
     /// The last topology that is synced on its disk.
     pub topology: TopologyStamp,
     /// For the site's lanes in which it has batches beyond a gap.

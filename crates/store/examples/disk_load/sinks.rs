@@ -65,7 +65,7 @@ fn open_store(dir: &Path, lanes: usize) -> Result<Vec<Box<dyn Sink>>> {
     let (senders, receivers): (Vec<_>, Vec<_>) = (0..lanes).map(|_| mpsc::channel()).unzip();
     let report = move |outcome| match outcome {
         Outcome::Synced { lane, .. } => _ = senders[lane.0 as usize].send(Ok(())),
-        Outcome::Space { .. } => {}
+        Outcome::Space { .. } | Outcome::Scraps(_) => {}
         other => senders.iter().for_each(|sender| _ = sender.send(Err(format!("{other:?}")))),
     };
     let owner =

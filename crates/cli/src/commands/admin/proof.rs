@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use plait_model::ranges::LaneRanges;
-use plait_model::status::{Inventory, inventory};
+use plait_model::status::{Holdings, Inventory, inventory};
 use plait_model::topology::Site;
 use plait_model::{NodeId, SiteId, Topology};
 
@@ -44,7 +44,7 @@ pub async fn removal(cluster: &Cluster, node: NodeId) -> Result<()> {
     }
     let mut short = site.kept(topology);
     if let Some(own) = site.nodes.get(&node) {
-        short = short.clone().without(&short.without(&own.batches));
+        short = short.clone().without(&short.without(&own.traces().collect()));
     }
     let deadline = Instant::now() + PATIENCE;
     loop {
@@ -75,6 +75,11 @@ pub async fn retirement(cluster: &Cluster, leaving: &Inventory) -> Result<()> {
         ensure!(running.is_empty(), "{} may hold writes that no other site has", names(topology, &running));
         return Ok(());
     }
+    let staying = topology.live_sites().filter(|other| other.id != site.id);
+    ensure!(
+        staying.map(|other| usize::from(other.remote_copies)).sum::<usize>() >= 2,
+        "its data would be left on one disk: set remote_copies = 2 at the other site, and run `plait admin apply --wait`"
+    );
     let hiding = leaving.hiding(topology);
     ensure!(hiding.is_empty(), "{} may hold writes that no other site has", names(topology, &hiding));
     let (kept, deadline) = (leaving.kept(topology), Instant::now() + PATIENCE);
@@ -135,6 +140,14 @@ pub async fn loss(cluster: &Cluster, listed: LaneRanges, force: bool) -> Result<
         force || silent.is_empty(),
         "{} did not answer, and may hold a copy: bring that back, remove or retire it, or pass --force",
         names(topology, &silent)
+    );
+    let has_scraps = |holdings: &Holdings| lost.clone().without(&holdings.scraps) != lost;
+    let nodes = sites.iter().flat_map(|site| &site.nodes);
+    let damaged: Vec<_> = nodes.filter(|(_, it)| has_scraps(it)).map(|(&node, _)| node).collect();
+    ensure!(
+        force || damaged.is_empty(),
+        "{} may still serve files from a damaged copy: save what can be read, and pass --force",
+        names(topology, &damaged)
     );
     Ok(lost)
 }

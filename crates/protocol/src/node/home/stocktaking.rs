@@ -41,6 +41,7 @@ fn answer(cx: &mut Context, to: NodeId, id: RequestId, with_cut: bool) {
         sealed,
         batches: batches.collect(),
         hollow: cx.disk.thinning.in_doubt(),
+        scraps: cx.disk.scraps.clone(),
         gone: cx.disk.thinning.gone.clone(),
     };
     let cut = with_cut.then(|| cx.cuts.known.clone());

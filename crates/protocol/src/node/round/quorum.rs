@@ -7,7 +7,7 @@ use plait_model::{CutName, NodeId};
 
 use super::roster::Roster;
 use crate::node::context::Context;
-use crate::wire::round::{Presence, Witness};
+use crate::wire::round::{Presence, Report, Witness};
 
 pub type Voters = BTreeMap<NodeId, Witness>;
 
@@ -18,6 +18,9 @@ pub struct Quorum {
     pub is_current: bool,
     /// How many have a disk that has ever caught up.
     pub with_data: usize,
+    /// The site has grown, and has published nothing since. Those that have caught up meet every majority of the
+    /// members that it had before.
+    pub is_current_but_for_growth: bool,
     /// No member is absent, but for added ones that have never taken part.
     pub is_whole: bool,
 }
@@ -42,13 +45,22 @@ impl Quorum {
         let is_stranger =
             |node| current > 0 && reports.clone().all(|(_, it)| !it.counts || it.strangers.contains(&node));
         let is_whole = cx.members().all(|node| voters.contains_key(&node) || is_stranger(node));
+        let is_novice = |node: &NodeId| {
+            let knows_no_better = |(from, it): (NodeId, &Report)| match it.counts {
+                true => it.novices.contains(node),
+                false => from != *node || !it.has_data,
+            };
+            reports.clone().all(knows_no_better)
+        };
+        let elders = cx.members().filter(|node| !is_novice(node)).count();
+        let is_current_but_for_growth = current > 0 && current + elders / 2 + 1 > elders;
         let with_data = reports.filter(|(_, it)| it.has_data).count();
-        Some(Self { voters, is_current, with_data, is_whole })
+        Some(Self { voters, is_current, with_data, is_current_but_for_growth, is_whole })
     }
 
     /// Whether a cut that was published cannot be only on absent disks, unless some are older than they seem.
     /// An empty disk may have had any.
     pub fn has_every_cut(&self, cx: &Context) -> bool {
-        self.is_whole || meet_every_majority(cx, self.with_data)
+        self.is_whole || self.is_current_but_for_growth || meet_every_majority(cx, self.with_data)
     }
 }

@@ -1,6 +1,6 @@
 //! Every node's part in a round: report, store the proposed cut, and learn that it is published.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -73,6 +73,8 @@ pub struct Voter {
     had_data: bool,
     /// The newest member when the process started.
     newest: Option<NodeId>,
+    /// The later members that it has known to have caught up.
+    seasoned: BTreeSet<NodeId>,
     /// Drawn at the start. The node counts toward majorities once it is served.
     first_ticket: Ticket,
     drawn: Ticket,
@@ -107,6 +109,7 @@ impl Voter {
             admitting: BTreeMap::new(),
             had_data,
             newest: cx.members().max(),
+            seasoned: BTreeSet::new(),
             first_ticket,
             drawn: first_ticket,
             served: None,
@@ -320,16 +323,17 @@ impl Voter {
             None => Some(Arc::new(card)),
         };
         let cutter_has_it = cx.cuts.known_name.is_some_and(|name| name.term == round.term);
+        let added = cx.members().filter(|&node| Some(node) > self.newest);
+        let has_data = |node: &NodeId| cx.directory.listings().get(node).is_some_and(|it| it.card.has_data);
+        self.seasoned.extend(added.clone().filter(has_data));
         let report = Report {
             polled: poll.echo.sent,
             round,
             witness: self.witness,
             counts: self.counts(),
             has_data: self.has_data(),
-            strangers: cx
-                .members()
-                .filter(|&node| Some(node) > self.newest && !cx.directory.has_card(node))
-                .collect(),
+            strangers: added.clone().filter(|&node| !cx.directory.has_card(node)).collect(),
+            novices: added.filter(|node| !self.seasoned.contains(node)).collect(),
             is_vouched: self.is_vouched,
             policy: poll.policy.is_some_and(|digest| digest != cx.policy_digest).then(|| cx.policy.clone()),
             want: self.want(cx.now),
