@@ -7,7 +7,7 @@ file then timed out for good, while the site was "caught up" and `health --stric
 
 **Cause.** A loss uncovers older records, and holders checked their thinned copies again only for newer ones. So none noticed that it lacked named bytes.
 
-**Fix.** A new loss in the topology puts a node's thinned copies in doubt, as a revived snapshot does. A replica answers a sweep only if it knows as many losses as
+**Fix.** A new loss in the topology, also in the file that it starts with, puts a node's thinned copies in doubt, as a revived snapshot does. A replica answers a sweep only if it knows as many losses as
 the holder. The status then lists the bytes, and after a second declaration the file fails as lost.
 
 **Cost.** After a declaration, flushes wait until the holders have swept all that they keep below the floor.

@@ -88,6 +88,7 @@ impl Context {
             }
             is_newer || kept.is_err()
         };
+        let known_losses = setup.disk.topology.as_ref().map_or(0, |stored| stored.lost.len());
         let stored = setup.disk.topology.filter(prevails);
         let topology =
             Arc::new(stored.filter(|stored| stored.site(setup.me.site).is_some()).unwrap_or(setup.topology));
@@ -131,13 +132,14 @@ impl Context {
             last_id: rng.next_u64() >> 8,
             rng,
         };
+        context.doubt_copies_after_losses(known_losses, &topology);
         context.set_topology(topology);
         context
     }
 
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         self.doubt_after_removals(&topology);
-        self.doubt_copies_after_losses(&topology);
+        self.doubt_copies_after_losses(self.topology.lost.len(), &topology);
         (self.topology_stamp, self.topology) = (stamp(&topology), topology.clone());
         self.adjust_pace();
         self.directory.reconfigure(&topology);

@@ -165,20 +165,26 @@ fn a_partner_that_has_lost_its_disk_since_it_confirmed_is_asked_again() {
 
 #[test]
 fn a_file_that_a_loss_brings_back_without_bytes_is_listed() {
-    unsettled_case(&[Shape { nodes: 5, ..BRIEF }], async |sim| {
-        let losers = [node(0, 2), node(0, 3)];
-        publish(sim, HOME, "f", "first").await;
-        publish(sim, losers[0], "f", "second").await;
-        space_is_freed(sim, HOME).await;
-        losers.iter().for_each(|&node| sim.world().replace_disk(node, None));
-        losers.iter().for_each(|&node| sim.world().start(node));
-        for _ in 0..3 {
-            sim.sleep(AGES * 2).await;
-            sim.declare_lost(&sim.status_of(HOME.site).await.unwrap()).await;
-        }
-        let file = open(sim, HOME).await.get("f").await;
-        assert!(matches!(file, Err(plait_client::Error::Lost(_))), "{file:?}");
-    });
+    for holders_stop in [false, true] {
+        unsettled_case(&[Shape { nodes: 5, ..BRIEF }], async move |sim| {
+            let losers = [node(0, 2), node(0, 3)];
+            publish(sim, HOME, "f", "first").await;
+            publish(sim, losers[0], "f", "second").await;
+            space_is_freed(sim, HOME).await;
+            losers.iter().for_each(|&node| sim.world().replace_disk(node, None));
+            losers.iter().for_each(|&node| sim.world().start(node));
+            for round in 0..3 {
+                sim.sleep(AGES * 2).await;
+                let status = sim.status_of(HOME.site).await.unwrap();
+                let stopped = [HOME, node(0, 1)].into_iter().filter(|_| holders_stop && round == 0);
+                stopped.clone().for_each(|node| sim.world().end_process(node, Crash::Kill));
+                sim.declare_lost(&status).await;
+                stopped.for_each(|node| sim.world().start(node));
+            }
+            let file = open(sim, HOME).await.get("f").await;
+            assert!(matches!(file, Err(plait_client::Error::Lost(_))), "{file:?}");
+        });
+    }
 }
 
 #[test]

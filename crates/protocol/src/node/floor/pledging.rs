@@ -43,9 +43,9 @@ impl Context {
         self.save_pledge();
     }
 
-    /// A loss can uncover records whose bytes were freed.
-    pub fn doubt_copies_after_losses(&mut self, new: &Topology) {
-        if new.lost.len() > self.topology.lost.len() && self.disk.thinning.is_thinned {
+    /// A loss beyond those `known` can uncover records whose bytes were freed.
+    pub fn doubt_copies_after_losses(&mut self, known: usize, new: &Topology) {
+        if new.lost.len() > known && self.disk.thinning.is_thinned {
             self.doubt_thinned_copies(&self.floor.pledge.retained.floor.clone());
             self.save_pledge();
         }
