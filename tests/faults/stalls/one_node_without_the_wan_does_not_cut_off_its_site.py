@@ -1,4 +1,3 @@
-# xfail
 """One machine of three at Arden loses its route to the other sites, as with a wrong firewall rule. It still reaches its own site, and the
 other two reach every node everywhere. It happens to be the cutter. Jobs at Arden then write and flush. Each flush must succeed within 60 s,
 and the other sites must show the files. In the control the same happens to a node that is not the cutter."""

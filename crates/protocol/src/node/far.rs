@@ -9,7 +9,7 @@ use super::io::Output;
 use super::round::rationing;
 use crate::ms;
 use crate::wire::lasting::Lasting;
-use crate::wire::peer::{Channel, Message};
+use crate::wire::peer::{Channel, Errand, Message};
 use crate::wire::round::Contact;
 use crate::wire::wan::{Class, Ration};
 
@@ -32,6 +32,18 @@ impl Context {
         let sites: Vec<_> = self.other_sites().map(|site| site.id).collect();
         let way = |site| self.way_to(site, self.directory.contacts().get(&site).copied());
         sites.into_iter().filter_map(way).collect()
+    }
+
+    /// The cutter's word to another site. While that does not get through, the fault may lie with this node's own way
+    /// out, so it goes through any node of this site.
+    pub(super) fn send_abroad(&mut self, to: NodeId, contact: Option<Contact>, errand: Errand) {
+        let is_straight = contact.is_some_and(|contact| contact.straight);
+        let ways: Vec<_> =
+            self.members().filter(|&node| !is_straight && self.directory.is_up(node)).collect();
+        match self.pick(&ways).filter(|&via| via != self.me) {
+            Some(via) => self.send(via, Message::PassOnErrand(to, errand)),
+            None => self.send_errand(to, errand),
+        }
     }
 
     /// For the cutter of `to`'s site, whatever wire version that has.

@@ -115,12 +115,14 @@ impl HasCuts for Message {
             | Message::Relayed { message, .. } => message.each_cut(visit),
             Message::ToCutter(message) | Message::Gather { message, .. } => message.each_cut(visit),
             Message::Gathered(answers) => answers.iter_mut().for_each(|(_, message)| message.each_cut(visit)),
-            Message::Errand { errand: Errand::Digest(digest), .. } => {
+            Message::Errand { errand: Errand::Digest(digest), .. }
+            | Message::PassOnErrand(_, Errand::Digest(digest)) => {
                 digest.cut.each_cut(visit);
                 digest.forgotten.each_cut(visit);
                 digest.bar.each_cut(visit)
             }
-            Message::Errand { errand: Errand::Floor(account), .. } => account.each_cut(visit),
+            Message::Errand { errand: Errand::Floor(account), .. }
+            | Message::PassOnErrand(_, Errand::Floor(account)) => account.each_cut(visit),
             Message::Copied { bar, .. } => bar.each_cut(visit),
             Message::Query { scope, .. } => {
                 for cut in [Some(&mut scope.cut), scope.since.as_mut()].into_iter().flatten() {

@@ -157,7 +157,8 @@ impl Surveyor {
         let gap = cx.survey_period() / if own == self.sent.0 { 1 } else { 2 };
         if cx.now >= self.sent.1 + gap {
             for to in cx.ways_abroad() {
-                cx.send_errand(to, Errand::Floor(Box::new(own.clone())));
+                let contact = cx.directory.contacts().get(&to.site).copied();
+                cx.send_abroad(to, contact, Errand::Floor(Box::new(own.clone())));
             }
             self.sent = (own, cx.now);
         }

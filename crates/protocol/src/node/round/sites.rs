@@ -222,7 +222,7 @@ impl Sites {
                 hears,
                 topology: cx.topology_stamp,
             };
-            cx.send_errand(to, Errand::Digest(Box::new(digest)));
+            cx.send_abroad(to, contacts.get(&site.id).copied(), Errand::Digest(Box::new(digest)));
         }
     }
 }
