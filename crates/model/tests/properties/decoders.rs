@@ -92,7 +92,8 @@ proptest! {
         let outline = batch.outline();
         let index = outline.decode().unwrap();
         let claims = index.claims.iter().flat_map(codec::encode);
-        let rest = codec::encode(&(&index.unproven, index.sealed.unwrap()));
+        let mut rest = codec::encode(&(&index.unproven, index.sealed.unwrap()));
+        rest.extend(Some(&index.cleared).filter(|it| !it.is_empty()).iter().flat_map(codec::encode));
         prop_assert_eq!(codec::encode(&index).into_iter().chain(claims).chain(rest).collect::<Vec<_>>(), outline.index);
     }
 
