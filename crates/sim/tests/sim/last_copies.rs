@@ -465,10 +465,16 @@ fn a_restored_site_lists_what_an_early_write_read_from_the_destroyed_site_that_s
         stop_pulling(sim, move |lane| lane.author().site == far.site);
         publish(sim, far, "f", "cause").await;
         sees(sim, &early, "f", "cause").await;
+        // No word of the cut that holds the write back leaves the site.
+        let unheard = sim.world().lose(|from, _, it| {
+            from.site == HOME.site
+                && matches!(it, Message::Errand { errand: Errand::Digest(_), .. } | Message::Lasting(_))
+        });
         early.put("g", "effect").await.unwrap();
         sees(sim, &open(sim, far).await, "g", "effect").await;
         // For all that the site knows, it had the cause and flushed the write.
         restore(sim, back_up(sim, 0));
+        sim.world().heal([unheard]);
         sim.world().cut(&[HOME, node(0, 1), node(0, 2)], &[node(2, 0), node(2, 1), node(2, 2)]);
         sim.sleep(SOON).await;
         sim.world().destroy_site(far.site);
@@ -494,7 +500,8 @@ fn an_acknowledged_rename_of_bytes_that_a_restored_site_never_had_again_is_liste
             crate::floor::floor_passes(sim, HOME).await;
             sim.sleep(ms(500)).await;
             sim.world().isolate(SiteId(1));
-            // A message that is on its way would remind it of the bar.
+            // A message that is on its way, also from one of its own nodes, would remind it of the bar.
+            disks.iter().for_each(|&(node, _)| sim.world().end_process(node, Crash::Kill));
             sim.sleep(ms(200)).await;
             restore(sim, disks);
             while !sim.vouch(SiteId(1)).await {}

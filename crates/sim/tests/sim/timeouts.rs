@@ -60,7 +60,7 @@ fn a_restarted_site_lists_as_missing_what_an_early_session_read_before_it_wrote(
         let status = sim.status_of(SiteId(1)).await.unwrap();
         assert!(status.waiting.is_none() && !status.missing.is_empty(), "{status:?}");
         sim.declare_lost(&status).await;
-        assert_eq!(read(sim, node(1, 0), "output").await.unwrap(), "2");
+        sees(sim, &open(sim, node(1, 0)).await, "output", "2").await;
     });
 }
 
