@@ -194,3 +194,29 @@ fn a_refill_keeps_to_the_cap() {
         assert!((8 * MB..10 * MB).contains(&bytes) && took > ms(7000), "{bytes} bytes in {took:?}");
     });
 }
+
+#[test]
+fn a_search_for_bytes_passes_over_holders_that_have_fallen_silent() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let client = flush_and_fill(sim).await;
+        client.put("g", "hollow").await.unwrap();
+        sim.sleep(SOON).await;
+        let (third, sought) = (SiteId(2), Rc::new([Cell::new(0), Cell::new(0)]));
+        let counts = sought.clone();
+        sim.world().lose(move |_, to, message| {
+            let is_seek = matches!(message, Message::Sweep(Sweep::Seek { .. }));
+            counts[usize::from(to.site == third)].update(|count| count + u32::from(is_seek));
+            is_seek
+        });
+        fill(sim, SMALL.0, Fullness::Roomy);
+        stop_pulling(sim, |_| true);
+        while sought[0].get() == 0 {
+            sim.sleep(ms(10)).await;
+        }
+        sim.world().isolate(third);
+        sim.sleep(ms(2900)).await;
+        sought.iter().for_each(|count| count.set(0));
+        sim.sleep(ms(15_000)).await;
+        assert!(sought[0].get() > 0 && sought[1].get() == 0, "{sought:?}");
+    });
+}

@@ -94,6 +94,10 @@ impl Seeker {
     }
 
     fn go_on(&mut self, cx: &mut Context, mut search: Search) {
+        // Each that has fallen silent since the search began would cost a whole time-out.
+        while search.holders.pop_if(|holder| !cx.directory.is_up(*holder)).is_some() {
+            search.is_thorough = false;
+        }
         let Lack { lane, batches, bytes, .. } = &search.lack;
         if bytes.is_empty() {
         } else if let Some(holder) = search.holders.pop() {
