@@ -24,19 +24,25 @@ pub fn outlines(scrap: &Scrap, lane: LaneId, range: Range<Offset>) -> Vec<Outlin
     outlines
 }
 
-/// `None` if the batch has staged blocks, whose checksums are in a later one.
-pub fn of(scrap: &Scrap, outline: &Outline) -> Option<Batch> {
+pub enum Remnant {
+    /// The batch has staged blocks, whose checksums are in a later one.
+    Unknown,
+    Sound(Batch),
+}
+
+/// `None` if every write in the batch has lost all its bytes.
+pub fn of(scrap: &Scrap, outline: &Outline) -> Option<Remnant> {
     let (lane, data) = (outline.header.lane, outline.header.data());
-    let mut blocks: Vec<Block> = Vec::new();
+    let is_inside = |it: &Block| it.lane == lane && data.contains(&it.offset) && it.range().end <= data.end;
+    let (mut blocks, mut has_other_writes) = (Vec::new(), false);
     for record in outline.decode().ok()?.chunks.iter().flat_map(|chunk| &chunk.records) {
-        let change: Change = codec::decode(record.change, "change").ok()?;
-        blocks.extend(change.pieces().iter().filter_map(Piece::block));
+        let (change, before): (Change, _) = (codec::decode(record.change, "change").ok()?, blocks.len());
+        blocks.extend(change.pieces().iter().filter_map(Piece::block).filter(is_inside));
+        has_other_writes |= blocks.len() == before;
     }
-    blocks
-        .retain(|block| block.lane == lane && data.contains(&block.offset) && block.range().end <= data.end);
     blocks.sort_by_key(|block| block.offset);
     if !blocks.iter().map(Block::range).collect::<Ranges>().gaps(data).is_empty() {
-        return None;
+        return Some(Remnant::Unknown);
     }
     let (mut ranges, mut bytes) = (Ranges::default(), Vec::new());
     for block in blocks {
@@ -48,5 +54,6 @@ pub fn of(scrap: &Scrap, outline: &Outline) -> Option<Batch> {
             bytes.extend_from_slice(&stored);
         }
     }
-    Some(Batch::thinned(outline, &Remains { ranges, bytes: bytes.into() }))
+    (has_other_writes || !ranges.is_empty())
+        .then(|| Remnant::Sound(Batch::thinned(outline, &Remains { ranges, bytes: bytes.into() })))
 }

@@ -15,9 +15,10 @@ use plait_model::{Offset, Ranges};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::pack::{file::Reader, keep};
+use crate::remnant::{self, Remnant};
 use crate::scan::{self, Scanner};
 use crate::scrap::{Origin, Scrap};
-use crate::{disk::Disk, lane::Lane, remnant, write};
+use crate::{disk::Disk, lane::Lane, write};
 
 const TICK: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
@@ -29,7 +30,7 @@ const RESTS: u32 = 10;
 struct Attempts {
     due: Instant,
     pause: Duration,
-    /// The batches of which the last found only the outline sound.
+    /// The damaged batches of which the last found something left.
     damaged: Ranges,
 }
 
@@ -45,9 +46,11 @@ pub fn run(disk: &Arc<Disk>) {
                 let mut it = earlier.remove(&scrap.path).unwrap_or(first);
                 if it.due <= began && !disk.is_broken() {
                     if let Some(damaged) = try_again(disk, lane, &scrap) {
-                        it.damaged = damaged.iter().map(span).collect();
+                        let of = |outline| Some((span(outline), remnant::of(&scrap, outline)?));
+                        let remnants: Vec<_> = damaged.iter().filter_map(of).collect();
+                        it.damaged = remnants.iter().map(|(range, _)| range.clone()).collect();
                         if it.pause >= REMNANTS_FROM {
-                            pack_remnants(disk, lane, &scrap, &damaged);
+                            pack_remnants(disk, lane, remnants);
                         }
                     }
                     it.pause = LONGEST_PAUSE.min(2 * it.pause);
@@ -88,10 +91,13 @@ fn try_again(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap) -> Option<Vec<Ou
 }
 
 /// The scrap stays, since the other blocks may read well again.
-fn pack_remnants(disk: &Disk, lane: &Lane, scrap: &Scrap, damaged: &[Outline]) {
+fn pack_remnants(disk: &Disk, lane: &Lane, remnants: Vec<(Range<Offset>, Remnant)>) {
     let wanted = wanted(disk, lane);
-    let damaged = damaged.iter().filter(|outline| wanted.covers(&span(outline)));
-    let remnants = damaged.filter_map(|outline| remnant::of(scrap, outline)).collect();
+    let sound = |(range, remnant)| match remnant {
+        Remnant::Sound(batch) if wanted.covers(&range) => Some(batch),
+        _ => None,
+    };
+    let remnants = remnants.into_iter().filter_map(sound).collect();
     _ = keep::commit(disk, lane, remnants, |range| report_packed(disk, lane, range));
 }
 
