@@ -1,12 +1,13 @@
-# pandas and pyarrow left out a partition that is a link
+# pandas and pyarrow leave out a partition that is a link
 
-**Found by** an independent test of the Python package.
+**Found by.** An independent test of fsspec.
 
-**How it showed.** A data set of two partitions, of which one was a link to a directory, gave the rows of one.
+**How it showed.** `read_parquet` gave one row of two, with no error, where a partition was a link to a directory.
 
-**Cause.** `find` described the link as a directory, and gave nothing below it.
+**Cause.** `find` describes the link as a directory and does not enter it.
 
-**Fix.** With `withdirs` and `detail`, as pyarrow calls it, `find` enters links, except one that leads above itself. Its other forms, `glob` and `du` enter none, like fsspec's local
-file system, so that `rm` of their results stays within the tree.
+**Fix.** None yet. Entering links when `find` is called as pyarrow calls it [made `rsync` delete files behind
+them](a_sync_deletes_nothing_behind_a_link.md), since that makes the same call, and was taken back. Left to try: fail that call
+where it meets such a link.
 
-**Test.** The case of this name.
+**Test.** The case of this name, which is expected to fail.

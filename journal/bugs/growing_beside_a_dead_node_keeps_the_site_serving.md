@@ -8,7 +8,7 @@ had lost one and got another. 0.4.0 went on serving.
 **Cause.** The [fix for growth](growing_keeps_the_site_serving.md) let only disks with data make a majority, which was counted
 among the new members. Those get data only from a published cut.
 
-**Fix.** It is also enough that the nodes which have caught up meet every majority of the earlier members, as long as none of them
+**Fix.** It is also enough that the nodes which have caught up are a majority of the earlier members, as long as none of them
 has known a new one to have data. The site then asks another, as after a restart. So it pauses for a round trip, or until the heal
 of a partition, or for 3 s if it is alone.
 

@@ -1,5 +1,6 @@
 """Checks callers' arguments, and turns them into what the native module takes."""
 
+import contextlib
 import mmap
 import operator
 import os
@@ -55,7 +56,13 @@ def data(value: Data) -> bytes:
 
 def contiguous(value: Data) -> Data:
     """What a file of `io` takes. A buffer with gaps is copied, and anything else raises a `TypeError`."""
-    return value if check_data(value).c_contiguous else data(value)
+    try:
+        return value if check_data(value).c_contiguous else data(value)
+    except TypeError:
+        # NumPy has no buffer format for times, and `join` asks for none.
+        with contextlib.suppress(TypeError):
+            return b"".join([value])
+        raise
 
 
 def check_data(value: Data) -> memoryview:

@@ -32,6 +32,8 @@ struct Attempts {
     pause: Duration,
     /// The damaged batches of which the last found something left.
     damaged: Ranges,
+    /// Those whose remnants it has stored. A thinned copy from elsewhere does not stand in for them.
+    packed: Ranges,
 }
 
 pub fn run(disk: &Arc<Disk>) {
@@ -42,7 +44,12 @@ pub fn run(disk: &Arc<Disk>) {
             lane.scraps.replace(&lane.held());
             for scrap in lane.scraps.all() {
                 let began = Instant::now();
-                let first = Attempts { due: began, pause: TICK, damaged: Ranges::default() };
+                let first = Attempts {
+                    due: began,
+                    pause: TICK,
+                    damaged: Ranges::default(),
+                    packed: Ranges::default(),
+                };
                 let mut it = earlier.remove(&scrap.path).unwrap_or(first);
                 if it.due <= began && !disk.is_broken() {
                     if let Some(damaged) = try_again(disk, lane, &scrap) {
@@ -50,13 +57,13 @@ pub fn run(disk: &Arc<Disk>) {
                         let remnants: Vec<_> = damaged.iter().filter_map(of).collect();
                         it.damaged = remnants.iter().map(|(range, _)| range.clone()).collect();
                         if it.pause >= REMNANTS_FROM {
-                            pack_remnants(disk, lane, remnants);
+                            pack_remnants(disk, lane, remnants, &mut it.packed);
                         }
                     }
                     it.pause = LONGEST_PAUSE.min(2 * it.pause);
                     it.due = began + it.pause.max(began.elapsed() * RESTS);
                 }
-                let wanted = wanted(disk, lane);
+                let wanted = wanted(disk, lane, &it.packed);
                 unheld.extend(it.damaged.iter().flat_map(|it| wanted.within(it)).map(|it| (lane.id, it)));
                 attempts.insert(scrap.path.clone(), it);
             }
@@ -72,9 +79,9 @@ fn span(outline: &Outline) -> Range<Offset> {
     outline.header.start..outline.header.end()
 }
 
-/// What a cut has and the lane does not hold. A later batch may be a torn write, which was never acknowledged.
-fn wanted(disk: &Disk, lane: &Lane) -> Ranges {
-    lane.held_anywhere().gaps(0..disk.cut.lock().upto(lane.id))
+/// What a cut has, and is neither whole nor `packed`. A later batch may be a torn write, which was never acknowledged.
+fn wanted(disk: &Disk, lane: &Lane, packed: &Ranges) -> Ranges {
+    lane.held().gaps(0..disk.cut.lock().upto(lane.id)).without(packed)
 }
 
 fn try_again(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap) -> Option<Vec<Outline>> {
@@ -91,14 +98,17 @@ fn try_again(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap) -> Option<Vec<Ou
 }
 
 /// The scrap stays, since the other blocks may read well again.
-fn pack_remnants(disk: &Disk, lane: &Lane, remnants: Vec<(Range<Offset>, Remnant)>) {
-    let wanted = wanted(disk, lane);
+fn pack_remnants(disk: &Disk, lane: &Lane, remnants: Vec<(Range<Offset>, Remnant)>, packed: &mut Ranges) {
+    let wanted = wanted(disk, lane, packed);
     let sound = |(range, remnant)| match remnant {
         Remnant::Sound(batch) if wanted.covers(&range) => Some(batch),
         _ => None,
     };
-    let remnants = remnants.into_iter().filter_map(sound).collect();
-    _ = keep::commit(disk, lane, remnants, |range| report_packed(disk, lane, range));
+    let remnants: Vec<_> = remnants.into_iter().filter_map(sound).collect();
+    let spans: Vec<_> = remnants.iter().map(|batch| span(&batch.outline())).collect();
+    if keep::commit(disk, lane, remnants, |range| report_packed(disk, lane, range)) {
+        spans.into_iter().for_each(|range| packed.insert(range));
+    }
 }
 
 /// Gives the outlines of batches that are still damaged, as `from_pack` does.

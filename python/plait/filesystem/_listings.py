@@ -59,12 +59,19 @@ class Listings(Base):
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
 
-    def _below(self, path: str, recursive: bool, enters_links: bool = False) -> tuple[Info, list[Info]]:
+    def _below(self, path: str, recursive: bool) -> tuple[Info, list[Info]]:
         """Describes `path`, and what lies below it, at one cut."""
         (session, inner), name = self._locate(path), self._strip_protocol(path)
         with session.view() as view:
             top = view.stat(inner, follow_symlinks=True)
-            below = list(_describe_all(view, top.path, name, recursive, enters_links)) if top.is_dir else []
+            skip = len(top.path) + 1 if top.path else 0
+            stats = list(view.list(top.path, recursive)) if top.is_dir else []
+            if not recursive:
+                # Only a stat gives a directory the time of its entries.
+                dirs = view.stat_many([stat.path for stat in stats if stat.is_dir])
+                dated = {stat.path: stat for stat in dirs if stat}
+                stats = [dated.get(stat.path, stat) for stat in stats]
+            below = [_describe_at(view, stat, f"{name}/{stat.path[skip:]}") for stat in stats]
         return describe(top, name), below
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Info] | list[str]:
@@ -75,21 +82,12 @@ class Listings(Base):
         return found if detail else [info["name"] for info in found]
 
     def find(
-        self,
-        path: str,
-        maxdepth: int | None = None,
-        withdirs: bool = False,
-        detail: bool = False,
-        enters_links: bool | None = None,
-        **_: Any,
+        self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: Any
     ) -> dict[str, Info] | list[str]:
-        """By default it enters a link only where it describes that as a directory, which would seem empty."""
         check_depth(maxdepth)
-        if enters_links is None:
-            enters_links = withdirs and detail
         self._check_known(path)
         try:
-            top, below = self._below(path, maxdepth != 1, enters_links)
+            top, below = self._below(path, recursive=maxdepth != 1)
         except MISSING:
             return {} if detail else []
         found = {info["name"]: info for info in [top, *below]}
@@ -109,7 +107,7 @@ class Listings(Base):
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
         if {"", ".", ".."} & set(self._strip_protocol(path).split("/")):
             raise InvalidError(f"bad pattern {path!r}: a part is empty, '.' or '..'")
-        return super().glob(path, maxdepth, **{**options, "enters_links": False})
+        return super().glob(path, maxdepth, **options)
 
     def walk(
         self,
@@ -148,7 +146,7 @@ class Listings(Base):
     def du(
         self, path: str, total: bool = True, maxdepth: int | None = None, withdirs: bool = False, **_: Any
     ) -> int | dict[str, int]:
-        found: Any = self.find(path, maxdepth, withdirs, detail=True, enters_links=False)
+        found: Any = self.find(path, maxdepth, withdirs, detail=True)
         sizes: dict[str, int] = {name: info["size"] for name, info in found.items()}
         return sum(sizes.values()) if total else sizes
 
@@ -157,26 +155,6 @@ def describe(stat: Stat, name: str) -> Info:
     kind = {"symlink": "link", "fifo": "other"}.get(stat.kind, stat.kind)
     details = {"size": stat.size, "type": kind, "mtime": stat.mtime, "mode": stat.mode, "meta": stat.meta}
     return {"name": str(name), **details, "islink": stat.is_symlink}
-
-
-def _describe_all(
-    view: Reading, top: str, name: str, recursive: bool, enters_links: bool, links: tuple[str, ...] = ()
-) -> Iterator[Info]:
-    """What is below the directory `top`, which is called `name` and was reached through `links`."""
-    skip = len(top) + 1 if top else 0
-    stats = list(view.list(top, recursive))
-    if not recursive:
-        # Only a stat gives a directory the time of its entries.
-        dirs = view.stat_many([stat.path for stat in stats if stat.is_dir])
-        dated = {stat.path: stat for stat in dirs if stat}
-        stats = [dated.get(stat.path, stat) for stat in stats]
-    for stat in stats:
-        yield (info := _describe_at(view, stat, f"{name}/{stat.path[skip:]}"))
-        if recursive and enters_links and stat.is_symlink and info["type"] == "directory":
-            target, way = view.stat(stat.path, follow_symlinks=True).path, (*links, stat.path)
-            # One that leads to a directory above itself has no end.
-            if target and not any(link.startswith(f"{target}/") for link in way):
-                yield from _describe_all(view, target, info["name"], True, True, way)
 
 
 def _describe_at(view: Reading, stat: Stat, name: str, must_lead: bool = False) -> Info:

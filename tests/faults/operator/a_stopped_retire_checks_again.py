@@ -1,6 +1,8 @@
+# also: last
 """`plait admin retire corvel --yes` is stopped (Ctrl-Z, a frozen VM, a hung home directory) for 65 s while it saves
 topology.toml, after a check. A job at Corvel then stores and publishes results.
-The command goes on. It must refuse, or the files must survive. In the control it is stopped for 65 s before its check."""
+The command goes on. It must refuse, or the files must survive. In the control it is stopped for 65 s before its check.
+It saves twice, and with `last` it is stopped at the second time."""
 
 import ctypes
 import os
@@ -24,13 +26,16 @@ retire = spawn(
     stderr=subprocess.STDOUT,
     start_new_session=True,
 )
-while "control" not in sys.argv and b".tmp" not in (event := os.read(watch, 4096)):
-    print(event)
+saves = 0 if "control" in sys.argv else 2 if "last" in sys.argv else 1
+while saves > 0:
+    saves -= os.read(watch, 4096).count(b".tmp")
 retire.send_signal(signal.SIGSTOP)
 time.sleep(65)
 files = {f"results/{k}": os.urandom(1 << 16) for k in range(400)}
-with at("corvel") as s:
-    s.put_many(files)
+job = attempt(lambda: at("corvel", timeout=10))
+if refused(job) or refused(attempt(lambda: (job.put_many(files), job.publish()))):
+    check("the writes", "last" in sys.argv, "refused")
+    files = {}
 retire.send_signal(signal.SIGCONT)
 code = retire.wait(60)
 print("retire exits", code, retire.stdout.read())

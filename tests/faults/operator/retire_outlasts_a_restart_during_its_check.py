@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 
-from rig import CLUSTER, C, at, attempt, check, config, dev, kill, now, refused, run, spawn, start, verdict
+from rig import CLUSTER, C, at, attempt, check, config, dev, kill, now, refused, run, spawn, verdict
 
 dev("up", "--sites", "arden,corvel", "--nodes", "3", "--rtt", "40", "--mbit", "8")
 with at("corvel") as s:
@@ -47,7 +47,7 @@ if "killed" in sys.argv:
     retire.kill()
 if "control" not in sys.argv:
     kill(C[1])
-    start(C[1])
+    run("plait", "dev", "start", CLUSTER, C[1])  # It fails if the site is retired by now.
 code = retire.wait(60)
 print(f"retire exits {code} after {now() - began:.1f} s", retire.stdout.read())
 time.sleep(8)

@@ -1,3 +1,4 @@
+# xfail
 """A Parquet data set has two partitions, of which one is a link to a directory elsewhere in the container. On a local
 disk, through fsspec's local file system and through a mount, pandas and pyarrow read both. Through plait:// they
 must read both too, or fail. Control: the second partition is a copy."""

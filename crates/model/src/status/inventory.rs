@@ -17,6 +17,8 @@ pub struct Holdings {
     pub is_closed: bool,
     /// It has read what its batches beyond a gap say of the seal, and this is the furthest for each lane.
     pub sealed: BTreeMap<LaneId, Offset>,
+    /// How far it has sealed the lanes that it is the author of. While it is closed it seals no more.
+    pub authored: BTreeMap<LaneId, Offset>,
     /// All that is on its disk.
     pub batches: LaneRanges,
     /// The batches that may lack bytes which records name and another node has.
@@ -89,6 +91,9 @@ impl Inventory {
             kept = kept.without(&gone.without(&self.copies(None)));
         } else {
             kept.extend(self.cut.lanes.iter().map(|(&lane, it)| (lane, 0..it.upto)));
+        }
+        for (&lane, &sealed) in self.nodes.values().filter(|it| it.is_closed).flat_map(|it| &it.authored) {
+            kept.remove(lane, sealed..Offset::MAX);
         }
         kept.without(&lost)
     }

@@ -48,6 +48,10 @@ pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
     retired.check().map_err(anyhow::Error::msg)?;
     let refusal = || format!("will not retire {name} without --force");
     let is_running = async |cluster: &Cluster| {
+        // An earlier run was killed. The last check decides, and opens the site if it refuses.
+        if cluster.written().closed.contains(&id) {
+            return Ok(true);
+        }
         let leaving = cluster.inventory(id).await?;
         proof::retirement(cluster, &leaving).await.with_context(refusal).map(|()| !leaving.nodes.is_empty())
     };

@@ -258,7 +258,7 @@ impl Home {
             Message::Flushed(id) => self.errands.flushed(cx, from.site, id),
             Message::Roundup(answer) => {
                 self.doubts.receive(cx, from, &answer);
-                self.stocktaking.receive(cx, from, &answer);
+                self.stocktaking.receive(cx, &self.writes, from, &answer);
                 self.gatherings.receive(cx, from, &answer);
                 self.locks.rounded_up(cx, from, &answer);
             }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use plait_model::status::{Holdings, Inventory};
 use plait_model::{NodeId, SiteId};
 
+use super::writes::Writes;
 use crate::node::caller::Caller;
 use crate::node::context::Context;
 use crate::node::pace::Every;
@@ -32,13 +33,14 @@ struct Count {
 #[derive(Default)]
 pub struct Stocktaking(BTreeMap<Caller, Count>);
 
-fn answer(cx: &mut Context, to: NodeId, id: RequestId, with_cut: bool) {
+fn answer(cx: &mut Context, writes: &Writes, to: NodeId, id: RequestId, with_cut: bool) {
     let Some(sealed) = cx.stated_seals() else { return };
     let batches = cx.disk.held.iter().flat_map(|(&lane, held)| held.iter().map(move |range| (lane, range)));
     let holdings = Holdings {
         is_in_doubt: cx.doubt.is_some(),
         is_closed: cx.is_closed() && cx.saved_topology == cx.topology_stamp,
         sealed,
+        authored: writes.lanes().into_iter().zip(writes.sealed()).collect(),
         batches: batches.collect(),
         hollow: cx.disk.thinning.in_doubt(),
         scraps: cx.disk.scraps.clone(),
@@ -66,9 +68,9 @@ impl Stocktaking {
         self.0.is_empty()
     }
 
-    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &Roundup) {
+    pub fn receive(&mut self, cx: &mut Context, writes: &Writes, from: NodeId, message: &Roundup) {
         match message {
-            &Roundup::Count { id, with_cut } => answer(cx, from, id, with_cut),
+            &Roundup::Count { id, with_cut } => answer(cx, writes, from, id, with_cut),
             Roundup::Counted { id, holdings, cut } => {
                 let is_for = |count: &&mut Count| count.id == *id && count.inventory.site == from.site;
                 if let Some(Count { inventory, .. }) = self.0.values_mut().find(is_for) {

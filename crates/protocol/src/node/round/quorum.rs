@@ -18,7 +18,7 @@ pub struct Quorum {
     pub is_current: bool,
     /// How many have a disk that has ever caught up.
     pub with_data: usize,
-    /// The site has grown, and has published nothing since. Those that have caught up meet every majority of the
+    /// The site has grown, and has published nothing since. Those that have caught up are a majority of the
     /// members that it had before.
     pub is_current_but_for_growth: bool,
     /// No member is absent, but for added ones that have never taken part.
@@ -53,7 +53,9 @@ impl Quorum {
             reports.clone().all(knows_no_better)
         };
         let elders = cx.members().filter(|node| !is_novice(node)).count();
-        let is_current_but_for_growth = current > 0 && current + elders / 2 + 1 > elders;
+        // The other half may have published with a new node whose disk has since been emptied. Another site is asked that.
+        let is_half = 2 * current == elders && current > 0 && cx.other_sites().next().is_some();
+        let is_current_but_for_growth = 2 * current > elders || is_half;
         let with_data = reports.filter(|(_, it)| it.has_data).count();
         Some(Self { voters, is_current, with_data, is_current_but_for_growth, is_whole })
     }
