@@ -241,3 +241,22 @@ def test_large_renames_go_on_beside_the_same_sessions_other_writes(arden):
         [it.result() for it in renames]
     for folder in "ab":
         assert paths(arden.list(f"{folder}4")) == [f"{folder}4/{name}" for name in names]
+
+
+def test_a_watch_since_a_cut_counts_the_unpublished_writes_of_its_view(arden):
+    for number in range(5):
+        top = f"d{number}"
+        arden.put(f"{top}/old", b"")
+        arden.publish()
+        arden.put_many((f"{top}/{name}", b"") for name in ["gone", "kept", "parent"])
+        arden.delete(f"{top}/old")
+        with arden.view() as view:
+            arden.delete_many([f"{top}/gone", f"{top}/parent"])
+            arden.put(f"{top}/parent/child", b"")
+            arden.publish()
+            events = {(it.kind, it.path) for it in arden.watch(top, timeout=0.2, since=view.cut)}
+        assert events - {("write", f"{top}/kept")} == {
+            ("delete", f"{top}/gone"),
+            ("delete", f"{top}/parent"),
+            ("write", f"{top}/parent/child"),
+        }

@@ -34,6 +34,7 @@ mod port;
 mod read;
 mod rename;
 mod session;
+mod shown;
 mod site;
 mod snapshots;
 mod stepping;

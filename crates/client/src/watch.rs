@@ -3,17 +3,19 @@
 //! A long difference comes in pages, all at one cut. If its reader pauses, that cut may go. The paths before the pause
 //! and those after it then go on from different cuts, until both have reached a new one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use plait_model::page::Page;
 use plait_model::query::{Event, Share};
-use plait_model::{Cut, Path, View};
+use plait_model::{Cut, Deps, Path, View};
 use plait_protocol::Now;
 use plait_protocol::wire::client::{Read, Value};
 
 use crate::port::{Calling, unexpected};
-use crate::stepping::{Reached, finish};
+use crate::shown::Shown;
+use crate::stepping::{Reached, Seen, finish};
 use crate::{EarlyCut, Result, Session};
 
 /// Some paths, and the cut at which they were last reported.
@@ -24,10 +26,21 @@ struct Stretch {
     since: Option<Reached>,
 }
 
+impl Reached {
+    fn pinned(&self) -> Seen {
+        (self.bookmark.cut().clone().into(), self.early.clone())
+    }
+}
+
+async fn page_of(calling: Calling) -> Result<(Page<Event>, Seen)> {
+    let (Value::Changes(pages), seen) = finish(calling).await? else { return Err(unexpected()) };
+    Ok((pages.merge().map_err(|_| unexpected())?, seen))
+}
+
 /// What exists at or below a path, then every path that changes, with its state at the new cut.
 ///
 /// After an error, or a dropped call, the next call carries on from the same place. After a pause that outlasts the
-/// retention window, it may report the delete of a path that came and went meanwhile.
+/// retention window, one that began at a view may report the delete of a path that came and went meanwhile.
 pub struct Watch {
     session: Session,
     dir: Path,
@@ -39,6 +52,7 @@ pub struct Watch {
     done: Vec<Stretch>,
     target: Option<Reached>,
     ready: VecDeque<Event>,
+    shown: Shown,
     /// The request for the next page of a long difference, which the shards work on while this one is used.
     ahead: Option<Calling>,
 }
@@ -52,7 +66,40 @@ impl Watch {
     /// Reports only what changes after `view`, rather than first what exists.
     pub fn since(mut self, view: &View) -> Self {
         self.rest_at(self.session.reach((view.clone(), None)));
-        Self { ahead: None, ..self }
+        let shown = match &view.ahead[..] {
+            [] => Shown::BeyondCut(BTreeMap::new()),
+            ahead => Shown::Unpublished(ahead.to_vec()),
+        };
+        Self { ahead: None, shown, ..self }
+    }
+
+    /// Reads what it needs of the view given to [`Self::since`], which may expire afterwards. The first call for
+    /// events does this too.
+    pub async fn begin(&mut self) -> Result<()> {
+        let (Shown::Unpublished(ahead), Some(start)) = (&self.shown, &self.next.since) else { return Ok(()) };
+        let deps = Deps { positions: ahead.clone(), whole: Some(start.bookmark.cut().clone()) };
+        self.session.await_published(deps, "the cut", self.session.0.timeout).await?;
+        let (mut paths, mut after) = (BTreeMap::new(), None);
+        loop {
+            let view = View { cut: start.bookmark.cut().clone(), ahead: ahead.clone() };
+            let (dir, share) = (self.dir.clone(), self.share);
+            let read = |since, wait| Read::Changes { dir, share, since, after, wait };
+            let (page, _) =
+                page_of(self.session.step(Some(start), Some((view, None)), Now::ZERO, read)).await?;
+            paths.extend(page.items.into_iter().map(|it| (it.path, it.stat)));
+            after = page.until;
+            if after.is_none() {
+                self.shown = Shown::BeyondCut(paths);
+                return Ok(());
+            }
+        }
+    }
+
+    /// The state of one path at `target`.
+    async fn look_up(&self, path: Path, target: &Reached) -> Result<Event> {
+        let read = |since, wait| Read::Changes { dir: path.clone(), share: None, since, after: None, wait };
+        let (page, _) = page_of(self.session.step(None, Some(target.pinned()), Now::ZERO, read)).await?;
+        Ok(page.items.into_iter().find(|it| it.path == path).unwrap_or(Event { path, stat: None }))
     }
 
     /// The cut that the events so far add up to, unless it is an early one. `None` between two cuts.
@@ -70,7 +117,7 @@ impl Watch {
     }
 
     fn is_partway(&self) -> bool {
-        !self.owed.is_empty() || !self.done.is_empty()
+        !self.owed.is_empty() || !self.done.is_empty() || self.shown.differs_from_cut()
     }
 
     fn rest_at(&mut self, reached: Reached) {
@@ -95,7 +142,7 @@ impl Watch {
             self.owed.extend(self.done.drain(..));
         }
         let (dir, share, after) = (self.dir.clone(), self.share, self.next.after.clone());
-        let pinned = self.target.as_ref().map(|it| (it.bookmark.cut().clone().into(), it.early.clone()));
+        let pinned = self.target.as_ref().map(Reached::pinned);
         let read = |since, wait| Read::Changes { dir, share, since, after, wait };
         self.session.step(
             self.next.since.as_ref(),
@@ -124,13 +171,19 @@ impl Watch {
     }
 
     async fn fill(&mut self, quiet: Option<Duration>) -> Result<()> {
+        self.begin().await?;
         let deadline = self.session.quiet_until(quiet);
         while self.ready.is_empty() {
             let calling = self.ahead.take().unwrap_or_else(|| self.ask(deadline));
-            let (Value::Changes(pages), seen) = finish(calling).await? else { return Err(unexpected()) };
-            let (page, end) = (pages.merge().map_err(|_| unexpected())?, self.next.until.as_ref());
-            self.ready = page.items.into_iter().filter(|it| end.is_none_or(|end| it.path <= *end)).collect();
-            self.advance(self.target.clone().unwrap_or_else(|| self.session.reach(seen)), page.until);
+            let (Page { items: mut events, until, .. }, seen) = page_of(calling).await?;
+            let target = self.target.clone().unwrap_or_else(|| self.session.reach(seen));
+            events.retain(|it| self.next.until.as_ref().is_none_or(|end| it.path <= *end));
+            for path in self.shown.missing_from(&events, until.as_ref()) {
+                let at = events.partition_point(|it| it.path < path);
+                events.insert(at, self.look_up(path, &target).await?);
+            }
+            self.ready = events.into_iter().filter(|it| self.shown.note(it)).collect();
+            self.advance(target, until);
             // A new cut would have no lease while its answer waits.
             if self.target.as_ref().is_some_and(|target| target.bookmark.is_leased()) {
                 self.ahead = Some(self.ask(deadline));
@@ -146,6 +199,7 @@ impl Session {
     pub fn watch(&self, dir: impl AsRef<[u8]>) -> Result<Watch> {
         let (session, dir) = (self.for_stepping()?, Path::dir(dir)?);
         let (share, next, owed, done, target, ready, ahead) = Default::default();
-        Ok(Watch { session, dir, share, next, owed, done, target, ready, ahead })
+        let shown = Shown::All(HashSet::new());
+        Ok(Watch { session, dir, share, next, owed, done, target, ready, shown, ahead })
     }
 }

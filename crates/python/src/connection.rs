@@ -353,10 +353,11 @@ impl Connection {
         let session = self.0.get(py)?;
         let watch =
             block(py, async { session.watch(session.latest().locate(prefix, Last::Follow).await?.path) })?;
-        let watch = match since.map(|since| since.view(py)).transpose()?.flatten() {
+        let mut watch = match since.map(|since| since.view(py)).transpose()?.flatten() {
             Some(view) => watch.since(view),
             None => watch,
         };
+        block(py, watch.begin())?;
         Ok(Items::new(Source::Watch(watch, duration(quiet))))
     }
 

@@ -1,4 +1,3 @@
-# xfail
 """A step writes a file, lists its folder in a view, and hands that view's cut to a consumer. The file is then
 deleted or renamed. The consumer lists the folder at the cut and watches it with `since=cut`. Its listing with
 the events applied must equal the folder, or a call must fail. The control publishes the write before it takes
