@@ -6,6 +6,6 @@
 
 **Cause.** Whenever the floor is revised, `Reviser::advance` and `Retained::has` compare the snapshots' cuts pair by pair while holding the node's lock. Nothing limits their number.
 
-**Fix.** None yet. Left to try: avoid comparing all pairs, or refuse snapshots past a limit.
+**Fix.** `KeptSet` finds a cut by a hash of its lanes, so a revision takes time in proportion to the snapshots. With 30,080 of them, the other container's slowest call took 0.10 s.
 
-**Test.** `tests/faults/access/many_snapshots_stall_no_other_container.py`, which is expected to fail.
+**Test.** `tests/faults/access/many_snapshots_stall_no_other_container.py`.

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::layered::Layered;
 use crate::ranges::LaneRanges;
@@ -13,6 +14,46 @@ use crate::{Container, Cut, LaneCut, LaneId, LogId, Offset, Position, View, code
 pub struct Kept {
     pub container: Container,
     pub cut: Arc<Cut>,
+}
+
+/// Finds a kept cut among many, without comparing it with each.
+#[derive(Default)]
+pub struct KeptSet<'a>(BTreeMap<u64, Vec<&'a Kept>>);
+
+impl<'a> KeptSet<'a> {
+    pub fn of(all: &'a [Kept]) -> Self {
+        let mut set = Self::default();
+        all.iter().for_each(|kept| _ = set.insert(kept));
+        set
+    }
+
+    fn bucket(kept: &Kept) -> u64 {
+        let mix = |seed, cut: &LaneCut| xxh3_64_with_seed(&cut.upto.to_le_bytes(), seed);
+        kept.cut.lanes.values().fold(xxh3_64(kept.container.as_str().as_bytes()), mix)
+    }
+
+    /// Includes all that have its container and its lanes.
+    fn like(&self, kept: &Kept) -> &[&'a Kept] {
+        self.0.get(&Self::bucket(kept)).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn contains(&self, kept: &Kept) -> bool {
+        self.like(kept).contains(&kept)
+    }
+
+    /// Whether it was absent.
+    pub fn insert(&mut self, kept: &'a Kept) -> bool {
+        let bucket = self.0.entry(Self::bucket(kept)).or_default();
+        let is_new = !bucket.contains(&kept);
+        bucket.extend(is_new.then_some(kept));
+        is_new
+    }
+}
+
+impl Kept {
+    fn shows(&self, container: &Container, cut: &Cut) -> bool {
+        self.container == *container && self.cut.lanes == cut.lanes
+    }
 }
 
 /// What a site keeps. The default keeps everything.
@@ -39,8 +80,7 @@ impl Retained {
     }
 
     pub fn is_snapshot(&self, container: &Container, view: &View) -> bool {
-        let is_view = |kept: &Kept| kept.container == *container && kept.cut.lanes == view.cut.lanes;
-        view.ahead.is_empty() && self.kept.iter().any(is_view)
+        view.ahead.is_empty() && self.kept.iter().any(|kept| kept.shows(container, &view.cut))
     }
 
     /// Whether all that is dead by `other` is dead here.
@@ -50,7 +90,7 @@ impl Retained {
 
     /// Whether it keeps a snapshot that `other` did not.
     pub fn revives(&self, other: &Retained) -> bool {
-        !Arc::ptr_eq(&self.kept, &other.kept) && !self.kept.iter().all(|kept| other.has(kept))
+        !Arc::ptr_eq(&self.kept, &other.kept) && !self.kept.iter().all(other.having())
     }
 
     /// The lane and the log of each abandoned change, and where it begins.
@@ -68,8 +108,12 @@ impl Retained {
         other.abandoned().any(|(lane, log, from)| self.horizon.reach(lane, log) > from)
     }
 
-    pub fn has(&self, snapshot: &Kept) -> bool {
-        self.keeps(&snapshot.container, &snapshot.cut.clone().into())
+    /// Tells of each snapshot whether it may still be read.
+    pub fn having(&self) -> impl Fn(&Kept) -> bool {
+        let kept = KeptSet::of(&self.kept);
+        move |it| {
+            it.cut.covers(&self.floor) || kept.like(it).iter().any(|kept| kept.shows(&it.container, &it.cut))
+        }
     }
 }
 
@@ -126,7 +170,7 @@ pub struct Pledged {
 }
 
 fn hash(lanes: &Layered<LaneId, LaneCut>) -> u64 {
-    if lanes.is_empty() { 0 } else { xxhash_rust::xxh3::xxh3_64(&codec::encode(lanes)) | 1 }
+    if lanes.is_empty() { 0 } else { xxh3_64(&codec::encode(lanes)) | 1 }
 }
 
 /// What the floor must not pass: a view that is in use, and data that is staged.

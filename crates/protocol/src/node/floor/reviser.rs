@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use plait_model::ranges::LaneRanges;
-use plait_model::retained::Kept;
+use plait_model::retained::{Kept, KeptSet};
 use plait_model::{Cut, LaneCut, Retained};
 
 use super::abandoned;
@@ -158,19 +158,19 @@ impl Reviser {
         }
         let Draft { id, floor, horizon, permit, mut read, cut, lacked, .. } = self.draft.take()?;
         let before = self.before(cx);
-        let mut kept = read.remove(0);
+        let at_floor = read.remove(0);
         // One that was deleted before any revision kept it stays gone, even while its deletion is held back.
-        let is_left = |it: &Kept| before.has(it) || read[0].contains(it);
-        kept.retain(is_left);
-        for present in read.iter().flatten().filter(|it| !it.cut.covers(&floor) && is_left(it)) {
-            if !kept.contains(present) {
-                kept.push(present.clone());
-            }
-        }
+        let (was_kept, at_horizon) = (before.having(), KeptSet::of(&read[0]));
+        let is_left = move |it: &Kept| was_kept(it) || at_horizon.contains(it);
+        let (present, mut seen) =
+            (read.iter().flatten().filter(|it| !it.cut.covers(&floor)), KeptSet::default());
+        let kept: Vec<_> =
+            at_floor.iter().chain(present).filter(|it| is_left(it) && seen.insert(it)).cloned().collect();
         let shown = (!lacked.is_empty()).then(|| {
             let kept = read.last().into_iter().flatten().filter(|it| is_left(it)).cloned().collect();
             Arc::new(Retained { floor: cut.clone(), horizon: cut, kept: Arc::new(kept) })
         });
+        drop(is_left);
         let kept = if kept == *before.kept { before.kept.clone() } else { kept.into() };
         let retained = Arc::new(Retained { floor, horizon, kept });
         let follows = |it: &&Arc<Revision>| retained.follows(&it.retained) && !retained.resumes(&it.retained);
