@@ -7,6 +7,7 @@ mod canvass;
 mod ceiling;
 mod client;
 mod counter;
+mod depth;
 mod gossip;
 mod needs;
 mod quota;
@@ -27,6 +28,7 @@ use self::calls::Calls;
 use self::ceiling::Ceiling;
 use self::client::Client;
 use self::counter::Counter;
+use self::depth::Depths;
 use self::gossip::Gossip;
 use self::needs::Need;
 use self::quota::Accounts;
@@ -65,6 +67,7 @@ pub struct Guard {
     summing_up: Every,
     clock: Time,
     ceiling: Ceiling,
+    depths: Depths,
 }
 
 /// Greetings wait for this, since it mostly takes moments. If it does not, writes are checked before they show.
@@ -92,6 +95,7 @@ impl Guard {
             summing_up: Every::default(),
             clock,
             ceiling: Ceiling::default(),
+            depths: Depths::default(),
         }
     }
 
@@ -226,6 +230,7 @@ impl Guard {
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.gossip.tick(cx, voter);
         self.counter.tick(cx);
+        self.depths.tick(cx.now);
         self.calls.canvasses.tick(cx);
         if self.summing_up.due(cx.now, ms(1000)) {
             self.clients.values_mut().for_each(|client| client.sum_up_denials(cx));

@@ -91,6 +91,9 @@ impl Guard {
             Request::Write(op) if cx.is_draining() => {
                 Verdict::Refuse(op, Refusal::here(Error::Invalid("the node is draining".into())))
             }
+            Request::Write(op) if self.depths.must_wait(cx, &container, &op) => {
+                Verdict::Hold(Request::Write(op))
+            }
             Request::Write(op) => {
                 if let Err(reason) = client.check_op(policy, &op) {
                     return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason)));
@@ -114,6 +117,7 @@ impl Guard {
                 match policy.quota(&container).map_or(Decision::Admit, decide) {
                     Decision::Admit => {
                         client.admitted(cx, &op);
+                        self.depths.admitted(cx.now, &container, &op);
                         Verdict::Pass(Request::Write(op))
                     }
                     Decision::Wait => Verdict::Hold(Request::Write(op)),
