@@ -6,6 +6,6 @@
 
 **Cause.** `Asker::ask` sends 256 look-ups together, and `query::answer` does not limit the size of their answer. It exceeds the 64 MiB that a message may have, so `send_all` discards it.
 
-**Fix.** None yet. Left to try: bound the bytes of look-ups, as those of pages are.
+**Fix.** A replica ends its answer once that has 4 MiB of metadata, and the home node asks for the rest. A read of several paths stops at the same sum, and tells its session how many would fit. The session then asks in pages of that size, at one view.
 
-**Test.** `tests/faults/access/many_files_with_much_metadata_can_be_read_at_once.py`, which is expected to fail.
+**Test.** `tests/faults/access/many_files_with_much_metadata_can_be_read_at_once.py`.

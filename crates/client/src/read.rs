@@ -128,21 +128,36 @@ impl Reader {
     pub(crate) async fn each_page<T>(
         &mut self,
         paths: Vec<Path>,
-        page: usize,
+        mut page: usize,
         ask: impl Fn(Vec<Path>) -> Read,
         open: impl Fn(Value) -> Option<Vec<T>>,
     ) -> Result<Vec<T>> {
-        if paths.len() <= page {
+        if paths.len() == 1 {
             return open(self.request(ask(paths)).await?).ok_or_else(unexpected);
+        } else if paths.len() <= page {
+            match self.request(ask(paths.clone())).await? {
+                Value::AskFewer(most) => page = most as usize,
+                value => return open(value).ok_or_else(unexpected),
+            }
         }
         self.pin().await?;
-        let requests: Vec<_> = paths.chunks(page).map(|paths| (self.clone(), ask(paths.to_vec()))).collect();
-        let requests =
-            requests.into_iter().map(|(mut reader, read)| async move { reader.request(read).await });
-        let values: Vec<_> =
-            stream::iter(requests.collect::<Vec<_>>()).buffered(READ_AHEAD).try_collect().await?;
-        let pages = values.into_iter().map(open).collect::<Option<Vec<_>>>().ok_or_else(unexpected)?;
-        Ok(pages.into_iter().flatten().collect())
+        let mut items = Vec::with_capacity(paths.len());
+        // Where the files have much metadata, the rest is asked for in smaller pages.
+        while items.len() < paths.len() {
+            let pages = paths[items.len()..].chunks(page.max(1));
+            let requests: Vec<_> = pages.map(|paths| (self.clone(), ask(paths.to_vec()))).collect();
+            let requests =
+                requests.into_iter().map(|(mut reader, read)| async move { reader.request(read).await });
+            let mut values = stream::iter(requests.collect::<Vec<_>>()).buffered(READ_AHEAD);
+            while let Some(value) = values.try_next().await? {
+                if let Value::AskFewer(most) = value {
+                    page = most as usize;
+                    break;
+                }
+                items.extend(open(value).filter(|items| !items.is_empty()).ok_or_else(unexpected)?);
+            }
+        }
+        Ok(items)
     }
 
     /// The start of a range of each file: as much as fits the replies.

@@ -1,4 +1,3 @@
-# xfail
 """256 small files have each gathered just under the 1 MiB of metadata that a file may have. A user reads them
 with one `get_many`, on a healthy site. The call must give their bytes, or be refused as too large at once; it
 must not wait out its time-out and call the site unavailable. With `control` each file has 64 KiB of

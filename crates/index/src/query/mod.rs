@@ -13,7 +13,7 @@ use plait_model::access::Usage;
 use plait_model::activity::Folder;
 use plait_model::cut::keep_highest;
 use plait_model::query::{Answer, Ask, Detail, Entries, Found, Query};
-use plait_model::{Cut, Path, Position, View};
+use plait_model::{Cut, Path, Position, View, limits};
 
 use self::changes::Watchers;
 use self::page::Pager;
@@ -26,6 +26,7 @@ use crate::record::Sight;
 use crate::table::Cursor;
 use crate::{key, late, voided};
 
+/// It stops early, once the answers have as much metadata as a reply may.
 pub fn answer(
     now: Reader,
     since: Option<&Cut>,
@@ -38,7 +39,7 @@ pub fn answer(
     let mut watchers = Watchers::new(now, before, recent);
     let is_paged = |ask: &&Ask| matches!(ask.query, Query::List { .. } | Query::Changes { .. });
     let paging = now.tuning.shared_by(asks.iter().filter(is_paged).count());
-    let answer = |ask: &Ask| {
+    let mut answer = |ask: &Ask| -> Result<Answer> {
         let container = ask.container.as_str();
         let mut decided_by = Vec::new();
         let found = match &ask.query {
@@ -102,7 +103,16 @@ pub fn answer(
         }
         Ok(Answer { found, decided_by })
     };
-    asks.iter().map(answer).collect()
+    let (mut answers, mut meta) = (Vec::with_capacity(asks.len()), 0);
+    for ask in asks {
+        let answer = answer(ask)?;
+        meta += answer.found.meta_bytes();
+        answers.push(answer);
+        if meta > limits::REPLY {
+            break;
+        }
+    }
+    Ok(answers)
 }
 
 fn file(

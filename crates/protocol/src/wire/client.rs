@@ -404,6 +404,8 @@ pub enum Value {
     Voided(Vec<Voided>),
     Fate(Fate),
     Size(u64),
+    /// The files have too much metadata for one reply. About so many would fit.
+    AskFewer(u32),
     /// The members that were canvassed, each with its key if it has the policy on disk.
     Keys(BTreeMap<NodeId, Option<KeyId>>),
 }

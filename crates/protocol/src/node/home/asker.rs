@@ -89,6 +89,18 @@ impl Question {
     }
 }
 
+/// A question with its answers, or with the first of them if they have much metadata.
+pub struct Answered {
+    pub shard: ShardId,
+    pub frame: Arc<Frame>,
+    /// As in [`Question`].
+    pub tags: Vec<Tag>,
+    pub sharers: Vec<(Tag, usize)>,
+    pub answers: Vec<Answer>,
+    /// What has to be asked again.
+    pub left: Vec<(Tag, Ask)>,
+}
+
 #[derive(Default)]
 pub struct Asker {
     unsent: BTreeMap<ShardId, Vec<Question>>,
@@ -147,18 +159,18 @@ impl Asker {
         from: NodeId,
         id: RequestId,
         answers: Result<Vec<Answer>, Unanswered>,
-    ) -> Vec<(Tag, Answer)> {
-        let Some(question) = self.sent.get_mut(&id) else { return Vec::new() };
+    ) -> Option<Answered> {
+        let question = self.sent.get_mut(&id)?;
         if matches!(answers, Err(Unanswered::Busy)) {
             self.put_off_at = cx.now;
         }
         match answers {
-            Ok(answers) if answers.len() == question.tags.len() => {
-                let mut all: Vec<_> =
-                    question.sharers.iter().map(|&(tag, at)| (tag, answers[at].clone())).collect();
-                all.extend(question.tags.iter().copied().zip(answers));
-                self.sent.remove(&id);
-                return all;
+            Ok(answers) if (1..=question.tags.len()).contains(&answers.len()) => {
+                let Question { shard, frame, tags, sharers, asks, .. } = self.sent.remove(&id)?;
+                let askers = sharers.iter().copied().chain(tags.iter().copied().zip(0..));
+                let left = askers.filter(|&(_, at)| at >= answers.len());
+                let left = left.map(|(tag, at)| (tag, asks[at].clone())).collect();
+                return Some(Answered { shard, frame, tags, sharers, answers, left });
             }
             Err(Unanswered::UnknownCut) if !question.spell_out => {
                 (question.spell_out, question.last_asked, question.attempts) =
@@ -170,7 +182,7 @@ impl Asker {
             }
             _ => {}
         }
-        Vec::new()
+        None
     }
 
     /// Asks again what is overdue, unless nobody wants it any more.

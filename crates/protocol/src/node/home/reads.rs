@@ -11,7 +11,7 @@ use plait_model::{Block, Container, Cut, CutName, NodeId, Retained, limits};
 use rustc_hash::FxHashMap;
 
 use super::abridger::Abridger;
-use super::asker::Asker;
+use super::asker::{Answered, Asker, Tag};
 use super::budget::{Budget, Limits};
 use super::fetcher::{Blocks, Fetcher};
 use super::reading::{Cost, LEAST_WEIGHT, Reading, Step};
@@ -322,12 +322,22 @@ impl Reads {
         id: RequestId,
         answers: Result<Vec<Answer>, Unanswered>,
     ) {
-        for ((id, number), answer) in self.asker.answered(cx, from, id, answers) {
-            if let Some(step) =
-                self.running.get_mut(&id).and_then(|reading| reading.take_answer(number, answer))
-            {
-                self.take_step(cx, id, step);
-            }
+        let Some(answered) = self.asker.answered(cx, from, id, answers) else { return };
+        let Answered { shard, frame, tags, sharers, answers, left } = answered;
+        for (tag, at) in sharers.into_iter().filter(|&(_, at)| at < answers.len()) {
+            self.take_answer(cx, tag, || answers[at].clone());
+        }
+        tags.into_iter().zip(answers).for_each(|(tag, answer)| self.take_answer(cx, tag, || answer));
+        for (tag, ask) in left.into_iter().filter(|((id, _), _)| self.running.contains_key(id)) {
+            self.asker.ask(cx, tag, shard, &frame, ask);
+        }
+    }
+
+    fn take_answer(&mut self, cx: &mut Context, (id, number): Tag, answer: impl FnOnce() -> Answer) {
+        if let Some(step) =
+            self.running.get_mut(&id).and_then(|reading| reading.take_answer(number, answer()))
+        {
+            self.take_step(cx, id, step);
         }
     }
 

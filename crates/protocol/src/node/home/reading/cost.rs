@@ -1,5 +1,6 @@
 //! About how much memory a read takes at each of its steps.
 
+use plait_model::change::meta_bytes;
 use plait_model::query::{Found, Growth};
 use plait_model::{Block, Piece};
 
@@ -55,7 +56,10 @@ impl Reading {
 pub fn cost_of_sending(reply: &Reply) -> usize {
     let Reply::Done { result: Ok(Response { value, .. }), .. } = reply else { return 0 };
     let bytes = match value {
-        Value::Contents(all) => all.iter().flatten().map(|content| content.data.len()).sum(),
+        Value::Contents(all) => {
+            all.iter().flatten().map(|it| it.data.len() + meta_bytes(&it.stat.meta)).sum()
+        }
+        Value::Stats(all) => all.iter().flatten().map(|stat| meta_bytes(&stat.meta)).sum(),
         Value::Grew { data, .. } => data.len(),
         Value::List(pages) => pages.encoded_len(),
         Value::Changes(pages) => pages.encoded_len(),
