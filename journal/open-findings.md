@@ -1,30 +1,33 @@
 # Open findings
 
-What is known to be wrong or short of its rule.
+Faults that reading or the simulation has suggested, and that no test shows. The README's [known issues](../README.md#known-issues) has the others.
 
-## Recovery
+## Data
 
-- **An old disk can make a flushed file unreadable at its site**, until the bytes that the status lists are [declared lost](bugs/old_disk_destroys_no_flushed_file.md).
-- **A rename of a partly lost file over another counts for nothing**, so [no path shows the rest of it](hollow-copies.md#still-open).
-- **A put over 256 KiB that changes nodes at a waiting site fails**, and a rename that was under way ends its session. A waiting
-  node cannot know the bar, so taking them could acknowledge bytes that are freed.
-- **A late record that was never acknowledged keeps its room** until an operator declares its freed bytes lost. A pause of its node
-  is enough to make one. Meanwhile the site is not "caught up", and once that node has restarted `plait flush` and `plait token` time out.
-  Closing this needs a stored mark in the lane.
-- **A gap among a lane's last batches raises no alarm** if no cut has them, and an added node's first disk can go unnoticed. See [witnesses](witnesses.md).
-- **Bytes that a lost or withheld record names are never freed.**
-- **While a site is silent, flushes fail** if no holder in reach has bytes that the cut shows, until the site returns, or is retired and they are declared lost.
-- **A revoked user's flushed write stays listed but unshown** if two sites lose disks and none remembers letting it in.
+- A directory that is replaced while a mount is stopped for the retention window is taken for the old one, and so is an implicit one whose program is idle for that long.
+- If another mount removes an open file just as this one renames the directory above it, `close` can succeed for void writes.
+- If another writer renames one name of an open hard link, later writes go only to the other names.
+- `voided::final_ends` ignores that a put's bytes are absent, so a flushed append may be freed under a put that is later declared lost.
+- A move between containers writes its departures without a lease.
+- With two machines or the majority unheard, a write whose cause a restore took is acknowledged and stays hidden.
+- A batch with blocks of a large file is not mended if each copy has a flipped bit. Its sound blocks are served.
+- An added node's first disk can go unnoticed. See [witnesses](witnesses.md).
+
+## Answers
+
+- A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python or `plait mv` get no answer from the panel for 2 s.
+- After most of a site restarts with nodes absent, a look-up in a mount can miss a closed, unpublished write whose two disks are both absent.
+- A site of two that grows while cut off from the others can [serve a stale view](bugs/a_grown_site_does_not_trust_an_emptied_newcomer.md) after three more faults.
+- Each further restart of a site that waits gives a container again the room that its quota had left before the wait.
+- A newly added site reports files "on no disk" for about 10 s, and nodes log "a record names bytes that no holder has" after restarts, with no file unreadable.
+
+## Progress
+
+- While a site is silent, flushes fail if no holder in reach has bytes that the cut shows, until it returns, or is retired and they are declared lost.
+- A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.
+- A restart waits for the backlog of an early session that began to write in its last half second.
 - A limited reader can wait for good behind a revoked user's log in another container, if its node's cut lacked its dependencies.
-
-## Mounts and locks
-
-- `RWF_APPEND` through `io_uring`, or from a program that the mount may not trace, **can overwrite bytes that the site does not show yet**.
-  [FUSE does not pass the flag](mount-pages.md#rwf_append).
-- A holder's unacknowledged write can show behind the next holder, if most of its panel restarts while its only copy is on an absent disk.
-- In a program that the mount may not trace, an append from many buffers can be torn, and `mkdir -p` can fail while another session
-  deletes the last file of an implicit parent.
-- A mount that starts after a late change to a directory shows only nanoseconds of it in the mtime, which `make` misses.
+- On a local file system that records no time of birth, a download can refuse a link that `ln -sfn` made.
 
 ## The simulation
 
