@@ -1,0 +1,20 @@
+# What the fixes of 0.5.0 cost
+
+`39526aa` (0.4.0) and `6f9dade` ran in turn, three times each, on an idle 32-core machine, each time on a new `plait dev up` cluster. A cell has
+the median of the three runs and their range.
+
+| | 0.4.0 | 0.5.0 |
+| --- | ---: | ---: |
+| Python `put` of 4 KiB, ms | 0.75 (0.74 to 0.89) | 0.78 (0.73 to 0.90) |
+| Python `rename`, ms | 1.09 (0.86 to 1.13) | 3.08 (3.05 to 3.15) |
+| Open, append and close in a mount, ms | 2.52 (2.48 to 2.67) | 3.87 (3.72 to 3.92) |
+| Rename in a mount, ms | 3.92 (3.75 to 5.13) | 6.47 (6.01 to 6.49) |
+| Hand-off: acknowledged, median, ms | 8.2 (8.2 to 9.9) | 8.6 (8.3 to 8.7) |
+| Hand-off: visible elsewhere, p99, ms | 272 (270 to 279) | 272 (270 to 274) |
+| Hand-off: writes for a second of the nodes' CPU | 3,670 (2,631 to 3,779) | 3,462 (3,448 to 3,657) |
+
+The first four rows are the median of 500 calls, one at a time. The hand-off is
+`plait bench handoff --writers 6000 --rate 18000 --size 4k --seconds 10`, and both kept that rate. Ten seconds are too few to count as fresh.
+
+Puts and the hand-off are within the old range. Renames and closes now [go through the panel](close-to-open.md), and a rename waits for one more sync.
+No run separates those two costs.
