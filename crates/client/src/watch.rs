@@ -3,7 +3,7 @@
 //! A long difference comes in pages, all at one cut. If its reader pauses, that cut may go. The paths before the pause
 //! and those after it then go on from different cuts, until both have reached a new one.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,8 +39,7 @@ async fn page_of(calling: Calling) -> Result<(Page<Event>, Seen)> {
 
 /// What exists at or below a path, then every path that changes, with its state at the new cut.
 ///
-/// After an error, or a dropped call, the next call carries on from the same place. After a pause that outlasts the
-/// retention window, one that began at a view may report the delete of a path that came and went meanwhile.
+/// After an error, or a dropped call, the next call carries on from the same place.
 pub struct Watch {
     session: Session,
     dir: Path,
@@ -53,6 +52,8 @@ pub struct Watch {
     target: Option<Reached>,
     ready: VecDeque<Event>,
     shown: Shown,
+    /// The view that it goes on from, until [`Self::begin`] has read that.
+    unread: Option<View>,
     /// The request for the next page of a long difference, which the shards work on while this one is used.
     ahead: Option<Calling>,
 }
@@ -63,33 +64,56 @@ impl Watch {
         Self { share: Some(share), ahead: None, ..self }
     }
 
-    /// Reports only what changes after `view`, rather than first what exists.
+    /// Reports only what changes after `view`, rather than first what exists. It lists the view all the same, to
+    /// know which deletes are news.
     pub fn since(mut self, view: &View) -> Self {
         self.rest_at(self.session.reach((view.clone(), None)));
-        let shown = match &view.ahead[..] {
-            [] => Shown::BeyondCut(BTreeMap::new()),
-            ahead => Shown::Unpublished(ahead.to_vec()),
-        };
-        Self { ahead: None, shown, ..self }
+        Self { ahead: None, shown: Shown::nothing(), unread: Some(view.clone()), ..self }
+    }
+
+    /// Like [`Self::since`], without the listing. So it may report the delete of a path that `view` lacks, after a
+    /// pause that outlasts the retention window.
+    pub fn roughly_since(self, view: &View) -> Self {
+        let unread = (!view.ahead.is_empty()).then(|| view.clone());
+        Self { shown: Shown::unknown(), unread, ..self.since(view) }
     }
 
     /// Reads what it needs of the view given to [`Self::since`], which may expire afterwards. The first call for
     /// events does this too.
     pub async fn begin(&mut self) -> Result<()> {
-        let (Shown::Unpublished(ahead), Some(start)) = (&self.shown, &self.next.since) else { return Ok(()) };
-        let deps = Deps { positions: ahead.clone(), whole: Some(start.bookmark.cut().clone()) };
-        self.session.await_published(deps, "the cut", self.session.0.timeout).await?;
-        let (mut paths, mut after) = (BTreeMap::new(), None);
+        let (Some(View { ahead, .. }), Some(start)) = (&self.unread, self.next.since.clone()) else {
+            return Ok(());
+        };
+        let view = View { cut: start.bookmark.cut().clone(), ahead: ahead.clone() };
+        let _lease = self.session.lease(Some(view.cut.clone()));
+        if self.shown.is_known() {
+            self.read_all(None, &view, |shown, event| _ = shown.note(&event)).await?;
+        }
+        if !view.ahead.is_empty() {
+            let deps = Deps { positions: view.ahead.clone(), whole: Some(view.cut.clone()) };
+            self.session.await_published(deps, "the cut", self.session.0.timeout).await?;
+            self.read_all(Some(&start), &view, |shown, it| _ = shown.beyond_cut.insert(it.path)).await?;
+        }
+        self.unread = None;
+        Ok(())
+    }
+
+    /// Reads the whole difference between `since` and `view`.
+    async fn read_all(
+        &mut self,
+        since: Option<&Reached>,
+        view: &View,
+        take: impl Fn(&mut Shown, Event),
+    ) -> Result<()> {
+        let mut after = None;
         loop {
-            let view = View { cut: start.bookmark.cut().clone(), ahead: ahead.clone() };
             let (dir, share) = (self.dir.clone(), self.share);
             let read = |since, wait| Read::Changes { dir, share, since, after, wait };
             let (page, _) =
-                page_of(self.session.step(Some(start), Some((view, None)), Now::ZERO, read)).await?;
-            paths.extend(page.items.into_iter().map(|it| (it.path, it.stat)));
+                page_of(self.session.step(since, Some((view.clone(), None)), Now::ZERO, read)).await?;
+            page.items.into_iter().for_each(|event| take(&mut self.shown, event));
             after = page.until;
             if after.is_none() {
-                self.shown = Shown::BeyondCut(paths);
                 return Ok(());
             }
         }
@@ -117,7 +141,9 @@ impl Watch {
     }
 
     fn is_partway(&self) -> bool {
-        !self.owed.is_empty() || !self.done.is_empty() || self.shown.differs_from_cut()
+        let is_beyond_cut =
+            !self.shown.beyond_cut.is_empty() || self.unread.as_ref().is_some_and(|it| !it.ahead.is_empty());
+        !self.owed.is_empty() || !self.done.is_empty() || is_beyond_cut
     }
 
     fn rest_at(&mut self, reached: Reached) {
@@ -199,7 +225,7 @@ impl Session {
     pub fn watch(&self, dir: impl AsRef<[u8]>) -> Result<Watch> {
         let (session, dir) = (self.for_stepping()?, Path::dir(dir)?);
         let (share, next, owed, done, target, ready, ahead) = Default::default();
-        let shown = Shown::All(HashSet::new());
-        Ok(Watch { session, dir, share, next, owed, done, target, ready, shown, ahead })
+        let (shown, unread) = (Shown::nothing(), None);
+        Ok(Watch { session, dir, share, next, owed, done, target, ready, shown, unread, ahead })
     }
 }

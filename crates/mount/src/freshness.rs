@@ -38,7 +38,7 @@ pub async fn keep(volume: Arc<Volume>, watcher: Session) {
 
 async fn watch_while_quiet(volume: &Volume, watcher: &Session) -> Result<()> {
     let view = watcher.view().await?.view().cloned().unwrap_or_default();
-    let mut watch = watcher.watch("")?.since(&view);
+    let mut watch = watcher.watch("")?.roughly_since(&view);
     // The two sessions may have different homes, and the mount's must not be behind.
     volume.session.view_at(view, IDLE).await?;
     let since = Instant::now();

@@ -1,4 +1,3 @@
-# xfail
 """A watch since a cut goes unread for longer than the retention window. Meanwhile files come and go. It must
 get no delete of a path that it was never shown, unless its watch fails. In the control the window is long."""
 
