@@ -6,6 +6,6 @@
 
 **Cause.** `Guard::judge` admits sessions at a waiting site, and their `Call::Amend` takes effect and spreads immediately. Writes are checked again later, but amendments are not.
 
-**Fix.** A node that has not caught up takes no quota from a client. The call waits 9 s for that, and then fails. Other acts remain: see [the rest](revoked_administrator_cannot_revoke_at_a_restarted_site.md).
+**Fix.** The quota is undone, [as her revocations are](revoked_administrator_cannot_revoke_at_a_restarted_site.md). An earlier fix refused quotas at such a site, which kept a good operator from lifting one.
 
 **Test.** `tests/faults/access/revoked_administrator_cannot_act_at_a_restarted_site.py`.

@@ -10,6 +10,7 @@ use plait_model::ranges::LaneRanges;
 use plait_model::status::{Status, inventory};
 use plait_model::topology::{Lost, MemberState, Site};
 use plait_model::{NodeId, SiteId, Topology};
+use plait_protocol::node::Principal;
 use plait_protocol::wire::client::{Basis, Call, Hello, Reply, Request};
 
 use crate::{Shape, Sim, ms, shape, users};
@@ -141,10 +142,15 @@ impl Sim {
 
     /// Sends revocations or quotas to one node. Whether it confirmed them in time.
     pub async fn amend(&self, node: NodeId, amendment: &Policy) -> bool {
-        let Ok((conn, replies)) = self.world().dial(node, node, users::admin()) else { return false };
+        self.call_as(users::admin(), node, Call::Amend(amendment.clone())).await
+    }
+
+    /// Whether the node confirmed an administrative call in time.
+    pub async fn call_as(&self, admin: Principal, node: NodeId, call: Call) -> bool {
+        let Ok((conn, replies)) = self.world().dial(node, node, admin) else { return false };
         let (key, container) = (SessionKey(self.random(0..=u64::MAX)), users::container());
         let hello = Request::Hello(Hello { key, container, machine: String::new(), opening: false });
-        let call = Request::Call { id: 0, basis: Basis::default(), call: Call::Amend(amendment.clone()) };
+        let call = Request::Call { id: 0, basis: Basis::default(), call };
         [hello, call].into_iter().for_each(|request| self.world().request(conn, request));
         let confirmed = replies.any(|reply| ready(matches!(reply, Reply::Done { result: Ok(_), .. })));
         let confirmed = self.within(ms(2000), confirmed).await;

@@ -80,7 +80,13 @@ impl Stored for Elsewhere {
 }
 
 impl Stored for Policy {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
+
+    fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
+        let (sequence, revoked, revoked_before, quotas, secrets) =
+            codec::unwrap(1, split_record(slot)?.0, "slot").ok()?;
+        Some((sequence, Self { revoked, revoked_before, quotas, secrets, ..Self::default() }))
+    }
 }
 
 impl Stored for Topology {

@@ -1,4 +1,3 @@
-# xfail
 """An administrator is revoked while one site is down. That site starts again, cut off from the other, and the
 former administrator revokes a user there. That must not stand once the sites are linked again. With `control`
 the site is up when the administrator is revoked."""

@@ -8,7 +8,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::policy::{Policy, Quota, QuotaSetting, Subject, Usage};
+pub use self::policy::{Act, Policy, Quota, QuotaSetting, Subject, Unchecked, Usage};
 pub use self::proofs::{Allowance, Secret, SessionKey, Voucher};
 use crate::codec::Damaged;
 use crate::{Container, Time, text};
@@ -82,7 +82,7 @@ pub struct Credential {
 }
 
 /// As much of a client's credentials as tells whether they are revoked.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Bearer {
     pub name: String,
     pub key: KeyId,
@@ -90,9 +90,16 @@ pub struct Bearer {
 }
 
 impl Bearer {
+    fn credential(&self) -> Credential {
+        Credential { key: self.key, terms: Terms { issued: self.issued, ..Terms::default() } }
+    }
+
     pub fn is_revoked(&self, policy: &Policy) -> bool {
-        let credential =
-            Credential { key: self.key, terms: Terms { issued: self.issued, ..Terms::default() } };
-        policy.revokes(&Subject::Client(self.name.clone()), &credential)
+        policy.revokes(&Subject::Client(self.name.clone()), &self.credential())
+    }
+
+    /// Not only by an act that may yet be undone.
+    pub fn is_revoked_for_good(&self, policy: &Policy) -> bool {
+        policy.revokes_for_good(&Subject::Client(self.name.clone()), &self.credential())
     }
 }

@@ -1,10 +1,13 @@
 //! Revocations and quotas. Any two policies join into one that has both, so they spread in any order.
+//!
+//! A node that may have missed a revocation keeps each act under its author's name. The act is in force, but goes if
+//! that author turns out to be revoked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Credential, KeyId, Secret};
+use super::{Bearer, Credential, KeyId, Secret};
 use crate::ids::DAY;
 use crate::{Container, NodeId, Time, codec};
 
@@ -55,6 +58,17 @@ pub struct QuotaSetting {
     pub quota: Quota,
 }
 
+/// One entry of a [`Policy`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Act {
+    Revoke(KeyId),
+    RevokeBefore(Subject, Time),
+    Limit(Container, QuotaSetting),
+}
+
+/// Acts, by their authors.
+pub type Unchecked = BTreeMap<Bearer, BTreeSet<Act>>;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     pub revoked: BTreeSet<KeyId>,
@@ -63,10 +77,21 @@ pub struct Policy {
     pub quotas: BTreeMap<Container, QuotaSetting>,
     /// They make and check vouchers, and never leave the nodes.
     pub secrets: BTreeSet<Secret>,
+    /// Acts whose authors have yet to be checked against another site's revocations. All the rest is for good.
+    pub unchecked: Unchecked,
 }
 
 impl Policy {
     pub fn revokes(&self, subject: &Subject, credential: &Credential) -> bool {
+        let revokes = |act: &Act| match act {
+            Act::Revoke(key) => *key == credential.key,
+            Act::RevokeBefore(whose, time) => whose == subject && credential.terms.issued < *time,
+            Act::Limit(..) => false,
+        };
+        self.revokes_for_good(subject, credential) || self.unchecked.values().flatten().any(revokes)
+    }
+
+    pub fn revokes_for_good(&self, subject: &Subject, credential: &Credential) -> bool {
         self.revoked.contains(&credential.key)
             || self.revoked_before.get(subject).is_some_and(|&time| credential.terms.issued < time)
     }
@@ -82,19 +107,79 @@ impl Policy {
 
     /// The container's quota, if that limits anything.
     pub fn quota(&self, container: &Container) -> Option<Quota> {
-        self.quotas.get(container).map(|setting| setting.quota).filter(|&quota| quota != Quota::default())
+        let unchecked = self.unchecked.values().flatten().filter_map(|act| match act {
+            Act::Limit(whose, setting) if whose == container => Some(setting),
+            _ => None,
+        });
+        let setting = unchecked.chain(self.quotas.get(container)).max()?;
+        Some(setting.quota).filter(|&quota| quota != Quota::default())
+    }
+
+    /// The revocations and quotas that are for good.
+    fn acts(&self) -> impl Iterator<Item = Act> {
+        let keys = self.revoked.iter().map(|&key| Act::Revoke(key));
+        let subjects = self.revoked_before.iter().map(|(it, &time)| Act::RevokeBefore(it.clone(), time));
+        keys.chain(subjects).chain(self.quotas.iter().map(|(it, &setting)| Act::Limit(it.clone(), setting)))
+    }
+
+    /// Whether it has the act for good, or a later one in its place.
+    fn has(&self, act: &Act) -> bool {
+        match act {
+            Act::Revoke(key) => self.revoked.contains(key),
+            Act::RevokeBefore(subject, time) => self.revoked_before.get(subject) >= Some(time),
+            Act::Limit(container, setting) => self.quotas.get(container) >= Some(setting),
+        }
+    }
+
+    fn enact(&mut self, act: Act) {
+        match act {
+            _ if self.has(&act) => {}
+            Act::Revoke(key) => _ = self.revoked.insert(key),
+            Act::RevokeBefore(subject, time) => _ = self.revoked_before.insert(subject, time),
+            Act::Limit(container, setting) => _ = self.quotas.insert(container, setting),
+        }
+    }
+
+    /// Whether an unchecked act can no longer matter.
+    fn has_settled(&self, author: &Bearer, act: &Act) -> bool {
+        self.has(act) || author.is_revoked_for_good(self)
+    }
+
+    fn drop_settled(&mut self) {
+        let mut unchecked = std::mem::take(&mut self.unchecked);
+        unchecked.retain(|author, acts| {
+            acts.retain(|act| !self.has_settled(author, act));
+            !acts.is_empty()
+        });
+        self.unchecked = unchecked;
+    }
+
+    /// Its revocations and quotas, as unchecked acts of `author`.
+    pub fn on_the_word_of(&self, author: Bearer) -> Policy {
+        Policy { unchecked: [(author, self.acts().collect())].into(), ..Policy::default() }
+    }
+
+    /// For a node that has another site's revocations. Authors who have revoked each other both stay unchecked.
+    pub fn check_authors(&mut self) {
+        let passed = self.unchecked.iter().filter(|(author, _)| !author.is_revoked(self));
+        let acts: Vec<_> = passed.flat_map(|(_, acts)| acts).cloned().collect();
+        acts.into_iter().for_each(|act| self.enact(act));
+        self.drop_settled();
+    }
+
+    /// All that is in force, as if it were for good.
+    pub fn in_force(&self) -> Policy {
+        let mut all = Policy { unchecked: BTreeMap::new(), ..self.clone() };
+        self.unchecked.values().flatten().for_each(|act| all.enact(act.clone()));
+        all
     }
 
     pub fn join(&mut self, other: &Policy) {
-        fn keep_higher<K: Ord + Clone, V: Ord + Copy>(ours: &mut BTreeMap<K, V>, theirs: &BTreeMap<K, V>) {
-            for (key, &value) in theirs {
-                let kept = ours.entry(key.clone()).or_insert(value);
-                *kept = value.max(*kept);
-            }
+        other.acts().for_each(|act| self.enact(act));
+        for (author, acts) in &other.unchecked {
+            self.unchecked.entry(author.clone()).or_default().extend(acts.iter().cloned());
         }
-        self.revoked.extend(&other.revoked);
-        keep_higher(&mut self.revoked_before, &other.revoked_before);
-        keep_higher(&mut self.quotas, &other.quotas);
+        self.drop_settled();
         self.secrets.extend(&other.secrets);
         let newest = self.secrets.last().map_or(0, |secret| secret.made);
         self.secrets.retain(|secret| newest - secret.made <= SECRETS_KEPT);
@@ -102,9 +187,11 @@ impl Policy {
 
     /// Whether it has all the revocations and quotas of `other`, or later ones.
     pub fn includes(&self, other: &Policy) -> bool {
-        self.revoked.is_superset(&other.revoked)
-            && other.revoked_before.iter().all(|(it, time)| self.revoked_before.get(it) >= Some(time))
-            && other.quotas.iter().all(|(it, setting)| self.quotas.get(it) >= Some(setting))
+        let knows = |author, act| {
+            self.has_settled(author, act) || self.unchecked.get(author).is_some_and(|it| it.contains(act))
+        };
+        other.acts().all(|act| self.has(&act))
+            && other.unchecked.iter().all(|(author, acts)| acts.iter().all(|act| knows(author, act)))
     }
 
     /// Equal for equal policies, and otherwise not.
@@ -133,6 +220,7 @@ mod tests {
             quotas: [(container.clone(), QuotaSetting { set: time, quota: Quota { bytes, files: None } })]
                 .into(),
             secrets: [Secret { made: time * SECRETS_KEPT, key: [0; 32] }].into(),
+            ..Policy::default()
         };
         let (old, new) = (policy(1, 10, Some(5)), policy(2, 20, None));
         let both = joined(&old, &new);
@@ -145,5 +233,32 @@ mod tests {
             [true, true, true, false]
         );
         assert_eq!((both.quota(&container), both.secrets), (None, new.secrets));
+    }
+
+    fn bearer(name: &str) -> Bearer {
+        Bearer { name: name.into(), key: KeyId(0), issued: 0 }
+    }
+
+    fn ban(name: &str) -> Policy {
+        Policy { revoked_before: [(Subject::Client(name.into()), 1)].into(), ..Policy::default() }
+    }
+
+    #[test]
+    fn an_unchecked_act_is_in_force_until_its_author_is_revoked() {
+        let hers = ban("kim").on_the_word_of(bearer("eve"));
+        assert!(bearer("kim").is_revoked(&hers) && !bearer("kim").is_revoked_for_good(&hers));
+        assert_eq!([joined(&hers, &ban("eve")), joined(&ban("eve"), &hers)], [ban("eve"), ban("eve")]);
+        assert!(ban("eve").includes(&hers) && ban("kim").includes(&hers) && !ban("lee").includes(&hers));
+    }
+
+    #[test]
+    fn a_check_passes_no_author_whom_an_unchecked_act_revokes() {
+        let word = |author, name| ban(name).on_the_word_of(bearer(author));
+        let mut both = joined(&word("eve", "kim"), &word("lee", "eve"));
+        let mut feud = joined(&both, &word("eve", "lee"));
+        both.check_authors();
+        assert_eq!(both, ban("eve"));
+        feud.check_authors();
+        assert!(feud.revoked_before.is_empty() && bearer("eve").is_revoked(&feud));
     }
 }

@@ -227,7 +227,11 @@ impl Cutter {
                 self.sites.digest(cx, &mut self.roster, self.round.term, from, *digest)
             }
             Errand::Lasting(message) if from.site != cx.me.site => self.lasting(cx, from, message),
-            Errand::Lasting(_) => {}
+            Errand::Tell(id, past, unchecked) if from.site != cx.me.site => {
+                self.catch_up.told(cx, from.site, id, *past, unchecked);
+                self.wanted = true;
+            }
+            Errand::Lasting(_) | Errand::Tell(..) => {}
             Errand::Flush { id, position, losses, via } => {
                 self.flushes.ask(cx, self.round.round, (from, position, id), losses, via);
                 self.wanted |= self.base.contains(position);
@@ -248,14 +252,14 @@ impl Cutter {
             Lasting::Ask(id) if self.quorate && self.proposed.is_some() => {
                 let past = self.heard.past_of(cx, from.site, &self.base);
                 if let Some(to) = cx.way_to(from.site, self.sites.contacts(cx.now).get(&from.site).copied()) {
-                    cx.send_lasting(to, Lasting::Tell(id, past.into()));
+                    match cx.policy.unchecked.clone() {
+                        none if none.is_empty() => cx.send_lasting(to, Lasting::Tell(id, past.into())),
+                        unchecked => cx.send_errand(to, Errand::Tell(id, past.into(), unchecked)),
+                    }
                 }
             }
             Lasting::Ask(_) => {}
-            Lasting::Tell(id, past) => {
-                self.catch_up.told(cx, from.site, id, *past);
-                self.wanted = true;
-            }
+            Lasting::Tell(id, past) => self.errand(cx, from, Errand::Tell(id, past, Default::default())),
             Lasting::Published(cut) => self.heard.published(from.site, &cut),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use plait_model::access::{Credential, KeyId, Policy, Right};
+use plait_model::access::{Bearer, Credential, KeyId, Policy, Right};
 use plait_model::disk::{self, Recovered};
 use plait_model::query::{Answer, Ask};
 use plait_model::ranges::LaneRanges;
@@ -51,6 +51,12 @@ pub struct Principal {
     pub credential: Credential,
     /// Where it connects from, for the audit log.
     pub address: String,
+}
+
+impl Principal {
+    pub fn bearer(&self) -> Bearer {
+        Bearer { name: self.name.clone(), key: self.credential.key, issued: self.credential.terms.issued }
+    }
 }
 
 #[derive(Debug)]

@@ -18,9 +18,13 @@ pub enum Notice {
     Compared {
         start: u64,
         informed: bool,
+        /// It has had another site's revocations too.
+        can_check: bool,
         differing: Option<Arc<Policy>>,
     },
     Policy(Arc<Policy>),
+    /// From a cutter to its own node: another site has answered its question with this.
+    Told(Arc<Policy>),
     /// Like [`Self::Compare`], for an operator. It is answered only while the policy is on disk.
     Canvass {
         id: u64,

@@ -122,7 +122,7 @@ impl Oracle {
     pub fn policy_goes(&mut self, node: NodeId, policy: &Policy) {
         self.credentials
             .confirmed
-            .extend(policy.revoked_before.keys().map(|subject| (node, subject.clone())));
+            .extend(policy.in_force().revoked_before.into_keys().map(|subject| (node, subject)));
     }
 
     /// A node with another disk must learn its revocations again from the rest of its site or from any other site.
@@ -130,7 +130,8 @@ impl Oracle {
     pub fn policies_changed(&mut self, disks: &BTreeMap<NodeId, &Policy>) {
         let Credentials { confirmed, taken_back, unshown, unaware, .. } = &mut self.credentials;
         let lacking = |subject: &Subject| -> Vec<NodeId> {
-            let lacking = disks.iter().filter(|(_, policy)| !policy.revoked_before.contains_key(subject));
+            let lacking =
+                disks.iter().filter(|(_, policy)| !policy.in_force().revoked_before.contains_key(subject));
             lacking.map(|(&node, _)| node).collect()
         };
         let is_sure_to_spread = |lacking: &[NodeId]| {

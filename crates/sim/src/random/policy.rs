@@ -43,8 +43,6 @@ async fn set_everywhere(sim: &Sim, bytes: u64) {
 /// Heals everything, and leaves a quota that is counted but never reached.
 pub async fn make_room(sim: &Sim) {
     sim.heal_everything();
-    // A site that waits takes no quota.
-    sim.rescue_sites().await;
     set_everywhere(sim, 1 << 30).await;
 }
 

@@ -29,7 +29,7 @@ impl World {
     /// The clients that the policy on some node's disk has revoked.
     pub(crate) fn revoked_anywhere(&self) -> BTreeSet<String> {
         let subjects =
-            self.nodes().into_iter().flat_map(|node| self.hosts[&node].disk.policy.revoked_before.clone());
+            self.nodes().into_iter().flat_map(|node| self.hosts[&node].disk.policy.in_force().revoked_before);
         subjects
             .filter_map(|(subject, _)| if let Subject::Client(name) = subject { Some(name) } else { None })
             .collect()

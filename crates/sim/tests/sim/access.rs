@@ -3,15 +3,22 @@
 use futures::future::join;
 use plait_client::{Error, Result};
 use plait_model::SiteId;
-use plait_model::access::{Policy, Quota, QuotaSetting, Subject, Usage};
+use plait_model::access::{KeyId, Policy, Quota, QuotaSetting, Subject, Usage};
 use plait_model::query::Query;
+use plait_protocol::node::Principal;
+use plait_protocol::wire::client::Call;
 use plait_protocol::wire::peer::Message;
 use plait_sim::{node, users};
 
+use crate::restarts::restart_site;
 use crate::*;
 
+const KIMS_KEY: KeyId = KeyId(7);
+
 async fn open_limited(sim: &Sim, home: NodeId, early: bool) -> Result<Client> {
-    sim.open_as(home, users::limited("kim".into()), None, early).await
+    let mut kim = users::limited("kim".into());
+    kim.credential.key = KIMS_KEY;
+    sim.open_as(home, kim, None, early).await
 }
 
 pub fn revocation() -> Policy {
@@ -70,6 +77,69 @@ fn one_that_is_cut_off_for_longer_ends_the_session_when_it_hears_another() {
         sim.sleep(SOON).await;
         assert!(matches!(client.get("f").await, Err(Error::Denied(_))));
         assert!(is_denied(sim, node(1, 1)).await);
+    });
+}
+
+fn eve() -> Principal {
+    Principal { name: "eve".into(), ..users::admin() }
+}
+
+async fn revoke_eve(sim: &Sim, at: NodeId) {
+    let revoked_before = [(Subject::Client("eve".into()), 1)].into();
+    assert!(sim.amend(at, &Policy { revoked_before, ..Policy::default() }).await);
+}
+
+/// The first site restarts, and stays cut off until the rules that this gives are healed.
+async fn restart_apart(sim: &Sim) -> Vec<u64> {
+    let apart = sim.world().isolate(SiteId(0));
+    restart_site(sim, SiteId(0));
+    sim.sleep(SOON).await;
+    apart.into_iter().collect()
+}
+
+async fn bars_kim_and_limits(sim: &Sim, home: NodeId) -> [bool; 2] {
+    [is_denied(sim, home).await, open(sim, home).await.session.quota().await.unwrap().is_some()]
+}
+
+#[test]
+fn a_revoked_administrators_acts_at_a_restarted_site_are_undone() {
+    for (vouches, both_restart) in [(false, false), (true, false), (false, true), (true, true)] {
+        case(&[THREE, THREE], async move |sim| {
+            let apart = restart_apart(sim).await;
+            if both_restart {
+                restart_site(sim, SiteId(1));
+                sim.sleep(SOON).await;
+            }
+            revoke_eve(sim, node(1, 0)).await;
+            assert!(!vouches || sim.call_as(eve(), node(0, 0), Call::Vouch(Policy::default())).await);
+            // The oracle would hold the nodes to a revocation by name.
+            let acts = Policy { revoked: [KIMS_KEY].into(), ..quota() };
+            assert!(sim.call_as(eve(), node(0, 0), Call::Amend(acts)).await);
+            sim.world().heal(apart);
+            sim.sleep(SOON).await;
+            for home in [node(0, 0), node(0, 1), node(1, 0)] {
+                assert_eq!(bars_kim_and_limits(sim, home).await, [false; 2]);
+            }
+        });
+    }
+}
+
+#[test]
+fn another_administrators_are_in_force_at_once_and_outlast_her_later_revocation() {
+    case(&[THREE, THREE], async |sim| {
+        let apart = restart_apart(sim).await;
+        for acts in [revocation(), quota()] {
+            assert!(sim.call_as(eve(), node(0, 0), Call::Amend(acts)).await);
+        }
+        restart_site(sim, SiteId(0));
+        assert!(is_denied(sim, node(0, 0)).await);
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        revoke_eve(sim, node(1, 0)).await;
+        sim.sleep(SOON).await;
+        for home in [node(0, 0), node(1, 0)] {
+            assert_eq!(bars_kim_and_limits(sim, home).await, [true; 2]);
+        }
     });
 }
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use plait_model::access::{KeyId, Policy, Quota, QuotaSetting, Secret, Subject};
+use plait_model::access::{Bearer, KeyId, Policy, Quota, QuotaSetting, Secret, Subject};
 use plait_model::disk::{Job, Outcome};
 use plait_model::{NodeId, SiteId};
 use plait_store::Options;
@@ -11,9 +11,10 @@ use tempfile::tempdir;
 
 use crate::rig::Rig;
 
-const SAMPLE: &[u8] = include_bytes!("../policy-1/policy.0");
+const FIRST: &[u8] = include_bytes!("../policy-1/policy.0");
+const SAMPLE: &[u8] = include_bytes!("../policy-2/policy.0");
 
-fn policy() -> Policy {
+fn first_policy() -> Policy {
     let node = Subject::Node(NodeId { site: SiteId(1), number: 2 });
     let setting = QuotaSetting { set: 5, quota: Quota { bytes: Some(1 << 40), files: None } };
     Policy {
@@ -21,7 +22,21 @@ fn policy() -> Policy {
         revoked_before: [(node, 3), (Subject::Client("kim".into()), 4)].into(),
         quotas: [("run7".try_into().unwrap(), setting)].into(),
         secrets: [Secret { made: 6, key: [7; 32] }].into(),
+        ..Policy::default()
     }
+}
+
+fn policy() -> Policy {
+    let author = Bearer { name: "lee".into(), key: KeyId(8), issued: 9 };
+    Policy { unchecked: first_policy().on_the_word_of(author).unchecked, ..first_policy() }
+}
+
+#[test]
+fn a_policy_of_the_first_version_is_read() {
+    let dir = tempdir().unwrap();
+    drop(Rig::open(dir.path(), Options::default()));
+    fs::write(dir.path().join("policy.0"), FIRST).unwrap();
+    assert_eq!(Rig::open(dir.path(), Options::default()).recovered.policy, first_policy());
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plait_model::access::{Policy, Quota};
+use plait_model::access::{Bearer, Policy, Quota};
 use plait_model::{Container, codec, limits};
 
 use super::canvass::Canvasses;
@@ -11,7 +11,7 @@ use super::gossip::Gossip;
 use super::quota::Accounts;
 use crate::node::caller::{self, Caller};
 use crate::node::context::Context;
-use crate::node::io::ConnId;
+use crate::node::io::{ConnId, Principal};
 use crate::node::round::voter::Voter;
 use crate::wire::client::{Call, Value};
 use crate::{Error, Now, ms};
@@ -22,9 +22,6 @@ const GIVE_UP_AFTER: Duration = ms(9000);
 const MOST_EACH: usize = 256;
 
 enum Awaited {
-    /// The node's catching up. Until then it cannot know whether the sender of these quotas is revoked. Revocations
-    /// alone do not wait, since they must be in force before the site shows what it has acknowledged.
-    Trust(Policy),
     /// The policy, on this node's disk.
     Saved,
     Count(Container, Quota, u64),
@@ -37,8 +34,17 @@ pub struct Calls {
 }
 
 /// Adds an operator's revocations and quotas to the node's.
-fn amend(cx: &mut Context, voter: &Voter, gossip: &mut Gossip, mut amendment: Policy) -> Result<(), Error> {
-    amendment.secrets.clear();
+fn amend(
+    cx: &mut Context,
+    voter: &Voter,
+    gossip: &mut Gossip,
+    acts: &Policy,
+    author: Bearer,
+) -> Result<(), Error> {
+    let mut amendment = acts.on_the_word_of(author);
+    if gossip.can_check(cx) {
+        amendment = amendment.in_force();
+    }
     amendment.join(&cx.policy);
     if codec::encode(&amendment).len() > limits::POLICY {
         return Err(Error::Invalid(format!("revocations and quotas may take {} bytes", limits::POLICY)));
@@ -63,7 +69,7 @@ impl Calls {
         cx: &mut Context,
         voter: &Voter,
         (gossip, accounts): (&mut Gossip, &mut Accounts),
-        (caller, container): (Caller, &Container),
+        (caller, who, container): (Caller, &Principal, &Container),
         call: Call,
     ) -> Option<Call> {
         match call {
@@ -71,8 +77,11 @@ impl Calls {
                 let policy = Policy { secrets: Default::default(), ..Policy::clone(&cx.policy) };
                 cx.finish(caller, Ok(Value::Policy(Box::new(policy)).into()));
             }
-            Call::Amend(amendment) => _ = self.waiting.insert(caller, (Awaited::Trust(amendment), cx.now)),
-            Call::Vouch(revocations) => match amend(cx, voter, gossip, revocations) {
+            Call::Amend(amendment) => match amend(cx, voter, gossip, &amendment, who.bearer()) {
+                Ok(()) => _ = self.waiting.insert(caller, (Awaited::Saved, cx.now)),
+                Err(error) => cx.finish(caller, Err(error)),
+            },
+            Call::Vouch(revocations) => match amend(cx, voter, gossip, &revocations, who.bearer()) {
                 Ok(()) => return Some(Call::Vouch(Policy::default())),
                 Err(error) => cx.finish(caller, Err(error)),
             },
@@ -90,20 +99,9 @@ impl Calls {
         None
     }
 
-    pub fn advance(&mut self, cx: &mut Context, voter: &Voter, gossip: &mut Gossip, accounts: &Accounts) {
+    pub fn advance(&mut self, cx: &mut Context, gossip: &Gossip, accounts: &Accounts) {
         self.waiting.retain(|&caller, (awaited, since)| {
-            if let Awaited::Trust(amendment) = awaited
-                && (cx.is_caught_up() || amendment.quotas.is_empty() || cx.policy.includes(amendment))
-            {
-                if let Err(error) = amend(cx, voter, gossip, std::mem::take(amendment)) {
-                    cx.finish(caller, Err(error));
-                    return false;
-                }
-                *awaited = Awaited::Saved;
-                cx.wake_now();
-            }
             let (value, trouble) = match awaited {
-                Awaited::Trust(_) => (None, "it has restarted, and has yet to catch up; see `plait status`"),
                 Awaited::Saved => {
                     (gossip.is_saved().then_some(Value::Nothing), "the node could not save the policy")
                 }

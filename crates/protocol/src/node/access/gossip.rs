@@ -43,6 +43,9 @@ pub struct Gossip {
     catching: Option<Catching>,
     /// Some other node has told it its policy since it started.
     pub has_compared: bool,
+    /// Since it started, it has had another site's revocations, or the policy of a node that has. An operator's word
+    /// does not stand in for that, since the operator may be the one who is revoked.
+    pub has_heard_abroad: bool,
     ticked: Now,
     comparing: Every,
 }
@@ -75,6 +78,7 @@ impl Gossip {
             start: cx.next_id(),
             catching: None,
             has_compared: false,
+            has_heard_abroad: false,
             ticked: cx.now,
             comparing: Every::default(),
         }
@@ -82,6 +86,12 @@ impl Gossip {
 
     pub fn is_informed(&self, now: Now) -> bool {
         self.catching.is_none() && now < self.ticked + ABSENCE
+    }
+
+    /// Whether it knows enough revocations to tell whose acts may stand.
+    pub fn can_check(&self, cx: &Context) -> bool {
+        let is_alone = || cx.is_caught_up() && cx.other_sites().next().is_none();
+        self.is_informed(cx.now) && (self.has_heard_abroad || is_alone())
     }
 
     pub fn is_saved(&self) -> bool {
@@ -96,6 +106,9 @@ impl Gossip {
     pub fn join(&mut self, cx: &mut Context, voter: &Voter, other: &Policy, from: NodeId) {
         let mut joined = Policy::clone(&cx.policy);
         joined.join(other);
+        if self.can_check(cx) {
+            joined.check_authors();
+        }
         if joined == *cx.policy {
             return;
         }
@@ -117,11 +130,8 @@ impl Gossip {
 
     pub fn compare(&self, cx: &mut Context, from: NodeId, start: u64, digest: u64) {
         let differing = (digest != cx.policy_digest).then(|| cx.policy.clone());
-        tell(
-            cx,
-            from,
-            Notice::Compared { start, informed: cx.is_caught_up() && self.is_informed(cx.now), differing },
-        );
+        let (informed, can_check) = (cx.is_caught_up() && self.is_informed(cx.now), self.can_check(cx));
+        tell(cx, from, Notice::Compared { start, informed, can_check, differing });
     }
 
     pub fn compared(&mut self, cx: &mut Context, voter: &Voter, from: NodeId, theirs: &Policy) {
@@ -132,8 +142,9 @@ impl Gossip {
     }
 
     /// Notes that this node has all of the policy that `from` had after `start` was drawn.
-    pub fn heard(&mut self, cx: &Context, from: NodeId, start: u64, informed: bool) {
+    pub fn heard(&mut self, cx: &Context, from: NodeId, start: u64, informed: bool, can_check: bool) {
         self.has_compared |= start == self.start;
+        self.has_heard_abroad |= start == self.start && (can_check || (informed && from.site != cx.me.site));
         let Some(catching) = self.catching.as_mut().filter(|_| start == self.start) else { return };
         catching.heard.insert(from);
         let everyone = || {
@@ -159,6 +170,9 @@ impl Gossip {
         };
         if !self.comparing.due(cx.now, period) {
             return;
+        }
+        if !cx.policy.unchecked.is_empty() {
+            self.join(cx, voter, &Policy::default(), cx.me);
         }
         let near = neighbours(cx);
         let mut asked: BTreeSet<_> = voter.cutter().into_iter().collect();

@@ -144,13 +144,17 @@ impl Guard {
     pub fn receive(&mut self, cx: &mut Context, voter: &Voter, from: NodeId, notice: Notice) {
         match notice {
             Notice::Compare { start, digest } => return self.gossip.compare(cx, from, start, digest),
-            Notice::Compared { start, informed, differing } => {
+            Notice::Compared { start, informed, can_check, differing } => {
                 if let Some(theirs) = differing {
                     self.gossip.compared(cx, voter, from, &theirs);
                 }
-                self.gossip.heard(cx, from, start, informed);
+                self.gossip.heard(cx, from, start, informed, can_check);
             }
             Notice::Policy(policy) => self.gossip.join(cx, voter, &policy, from),
+            Notice::Told(policy) => {
+                self.gossip.has_heard_abroad = true;
+                self.gossip.join(cx, voter, &policy, from)
+            }
             Notice::Canvass { id, digest } if self.gossip.is_saved() => {
                 let differing = (digest != cx.policy_digest).then(|| cx.policy.clone());
                 gossip::tell(cx, from, Notice::Canvassed { id, key: self.key, differing });
@@ -224,7 +228,7 @@ impl Guard {
             self.release(cx, voter, home, conn);
         }
         self.accounts.advance(cx, voter);
-        self.calls.advance(cx, voter, &mut self.gossip, &self.accounts);
+        self.calls.advance(cx, &self.gossip, &self.accounts);
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {

@@ -139,7 +139,7 @@ impl Guard {
                     self.sequels.insert((conn, id), Sequel::Vouch);
                 }
                 let state = (&mut self.gossip, &mut self.accounts);
-                let call = self.calls.take(cx, voter, state, ((conn, id), &container), call);
+                let call = self.calls.take(cx, voter, state, ((conn, id), &client.who, &container), call);
                 call.map_or(Verdict::Handled, |call| Verdict::Pass(Request::Call { id, basis, call }))
             }
             Request::Resume => {
