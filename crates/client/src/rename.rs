@@ -208,6 +208,15 @@ async fn plan(
 }
 
 impl Reader {
+    /// Takes away what this fixed view shows. That can uncover writes which it lacks, so its lease must keep those.
+    fn removal(&self, path: &Path, change: Change) -> Draft {
+        Draft {
+            edits: vec![Edit { path: path.clone(), change }],
+            lease: self.lease.clone(),
+            ..Draft::default()
+        }
+    }
+
     /// Adds the rest of a long file's layout to its start, which this fixed view gave.
     async fn whole_layout(&self, mut file: File) -> Result<File> {
         let (mut offset, mut has_more_sessions) =
@@ -275,21 +284,22 @@ impl Session {
         while let Some(file) = below.next_file().await?.or_else(|| top.take()) {
             let File { stat, moved, .. } = view.whole_layout(file).await?;
             for change in parts::departures(&stat, moved) {
-                queued.push(self.start_change(stat.path.clone(), change).await?);
+                queued.push(self.queue(view.removal(&stat.path, change)).await?);
             }
         }
         futures::future::try_join_all(queued).await.map(drop)
     }
 
-    /// The changes that remove a file as the session now finds it, and spare the writes that are still on their way.
-    pub(crate) async fn removals(&self, path: &Path) -> Result<Vec<Change>> {
+    /// The operations that remove a file as the session now finds it, and spare the writes that are still on their way.
+    pub(crate) async fn removals(&self, path: &Path) -> Result<Vec<Draft>> {
         if self.port().inspect(|machine| machine.paths_under_way().any(|other| other == path)) {
             self.port().drain(self.0.timeout).await?;
         }
-        let view = self.latest();
-        let Some(file) = view.layout(path.clone()).await? else { return Ok(Vec::new()) };
+        let mut view = self.latest();
+        let Some(file) = view.request_file(Read::Layout(path.clone())).await? else { return Ok(Vec::new()) };
         let File { stat, moved, .. } = view.whole_layout(file).await?;
-        Ok(parts::departures(&stat, moved).into_iter().map(|change| change.split_file().0).collect())
+        let changes = parts::departures(&stat, moved).into_iter();
+        Ok(changes.map(|change| view.removal(path, change.split_file().0)).collect())
     }
 
     pub(crate) async fn relocate(

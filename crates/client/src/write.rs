@@ -313,12 +313,13 @@ impl Session {
 
     /// More writes may reach a late file that sort before any delete, and nobody has seen those yet.
     async fn start_deleting_late(&self, path: Path) -> Result<Pending> {
-        let mut changes = self.removals(&path).await?;
-        let last = changes.pop().unwrap_or(Change::MovedAway(Moved::default()));
-        for change in changes {
-            self.queue(draft(&path, change, None)?).await?.await?;
+        let mut removals = self.removals(&path).await?;
+        let last =
+            removals.pop().map_or_else(|| draft(path, Change::MovedAway(Moved::default()), None), Ok)?;
+        for removal in removals {
+            self.queue(removal).await?.await?;
         }
-        self.queue(draft(path, last, None)?).await
+        self.queue(last).await
     }
 
     /// Queues a record for a directory that exists only through its files. No quota or full site refuses that.

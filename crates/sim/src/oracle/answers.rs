@@ -63,7 +63,7 @@ impl Oracle {
         session.causes.dedup();
         session.answers.push(shown.clone());
         match read {
-            Read::PlainLayout { .. } if let Some(relocation) = session.renaming.take() => {
+            Read::PlainLayout { .. } | Read::Layout(_) if let Some(relocation) = session.renaming.take() => {
                 session.planned = Some((relocation, shown))
             }
             Read::Growth { .. } => session.followed = Some(sight),

@@ -203,7 +203,8 @@ pub struct Files {
 #[derive(Clone)]
 pub struct Relocation {
     pub from: Path,
-    pub to: Path,
+    /// `None` for another container.
+    pub to: Option<Path>,
     pub keeps_source: bool,
 }
 
@@ -272,9 +273,17 @@ impl Files {
                 Entry::MovedAway(through.max(), shown.iter().map(|&(key, ..)| key).filter(is_seen).collect());
             let earlier = shown.iter().filter(|(.., entry)| matches!(entry, Entry::MovedAway(..)));
             let earlier = earlier.map(|&(key, ..)| key).collect();
-            let target = path.below(from).map_or(Ok(to.clone()), |rest| to.join(rest));
-            let attrs = Attrs { kind: Kind::File, mode: Some(mode), mtime: Some(mtime), meta };
-            self.add(target.expect("the path is short"), key, op, Effect::Put(state.bytes().into()), attrs);
+            if let Some(to) = to {
+                let target = path.below(from).map_or(Ok(to.clone()), |rest| to.join(rest));
+                let attrs = Attrs { kind: Kind::File, mode: Some(mode), mtime: Some(mtime), meta };
+                self.add(
+                    target.expect("the path is short"),
+                    key,
+                    op,
+                    Effect::Put(state.bytes().into()),
+                    attrs,
+                );
+            }
             if !keeps_source {
                 let departure = Departure { renamed: key, began: born.expect("it exists"), earlier };
                 let entries = self.entries.entry(path.clone()).or_default();

@@ -189,7 +189,7 @@ impl Oracle {
                 op.session == number && !view.has(id) && !op.is_dropped()
             };
             let mut near =
-                [&relocation.from, &relocation.to].into_iter().flat_map(|end| self.files.ops_near(end));
+                [&relocation.from].into_iter().chain(&relocation.to).flat_map(|end| self.files.ops_near(end));
             assert!(!near.any(is_left), "own writes: the rename {key:?} read too early");
             drop(near);
             self.files.relocate(&relocation, &view, key, id);

@@ -61,6 +61,61 @@ fn a_paused_rename_whose_source_has_been_freed_is_refused() {
     });
 }
 
+/// Appends to "f" through an open file, and then replaces it.
+async fn append_and_replace(sim: &Sim, home: NodeId) {
+    let writer = open(sim, home).await;
+    let born = writer.session.latest().stat("f").await.unwrap().lineage.born.unwrap();
+    writer.write("f", Effect::ToFile(born, Effect::Append(noise(0, 100_000).into()).into())).await.unwrap();
+    writer.put("f", "next").await.unwrap();
+    writer.session.close().await.unwrap();
+}
+
+async fn late_bytes(sim: &Sim, home: NodeId) -> usize {
+    let (client, mut total) = (open(sim, home).await, 0);
+    for file in client.list(&client.session.latest(), "", true).await.unwrap() {
+        let data = client.session.latest().get(&file.path).await.unwrap();
+        total += if file.path.as_bytes() == b"f" { 0 } else { data.len() };
+    }
+    total
+}
+
+#[test]
+fn a_move_between_containers_keeps_the_writes_that_it_missed() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, node(0, 0), "f", "bytes").await;
+        let mover = open(sim, node(1, 0)).await;
+        sees(sim, &mover, "f", "bytes").await;
+        let view = mover.session.view().await.unwrap();
+        let stuck = stop_pulling(sim, |lane| lane.author().site == SiteId(1));
+        append_and_replace(sim, node(0, 0)).await;
+        mover.remove_seen(&view, "f").await.unwrap();
+        drop(view);
+        floor_is_held(sim, node(0, 0)).await;
+        sim.world().heal([stuck]);
+        space_is_freed(sim, node(1, 1)).await;
+        assert_eq!(late_bytes(sim, node(0, 1)).await, 100_000);
+    });
+}
+
+#[test]
+fn a_paused_move_between_containers_brings_back_no_freed_bytes() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 0), "f", "bytes").await;
+        let mover = open(sim, node(0, 0)).await;
+        let view = mover.session.view().await.unwrap();
+        mover.stop_before_writing(ms(5500));
+        let freeing = async {
+            sim.sleep(ms(100)).await;
+            append_and_replace(sim, node(0, 1)).await;
+            floor_passes(sim, node(0, 1)).await;
+        };
+        let moved = join(mover.remove_seen(&view, "f"), freeing).await.0;
+        sim.sleep(SOON).await;
+        assert_eq!(late_bytes(sim, node(0, 1)).await, 0);
+        assert!(is_expired(moved));
+    });
+}
+
 #[test]
 fn a_node_with_an_empty_disk_refuses_it_too() {
     case(&[BRIEF], async |sim| {
