@@ -1,13 +1,14 @@
-# pandas and pyarrow leave out a partition that is a link
+# pandas and pyarrow left out a partition that is a link
 
 **Found by.** An independent test of fsspec.
 
-**How it showed.** `read_parquet` gave one row of two, with no error, where a partition was a link to a directory.
+**How it showed.** `read_parquet` gave one row of two, with no error, where a partition was a link to a directory. So did Dask,
+and a pattern.
 
-**Cause.** `find` describes the link as a directory and does not enter it.
+**Cause.** `find` described the link as a directory and did not enter it.
 
-**Fix.** None yet. Entering links when `find` is called as pyarrow calls it [made `rsync` delete files behind
-them](a_sync_deletes_nothing_behind_a_link.md), since that makes the same call, and was taken back. Left to try: fail that call
-where it meets such a link.
+**Fix.** `find` enters links when pyarrow or Dask calls it, and for a pattern without `**`, as a shell does. The first attempt
+went by the call's arguments, and [made `rsync` delete files behind links](a_sync_deletes_nothing_behind_a_link.md), since that
+passes the same ones. Failing the call instead would have left no way to read such a data set. Each entered link costs a listing.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.

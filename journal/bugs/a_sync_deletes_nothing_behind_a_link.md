@@ -7,6 +7,6 @@
 **Cause.** An unreleased [fix for pyarrow](a_dataset_with_a_linked_partition_is_read_whole.md) made `find` enter links, and
 `rsync` removes what that returns.
 
-**Fix.** That fix was taken back.
+**Fix.** That fix was taken back. Its successor goes by who calls.
 
 **Test.** The case of this name.

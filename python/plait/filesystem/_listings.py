@@ -1,5 +1,6 @@
 """What exists. Unlike fsspec's own methods, these never take an error for a missing file."""
 
+import sys
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 from typing import Any, TypeAlias
@@ -12,6 +13,15 @@ from ._base import Base
 Info: TypeAlias = dict[str, Any]
 
 MISSING = (NotFoundError, NotDirectoryError)
+_READ_DATA_SETS = {"dask", "pyarrow"}
+
+
+def _calling_package() -> str:
+    """Looks past fsspec's wrappers, which pass a `find` on."""
+    frame = sys._getframe(1)
+    while frame.f_back and frame.f_code.co_name == "find":
+        frame = frame.f_back
+    return str(frame.f_globals.get("__name__")).partition(".")[0]
 
 
 def check_depth(maxdepth: int | None) -> None:
@@ -59,19 +69,12 @@ class Listings(Base):
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
 
-    def _below(self, path: str, recursive: bool) -> tuple[Info, list[Info]]:
+    def _below(self, path: str, recursive: bool, link_depth: float = 0) -> tuple[Info, list[Info]]:
         """Describes `path`, and what lies below it, at one cut."""
         (session, inner), name = self._locate(path), self._strip_protocol(path)
         with session.view() as view:
             top = view.stat(inner, follow_symlinks=True)
-            skip = len(top.path) + 1 if top.path else 0
-            stats = list(view.list(top.path, recursive)) if top.is_dir else []
-            if not recursive:
-                # Only a stat gives a directory the time of its entries.
-                dirs = view.stat_many([stat.path for stat in stats if stat.is_dir])
-                dated = {stat.path: stat for stat in dirs if stat}
-                stats = [dated.get(stat.path, stat) for stat in stats]
-            below = [_describe_at(view, stat, f"{name}/{stat.path[skip:]}") for stat in stats]
+            below = list(_describe_all(view, top.path, name, recursive, link_depth)) if top.is_dir else []
         return describe(top, name), below
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Info] | list[str]:
@@ -82,12 +85,22 @@ class Listings(Base):
         return found if detail else [info["name"] for info in found]
 
     def find(
-        self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: Any
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        withdirs: bool = False,
+        detail: bool = False,
+        enters_links: bool | None = None,
+        **_: Any,
     ) -> dict[str, Info] | list[str]:
+        """It enters links only to read a data set: other callers, such as `rsync`, may delete what it finds."""
         check_depth(maxdepth)
+        if enters_links is None:
+            enters_links = _calling_package() in _READ_DATA_SETS
         self._check_known(path)
+        depth = maxdepth or float("inf")
         try:
-            top, below = self._below(path, recursive=maxdepth != 1)
+            top, below = self._below(path, maxdepth != 1, depth if enters_links else 0)
         except MISSING:
             return {} if detail else []
         found = {info["name"]: info for info in [top, *below]}
@@ -96,7 +109,7 @@ class Listings(Base):
             # A directory also takes the place of a file that a plain put has left on its path.
             while found.get(parent := parent.rpartition("/")[0], {}).get("type") != "directory":
                 found[parent] = describe(Stat(parent, "directory", 0, 0, 0o755, {}), parent)
-        deepest = top["name"].count("/") + (maxdepth or float("inf"))
+        deepest = top["name"].count("/") + depth
         names = sorted(
             name
             for name, info in found.items()
@@ -107,7 +120,8 @@ class Listings(Base):
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
         if {"", ".", ".."} & set(self._strip_protocol(path).split("/")):
             raise InvalidError(f"bad pattern {path!r}: a part is empty, '.' or '..'")
-        return super().glob(path, maxdepth, **options)
+        # As in a shell, `*` passes through a link and `**` does not.
+        return super().glob(path, maxdepth, **{"enters_links": "**" not in str(path), **options})
 
     def walk(
         self,
@@ -146,7 +160,7 @@ class Listings(Base):
     def du(
         self, path: str, total: bool = True, maxdepth: int | None = None, withdirs: bool = False, **_: Any
     ) -> int | dict[str, int]:
-        found: Any = self.find(path, maxdepth, withdirs, detail=True)
+        found: Any = self.find(path, maxdepth, withdirs, detail=True, enters_links=False)
         sizes: dict[str, int] = {name: info["size"] for name, info in found.items()}
         return sum(sizes.values()) if total else sizes
 
@@ -155,6 +169,30 @@ def describe(stat: Stat, name: str) -> Info:
     kind = {"symlink": "link", "fifo": "other"}.get(stat.kind, stat.kind)
     details = {"size": stat.size, "type": kind, "mtime": stat.mtime, "mode": stat.mode, "meta": stat.meta}
     return {"name": str(name), **details, "islink": stat.is_symlink}
+
+
+def _describe_all(
+    view: Reading, top: str, name: str, recursive: bool, link_depth: float, links: tuple[str, ...] = ()
+) -> Iterator[Info]:
+    """What is below the directory `top`, which is called `name` and was reached through `links`.
+
+    Links are entered for what lies up to `link_depth` levels below it.
+    """
+    skip = len(top) + 1 if top else 0
+    stats = list(view.list(top, recursive))
+    if not recursive:
+        # Only a stat gives a directory the time of its entries.
+        dirs = view.stat_many([stat.path for stat in stats if stat.is_dir])
+        dated = {stat.path: stat for stat in dirs if stat}
+        stats = [dated.get(stat.path, stat) for stat in stats]
+    for stat in stats:
+        yield (info := _describe_at(view, stat, f"{name}/{stat.path[skip:]}"))
+        levels_left = link_depth - stat.path[skip:].count("/") - 1
+        if levels_left > 0 and stat.is_symlink and info["type"] == "directory":
+            target, way = view.stat(stat.path, follow_symlinks=True).path, (*links, stat.path)
+            # One that leads to a directory above itself has no end.
+            if target and not any(link.startswith(f"{target}/") for link in way):
+                yield from _describe_all(view, target, info["name"], levels_left > 1, levels_left, way)
 
 
 def _describe_at(view: Reading, stat: Stat, name: str, must_lead: bool = False) -> Info:

@@ -1,4 +1,3 @@
-# xfail
 """A Parquet data set has two partitions, of which one is a link to a directory elsewhere in the container. On a local
 disk, through fsspec's local file system and through a mount, pandas and pyarrow read both. Through plait:// they
 must read both too, or fail. Control: the second partition is a copy."""
@@ -7,6 +6,7 @@ import os
 import shutil
 import sys
 
+import dask.dataframe as dd
 import fsspec
 import pandas as pd
 import pyarrow.dataset as ds
@@ -29,6 +29,8 @@ check("rows through fsspec's local file system (control)", rows == 2, rows)
 for name, read in {
     "pandas": lambda: len(pd.read_parquet("plait://c/run/calls")),
     "pyarrow": lambda: ds.dataset("c/run/calls", filesystem=fsspec.filesystem("plait")).count_rows(),
+    "Dask": lambda: len(dd.read_parquet("plait://c/run/calls")),
+    "a pattern": lambda: len(dd.read_parquet("plait://c/run/calls/*/*.parquet")),
 }.items():
     rows = attempt(read)
     check(f"rows that {name} reads", rows == 2 or refused(rows), rows)
