@@ -1,13 +1,13 @@
-# A forked child that closes its descriptors cannot connect
+# A forked child that closed its descriptors could not connect
 
-**Found by** an independent test of the Python package.
+**Found by.** An independent test of the Python package.
 
-**How it showed.** `connect` raises `LocalError`.
+**How it showed.** `connect` raised `LocalError`.
 
-**Cause.** By reading: each Tokio runtime clones one signal pipe of the process, which the child has closed.
+**Cause.** Each Tokio runtime cloned one signal pipe of the process, which the child had closed. Its number could by then be one
+of the child's own.
 
-**Fix.** None yet: the pipe cannot be made again, and a runtime with I/O always uses it. Building without Tokio's `signal` and `process` features
-would remove it, once the five uses of the first and the four of the second are ported. A worker could then
-[lease its views](a_child_that_closes_its_descriptors_keeps_its_files.md) on a thread with a table of descriptors of its own.
+**Fix.** Tokio is built without its `signal` and `process` features, so there is no such pipe. The commands use
+`signal-hook-tokio` and `async-process`, which open nothing until they are called.
 
-**Test.** The case of this name, which still fails.
+**Test.** The case of this name.

@@ -4,9 +4,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{fmt, io};
 
 use anyhow::Result;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt};
 use rustix::process::Signal;
-use tokio::signal::unix::{SignalKind, signal};
+use signal_hook_tokio::Signals;
 
 /// The number of the signal that stopped some work.
 #[derive(Debug)]
@@ -32,12 +32,8 @@ impl Interrupted {
 
 /// The signals of these kinds from now on. Those that `nohup` or a shell had this process ignore stay ignored.
 pub fn signals(kinds: &[Signal]) -> io::Result<impl Stream<Item = Signal> + Unpin + use<>> {
-    let listen = |&kind: &Signal| {
-        let mut listener = signal(SignalKind::from_raw(kind.as_raw()))?;
-        Ok(stream::poll_fn(move |context| listener.poll_recv(context)).map(move |()| kind))
-    };
-    let heeded = kinds.iter().filter(|kind| !is_ignored(**kind));
-    Ok(stream::select_all(heeded.map(listen).collect::<io::Result<Vec<_>>>()?))
+    let heeded = kinds.iter().filter(|kind| !is_ignored(**kind)).map(|kind| kind.as_raw());
+    Ok(Signals::new(heeded)?.map(|raw| Signal::from_named_raw(raw).expect("it is one of the kinds")))
 }
 
 static WAS_TYPED: AtomicBool = AtomicBool::new(false);

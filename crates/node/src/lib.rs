@@ -31,11 +31,13 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use futures::StreamExt;
 use plait_net::config::NodeConfig;
 use plait_net::tls;
 use plait_protocol::node::{Input, Setup};
 use plait_store::{Options, Owner, Store};
-use tokio::signal::unix::{SignalKind, signal};
+use rustix::process::Signal;
+use signal_hook_tokio::Signals;
 
 use crate::audit::AuditLog;
 use crate::descriptors::Descriptors;
@@ -64,7 +66,7 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
 }
 
 async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Handle) -> anyhow::Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut signals = Signals::new([Signal::TERM, Signal::INT].map(Signal::as_raw))?;
     let (descriptors, usual) = (Descriptors::of_process(), Options::default());
     let open_files = usual.open_files.min(descriptors.for_store());
     let options = Options { space_limit: config.space_limit, open_files, ..usual };
@@ -108,8 +110,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     tokio::spawn(systemd::report(shared.clone()));
     let result = tokio::select! {
         reason = halted.recv() => Err(anyhow!(reason.unwrap_or_default())),
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+        _ = signals.next() => Ok(()),
     };
     tracing::info!("stopping");
     systemd::tell(sd_notify::NotifyState::Stopping);

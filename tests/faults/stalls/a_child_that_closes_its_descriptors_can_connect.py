@@ -1,4 +1,3 @@
-# xfail
 """A program that has used Plait forks a daemon, which closes the descriptors that it inherited and opens a log, as `python-daemon` does.
 The child must be able to open a session of its own. In the control it closes nothing."""
 

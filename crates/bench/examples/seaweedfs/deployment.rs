@@ -7,9 +7,9 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use async_process::{Child, Command};
 use plait_dev::{ports, wan};
 use tempfile::TempDir;
-use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
 use crate::http::Http;
@@ -66,7 +66,7 @@ impl Deployment {
     }
 
     pub fn pids(&self) -> impl Iterator<Item = u32> {
-        self.processes.iter().filter_map(Child::id)
+        self.processes.iter().map(Child::id)
     }
 
     async fn start_site(&mut self) -> Result<Server> {

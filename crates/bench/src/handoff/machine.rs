@@ -40,7 +40,7 @@ impl Assignment {
             let file = scratch.path().join(process.to_string());
             let theirs = Self { part: self.part + process, servers: Vec::new(), ..self.clone() };
             fs::write(&file, postcard::to_stdvec(&theirs)?)?;
-            let mut command = tokio::process::Command::from(program.command());
+            let mut command = async_process::Command::from(program.command());
             Ok((command.args(["bench", "process"]).arg(&file).kill_on_drop(true).spawn()?, file))
         };
         let children = (1..processes).map(start).collect::<Result<Vec<_>>>()?;
@@ -48,7 +48,7 @@ impl Assignment {
         let mut outcomes = vec![own];
         for (mut child, file) in children {
             // One that failed has said why, and the report counts it as absent.
-            if child.wait().await?.success() {
+            if child.status().await?.success() {
                 outcomes.push(Outcome::load(&file)?);
             }
         }

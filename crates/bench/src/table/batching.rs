@@ -2,8 +2,8 @@
 //! counting, and `perf` and `ss` read its counters.
 
 use anyhow::{Context, Result, ensure};
+use async_process::Command;
 use plait_dev::Options;
-use tokio::process::Command;
 
 use super::fresh::{disturbed, load_at};
 use super::rig::{Rig, Scratch};

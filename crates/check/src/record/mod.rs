@@ -17,10 +17,12 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::StreamExt;
 use futures::future::try_join_all;
 use plait_client::ClientConfig;
 use rand::prelude::*;
-use tokio::signal::unix::{SignalKind, signal};
+use rustix::process::Signal;
+use signal_hook_tokio::Signals;
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -120,7 +122,7 @@ impl Process {
 /// Runs the workload until its time is up or SIGTERM comes. Failed calls are recorded; an error means
 /// that the record could not be written.
 pub async fn record(target: &Target, workload: &Workload, through: &Through) -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
+    let mut terminate = Signals::new([Signal::TERM.as_raw()])?;
     let process = Process::start(target)?;
     let end = Instant::now() + Duration::from_secs(workload.seconds.into());
     let pace = Duration::from_secs(workload.sessions.into()) / workload.rate;
@@ -150,7 +152,7 @@ pub async fn record(target: &Target, workload: &Workload, through: &Through) -> 
     while !workers.is_empty() {
         tokio::select! {
             Some(outcome) = workers.join_next() => outcome??,
-            _ = terminate.recv() => process.is_stopping.store(true, Ordering::Relaxed),
+            _ = terminate.next() => process.is_stopping.store(true, Ordering::Relaxed),
         }
     }
     courier.abort();

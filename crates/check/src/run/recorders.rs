@@ -1,14 +1,15 @@
 //! The recording processes of a run.
 
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use async_process::{Child, Command};
 use plait_dev::{Cluster, Program};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
-use tokio::process::{Child, Command};
 
 use super::{Options, access};
 use crate::history::{Contest, Ending, Event};
@@ -82,7 +83,7 @@ impl Recorder {
             std::fs::create_dir(&dir)?;
             let mut recorder = Self::launch(program, options, clients, stem, Some(dir))?;
             while !recorder.stem.with_extension("1").exists() {
-                let ended = recorder.child.as_mut().map(Child::try_wait).transpose()?.flatten();
+                let ended = recorder.child.as_mut().map(Child::try_status).transpose()?.flatten();
                 ensure!(ended.is_none(), "the mount at {site} did not start");
                 std::thread::sleep(Duration::from_millis(20));
             }
@@ -96,7 +97,9 @@ impl Recorder {
     pub fn start(&mut self) -> Result<()> {
         self.starts += 1;
         let workload = &self.options.workload;
-        let mut command = Command::from(self.program.command());
+        let mut command = self.program.command();
+        command.process_group(0);
+        let mut command = Command::from(command);
         if let Some(dir) = &self.mount {
             let plait = self.program.command();
             command.arg("--config").args(&self.clients).args(["run", "--timeout=8"]);
@@ -114,7 +117,6 @@ impl Recorder {
         self.child = Some(
             command
                 .stdin(Stdio::null())
-                .process_group(0)
                 .kill_on_drop(self.mount.is_none())
                 .spawn()
                 .context("starting a recorder")?,
@@ -133,15 +135,16 @@ impl Recorder {
 
     /// `plait run` passes SIGTERM on to its recorder, and cannot do so with the others.
     pub fn signal(&self, signal: Signal) -> Result<()> {
-        let pid = self.child.as_ref().and_then(Child::id).and_then(|id| Pid::from_raw(id as i32));
+        let pid = self.child.as_ref().and_then(|child| Pid::from_raw(child.id() as i32));
         let send = if signal == Signal::TERM { kill_process } else { kill_process_group };
         Ok(pid.map_or(Ok(()), |pid| send(pid, signal))?)
     }
 
     pub async fn kill(&mut self) -> Result<()> {
         if let Some(mut child) = self.child.take() {
-            ensure!(child.try_wait()?.is_none(), "the recorder {} ended by itself", self.stem.display());
-            child.kill().await?;
+            ensure!(child.try_status()?.is_none(), "the recorder {} ended by itself", self.stem.display());
+            child.kill()?;
+            child.status().await?;
         }
         Ok(())
     }
@@ -152,7 +155,7 @@ impl Recorder {
         let mut complaints = Vec::new();
         for recorder in all {
             if let Some(mut child) = recorder.child.take() {
-                let status = child.wait().await?;
+                let status = child.status().await?;
                 let ending = format!("the recorder {} ended with {status}", recorder.stem.display());
                 complaints.extend(match &recorder.mount {
                     Some(mount) if status.code() == Some(UNSAVED) => recorder

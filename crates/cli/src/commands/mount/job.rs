@@ -11,7 +11,7 @@ use futures::stream::{Stream, StreamExt};
 use rustix::process::{
     Pid, Resource, Rlimit, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, setrlimit, wait,
 };
-use tokio::signal::unix::{self, SignalKind};
+use signal_hook_tokio::Signals;
 
 use crate::interrupt;
 
@@ -23,7 +23,7 @@ pub struct Job {
     code: Option<u8>,
     /// The children that a shell gave this process, as for `plait run ... > >(tee log)`.
     inherited: Vec<Pid>,
-    exits: unix::Signal,
+    exits: Signals,
     /// The last signal that was passed on to a command that then failed, and when its leftovers get it.
     warning: Option<(Signal, Instant)>,
     warned: Vec<Pid>,
@@ -48,7 +48,7 @@ impl Job {
         unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, open_files)?)) };
 
         set_child_subreaper(Some(getpid()))?;
-        let (inherited, exits) = (children()?, unix::signal(SignalKind::child())?);
+        let (inherited, exits) = (children()?, Signals::new([Signal::CHILD.as_raw()])?);
         Ok(Self {
             command: Pid::from_child(&command.spawn()?),
             code: None,
@@ -79,7 +79,7 @@ impl Job {
                         let _ = kill_process(self.command, signal);
                     }
                 }
-                _ = self.exits.recv() => {}
+                _ = self.exits.next() => {}
             }
         }
     }
