@@ -9,9 +9,9 @@ use plait_model::{NodeId, codec};
 use crate::directory;
 use crate::error::{Error, is_shortage};
 
-const FORMAT: &str = "5";
-/// These have only what the present one can read too. They name no cluster, and have no checksum.
-const EARLIER_FORMATS: [&str; 4] = ["1", "2", "3", "4"];
+const FORMAT: &str = "6";
+/// The earlier ones have only what the present one can read too.
+const KNOWN_FORMATS: [&str; 6] = ["1", "2", "3", "4", "5", FORMAT];
 const IDENTITY: &str = "identity";
 const COPY: &str = "identity.copy";
 const DRAFT: &str = "identity.new";
@@ -36,9 +36,8 @@ struct Identity {
 impl Identity {
     fn parse(text: &str) -> Option<Self> {
         let (format, node, cluster) = match text.split_whitespace().collect::<Vec<_>>()[..] {
-            ["plait", "format", format, "node", node] if EARLIER_FORMATS.contains(&format) => {
-                (format, node, None)
-            }
+            // These name no cluster, and have no checksum.
+            ["plait", "format", format @ ("1" | "2" | "3" | "4"), "node", node] => (format, node, None),
             ["plait", "format", format, "node", node, "cluster", cluster, ..]
                 if text.rsplit_once("checksum").is_some_and(|(body, _)| with_checksum(body) == text) =>
             {
@@ -52,7 +51,7 @@ impl Identity {
     fn check(self, dir: &Path, owner: &Owner) -> Result<(), Error> {
         let dir = dir.to_path_buf();
         match self.cluster {
-            Some(_) if self.format != FORMAT => Err(Error::Format { dir, found: self.format }),
+            _ if !KNOWN_FORMATS.contains(&&*self.format) => Err(Error::Format { dir, found: self.format }),
             Some(found) if found != owner.cluster && !owner.aliases.contains(&found) => {
                 Err(Error::OtherCluster { dir, found, cluster: owner.cluster.clone() })
             }
@@ -88,7 +87,7 @@ pub fn establish(dir: &Path, owner: &Owner) -> Result<(), Error> {
             Ok(stored) if stored == text => {}
             // An earlier release must refuse the directory from now on, so this has to work on a full disk.
             Ok(stored)
-                if name == IDENTITY && Identity::parse(&stored).is_some_and(|it| it.cluster.is_none()) =>
+                if name == IDENTITY && Identity::parse(&stored).is_some_and(|it| it.format != FORMAT) =>
             {
                 overwrite(&dir.join(name), &text).map_err(failed)?
             }
@@ -109,7 +108,7 @@ fn read(path: &Path) -> io::Result<String> {
 fn unknown(dir: &Path, text: &str) -> Error {
     let dir = dir.to_path_buf();
     match text.split_whitespace().collect::<Vec<_>>()[..] {
-        ["plait", "format", found, ..] if found != FORMAT && !EARLIER_FORMATS.contains(&found) => {
+        ["plait", "format", found, ..] if !KNOWN_FORMATS.contains(&found) => {
             Error::Format { dir, found: found.into() }
         }
         _ if dir.join("lanes").exists() => Error::Nameless { dir },
