@@ -93,7 +93,7 @@ class Listings(Base):
         enters_links: bool | None = None,
         **_: Any,
     ) -> dict[str, Info] | list[str]:
-        """It enters links only to read a data set: other callers, such as `rsync`, may delete what it finds."""
+        """It enters links only to read a data set: `rsync` and others delete what it finds."""
         check_depth(maxdepth)
         if enters_links is None:
             enters_links = _calling_package() in _READ_DATA_SETS
