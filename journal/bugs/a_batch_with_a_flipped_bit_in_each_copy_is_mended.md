@@ -9,6 +9,7 @@ the batch as missing.
 
 **Fix.** If no whole copy has come within about 4 s, the store packs the blocks that pass their own checksums as a thinned copy
 (`remnant.rs`). The sweep then fetches the rest from any holder. It does so only for batches that a cut has, or a torn write would
-come to life. A batch with blocks of a file over 256 KiB is still not mended, since their checksums are in a later record.
+come to life. The checksums of a large file's blocks are in the record that commits it, so the store reads the indexes of that author's lanes until it
+has them all (`commits.rs`), up to 16 MiB in each attempt. If some block has no such record there, the batch stays a scrap: a thinned copy would make sound bytes pass for gone.
 
-**Test.** `tests/faults/store/flipped_bits_spare_other_files.py mended`.
+**Test.** `tests/faults/store/flipped_bits_spare_other_files.py mended`, also with `large`.

@@ -6,6 +6,7 @@
 
 mod ballast;
 mod cached;
+mod commits;
 mod directory;
 mod disk;
 mod error;

@@ -6,8 +6,9 @@ use std::ops::Range;
 use plait_model::batch::{Batch, HEADER, Header, Outline};
 use plait_model::change::Block;
 use plait_model::thinned::Remains;
-use plait_model::{Change, LaneId, Offset, Piece, Ranges, codec};
+use plait_model::{LaneId, Offset, Ranges, codec};
 
+use crate::commits::{self, Commits};
 use crate::scrap::Scrap;
 
 /// Those of a segment's batches from the start of `range` whose header and index are sound.
@@ -25,24 +26,23 @@ pub fn outlines(scrap: &Scrap, lane: LaneId, range: Range<Offset>) -> Vec<Outlin
 }
 
 pub enum Remnant {
-    /// The batch has staged blocks, whose checksums are in a later one.
-    Unknown,
+    /// The batch has staged blocks here, whose commits have not been found.
+    Unknown(Ranges),
     Sound(Batch),
 }
 
 /// `None` if every write in the batch has lost all its bytes.
-pub fn of(scrap: &Scrap, outline: &Outline) -> Option<Remnant> {
+pub fn of(scrap: &Scrap, outline: &Outline, commits: &Commits) -> Option<Remnant> {
     let (lane, data) = (outline.header.lane, outline.header.data());
     let is_inside = |it: &Block| it.lane == lane && data.contains(&it.offset) && it.range().end <= data.end;
-    let (mut blocks, mut has_other_writes) = (Vec::new(), false);
-    for record in outline.decode().ok()?.chunks.iter().flat_map(|chunk| &chunk.records) {
-        let (change, before): (Change, _) = (codec::decode(record.change, "change").ok()?, blocks.len());
-        blocks.extend(change.pieces().iter().filter_map(Piece::block).filter(is_inside));
-        has_other_writes |= blocks.len() == before;
-    }
+    let records = commits::named_by(outline)?;
+    let has_other_writes = records.iter().any(|blocks| !blocks.iter().any(is_inside));
+    let mut blocks: Vec<_> =
+        records.iter().flatten().chain(&commits.blocks).copied().filter(is_inside).collect();
     blocks.sort_by_key(|block| block.offset);
-    if !blocks.iter().map(Block::range).collect::<Ranges>().gaps(data).is_empty() {
-        return Some(Remnant::Unknown);
+    let unknown = blocks.iter().map(Block::range).collect::<Ranges>().gaps(data);
+    if !unknown.is_empty() {
+        return Some(Remnant::Unknown(unknown));
     }
     let (mut ranges, mut bytes) = (Ranges::default(), Vec::new());
     for block in blocks {

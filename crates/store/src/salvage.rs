@@ -14,6 +14,7 @@ use plait_model::ranges::LaneRanges;
 use plait_model::{Offset, Ranges};
 use rustix::fs::{FallocateFlags, fallocate};
 
+use crate::commits::Commits;
 use crate::pack::{file::Reader, keep};
 use crate::remnant::{self, Remnant};
 use crate::scan::{self, Scanner};
@@ -34,6 +35,7 @@ struct Attempts {
     damaged: Ranges,
     /// Those whose remnants it has stored. A thinned copy from elsewhere does not stand in for them.
     packed: Ranges,
+    commits: Commits,
 }
 
 pub fn run(disk: &Arc<Disk>) {
@@ -49,12 +51,12 @@ pub fn run(disk: &Arc<Disk>) {
                     pause: TICK,
                     damaged: Ranges::default(),
                     packed: Ranges::default(),
+                    commits: Commits::default(),
                 };
                 let mut it = earlier.remove(&scrap.path).unwrap_or(first);
                 if it.due <= began && !disk.is_broken() {
                     if let Some(damaged) = try_again(disk, lane, &scrap) {
-                        let of = |outline| Some((span(outline), remnant::of(&scrap, outline)?));
-                        let remnants: Vec<_> = damaged.iter().filter_map(of).collect();
+                        let remnants = remnants(disk, lane, &scrap, &damaged, &mut it);
                         it.damaged = remnants.iter().map(|(range, _)| range.clone()).collect();
                         if it.pause >= REMNANTS_FROM {
                             pack_remnants(disk, lane, remnants, &mut it.packed);
@@ -95,6 +97,33 @@ fn try_again(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap) -> Option<Vec<Ou
         Ok(_) => {}
     }
     outcome.ok()
+}
+
+fn remnants(
+    disk: &Arc<Disk>,
+    lane: &Lane,
+    scrap: &Scrap,
+    damaged: &[Outline],
+    attempts: &mut Attempts,
+) -> Vec<(Range<Offset>, Remnant)> {
+    let find = |commits: &Commits| -> Vec<_> {
+        damaged
+            .iter()
+            .filter_map(|outline| Some((span(outline), remnant::of(scrap, outline, commits)?)))
+            .collect()
+    };
+    let (found, wanted) = (find(&attempts.commits), wanted(disk, lane, &attempts.packed));
+    let unknown = found.iter().filter_map(|(range, remnant)| match remnant {
+        Remnant::Unknown(blocks) if wanted.covers(range) => Some(blocks.iter()),
+        _ => None,
+    });
+    let unknown: Ranges = unknown.flatten().collect();
+    if unknown.is_empty() || attempts.pause < REMNANTS_FROM {
+        return found;
+    }
+    let left = scrap.left.lock().clone();
+    attempts.commits.search(disk, lane.id, &left, unknown);
+    find(&attempts.commits)
 }
 
 /// The scrap stays, since the other blocks may read well again.

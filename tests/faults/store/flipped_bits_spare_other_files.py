@@ -1,7 +1,9 @@
 # also: mended
+# also: mended large
 """100 small files are written together, and published. One bit flips in one of them on one disk, and one bit
 in another of them on the other disk. Every file still has a sound copy, and 98 have two. All must be
-readable. The control flips only the first bit. With `mended`, the site must also come to lack nothing."""
+readable. The control flips only the first bit. With `mended`, the site must also come to lack nothing. With
+`large` they are two blocks of one large file."""
 
 import itertools
 import json
@@ -13,25 +15,26 @@ from rig import CLUSTER, A, at, attempt, check, config, dev, run, threads, up, v
 
 up()
 files = {f"results/{number}": os.urandom(2000) for number in range(100)}
+if LARGE := "large" in sys.argv:
+    files["large"] = os.urandom(8 << 20)
 with at() as s:
     s.put_many(files)
 dev("down")
 
 
-def place(node, name):
-    (path,) = [it for it in (CLUSTER / node / "data/lanes").glob("*/*.seg") if files[name] in it.read_bytes()]
-    return path, path.read_bytes().index(files[name])
+def place(node, block):
+    (path,) = [it for it in (CLUSTER / node / "data/lanes").glob("*/*.seg") if block in it.read_bytes()]
+    return path, path.read_bytes().index(block)
 
 
-# Two files that lie side by side.
-names = list(files)
-pairs = [
-    pair for pair in itertools.pairwise(names) if place(A[0], pair[1])[1] - place(A[0], pair[0])[1] == 2000
-]
-for node, name in list(zip(A, pairs[len(pairs) // 2]))[: 1 if "control" in sys.argv else 2]:
-    path, offset = place(node, name)
+# Two blocks that lie side by side.
+names, size = list(files), 256 << 10
+blocks = [files["large"][start:][:size] for start in range(0, 8 << 20, size)] if LARGE else files.values()
+pairs = [(a, b) for a, b in itertools.pairwise(blocks) if place(A[0], b)[1] - place(A[0], a)[1] == len(a)]
+for node, block in list(zip(A, pairs[len(pairs) // 2]))[: 1 if "control" in sys.argv else 2]:
+    path, offset = place(node, block)
     with open(path, "r+b") as file:
-        os.pwrite(file.fileno(), bytes([files[name][7] ^ 1]), offset + 7)
+        os.pwrite(file.fileno(), bytes([block[7] ^ 1]), offset + 7)
 dev("up")
 time.sleep(10)
 
