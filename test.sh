@@ -26,7 +26,10 @@ rust() {
     cp Cargo.lock fuzz/
     check cargo clippy --manifest-path fuzz/Cargo.toml --target-dir target --no-default-features -- -D warnings
     check cargo test --workspace --locked --no-fail-fast
-    check crates/sim/plant.py --sample
+}
+
+planted_bugs() {
+    nice -n 19 crates/sim/plant.py --sample
 }
 
 python_and_end_to_end() {
@@ -47,8 +50,12 @@ python_and_end_to_end() {
     fi
     check pytest --numprocesses $workers --dist worksteal --ignore tests/test_faults.py
     [ -z "${OTHER_PYTHON:-}" ] || other_python $workers
-    # These mostly wait.
-    check pytest --numprocesses $((workers * 2)) --dist worksteal tests/test_faults.py
+}
+
+# These mostly wait, so more run at once.
+fault_cases() {
+    local workers=$(($(nproc) * 3 / 4))
+    check pytest --numprocesses $((workers < 4 ? 4 : workers > 24 ? 24 : workers)) --dist worksteal tests/test_faults.py
 }
 
 other_python() {
@@ -62,9 +69,16 @@ other_python() {
 }
 
 case "${1:-all}" in
-    all) rust; python_and_end_to_end ;;
-    rust) rust ;;
-    python) python_and_end_to_end "${@:2}" ;;
+    all)
+        rust
+        python_and_end_to_end
+        planted_bugs &
+        planting=$!
+        fault_cases
+        wait $planting || failed+=(planted_bugs)
+        ;;
+    rust) rust; check planted_bugs ;;
+    python) python_and_end_to_end "${@:2}"; [ $# -gt 1 ] || fault_cases ;;
     *) sed -n '2,6s/^# //p' "$0" >&2; exit 2 ;;
 esac
 
