@@ -92,6 +92,20 @@ impl Reader {
         self.locate_many(&[read_name(name.as_ref(), last)?]).await?.pop().ok_or_else(unexpected)?
     }
 
+    /// Whether a link at `link` with this `text` leads to `file`, or would if it were there.
+    pub async fn link_leads_to(&self, link: &Path, text: &Bytes, file: &Path) -> Result<bool> {
+        if text.starts_with(b"/") {
+            return Ok(false);
+        }
+        let dir = ancestors(link.as_bytes()).next().unwrap_or_default();
+        let name = Name { link: Some(text.clone()), ..Name::parse(dir, Last::Follow)? };
+        match self.fixed().await?.follow_links(&[name]).await?.pop().ok_or_else(unexpected)? {
+            Ok(place) => Ok(place.path == *file),
+            Err(error) if error.leads_nowhere() || matches!(error, Error::Invalid(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Describes what `name` leads to, under its own path.
     pub async fn find(&self, name: impl AsRef<[u8]>, last: Last) -> Result<Stat> {
         self.find_many([name.as_ref()], last).await?.pop().ok_or_else(unexpected)?

@@ -147,6 +147,10 @@ impl Session {
     }
 
     /// The session in the order keys of its writes.
+    pub fn container(&self) -> &Container {
+        &self.0.container
+    }
+
     pub fn id(&self) -> SessionId {
         self.port().inspect(Machine::last_key).session
     }

@@ -51,11 +51,13 @@ pub(crate) struct Name {
     /// It ends in `/`, so it can only be a directory's.
     pub slash: bool,
     pub last: Last,
+    /// The text of a link in the directory `path`, which need not exist. The name then stands for that link's target.
+    pub link: Option<Bytes>,
 }
 
 impl Name {
     pub fn parse(text: &[u8], last: Last) -> Result<Self> {
-        Ok(Self { path: Path::dir(text)?, slash: text.ends_with(b"/"), last })
+        Ok(Self { path: Path::dir(text)?, slash: text.ends_with(b"/"), last, link: None })
     }
 
     /// Whether the name stands for `stat`, which has its very path. All above that are then directories.
@@ -92,7 +94,8 @@ fn parts(text: &[u8], from_link: bool) -> impl Iterator<Item = Part<'_>> {
 
 impl Known {
     pub fn walk(&self, name: &Name) -> Result<Step> {
-        let mut ahead: Vec<_> = parts(name.path.as_bytes(), false).collect();
+        let link = name.link.iter().flat_map(|text| parts(text, true));
+        let mut ahead: Vec<_> = link.chain(parts(name.path.as_bytes(), false)).collect();
         let (root, mut behind) = (Stat::implicit_dir(Path::default()), Vec::<&Stat>::new());
         let (mut links, mut slash) = (0, name.slash);
         while let Some(part) = ahead.pop() {

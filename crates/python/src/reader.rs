@@ -105,6 +105,11 @@ impl Reader {
         Ok((records::stat(py, stat)?, identity, source))
     }
 
+    /// That of what `path` leads to.
+    fn identity(&self, py: Python<'_>, path: &[u8]) -> PyResult<String> {
+        block(py, self.0.get(py)?.find(path, Last::Follow)).map(|stat| version::identity(&stat))
+    }
+
     fn readlink<'py>(&self, py: Python<'py>, path: &[u8]) -> PyResult<Bound<'py, PyBytes>> {
         Ok(PyBytes::new(py, &block(py, self.0.get(py)?.read_link(path))?))
     }

@@ -54,6 +54,16 @@ fn set_mtime(path: &Path, mtime: i64) -> io::Result<()> {
     Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
 }
 
+/// Refuses a link with this `text` that would replace the file that it leads to.
+fn check_link(path: &Path, text: &OsStr) -> io::Result<()> {
+    let is_file = fs::symlink_metadata(path).is_ok_and(|old| old.is_file());
+    // Not by inodes: a link may take the place of one of a file's hard links.
+    if is_file && path.with_file_name(text).canonicalize().ok() == Some(path.canonicalize()?) {
+        return Err(io::Error::other("it would be replaced by a link to itself"));
+    }
+    Ok(())
+}
+
 impl Destination {
     /// `root` is absolute, and becomes the copy of `top`.
     pub fn new(root: PathBuf, top: &Stat, writing: Writing, progress: &Progress) -> Result<Self> {
@@ -107,7 +117,8 @@ impl Destination {
                 file.write_all(data)?;
                 self.complete(file, stat, &path)
             }),
-            Kind::Symlink => self.make_special(&path, stat, |at| symlink(OsStr::from_bytes(data), at)),
+            Kind::Symlink => check_link(&path, OsStr::from_bytes(data))
+                .and_then(|()| self.make_special(&path, stat, |at| symlink(OsStr::from_bytes(data), at))),
             Kind::Fifo => self.make_special(&path, stat, |at| Ok(rustix::fs::mkfifoat(CWD, at, Mode::RUSR)?)),
             Kind::Directory => self.make_directory(&path),
         }

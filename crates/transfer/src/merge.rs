@@ -18,31 +18,11 @@ pub struct Admitted {
     old: Option<Stat>,
 }
 
-impl Admitted {
-    /// Refuses a link at `path` that leads to the very file that it would replace.
-    pub fn check_link(self, path: &Path, data: &[u8]) -> Result<Self> {
-        if self.attrs.kind != Kind::Symlink || self.old.as_ref().is_none_or(|old| old.kind != Kind::File) {
-            return Ok(self);
-        }
-        let own: Vec<_> = path.as_bytes().split(|&byte| byte == b'/').collect();
-        let mut end = own[..own.len() - 1].to_vec();
-        for part in data.split(|&byte| byte == b'/') {
-            match part {
-                b"" | b"." => {}
-                b".." if end.pop().is_some() => {}
-                part => end.push(part),
-            }
-        }
-        match end == own && !data.starts_with(b"/") {
-            true => Err(Error::Invalid(format!("{path:?} would be replaced by a link to itself")).into()),
-            false => Ok(self),
-        }
-    }
-}
-
 pub struct Merge<'a> {
     pub session: &'a Session,
     top: Place,
+    /// The top of what is copied, if that is in the same container.
+    source: Option<Path>,
     compare: Compare,
     /// The mtime of each directory, which filling it moves.
     dir_times: Mutex<Vec<(Path, Option<i64>)>>,
@@ -70,7 +50,13 @@ impl<'a> Merge<'a> {
         if options.delete && top.is_dir() && kind == Kind::Directory {
             extras::delete_remote(session, &top.path, &source).await?;
         }
-        Ok(Self { session, top, compare: options.compare, dir_times: Mutex::default() })
+        let source = match source {
+            Source::Remote(view, top) if view.session().container() == session.container() => {
+                Some(top.clone())
+            }
+            _ => None,
+        };
+        Ok(Self { session, top, source, compare: options.compare, dir_times: Mutex::default() })
     }
 
     /// Where the copy's top goes.
@@ -90,6 +76,22 @@ impl<'a> Merge<'a> {
             .expect("no holder panics")
             .extend(dirs.map(|((path, attrs), _)| (path, attrs.mtime)));
         Ok(admitted)
+    }
+
+    /// Refuses a link that would replace the file that it leads to: from its old place or its new one.
+    pub async fn check_link(&self, file: Admitted, text: &Bytes) -> Result<Admitted> {
+        let old = file.old.as_ref().filter(|old| old.kind == Kind::File && file.attrs.kind == Kind::Symlink);
+        if let Some(Stat { path, .. }) = old {
+            let source = self.source.as_ref().and_then(|top| top.join(path.below(self.top())?).ok());
+            for link in source.iter().chain([path]) {
+                if self.session.latest().link_leads_to(link, text, path).await? {
+                    return Err(
+                        Error::Invalid(format!("{path:?} would be replaced by a link to itself")).into()
+                    );
+                }
+            }
+        }
+        Ok(file)
     }
 
     /// The path of a file that needs no copy if it has the right bytes.

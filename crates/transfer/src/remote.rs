@@ -78,8 +78,10 @@ pub(crate) async fn put_batch(
             Err(error) => progress.settle(Err(error))?,
         }
     }
-    let admitted = merge.admit(wanted).await?.into_iter().zip(&files);
-    let admitted: Vec<_> = admitted.map(|(file, (path, data, _))| file?.check_link(path, data)).collect();
+    let mut admitted = Vec::with_capacity(files.len());
+    for (file, (_, data, _)) in merge.admit(wanted).await?.into_iter().zip(&files) {
+        admitted.push(async { merge.check_link(file?, data).await }.await);
+    }
     let are_there =
         merge.has_each(admitted.iter().zip(files.iter().map(|(_, data, _)| data)).collect()).await;
     let mut queued = Vec::with_capacity(files.len());

@@ -1,10 +1,13 @@
 """What exists. Unlike fsspec's own methods, these never take an error for a missing file."""
 
+import hashlib
+import re
 import sys
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 from typing import Any, TypeAlias
 
+from .. import _args
 from .._reading import Reading
 from .._records import Stat
 from ..errors import InvalidError, LinkError, NotDirectoryError, NotFoundError
@@ -68,6 +71,19 @@ class Listings(Base):
 
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
+
+    def ukey(self, path: str) -> str:
+        """fsspec's own goes by the size and the mtime, which copies and moves keep."""
+        session, inner = self._locate(path)
+        inner = re.sub("/+", "/", inner).removeprefix(
+            "/"
+        )  # Dask adds `/_metadata` to a URL that may end in `/`.
+        with session.view() as view:
+            version = view.stat(inner, follow_symlinks=True), view._reader().identity(_args.path(inner))
+        return hashlib.sha256(ascii(version).encode()).hexdigest()
+
+    def checksum(self, path: str) -> int:
+        return int(self.ukey(path), 16)
 
     def _below(self, path: str, recursive: bool, link_depth: float = 0) -> tuple[Info, list[Info]]:
         """Describes `path`, and what lies below it, at one cut."""
