@@ -1,4 +1,3 @@
-# xfail sometimes
 """Each site has one gateway. At Arden the link between the gateway and one other node breaks; that node happens to be the cutter. The gateway
 and the third node still reach each other and Brisk, and are a majority. Jobs at Brisk then write and flush. Each flush must succeed within
 60 s, and Arden must show the files. In the control the gateway loses its link to the node that is not the cutter."""

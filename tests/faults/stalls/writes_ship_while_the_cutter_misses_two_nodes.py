@@ -1,4 +1,3 @@
-# xfail sometimes
 """At a site of five, one machine loses its links to two others; it happens to be the cutter. The other four all reach each other, and all five
 reach Brisk. Jobs then write, publish and flush. Each flush must succeed within 60 s, and Brisk must show the files.
 In the control that machine loses its links to all four."""

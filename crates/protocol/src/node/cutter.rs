@@ -49,6 +49,7 @@ enum Phase {
 
 pub struct Cutter {
     pub since: Now,
+    pub precedence: Precedence,
     /// The round under way, or the last.
     round: CutName,
     phase: Phase,
@@ -91,10 +92,11 @@ pub struct Cutter {
 }
 
 impl Cutter {
-    pub fn new(cx: &mut Context, silent: Option<NodeId>) -> Self {
+    pub fn new(cx: &mut Context, silent: Option<NodeId>, precedence: Precedence) -> Self {
         cx.wake_now();
         Self {
             since: cx.now,
+            precedence,
             round: CutName { term: cx.random(), round: 0 },
             phase: Phase::Idle,
             began: cx.now,
@@ -320,7 +322,14 @@ impl Cutter {
         if self.sites.are_digests_due(cx) {
             let complete = self.is_publishing(cx) && status::is_complete(cx, &self.roster, &cut);
             let cut = (&cut, self.published.is_some());
-            self.sites.send_digests(cx, &self.roster, self.round.term, self.quorate, cut, complete);
+            self.sites.send_digests(
+                cx,
+                &self.roster,
+                self.round.term,
+                (self.quorate, self.precedence),
+                cut,
+                complete,
+            );
         }
         self.catch_up.ask(cx);
         if self.is_publishing(cx) {
@@ -398,6 +407,7 @@ impl Cutter {
         let poll = Poll {
             round: self.round,
             quorate: self.quorate,
+            precedence: self.precedence,
             waiting,
             unheard: cx.members().filter(is_unheard).collect(),
             echo,

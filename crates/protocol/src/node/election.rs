@@ -7,6 +7,7 @@ use plait_model::NodeId;
 
 use super::context::Context;
 use super::cutter::Cutter;
+use super::rivalry::Rivalry;
 use crate::wire::round::Poll;
 use crate::{Now, ms};
 
@@ -29,6 +30,7 @@ pub struct Election {
     humble_until: Now,
     /// How often polls have lately come from another node than the last, and when that was counted.
     unrest: (f64, Now),
+    rivalry: Rivalry,
 }
 
 impl Election {
@@ -41,6 +43,7 @@ impl Election {
             dozed: Duration::ZERO,
             humble_until: now,
             unrest: (0.0, now),
+            rivalry: Rivalry::default(),
         }
     }
 
@@ -68,10 +71,12 @@ impl Election {
             (self.heard_quorate, self.last_quorate) = (cx.now, Some(from));
         }
         self.note_doze(cx);
+        self.rivalry.polled(cx, from, poll);
+        let outranks = |mine: &Cutter| (poll.precedence, from) > (mine.precedence, cx.me);
         let gives_way = |mine: &mut Cutter| match (mine.is_quorate(), poll.quorate) {
-            (true, theirs) => theirs && (from > cx.me || cx.now < self.humble_until),
+            (true, theirs) => theirs && (outranks(mine) || cx.now < self.humble_until),
             (false, theirs) => {
-                (theirs || from > cx.me)
+                (theirs || outranks(mine))
                     && cx.now > mine.since + if theirs { cx.pace.suspicion } else { TRIAL }
             }
         };
@@ -83,7 +88,8 @@ impl Election {
 
     pub fn tick(&mut self, cx: &mut Context, cutter: &mut Option<Cutter>) {
         self.note_doze(cx);
-        if cutter.is_some() || cx.now < self.heard_any.min(self.heard_quorate) + cx.pace.suspicion {
+        let is_served = cx.now < self.heard_any.min(self.heard_quorate) + cx.pace.suspicion;
+        if cutter.is_some() || (is_served && !self.rivalry.is_seen()) {
             return;
         }
         let goes_first =
@@ -102,7 +108,12 @@ impl Election {
             if is_pressed { cx.pace.suspicion + cx.pace.heartbeat * rank } else { TRIAL * (2 + rank) };
         if silent || cx.now > self.heard_quorate + trial.mul_f64(stretch) {
             tracing::info!("now the cutter");
-            *cutter = Some(Cutter::new(cx, self.last_cutter.filter(|_| silent)));
+            *cutter = Some(Cutter::new(cx, self.last_cutter.filter(|_| silent), 0));
+        } else if let Some(precedence) =
+            self.rivalry.step_in(cx.now, (cx.pace.heartbeat * rank).mul_f64(stretch))
+        {
+            tracing::info!("now the cutter, in place of two that do not hear each other");
+            *cutter = Some(Cutter::new(cx, None, precedence));
         }
     }
 }

@@ -29,6 +29,7 @@ mod pledges;
 mod pressure;
 mod reclaim;
 mod refusal;
+mod rivalry;
 mod round;
 mod roundup;
 mod shard;

@@ -20,6 +20,10 @@ use crate::Now;
 /// A node's request for a round that begins later. The numbers of one process rise from a random start.
 pub type Ticket = u64;
 
+/// Zero, unless a cutter took over from rivals that did not hear each other. It then has a higher one than they.
+/// Of two cutters with a majority, the higher prevails, and then the node with the higher number.
+pub type Precedence = u64;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToVoter {
     Poll(Arc<Poll>),
@@ -87,6 +91,7 @@ pub struct Poll {
     pub round: CutName,
     /// The cutter hears from a majority.
     pub quorate: bool,
+    pub precedence: Precedence,
     /// The site cannot know what it has published, and gives no views.
     pub waiting: bool,
     /// The nodes that the cutter does not hear.
@@ -359,6 +364,7 @@ pub struct Contact {
 pub struct Digest {
     pub term: u64,
     pub quorate: bool,
+    pub precedence: Precedence,
     pub cut: Arc<Cut>,
     /// False while the cutter has only proposed cuts.
     pub is_published: bool,

@@ -20,6 +20,7 @@ mod promises;
 mod regressions;
 mod replicas;
 mod restarts;
+mod rivals;
 mod seeds;
 mod silence;
 mod stalls;

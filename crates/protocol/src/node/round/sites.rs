@@ -16,7 +16,7 @@ use crate::node::cuts::descends;
 use crate::node::pace::Every;
 use crate::wire::TopologyStamp;
 use crate::wire::peer::Errand;
-use crate::wire::round::{Contact, Digest};
+use crate::wire::round::{Contact, Digest, Precedence};
 use crate::{Now, ms};
 
 const UNREACHABLE_AFTER: Duration = ms(2000);
@@ -30,7 +30,8 @@ const MOST_LACKS: usize = 16;
 pub struct OtherSite {
     cutter: Option<NodeId>,
     pub heard: Option<Now>,
-    quorate: bool,
+    /// Whether that cutter has a majority, and its precedence.
+    rank: (bool, Precedence),
     /// It said that it does not hear this cutter.
     is_deaf: bool,
     /// Its last cut had all that it held.
@@ -116,14 +117,12 @@ impl Sites {
         cx.raise_bar(digest.bar.clone());
         let other = self.others.entry(from.site).or_default();
         let recent = other.heard.is_some_and(|heard| cx.now < heard + SEEK_AFTER);
-        if recent
-            && other
-                .cutter
-                .is_some_and(|cutter| cutter != from && (other.quorate, cutter) > (digest.quorate, from))
+        let rank = (digest.quorate, digest.precedence);
+        if recent && other.cutter.is_some_and(|cutter| cutter != from && (other.rank, cutter) > (rank, from))
         {
             return;
         }
-        (other.cutter, other.heard, other.quorate) = (Some(from), Some(cx.now), digest.quorate);
+        (other.cutter, other.heard, other.rank) = (Some(from), Some(cx.now), rank);
         (other.complete, other.topology) = (digest.complete, digest.topology.max(other.topology));
         (other.has_forgotten, other.reminder) = (!descends(&digest.cut, &other.covered), digest.forgotten);
         other.is_deaf = !digest.hears;
@@ -187,7 +186,7 @@ impl Sites {
         cx: &mut Context,
         roster: &Roster,
         term: u64,
-        quorate: bool,
+        (quorate, precedence): (bool, Precedence),
         (cut, is_published): (&Arc<Cut>, bool),
         complete: bool,
     ) {
@@ -211,6 +210,7 @@ impl Sites {
             let digest = Digest {
                 term,
                 quorate,
+                precedence,
                 cut: cut.clone(),
                 is_published,
                 complete: complete && lacks.is_empty(),

@@ -50,6 +50,7 @@ struct Followed {
     /// The step of its directory that this node has.
     step: u64,
     quorate: bool,
+    precedence: Precedence,
     waiting: bool,
     recalled_all: bool,
     heard: Now,
@@ -255,7 +256,9 @@ impl Voter {
         }
         let switches = |old: &Followed| {
             let gone = old.cutter == route.cutter || cx.now > old.heard + cx.pace.suspicion / 2;
-            old.term != poll.round.term && (gone || (poll.quorate, route.cutter) > (old.quorate, old.cutter))
+            let outranks =
+                (poll.quorate, poll.precedence, route.cutter) > (old.quorate, old.precedence, old.cutter);
+            old.term != poll.round.term && (gone || outranks)
         };
         if self.followed.as_ref().is_none_or(switches) {
             let (cutter, term) = (route.cutter, poll.round.term);
@@ -264,6 +267,7 @@ impl Voter {
                 term,
                 step: 0,
                 quorate: false,
+                precedence: poll.precedence,
                 waiting: false,
                 recalled_all: false,
                 heard: cx.now,
