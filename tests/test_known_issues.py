@@ -75,20 +75,6 @@ def test_no_marker_follows_a_refused_file_once_there_is_room(cluster, container,
     assert "done" not in sizes or sizes.get("data") == 3 * MIB, PROMISE
 
 
-def test_an_implicit_directory_that_has_gone_is_not_its_successor(mount, arden):
-    arden.put("run/result", b"old")
-    top = mount("arden", "--after", arden.token())
-    with opened(top / "run", os.O_PATH) as folder:
-        arden.delete("run/result")
-        assert paths(arden.list()) == []
-        arden.put("run/result", b"the next job's")
-        catch_up(top, arden.token())
-        with contextlib.suppress(OSError):
-            os.close(os.open("result", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, dir_fd=folder))
-    arden.wait_for(token(top), PATIENCE)
-    assert arden.get("run/result") == b"the next job's", PROMISE
-
-
 def test_directories_renamed_to_one_name_at_two_sites_do_not_mix(own_cluster, container):
     here, there = (own_cluster.connect(site, container) for site in ("arden", "brisk"))
     for session in (here, there):

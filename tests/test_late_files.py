@@ -1,5 +1,6 @@
 """A rename deletes no write through an open file, and a directory that has gone is not its successor."""
 
+import contextlib
 import errno
 import os
 import shutil
@@ -177,6 +178,79 @@ def test_a_removed_tree_is_not_the_implicit_one_that_follows(mount, arden, is_ex
             os.open("result", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, dir_fd=folder)
         assert raised.value.errno == errno.ESTALE
         assert (top / inside / "result").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("successor", ["implicit", "explicit", "seen missing"])
+def test_an_implicit_directory_that_has_gone_is_not_its_successor(mount, arden, successor):
+    arden.put("run/result", b"old")
+    top = mount("arden", "--after", arden.token())
+    with opened(top / "run", os.O_PATH) as folder:
+        arden.delete("run/result")
+        assert list(arden.list()) == []
+        if successor == "explicit":
+            arden.mkdir("run")
+        elif successor == "seen missing":
+            eventually(lambda: not (top / "run").exists())
+        arden.put("run/result", b"the next job's")
+        os.getxattr(top, f"user.plait.after.{arden.token()}")
+        with pytest.raises(OSError) as raised:
+            os.open("result", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, dir_fd=folder)
+        assert raised.value.errno == errno.ESTALE
+        assert (top / "run/result").read_bytes() == b"the next job's"
+
+
+@pytest.mark.parametrize("how", ["rotated", "rewritten", "renamed", "made explicit", "by the mount", "moved"])
+def test_an_implicit_directory_that_was_never_empty_stays_itself(mount, arden, how):
+    arden.put("top/spool/0", b"")
+    top = mount("arden", "--after", arden.token())
+    spool = "top/spool"
+    with opened(top / "top", os.O_PATH) as outer, opened(top / spool, os.O_PATH) as folder:
+        if how == "moved":
+            (top / "top").rename(top / "moved")
+            arden.wait_for(token(top))
+            spool = "moved/spool"
+        elif how == "made explicit":
+            arden.mkdir(spool)
+        for number in range(60):
+            old, new = f"{spool}/{number}", f"{spool}/{number + 1}"
+            if how == "rewritten":
+                arden.put(f"{spool}/0", b"")
+            elif how == "renamed":
+                arden.rename(old, new)
+            elif how == "by the mount":
+                (top / old).unlink()
+                (top / new).touch()
+            elif how == "made explicit":
+                arden.delete(old)
+                arden.put(new, b"")
+            else:
+                arden.put(new, b"")
+                arden.delete(old)
+            if number % 20 == 19:
+                os.getxattr(top, f"user.plait.after.{arden.token()}")
+                name = "0" if how == "rewritten" else str(number + 1)
+                assert os.stat(name, dir_fd=folder) == os.stat(f"spool/{name}", dir_fd=outer)
+
+
+def test_a_removal_that_arrives_after_later_writes_ends_an_implicit_directory(
+    own_cluster, container, tmp_path
+):
+    far = own_cluster.connect("brisk", container)
+    far.put("run/result", b"old")
+    with mounted(own_cluster, "arden", container, tmp_path, "--after", far.token()) as top:
+        with contextlib.ExitStack() as stack:
+            own_cluster.dev("partition", "arden")
+            try:
+                far.delete("run", recursive=True)
+                far.put("run/result", b"new")
+                (top / "later").touch()
+                folder = stack.enter_context(opened(top / "run", os.O_PATH))
+            finally:
+                own_cluster.dev("heal")
+            os.getxattr(top, f"user.plait.after.{far.token()}")
+            with pytest.raises(OSError) as raised:
+                os.open("result", os.O_WRONLY | os.O_TRUNC, dir_fd=folder)
+        assert raised.value.errno == errno.ESTALE
 
 
 def test_two_sites_that_make_one_directory_share_it(own_cluster, container, tmp_path):

@@ -10,6 +10,4 @@
 An implicit directory has no beginning, so a rename now leaves a record for each, and the mount asks about one whenever its cache cannot answer. That costs a round trip.
 The kernel kept a directory's name for a minute, which would have led `mkdir` by the full path into the old inode too. It now keeps no name, so each component of a path reaches the mount, and in a busy container the site.
 
-An implicit directory that is emptied file by file and filled again is the same one.
-
 **Test.** `tests/faults/renames/a_job_in_a_renamed_directory_does_not_overwrite_its_successor.py`, and `tests/test_late_files.py` for implicit, nested and removed directories.

@@ -1,6 +1,7 @@
 //! What became of a file or a directory that a program still uses.
 
 use plait_model::late::Fate;
+use plait_model::query::Detail;
 use plait_model::{OrderKey, Path, Time};
 use plait_protocol::wire::client::{At, Call, Read, Value};
 
@@ -16,6 +17,37 @@ impl Session {
     /// What has happened to the directory at `path` after `since`, whatever is there now.
     pub async fn fate_of_dir(&self, path: &Path, since: OrderKey) -> Result<Fate> {
         self.fate(path, since, None).await
+    }
+
+    /// The oldest of the first few things below `dir`, and where it began.
+    pub async fn tenant_of(&self, dir: &Path) -> Result<Option<(Path, OrderKey)>> {
+        let page = self.latest().listing(dir.clone(), true, Detail::Stat).briefly().next_page().await?;
+        let tenants = page.into_iter().filter_map(|stat| Some((stat.path, stat.lineage.born?)));
+        Ok(tenants.min_by_key(|&(_, born)| born))
+    }
+
+    /// Until when there has been something at `path`, ever since `since`. What the site has forgotten does not count.
+    pub async fn occupied_until(&self, path: &Path, since: OrderKey) -> Result<OrderKey> {
+        self.tenure(path, false, since).await
+    }
+
+    /// Whether there was something below `dir` all the time from `since` to `until`. Every shard may read all that it has there.
+    pub async fn was_never_empty(&self, dir: &Path, mut since: OrderKey, until: OrderKey) -> Result<bool> {
+        while since < until {
+            match self.tenure(dir, true, since).await? {
+                end if end > since => since = end,
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    async fn tenure(&self, path: &Path, below: bool, since: OrderKey) -> Result<OrderKey> {
+        let read = Read::Tenure { path: path.clone(), below, since };
+        match self.call(Call::Read { at: At::Latest, read }).await?.value {
+            Value::Tenure(end) => Ok(end),
+            _ => Err(unexpected()),
+        }
     }
 
     /// No lower than the key of anything that the session has seen or written.

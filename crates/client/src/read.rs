@@ -344,6 +344,11 @@ pub struct Listing {
 }
 
 impl Listing {
+    /// Makes the first page as short as the shards give one.
+    pub(crate) fn briefly(self) -> Self {
+        Self { limit: 1, ..self }
+    }
+
     fn ask(&self, after: Option<Path>) -> Calling {
         let Self { recursive, detail, limit, .. } = *self;
         self.reader.start(Read::List { dir: self.dir.clone(), recursive, after, limit, detail })

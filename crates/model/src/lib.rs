@@ -27,6 +27,7 @@ mod share;
 pub mod snapshot;
 pub mod status;
 pub mod stencil;
+pub mod tenure;
 pub mod text;
 pub mod thinned;
 pub mod topology;

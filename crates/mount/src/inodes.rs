@@ -34,6 +34,17 @@ pub enum Link {
     Stale,
 }
 
+/// What tells an implicit directory from a later one with its path.
+#[derive(Clone)]
+pub struct Anchor {
+    /// It is the one that was there at this key,
+    pub since: OrderKey,
+    /// and it still was at this answer.
+    pub checked: Option<Asked>,
+    /// Something that was in it then, and where that began. While that stays, the directory has never been empty.
+    pub tenant: Option<(Path, OrderKey)>,
+}
+
 pub struct Inode {
     /// As last seen.
     pub stat: Stat,
@@ -72,10 +83,9 @@ pub struct Inode {
     pub check_at: Option<Instant>,
     /// For its last write that the session has stamped: the path, where the file there began, and the key.
     pub last_write: Option<(Path, OrderKey, OrderKey)>,
-    /// For an implicit directory: it is the one that was there at this key, and still was at that answer.
-    pub anchor: Option<(OrderKey, Option<Asked>)>,
-    /// It is an explicit directory that was missing at the last look.
-    pub has_lost_record: bool,
+    pub anchor: Option<Anchor>,
+    /// It is a directory that was missing at the last look.
+    pub was_missing: bool,
     /// This mount has created it, and others' listings do not wait for that yet.
     pub is_new: bool,
     /// When a look-up last found it.
@@ -107,7 +117,7 @@ impl Inode {
             check_at: Some(Instant::now() + CHECK_EVERY),
             last_write: None,
             anchor: None,
-            has_lost_record: false,
+            was_missing: false,
             is_new: false,
             found_at: None,
         }
@@ -344,7 +354,7 @@ impl Inodes {
             None if inode.stat.is_dir() => {}
             _ => return self.detach(path, |_| Link::Stale),
         }
-        inode.has_lost_record = now.is_none() && inode.stat.last.is_some();
+        inode.was_missing = now.is_none();
         inode.former.take_if(|_| is_changed);
     }
 
@@ -398,7 +408,8 @@ impl Inodes {
             let Some(inode) = self.by_number.get_mut(&ino) else { continue };
             // The rename's own record has all that was written.
             inode.is_amended &= !inode.twins.is_empty();
-            inode.anchor = inode.stat.is_dir().then_some((key, None));
+            let tenant = inode.anchor.take().and_then(|anchor| Some((target(&anchor.tenant?.0)?, key)));
+            inode.anchor = inode.stat.is_dir().then_some(Anchor { since: key, checked: None, tenant });
             let Some(name) = inode.name_mut(&old) else { continue };
             self.by_path.remove(&old);
             self.by_path.insert(path.clone(), ino);

@@ -58,6 +58,7 @@ fn path_of(request: &Request) -> Option<&Path> {
             | Read::Pieces { path, .. }
             | Read::Fate { path, .. }
             | Read::SizeAfter { path, .. }
+            | Read::Tenure { path, .. }
             | Read::Growth { path, .. } => Some(path),
             Read::List { dir, .. } | Read::Changes { dir, .. } => Some(dir),
             Read::View | Read::Nothing | Read::Snapshots { .. } | Read::Written | Read::Voided => None,

@@ -5,6 +5,7 @@ mod growth;
 mod list;
 mod page;
 mod size;
+mod tenure;
 
 use std::sync::Arc;
 
@@ -88,6 +89,15 @@ pub fn answer(
             Query::SizeAfter { path, key } => {
                 let name = key::name(container, path.as_bytes());
                 Found::Size(size::size_after(now, &name, *key, &mut decided_by)?)
+            }
+            Query::Tenures { path, below, since } => {
+                let cursor = if *below {
+                    let prefix = key::below(container, path.as_bytes());
+                    Cursor::range(now.table, &prefix, key::past(&prefix))?
+                } else {
+                    Cursor::name(now.table, &key::name(container, path.as_bytes()))?
+                };
+                Found::Tenures(tenure::tenures(now, cursor, *since, &mut decided_by)?)
             }
             Query::Written => {
                 let prefix = key::below(container, b"");

@@ -196,3 +196,30 @@ fn a_second_rename_leaves_behind_no_write_to_the_file_that_the_first_took() {
     let fate = script.now().ask(Query::Fate { path: rig::path("f"), born: near, write: Some(key(6, 0)) });
     assert_eq!(fate.found, Found::Fate(Fate::Renamed));
 }
+
+#[test]
+fn a_tenure_lasts_while_the_lives_of_names_overlap() {
+    let mut script = Script::new(Replica::in_memory());
+    let reach = |script: &Script, path, below, since| match script
+        .now()
+        .ask(Query::Tenures { path: rig::path(path), below, since })
+        .found
+    {
+        Found::Tenures(tenures) => plait_model::tenure::reach(tenures, since),
+        other => panic!("{other:?}"),
+    };
+    for (time, path, is_put) in [
+        (1, "d/b", true),
+        (2, "d/b", true),
+        (3, "d/a", true),
+        (4, "d/b", false),
+        (5, "d.txt", true),
+        (6, "d/a", false),
+        (7, "d/b", true),
+    ] {
+        script.write(0, time, path, if is_put { put(Vec::new()) } else { Change::Delete });
+    }
+    let ends = [0, 1, 4, 6, 7].map(|since| reach(&script, "d", true, key(since, 0)));
+    assert_eq!(ends, [key(0, 0), key(6, 0), key(6, 0), key(6, 0), plait_model::tenure::NEVER]);
+    assert_eq!(reach(&script, "d/b", false, key(1, 0)), key(4, 0));
+}

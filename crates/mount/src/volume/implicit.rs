@@ -51,7 +51,7 @@ impl Volume {
         let (path, since) = {
             let inodes = &mut self.state.lock().inodes;
             let inode = inodes.get(ino)?;
-            let since = inode.stat.lineage.born.or(inode.anchor.map(|(since, _)| since));
+            let since = inode.stat.lineage.born.or(inode.anchor.as_ref().map(|anchor| anchor.since));
             let Some(since) = since.filter(|_| inode.is_named()) else { return Ok(None) };
             (inode.stat.path.clone(), since)
         };

@@ -83,10 +83,15 @@ impl Volume {
     pub(super) async fn node_at(&self, path: &Path) -> Result<Option<Node>> {
         let remember = |inodes: &mut Inodes, found: Option<Stat>| {
             let (ino, inode) = inodes.remember(&found?);
-            self.anchor(inode);
-            Some(Node { ino, links: inode.links(), stat: inodes.stat_at(path)?.clone() })
+            let needs_tenant = self.anchor(inode);
+            Some((Node { ino, links: inode.links(), stat: inodes.stat_at(path)?.clone() }, needs_tenant))
         };
-        self.look(path, remember).await
+        let Some((node, needs_tenant)) = self.look(path, remember).await? else { return Ok(None) };
+        if needs_tenant {
+            let found = self.find_tenant(node.ino, path).await;
+            found.inspect_err(|_| self.state.lock().inodes.forget(node.ino, 1))?;
+        }
+        Ok(Some(node))
     }
 
     /// The path for a new name, which the kernel has just found to be free.

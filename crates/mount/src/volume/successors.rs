@@ -1,14 +1,17 @@
 //! A directory that someone else has renamed or removed is not the one that takes its name.
 //!
 //! Where a directory began does not tell: two sites can make one side by side, and an implicit one has no beginning.
+//! So the mount asks for renames and removals, and for records which show that the directory was there throughout.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use plait_client::{Path, Session, Stat};
+use plait_model::OrderKey;
 use plait_model::late::Fate;
+use plait_model::tenure::NEVER;
 
 use super::{State, Volume};
 use crate::errors::{Result, errno};
-use crate::inodes::{Inode, Link};
+use crate::inodes::{Anchor, Inode, Link};
 use crate::predict::UNSTAMPED;
 
 const CHECKS_AT_ONCE: usize = 64;
@@ -19,39 +22,60 @@ pub(super) fn is_implicit(inode: &Inode) -> bool {
 }
 
 impl Volume {
-    /// Notes from when the inode stands for an implicit directory that has just been found.
-    pub(super) fn anchor(&self, inode: &mut Inode) {
-        if is_implicit(inode) && inode.anchor.is_none() {
-            inode.anchor = Some((self.session.highest_key(), Some(self.now())));
+    /// Notes from when the inode stands for an implicit directory that has just been found. True if that is from now.
+    pub(super) fn anchor(&self, inode: &mut Inode) -> bool {
+        let is_new = is_implicit(inode) && inode.anchor.is_none();
+        if is_new {
+            inode.anchor =
+                Some(Anchor { since: self.session.highest_key(), checked: Some(self.now()), tenant: None });
         }
+        is_new
+    }
+
+    /// Completes a new anchor.
+    pub(super) async fn find_tenant(&self, ino: u64, dir: &Path) -> Result<()> {
+        let tenant = self.session.tenant_of(dir).await.map_err(errno)?;
+        if let Some(anchor) = &mut self.state.lock().inodes.get(ino)?.anchor {
+            anchor.tenant = anchor.tenant.take().or(tenant);
+        }
+        Ok(())
     }
 
     /// Whether the inode at `path` may have a successor that looks the same.
     pub(super) fn may_have_double(&self, state: &mut State, path: &Path) -> bool {
         let inode = state.inodes.at(path).and_then(|ino| state.inodes.get(ino).ok());
-        let anchor = inode.filter(|inode| is_implicit(inode)).and_then(|inode| inode.anchor);
-        anchor.is_some_and(|(_, checked)| !state.cache.trust.allows(checked, self.now()))
+        let anchor = inode.filter(|inode| is_implicit(inode)).and_then(|inode| inode.anchor.as_ref());
+        anchor.is_some_and(|anchor| !state.cache.trust.allows(anchor.checked, self.now()))
     }
 
     /// Takes the name from a directory's inode if `found`, which is there now, is another directory.
     pub(super) async fn yield_to_successor(&self, ino: u64, found: &Stat) -> Result<()> {
-        let (since, was_missing) = {
+        let (since, anchor, was_missing) = {
             let inodes = &mut self.state.lock().inodes;
             let Ok(inode) = inodes.get(ino) else { return Ok(()) };
-            let born = inode.stat.lineage.born;
+            let (born, anchor) =
+                (inode.stat.lineage.born, inode.anchor.clone().filter(|_| is_implicit(inode)));
             let since = match inode.stat.is_dir() && found.is_dir() {
-                true if is_implicit(inode) => inode.anchor.map(|(since, _)| since),
+                true if is_implicit(inode) => anchor.as_ref().map(|anchor| anchor.since),
                 true => born.filter(|_| born != UNSTAMPED && born != found.lineage.born),
                 false => None,
             };
-            (since, inode.has_lost_record)
+            (since, anchor, inode.was_missing)
         };
         let Some(since) = since else { return Ok(()) };
         let asked = self.now();
-        let fate = self.session.fate_of_dir(&found.path, since).await.map_err(errno)?;
+        let fate = async { self.session.fate_of_dir(&found.path, since).await.map_err(errno) };
+        let lasted = async {
+            match &anchor {
+                Some(anchor) => self.has_stayed_in_use(found, anchor).await,
+                None => self.has_kept_record(&found.path, since).await.map(|has| (has, None)),
+            }
+        };
+        let (fate, (has_lasted, tenant)) = futures::try_join!(fate, lasted)?;
+        let stays = fate == Fate::Stays && has_lasted && !was_missing;
         let has_gone = match fate {
             Fate::Renamed | Fate::Carried => true,
-            Fate::Stays if !was_missing => false,
+            _ if stays => false,
             // A removal does not end a directory in which this mount has made names meanwhile.
             Fate::Deleted | Fate::Stays => found.last.is_some() || !self.has_own_below(&found.path).await?,
         };
@@ -60,11 +84,51 @@ impl Volume {
             inodes.detach(&found.path, |_| Link::Stale);
         } else if let Ok(inode) = inodes.get(ino) {
             // What it has outlasted must not end it later.
-            let since =
-                if is_implicit(inode) && fate == Fate::Stays { since } else { self.session.highest_key() };
-            inode.anchor = found.last.is_none().then_some((since, Some(asked)));
+            let since = if anchor.is_some() && stays { since } else { self.session.highest_key() };
+            inode.anchor = found.last.is_none().then_some(Anchor { since, checked: Some(asked), tenant });
         }
         Ok(())
+    }
+
+    /// For an explicit directory. It also tells of a removal that the site has forgotten, along with the old record.
+    async fn has_kept_record(&self, dir: &Path, born: OrderKey) -> Result<bool> {
+        self.drain().await;
+        Ok(self.session.occupied_until(dir, born).await.map_err(errno)? == NEVER)
+    }
+
+    /// Whether an implicit directory has never been empty on its way to `found`, and its tenant from now on.
+    async fn has_stayed_in_use(
+        &self,
+        found: &Stat,
+        anchor: &Anchor,
+    ) -> Result<(bool, Option<(Path, OrderKey)>)> {
+        let (session, dir) = (&self.session, &found.path);
+        if let Some((path, born)) = &anchor.tenant {
+            let now = session.latest().stat_many([path]).await.map_err(errno)?.pop().flatten();
+            if now.is_some_and(|now| now.lineage.born == Some(*born)) {
+                return Ok((true, anchor.tenant.clone()));
+            }
+        }
+        self.drain().await;
+        let trace = async {
+            let tenant = session.tenant_of(dir).await?;
+            let since = match &anchor.tenant {
+                Some((path, born)) => session.occupied_until(path, *born).await?,
+                None => anchor.since,
+            };
+            // A record of its own keeps it as well.
+            let record = match found.last {
+                Some(_) => session.latest().stat_many([dir]).await?.pop().flatten(),
+                None => None,
+            };
+            let kept_from = record.filter(|it| it.last.is_some()).and_then(|it| it.lineage.born);
+            let has_lasted = match kept_from.into_iter().chain(tenant.as_ref().map(|&(_, born)| born)).min() {
+                Some(until) => session.was_never_empty(dir, since, until).await?,
+                None => false,
+            };
+            Ok((has_lasted, tenant))
+        };
+        trace.await.map_err(errno)
     }
 
     async fn has_own_below(&self, dir: &Path) -> Result<bool> {
@@ -100,18 +164,23 @@ impl Volume {
     /// The site forgets a removal after the retention window, and a program may sit in the directory for longer.
     /// `session` shows nothing to any program.
     pub async fn notice_ends(&self, session: &Session) -> Result<()> {
-        let explicit = |(_, dir): (&Path, &Inode)| {
-            let born = dir.stat.lineage.born.filter(|_| dir.stat.is_dir() && !dir.has_lost_record)?;
-            Some((dir.stat.path.clone(), born))
+        // Each with the record by which it is known.
+        let known = |(path, dir): (&Path, &Inode)| {
+            let record = match is_implicit(dir) {
+                true => dir.anchor.as_ref()?.tenant.clone(),
+                false => dir.stat.lineage.born.filter(|_| dir.stat.is_dir()).map(|born| (path.clone(), born)),
+            };
+            record.filter(|_| !dir.was_missing).map(|(record, born)| (path.clone(), record, born))
         };
-        let dirs: Vec<_> = self.state.lock().inodes.below(&Path::default()).filter_map(explicit).collect();
+        let dirs: Vec<_> = self.state.lock().inodes.below(&Path::default()).filter_map(known).collect();
         for dirs in dirs.chunks(STATS_AT_ONCE) {
-            let found = session.latest().stat_many(dirs.iter().map(|(path, _)| path)).await.map_err(errno)?;
+            let found =
+                session.latest().stat_many(dirs.iter().map(|(_, record, _)| record)).await.map_err(errno)?;
             let changed = dirs
                 .iter()
                 .zip(found)
-                .filter(|((_, born), now)| Some(*born) != now.as_ref().and_then(|now| now.lineage.born));
-            let changed = changed.map(|((path, _), _)| path.clone()).collect();
+                .filter(|((.., born), now)| Some(*born) != now.as_ref().and_then(|now| now.lineage.born));
+            let changed = changed.map(|((path, ..), _)| path.clone()).collect();
             let _paths = self.paths.read().await;
             self.check_paths(changed).await?;
         }

@@ -211,6 +211,13 @@ pub enum Read {
         from: Path,
         to: Path,
     },
+    /// A key up to which there has been something at the path or, with `below`, strictly below it, ever since `since`.
+    /// If it is above `since`, that may have lasted longer.
+    Tenure {
+        path: Path,
+        below: bool,
+        since: plait_model::OrderKey,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -404,6 +411,7 @@ pub enum Value {
     Voided(Vec<Voided>),
     Fate(Fate),
     Size(u64),
+    Tenure(plait_model::OrderKey),
     /// The files have too much metadata for one reply. About so many would fit.
     AskFewer(u32),
     /// The members that were canvassed, each with its key if it has the policy on disk.

@@ -2,7 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 use plait_model::query::{Entries, Found, Voided};
-use plait_model::{Block, Piece, limits};
+use plait_model::{Block, OrderKey, Piece, limits, tenure};
 use rustc_hash::FxHashSet;
 
 use super::fetcher::Blocks;
@@ -14,6 +14,11 @@ pub fn latest_times(dirs: usize, shards: impl Iterator<Item = Found>) -> Vec<Ent
         latest.iter_mut().zip(times).for_each(|(latest, time)| latest.merge(time));
     }
     latest
+}
+
+pub fn tenure(since: OrderKey, shards: impl Iterator<Item = Found>) -> OrderKey {
+    let tenures = |found| if let Found::Tenures(tenures) = found { tenures } else { Vec::new() };
+    tenure::reach(shards.flat_map(tenures).collect(), since)
 }
 
 /// The latest first.
