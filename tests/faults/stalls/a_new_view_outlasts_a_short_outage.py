@@ -1,5 +1,4 @@
 # needs root
-# xfail
 """A job opens a view of a file, which is then replaced. Three seconds later the job's way to its site breaks:
 its connection is closed, and new ones fail for 50 s. A process that is cut off loses its leases only after 60
 s, so the job must then still read its view. The window is 15 s, the shortest with a term of 60 s. In the

@@ -1,4 +1,3 @@
-# xfail
 """One node of three has a retention window of ten minutes, and the others of a second. Where nodes differ,
 the longest holds. A user notes a cut and deletes a file by mistake, and that node is down for 20 s. Half a
 minute after the delete, the cut must still give the file. With `control`, the node stays up."""

@@ -8,13 +8,11 @@ use plait_model::disk::JobId;
 use plait_model::retained::{Claim, Pledge};
 use plait_model::{Cut, LaneId, NodeId, Retained, codec};
 
+use crate::node::floor::Windows;
 use crate::node::refusal::Refusal;
 use crate::wire::client::lease_term;
 use crate::wire::floor::Revision;
 use crate::{Error, Now, ms};
-
-/// How many of its past cuts a node remembers, spread over the retention window.
-const SAMPLES: u32 = 64;
 
 pub struct Floor {
     pub retention: Duration,
@@ -37,8 +35,7 @@ pub struct Floor {
     /// The last bar that the published cut was found to cover.
     reached: Arc<Cut>,
     readable: bool,
-    /// The published cut at past moments. Only the first may be older than the window.
-    history: VecDeque<(Now, Arc<Cut>)>,
+    pub(super) windows: Windows,
 }
 
 pub(super) fn kept_checksum(retained: &Retained) -> u32 {
@@ -69,7 +66,7 @@ impl Floor {
             cutters: BTreeMap::new(),
             reached: Arc::default(),
             readable: true,
-            history: VecDeque::new(),
+            windows: Windows::new(retention),
         }
     }
 
@@ -112,18 +109,9 @@ impl Floor {
         }
     }
 
-    pub(super) fn remember(&mut self, now: Now, published: &Arc<Cut>) {
-        if self.history.back().is_none_or(|&(at, _)| now >= at + self.retention / SAMPLES) {
-            self.history.push_back((now, published.clone()));
-        }
-        while self.history.get(1).is_some_and(|&(at, _)| at + self.retention <= now) {
-            self.history.pop_front();
-        }
-    }
-
     /// The published cut of a window ago, if the node has run that long.
     pub(super) fn goal(&self, now: Now) -> Option<&Arc<Cut>> {
-        self.history.front().filter(|&&(at, _)| at + self.retention <= now).map(|(_, cut)| cut)
+        self.windows.own.goal(now)
     }
 
     /// Whether the node can take a record with this claim. One that has caught up has its site's bar.

@@ -272,6 +272,8 @@ pub struct Card {
     /// The lanes that it is the author of.
     pub lanes: Vec<LaneId>,
     pub standing: Standing,
+    /// Its retention window.
+    pub retention: Option<Duration>,
     /// It may be on an empty or older disk.
     pub doubt: Option<DoubtId>,
     /// It has recovered the votes on locks, since it started and since the site's nodes last changed.

@@ -1,7 +1,8 @@
 //! The leases of a node's sessions.
 //!
-//! One outlasts its connection, in case the session is moving to another node: by as long as it had lasted,
-//! so that a run of short commands at one old cut does not hold the floor for ever.
+//! One outlasts its connection by a term, since the session may be cut off or moving to another node. One that was
+//! taken on a cut beyond the window does so only by as long as it had lasted: a run of short commands at that cut
+//! would otherwise hold the floor for ever.
 
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -22,6 +23,8 @@ struct Lease {
     /// How long it had lasted by then, at any node.
     age: Duration,
     ends: Now,
+    /// The window no longer kept its cut when it was taken.
+    is_belated: bool,
     /// Its connection has just closed.
     is_orphan: bool,
 }
@@ -49,6 +52,10 @@ impl Leases {
         claim.cut.iter_mut().for_each(|cut| Arc::make_mut(cut).join(&cx.floor.pledge.bar));
         let ends = cx.now + cx.floor.lease_term();
         let arrived = self.sessions.get(&conn).map_or(cx.now, |lease| lease.arrived);
+        let is_beyond_window = cx.floor.windows.longest().1.goal(cx.now).is_some_and(|it| !claim.allows(it));
+        // A lease that has an age when it arrives was taken at another node.
+        let is_belated =
+            is_beyond_window && self.sessions.get(&conn).map_or(age.is_zero(), |it| it.is_belated);
         self.sessions.insert(
             conn,
             Lease {
@@ -58,6 +65,7 @@ impl Leases {
                 renewed: cx.now,
                 age: age.min(cx.floor.lease_term()),
                 ends,
+                is_belated,
                 is_orphan: false,
             },
         );
@@ -75,6 +83,7 @@ impl Leases {
             renewed,
             age: Duration::ZERO,
             ends,
+            is_belated: false,
             is_orphan: false,
         });
     }
@@ -94,7 +103,7 @@ impl Leases {
     pub fn expire(&mut self, now: Now) {
         self.reads.retain(|lease| now < lease.ends);
         self.sessions.retain(|_, lease| {
-            if std::mem::take(&mut lease.is_orphan) {
+            if std::mem::take(&mut lease.is_orphan) && lease.is_belated {
                 lease.ends = lease.ends.min(now + (now - lease.renewed) + lease.age);
             }
             now < lease.ends

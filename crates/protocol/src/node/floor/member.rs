@@ -75,6 +75,9 @@ impl Member {
 
     pub fn surveyed(&mut self, cx: &mut Context, route: Route, survey: Arc<Survey>) {
         cx.raise_bar(Some(survey.bar.clone()));
+        let window = |node| cx.directory.listings().get(&node)?.card.retention;
+        let windows: Vec<_> = cx.members().map(|node| (node, window(node))).collect();
+        cx.floor.windows.review(windows.into_iter());
         if std::mem::replace(&mut self.removed, removed_nodes(cx)) < self.removed {
             self.leases_arrive = cx.now + cx.floor.lease_term();
         }
@@ -98,7 +101,7 @@ impl Member {
         ends: impl FnOnce(&Cut) -> Option<[(LaneId, Offset); 2]>,
     ) {
         leases.expire(cx.now);
-        cx.cuts.published.iter().for_each(|(_, published)| cx.floor.remember(cx.now, published));
+        cx.cuts.published.iter().for_each(|(_, published)| cx.floor.windows.remember(cx.now, published));
         let Some((route, survey, since)) = self.open.clone() else { return };
         // The cutter counts what the disk holds of other nodes' lanes, so nothing older may be on its way there.
         let is_settled = cx.is_caught_up() && cx.floor.is_saved() && !cx.disk.has_writes_from(since);
@@ -150,10 +153,13 @@ impl Member {
             lower_to(None, HoldCause::Starting);
         }
         lower_to(cx.cuts.published.as_ref().map(|(_, cut)| cut), HoldCause::Behind);
-        if cx.floor.retention > survey.retention {
-            lower_to(cx.floor.goal(cx.now), HoldCause::LongerWindow);
+        let (owner, longest) = cx.floor.windows.longest();
+        if longest.length > survey.retention {
+            lower_to(longest.goal(cx.now), HoldCause::LongerWindow);
         }
         let leased = leases.lower(&mut wish).map(|holder| HoldCause::Lease(holder.into()));
-        leased.or(cause).map(|cause| (wish, FloorHold { by: cx.topology.node_name(cx.me), cause }))
+        let cause = leased.or(cause)?;
+        let by = owner.filter(|_| cause == HoldCause::LongerWindow).unwrap_or(cx.me);
+        Some((wish, FloorHold { by: cx.topology.node_name(by), cause }))
     }
 }

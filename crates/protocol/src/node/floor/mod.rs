@@ -22,9 +22,11 @@ mod reviser;
 mod scene;
 mod site;
 mod surveyor;
+mod windows;
 
 pub use borrowers::Borrowers;
 pub use leases::Leases;
 pub use member::Member;
 pub use scene::Scene;
 pub use surveyor::Surveyor;
+pub use windows::Windows;

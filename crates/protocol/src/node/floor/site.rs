@@ -238,7 +238,15 @@ impl SiteSurvey {
             silent.map(|node| FloorHold { by: cx.topology.node_name(node), cause: HoldCause::Silent });
         let shorts = self.last.iter().flat_map(|last| last.shorts.values());
         let gap = self.has_gap.then(|| FloorHold { by: cx.site().name.clone(), cause: HoldCause::Behind });
-        silent.chain(gap).chain(shorts.map(|(_, hold)| hold.clone())).take(16).collect()
+        let mut holds: Vec<_> = silent.chain(gap).collect();
+        // All nodes name the one with the longest window.
+        for (_, hold) in shorts {
+            if holds.len() < 16 && !holds.contains(hold) {
+                holds.push(hold.clone());
+            }
+        }
+        holds.truncate(16);
+        holds
     }
 }
 

@@ -155,3 +155,43 @@ fn so_does_an_early_one_whose_view_is_ahead_of_its_site() {
         });
     }
 }
+
+#[test]
+fn a_run_of_short_sessions_at_one_cut_does_not_hold_the_floor() {
+    case(&[BRIEF], async |sim| {
+        publish(sim, node(0, 0), "f", "v1").await;
+        let cut = present(sim, node(0, 0)).await;
+        publish(sim, node(0, 0), "f", "v2").await;
+        let began = sim.now();
+        loop {
+            let client = open(sim, node(0, 0)).await;
+            let Ok(_view) = client.session.view_at(cut.clone(), SOON).await else { break };
+            sim.sleep(ms(45)).await;
+            client.session.abort();
+            sim.sleep(ms(1000)).await;
+            assert!(sim.now() < began + AGES, "progress: the cut never expires");
+        }
+    });
+}
+
+#[test]
+fn the_longest_window_holds_through_restarts_of_the_others() {
+    case(&[Shape { nodes: 5, ..BRIEF }], async |sim| {
+        let restart = async |number, retention| {
+            sim.world().end_process(node(0, number), Crash::Kill);
+            sim.world().retention = retention;
+            sim.world().start(node(0, number));
+            sim.sleep(ms(3000)).await;
+        };
+        restart(4, ms(600_000)).await;
+        publish(sim, node(0, 0), "f", "v1").await;
+        sim.world().end_process(node(0, 4), Crash::Kill);
+        for number in 0..4 {
+            restart(number, BRIEF.retention).await;
+        }
+        let holds = floor_is_held(sim, node(0, 0)).await;
+        assert_eq!(holds.iter().filter(|it| **it == ("s0-4".into(), HoldCause::LongerWindow)).count(), 1);
+        restart(4, BRIEF.retention).await;
+        floor_passes(sim, node(0, 0)).await;
+    });
+}
