@@ -120,6 +120,30 @@ def test_a_file_closes_well_if_a_rename_took_all_its_writes(mount, arden):
     assert files(arden) == {"moved": b"first and last"}
 
 
+def test_no_file_closes_well_that_was_removed_just_before_a_rename_above_it(unsure, arden):
+    for attempt in range(3):
+        old, new = f"d{attempt}", f"e{attempt}"
+        (unsure / old).mkdir()
+        logs = {str(k): os.open(unsure / old / str(k), APPEND) for k in range(200)}
+        for log in logs.values():
+            os.write(log, b"line")
+        arden.wait_for(token(unsure))
+
+        def remove(old=old, logs=logs):
+            for name in logs:
+                arden.delete(f"{old}/{name}")
+
+        (thread := threading.Thread(target=remove)).start()
+        (unsure / old).rename(unsure / new)
+        thread.join()
+        closed = set()
+        for name, log in logs.items():
+            with contextlib.suppress(OSError):
+                os.close(log)
+                closed.add(name)
+        assert closed == set(os.listdir(unsure / new))
+
+
 def test_an_append_to_a_file_that_is_known_to_be_renamed_stores_nothing(cluster, container, arden):
     system = fsspec.filesystem("plait", config=cluster.config("arden"), skip_instance_cache=True)
     file = system.open(f"{container}/log", "ab")

@@ -303,6 +303,13 @@ impl Inodes {
         below.filter_map(|(path, ino)| Some((path, self.by_number.get(ino)?)))
     }
 
+    /// The inodes at and below `top`, other than directories.
+    pub fn files_from(&self, top: &Path) -> BTreeMap<Path, u64> {
+        let is_file = |ino: &u64| self.by_number.get(ino).is_some_and(|inode| !inode.stat.is_dir());
+        let paths = self.below(top).map(|(path, _)| path).chain([top]);
+        paths.filter_map(|path| Some((path.clone(), self.at(path).filter(is_file)?))).collect()
+    }
+
     /// A file that a program may still write to.
     pub fn open_for_writing(&self) -> Option<&Path> {
         self.by_number

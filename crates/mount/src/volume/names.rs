@@ -278,7 +278,9 @@ impl Volume {
         self.extend_locks(&from, &to).await?;
         // Once begun it runs to its end, even if the caller gives up: the inodes must follow their files.
         let renaming = tokio::spawn(async move {
+            let mut left_behind = self.state.lock().inodes.files_from(&from);
             let renamed = self.session.rename_each(&from, &to, |moved| {
+                left_behind.remove(&moved.path);
                 // An open file that someone else has replaced must not follow the replacement.
                 let inodes = &mut self.state.lock().inodes;
                 if let Some(ino) =
@@ -299,6 +301,10 @@ impl Volume {
                     state.cache.clear(last);
                 }
                 if let Some(key) = renamed.map_err(errno)? {
+                    // Someone else has just taken these away, so the rename has none of their writes.
+                    for (path, ino) in left_behind {
+                        state.inodes.observe(ino, &path, None);
+                    }
                     state.inodes.rename(&from, &to, key);
                 }
             }
