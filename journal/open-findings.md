@@ -4,7 +4,6 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 
 ## Data
 
-- If another writer renames one name of an open hard link, later writes go only to the other names.
 - `voided::final_ends` ignores that a put's bytes are absent, so a flushed append may be freed under a put that is later declared lost.
 - With two machines or the majority unheard, a write whose cause a restore took is acknowledged and stays hidden.
 - A batch is not mended if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.

@@ -8,7 +8,7 @@ import threading
 
 import pytest
 from harness import eventually
-from mounts import opened
+from mounts import mounted, opened
 
 
 def test_all_names_show_every_change_and_the_site_stores_it_under_each(mount, arden):
@@ -55,6 +55,31 @@ def test_an_open_file_lives_on_under_the_name_that_another_writer_leaves(mount, 
         eventually(lambda: os.fstat(file).st_nlink == 1)
         os.write(file, b" new")
     assert (os.listdir(top), (top / "b").read_text()) == (["b"], "old new")
+
+
+@pytest.mark.parametrize("renamed", "ab")
+@pytest.mark.parametrize("is_noticed", [False, True])
+@pytest.mark.parametrize("writes_on", [False, True])
+def test_a_write_that_a_renamed_name_of_a_hard_link_lacks_is_refused(
+    cluster, container, mount, tmp_path, renamed, is_noticed, writes_on
+):
+    other = mount()
+    with mounted(cluster, "arden", container, tmp_path / "mine", code=int(writes_on)) as top:
+        (top / "a").touch()
+        os.link(top / "a", top / "b")
+        outcome = pytest.raises(OSError, match="Stale") if writes_on else contextlib.nullcontext()
+        with outcome, opened(top / renamed, os.O_WRONLY | os.O_APPEND) as file:
+            os.write(file, b"old")
+            os.fsync(file)
+            (other / renamed).rename(other / "c")
+            if is_noticed:
+                assert not (top / renamed).exists()
+            if writes_on:
+                os.write(file, b" new")
+        assert (top / "c").read_bytes() == b"old"
+        (kept,) = {"a", "b"} - {renamed}
+        (top / kept).write_bytes(b"again")
+        assert [(other / name).read_bytes() for name in (kept, "c")] == [b"again", b"old"]
 
 
 @pytest.mark.parametrize("raced", ["source", "target"])

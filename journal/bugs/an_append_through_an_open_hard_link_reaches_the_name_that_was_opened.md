@@ -6,6 +6,6 @@
 
 **Cause.** FUSE does not say by which name a file was opened. When the names parted, every handle stayed with the one that kept the inode.
 
-**Fix.** If one name is changed in place while the file is open for writing, the writers get `ESTALE`. If it is removed, replaced or renamed, they go on under the other names.
+**Fix.** If one name is changed in place while the file is open for writing, the writers get `ESTALE`. If it is removed or replaced, they go on under the other names.
 
 **Test.** The case of this name.

@@ -14,6 +14,11 @@ impl Session {
         Ok(self.fate(path, born, Some(write)).await? == Fate::Carried)
     }
 
+    /// Whether a rename took that file without the write.
+    pub async fn was_left(&self, path: &Path, born: OrderKey, write: OrderKey) -> Result<bool> {
+        Ok(self.fate(path, born, Some(write)).await? == Fate::Renamed)
+    }
+
     /// What has happened to the directory at `path` after `since`, whatever is there now.
     pub async fn fate_of_dir(&self, path: &Path, since: OrderKey) -> Result<Fate> {
         self.fate(path, since, None).await

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use fuser::Errno;
 use plait_client::{Kind, Path, Stat};
 use plait_model::query::Lineage;
-use plait_model::{OrderKey, SessionId};
+use plait_model::{OrderKey, SessionId, Time};
 use rustc_hash::FxHashMap;
 
 use crate::backlog::Edit;
@@ -50,8 +50,11 @@ pub struct Inode {
     pub stat: Stat,
     /// Its other names, each as last seen.
     pub twins: Vec<Stat>,
-    /// It has had twins, so the kernel may have found it under another name than the one that is left.
-    was_linked: bool,
+    /// When it last got a twin. The kernel may have found it under another name than the one that is left.
+    pub linked_at: Option<Time>,
+    /// The names that someone else has taken from it while it was open for writing, if it has had twins. Each is with
+    /// where it began. A renamed one lives on, and gets no more of its writes.
+    pub taken: Vec<(Path, OrderKey)>,
     /// The name that a twin has stood in for, until the file changes. Its version may be of that name.
     former: Option<Stat>,
     pub link: Link,
@@ -81,7 +84,8 @@ pub struct Inode {
     pub is_amended: bool,
     /// When a write may next ask the site whether someone has. `None` while one does.
     pub check_at: Option<Instant>,
-    /// For its last write that the session has stamped: the path, where the file there began, and the key.
+    /// For its last write that the session has stamped: the path, where the file there began, and the key. It is the
+    /// one to the first name, so a twin's comes next.
     pub last_write: Option<(Path, OrderKey, OrderKey)>,
     pub anchor: Option<Anchor>,
     /// It is a directory that was missing at the last look.
@@ -98,7 +102,8 @@ impl Inode {
             kernel_size: stat.size,
             stat,
             twins: Vec::new(),
-            was_linked: false,
+            linked_at: None,
+            taken: Vec::new(),
             former: None,
             link: Link::Named,
             paged: None,
@@ -204,7 +209,7 @@ impl Inode {
             || new == UNSTAMPED
             || (old == UNSTAMPED && is_own);
         self.stat.kind == now.kind
-            && (same || (!self.was_linked && (self.handles == 0 || now.kind != Kind::File)))
+            && (same || (self.linked_at.is_none() && (self.handles == 0 || now.kind != Kind::File)))
     }
 }
 
@@ -291,8 +296,8 @@ impl Inodes {
         self.detach(&copy.path, |_| Link::Stale);
         if let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) {
             self.by_path.insert(copy.path.clone(), ino);
+            inode.linked_at = Some(copy.last.unwrap_or_default().time);
             inode.twins.push(copy);
-            inode.was_linked = true;
         }
     }
 
@@ -335,16 +340,13 @@ impl Inodes {
         let (is_linked, is_first) = (!inode.twins.is_empty(), inode.stat.path == *path);
         let is_being_written = inode.writers > 0;
         let Some(old) = inode.name_mut(path) else { return };
+        let born = old.lineage.born;
         let is_changed = is_first && now != Some(old);
-        let is_same = now.is_some_and(|now| is_same_file(old.lineage.born, now));
+        let is_same = now.is_some_and(|now| is_same_file(born, now));
         match now {
             Some(now) if is_linked && is_untouched(old, now, self.own) => update(old, now, is_being_written),
             // The names are now two files, and nothing tells by which a writer has opened it.
-            Some(_) if is_linked && is_same && is_being_written => {
-                let names: Vec<_> =
-                    inode.twins.iter().chain([&inode.stat]).map(|it| it.path.clone()).collect();
-                return names.iter().for_each(|name| self.detach(name, |_| Link::Stale));
-            }
+            Some(_) if is_linked && is_same && is_being_written => return self.detach_all(ino),
             Some(now)
                 if is_first
                     && inode.can_be(now, self.own)
@@ -359,7 +361,11 @@ impl Inodes {
             }
             // It may come back, with programs still inside. The volume tells it from a successor.
             None if inode.stat.is_dir() => {}
-            _ => return self.detach(path, |_| Link::Stale),
+            _ => {
+                let born = born.filter(|_| is_being_written && inode.linked_at.is_some());
+                inode.taken.extend(born.map(|born| (path.clone(), born)));
+                return self.detach(path, |_| Link::Stale);
+            }
         }
         inode.was_missing = now.is_none();
         inode.former.take_if(|_| is_changed);
@@ -389,6 +395,13 @@ impl Inodes {
             }
             inode.link = link(inode);
         }
+    }
+
+    /// Makes each of the inode's names a file of its own.
+    pub fn detach_all(&mut self, ino: u64) {
+        let Some(inode) = self.by_number.get(&ino).filter(|inode| inode.is_named()) else { return };
+        let names: Vec<_> = inode.twins.iter().chain([&inode.stat]).map(|it| it.path.clone()).collect();
+        names.iter().for_each(|name| self.detach(name, |_| Link::Stale));
     }
 
     pub fn unlink(&mut self, path: &Path) {

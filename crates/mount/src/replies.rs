@@ -40,7 +40,7 @@ impl Ownership {
         self.uid == 0 || (uid.is_none_or(|uid| uid == self.uid) && gid.is_none_or(|gid| gid == self.gid))
     }
 
-    fn attr(self, Node { ino, stat, links }: &Node) -> FileAttr {
+    fn attr(self, Node { ino, stat, links, linked_at }: &Node) -> FileAttr {
         let mtime = system_time(stat.mtime);
         FileAttr {
             ino: INodeNo(*ino),
@@ -48,7 +48,11 @@ impl Ownership {
             blocks: stat.size.div_ceil(512),
             atime: mtime,
             mtime,
-            ctime: stat.last.map_or(mtime, |last| system_time(last.time as i64)),
+            ctime: stat
+                .last
+                .map(|last| last.time)
+                .max(*linked_at)
+                .map_or(mtime, |time| system_time(time as i64)),
             crtime: mtime,
             kind: file_type(stat.kind),
             perm: stat.mode & 0o7777,

@@ -1,4 +1,3 @@
-# xfail
 """A job appends to `run/log`. Its mount makes a backup with `cp -al`, and later another mount makes one. Nobody else changes a
 byte, a mode or an mtime, so the job must go on. Control: the second backup is `cp -a`."""
 

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::{AccessFlags, Errno};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use plait_client::{Attrs, Error, Kind, Path};
 use plait_model::limits;
@@ -91,6 +92,9 @@ impl Volume {
         let writes = access_of(flags).contains(AccessFlags::W_OK);
         if inode.writers == 0 && inode.written <= self.progress.borrow().acknowledged {
             (inode.refused, inode.is_amended) = (None, false);
+        }
+        if inode.writers == 0 {
+            inode.taken.clear();
         }
         inode.handles += 1;
         inode.writers += u32::from(writes);
@@ -213,13 +217,12 @@ impl Volume {
 
     /// Lets go of the inode's other names that someone else has changed, since a write goes to all that it has.
     pub(super) async fn check_twins(&self, ino: u64) -> Result<()> {
-        let twins: Vec<_> =
-            self.state.lock().inodes.get(ino)?.twins.iter().map(|twin| twin.path.clone()).collect();
+        let twins = self.twins_of(ino)?;
         let check = async |path: &Path| {
             self.catch_up(path, async {}).await?;
             self.look(path, |_, _| ()).await
         };
-        futures::future::try_join_all(twins.iter().map(check).collect::<Vec<_>>()).await.map(drop)
+        try_join_all(twins.iter().map(check).collect::<Vec<_>>()).await.map(drop)
     }
 
     /// Looks a name up and, if it has bytes, keeps them readable whatever becomes of the name.
@@ -310,11 +313,15 @@ impl Volume {
     async fn confirm(&self, ino: u64) -> Result<()> {
         let _paths = self.paths.read().await;
         self.node_or_last(ino).await?;
+        let is_parted = self.has_left_twin(ino).await?;
+        if is_parted {
+            self.state.lock().inodes.detach_all(ino);
+        }
         let last_write = match self.state.lock().inodes.get(ino)? {
             Inode { link: Link::Stale, refused: None, last_write, .. } => last_write.clone(),
             _ => return Ok(()),
         };
-        if let Some((path, born, key)) = last_write
+        if let Some((path, born, key)) = last_write.filter(|_| !is_parted)
             && self.session.was_carried(&path, born, key).await.map_err(errno)?
         {
             return Ok(());
@@ -329,6 +336,24 @@ impl Volume {
         Ok(())
     }
 
+    /// Whether someone else has renamed one of the names of a linked file, without its last write.
+    async fn has_left_twin(&self, ino: u64) -> Result<bool> {
+        let (names, write) = {
+            let inodes = &mut self.state.lock().inodes;
+            let inode = inodes.get(ino)?;
+            let Some((.., write)) = inode.last_write else { return Ok(false) };
+            let twins = inode.twins.iter().filter_map(|twin| Some((twin.path.clone(), twin.lineage.born?)));
+            (twins.chain(inode.taken.clone()).collect::<Vec<_>>(), write)
+        };
+        let asks: Vec<_> =
+            names.iter().map(|(path, born)| self.session.was_left(path, *born, write)).collect();
+        Ok(try_join_all(asks).await.map_err(errno)?.contains(&true))
+    }
+
+    fn twins_of(&self, ino: u64) -> Result<Vec<Path>> {
+        Ok(self.state.lock().inodes.get(ino)?.twins.iter().map(|twin| twin.path.clone()).collect())
+    }
+
     /// Makes the next look at the file show the renames that its announced writes came too late for. Any other
     /// rename finds those writes.
     async fn meet_renames(&self, ino: u64) -> Result<()> {
@@ -336,6 +361,12 @@ impl Volume {
         if let Some(path) = self.path_of(ino)? {
             self.outwait_renames(&path).await?;
         }
+        let twins = self.twins_of(ino)?;
+        let meet = async |path: &Path| {
+            self.outwait_renames(path).await?;
+            self.catch_up(path, async {}).await
+        };
+        try_join_all(twins.iter().map(meet).collect::<Vec<_>>()).await?;
         let _paths = self.paths.read().await;
         let Some(path) = self.path_of(ino)? else { return Ok(()) };
         self.state.lock().cache.doubt(&path);

@@ -28,6 +28,7 @@ use std::time::Instant;
 use fuser::{AccessFlags, Errno, Notifier};
 use parking_lot::Mutex;
 use plait_client::{Path, Session, Stat};
+use plait_model::Time;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, RwLock, watch};
 
@@ -46,7 +47,7 @@ pub use self::xattrs::awaited_by;
 use crate::backlog::Backlog;
 use crate::cache::{Asked, Cache, split};
 use crate::errors::{Result, ensure, errno};
-use crate::inodes::{Inodes, ROOT};
+use crate::inodes::{Inode, Inodes, ROOT};
 use crate::scratch::ScratchDir;
 use crate::streams::Streams;
 use crate::turns::Turns;
@@ -100,6 +101,14 @@ pub struct Node {
     pub stat: Stat,
     /// How many names it has.
     pub links: u32,
+    /// When it last got another. That moves its ctime, and no record of the old name says so.
+    pub linked_at: Option<Time>,
+}
+
+impl Node {
+    fn of(ino: u64, inode: &Inode) -> Self {
+        Self { ino, stat: inode.stat.clone(), links: inode.links(), linked_at: inode.linked_at }
+    }
 }
 
 impl Volume {
@@ -215,7 +224,7 @@ impl Volume {
             let is_missing =
                 if inode.is_named() { !is_found } else { inode.is_gone() && inode.stat.is_dir() };
             ensure(!is_missing, Errno::ESTALE)?;
-            Ok(Some(Node { ino, stat: inode.stat.clone(), links: inode.links() }))
+            Ok(Some(Node::of(ino, inode)))
         };
         loop {
             let node: Result<_> = match self.path_of(ino)? {

@@ -1,6 +1,6 @@
 //! Looking up, making, removing and moving names. Each change returns once it is acknowledged.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::sync::Arc;
 use std::time::Instant;
@@ -84,7 +84,8 @@ impl Volume {
         let remember = |inodes: &mut Inodes, found: Option<Stat>| {
             let (ino, inode) = inodes.remember(&found?);
             let needs_tenant = self.anchor(inode);
-            Some((Node { ino, links: inode.links(), stat: inodes.stat_at(path)?.clone() }, needs_tenant))
+            let node = Node::of(ino, inode);
+            Some((Node { stat: inodes.stat_at(path)?.clone(), ..node }, needs_tenant))
         };
         let Some((node, needs_tenant)) = self.look(path, remember).await? else { return Ok(None) };
         if needs_tenant {
@@ -106,7 +107,7 @@ impl Volume {
     /// Gives the kernel the inode of something that it has just made.
     pub(super) fn adopt(state: &mut State, stat: Stat) -> Node {
         state.inodes.detach(&stat.path, |_| Link::Stale);
-        Node { ino: state.inodes.remember(&stat).0, stat, links: 1 }
+        Node { ino: state.inodes.remember(&stat).0, stat, links: 1, linked_at: None }
     }
 
     /// Makes anything but an open file. A symlink's `data` is its target.
@@ -352,18 +353,6 @@ impl Volume {
         let to = self.vacancy(parent, name).await?;
         let claim = self.claim(&to).await?;
         ensure(!self.state.lock().closed, Errno::EIO)?;
-        {
-            // This moves its ctime.
-            let state = &mut *self.state.lock();
-            let (born, meta) = (state.inodes.get(ino)?.stat.lineage.opening(), BTreeMap::new());
-            self.queue(
-                state,
-                &from,
-                born,
-                Witness::Nobody,
-                Edit::SetAttrs { mode: None, mtime: None, meta },
-            )?;
-        }
         self.drain().await;
         self.admit(Intent::Change).await?;
         self.extend_locks(&from, &to).await?;
@@ -386,7 +375,7 @@ impl Volume {
             }
             let (ino, inode) = inodes.remember(&stat);
             inode.kernel_size = stat.size;
-            Ok(Node { ino, links: inode.links(), stat })
+            Ok(Node { stat, ..Node::of(ino, inode) })
         });
         linking.await.unwrap_or(Err(Errno::EIO))
     }

@@ -210,7 +210,9 @@ impl Volume {
                     let key = sent.pending.insert(started).key();
                     let State { cache, inodes, backlog, .. } = &mut *self.state.lock();
                     cache.stamp(&path, seq, key);
-                    if let Some(inode) = sent.witness.ino().and_then(|ino| inodes.get(ino).ok()) {
+                    if let Some(inode) = sent.witness.ino().and_then(|ino| inodes.get(ino).ok())
+                        && inode.twins.iter().all(|twin| twin.path != path)
+                    {
                         inode.last_write = Some((path.clone(), born.unwrap_or(key), key));
                     }
                     if changes_names {
