@@ -134,7 +134,6 @@ def test_a_name_that_the_kernel_cannot_list_fails_the_listing_after_the_others(m
     assert names == ["a", "z"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_an_appenders_position_follows_a_file_that_another_mount_has_shortened(mount):
     one, two = mount(), mount()
     with open(one / "log", "ab", buffering=0) as log:

@@ -7,8 +7,7 @@
 **Cause.** The kernel sets the position from its own size of the file. Taking a lock raised that only for files that were open for
 reading.
 
-**Fix.** It does so for a file that is open for writing too, at the cost of reading its last byte. No notice lowers the kernel's
-size, so after another mount has shortened the file the position is too high until a `stat`.
+**Fix.** It does so for a file that is open for writing too, at the cost of reading its last byte.
+[A shortened file](an_appenders_position_follows_a_file_that_another_mount_has_shortened.md) takes more.
 
 **Test.** The case of this name.
-One with a shortened file in `tests/test_mount_calls.py` is expected to fail.

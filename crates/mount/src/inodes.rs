@@ -65,6 +65,7 @@ pub struct Inode {
     lookups: u64,
     pub handles: u32,
     pub writers: u32,
+    pub appenders: u32,
     /// Each handle of a directory has a clone.
     pub listers: Arc<()>,
     /// How often someone else has been seen to start it over.
@@ -111,6 +112,7 @@ impl Inode {
             handles: 0,
             listers: Arc::default(),
             writers: 0,
+            appenders: 0,
             takeovers: 0,
             version: None,
             written: 0,

@@ -89,8 +89,6 @@ pub struct Options {
 pub struct Mount {
     volume: Arc<Volume>,
     timeout: Duration,
-    /// `None` behind a descriptor.
-    root: Option<Root>,
     unmounter: SessionUnmounter,
     ended: oneshot::Receiver<io::Result<()>>,
     _tasks: JoinSet<()>,
@@ -147,11 +145,11 @@ impl Mount {
         let (unmounter, (end, ended)) = (fuse.unmount_callable(), oneshot::channel());
         std::thread::spawn(move || end.send(fuse.run()));
         // In a user namespace the kernel refuses writes in the root until it has asked who owns it.
-        if let Some(root) = &root {
-            tokio::fs::metadata(root).await.map_err(cannot_mount)?;
+        if let Some(root) = root {
+            tokio::fs::metadata(&root).await.map_err(cannot_mount)?;
+            _ = volume.root.set(Root::of(root).map_err(cannot_mount)?);
         }
-        let root = root.map(Root::of).transpose().map_err(cannot_mount)?;
-        Ok(Self { volume, timeout, root, unmounter, ended, _tasks: tasks })
+        Ok(Self { volume, timeout, unmounter, ended, _tasks: tasks })
     }
 
     /// Resolves when someone has unmounted the directory.
@@ -163,7 +161,7 @@ impl Mount {
     pub fn is_displaced(&self) -> bool {
         // A later mount can get the device number of one that has ended.
         let has_ended = self.ended.is_terminated() || !self.ended.is_empty();
-        self.root.as_ref().is_some_and(|root| has_ended || !root.is_in_place())
+        self.volume.root.get().is_some_and(|root| has_ended || !root.is_in_place())
     }
 
     /// The path of a file that a program has open for writing.

@@ -1,5 +1,6 @@
 //! Where a mount goes: on a directory, or behind a descriptor that someone else has mounted.
 
+use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
 use std::os::linux::net::SocketAddrExt;
@@ -52,6 +53,19 @@ impl Root {
     /// False once someone has unmounted it, also lazily. The directory may then show another mount.
     pub fn is_in_place(&self) -> bool {
         device_at(&self.0).is_ok_and(|device| device == self.1)
+    }
+
+    /// Has the kernel ask this mount for a file's attributes.
+    pub async fn stat(&self, path: &plait_client::Path) {
+        let path = self.0.join(OsStr::from_bytes(path.as_bytes()));
+        let ask = move || {
+            // A thread that waits for the mount cannot be killed while the FUSE device is open, so it must not hold that.
+            // SAFETY: it closes only this thread's copies of the descriptors, and the thread uses none.
+            if unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0 {
+                _ = path.symlink_metadata();
+            }
+        };
+        _ = tokio::task::spawn_blocking(|| std::thread::Builder::new().spawn(ask).map(|it| it.join())).await;
     }
 }
 

@@ -48,6 +48,7 @@ use crate::backlog::Backlog;
 use crate::cache::{Asked, Cache, split};
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::{Inode, Inodes, ROOT};
+use crate::place::Root;
 use crate::scratch::ScratchDir;
 use crate::streams::Streams;
 use crate::turns::Turns;
@@ -78,6 +79,8 @@ pub struct Volume {
     /// Told whenever the site is asked something.
     pub used: Notify,
     pub kernel: OnceLock<Notifier>,
+    /// Never set behind a descriptor.
+    pub root: OnceLock<Root>,
     /// Without one, a file that has no name cannot be written.
     scratch: Option<ScratchDir>,
     /// The session's news up to which the kernel's pages are known to be current.
@@ -130,6 +133,7 @@ impl Volume {
             state: Mutex::new(state),
             used: Notify::new(),
             kernel: OnceLock::new(),
+            root: OnceLock::new(),
             scratch: ScratchDir::open().ok(),
             pages_checked: Default::default(),
             checks_modes: private && !rustix::process::geteuid().is_root(),

@@ -120,6 +120,22 @@ impl Volume {
             self.check_pages(ino).await;
         }
         self.showing(async {}).await;
+        _ = self.show_shortening(ino).await;
+    }
+
+    /// No notice lowers the kernel's size, so it is made to ask.
+    async fn show_shortening(&self, ino: u64) -> Result<()> {
+        let told =
+            self.state.lock().inodes.get(ino).map(|it| (it.appenders > 0).then_some(it.kernel_size))?;
+        let Some((told, root)) = told.zip(self.root.get()) else { return Ok(()) };
+        let node = {
+            let _paths = self.paths.read().await;
+            self.node_or_last(ino).await?
+        };
+        if node.links > 0 && node.stat.size < told {
+            root.stat(&node.stat.path).await;
+        }
+        Ok(())
     }
 
     /// Like [`Self::showing`], for a read of the pages of `reader`.
