@@ -14,7 +14,6 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python or `plait mv` get no answer from the panel for 2 s.
 - After most of a site restarts with nodes absent, a look-up in a mount can miss a closed, unpublished write whose two disks are both absent.
 - A site of two that grows while cut off from the others can [serve a stale view](bugs/a_grown_site_does_not_trust_an_emptied_newcomer.md) after three more faults.
-- Each further restart of a site that waits gives a container again the room that its quota had left before the wait.
 - A newly added site reports files "on no disk" for about 10 s, and nodes log "a record names bytes that no holder has" after restarts, with no file unreadable.
 
 ## Progress

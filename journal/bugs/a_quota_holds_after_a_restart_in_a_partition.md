@@ -8,6 +8,6 @@
 
 **Fix.** A cutter that has not caught up counts at its stored cut, and writes at a waiting site go by that. `plait quota` never gives that number. The first write to such a container waits for the count, for at most 2 s. Storing each count would have cost a write a second for each container.
 
-What a waiting site has acknowledged is not in that cut, so a further restart during the wait gives back the room that the count left.
+[Further restarts](further_restarts_of_a_site_that_waits_give_no_room_back.md) took another fix.
 
 **Test.** `tests/faults/access/a_quota_holds_after_a_restart_in_a_partition.py`.

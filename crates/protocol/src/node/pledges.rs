@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use plait_model::disk::JobId;
 use plait_model::retained::{Claim, Pledge};
-use plait_model::{Cut, LaneId, NodeId, Retained, codec};
+use plait_model::{Cut, NodeId, Retained, codec};
 
 use crate::node::floor::Windows;
 use crate::node::refusal::Refusal;
@@ -114,14 +114,13 @@ impl Floor {
         self.windows.own.goal(now)
     }
 
-    /// Whether the node can take a record with this claim. One that has caught up has its site's bar.
-    pub fn check(&self, claim: &Claim, own_lanes: &[LaneId], is_caught_up: bool) -> Result<(), Refusal> {
-        // No earlier process can have pledged anything about what this one staged.
-        let is_fresh = claim.cut.is_none() && claim.staged.keys().all(|lane| own_lanes.contains(lane));
+    /// Whether the node can take a record with this claim. It `knows_the_bar` if it has caught up, or the claim is too young
+    /// for its earlier processes to have pledged anything about it.
+    pub fn check(&self, claim: &Claim, knows_the_bar: bool) -> Result<(), Refusal> {
         if !claim.allows(&self.pledge.bar) {
             let what = if claim.cut.is_some() { "the view that the write read" } else { "the write's data" };
             Err(Refusal::anywhere(self.expired(what)))
-        } else if is_fresh || is_caught_up {
+        } else if knows_the_bar {
             Ok(())
         } else {
             Err(Refusal::here(behind()))

@@ -46,10 +46,11 @@ pub enum Notice {
         ticket: Option<u64>,
         count: Count,
     },
-    /// All that a cutter which has not caught up can say: what the container holds at its stored cut.
+    /// All that a cutter can say while it has no views: what the container holds by its stored cut, with the writes that
+    /// wait to show.
     Stored {
         container: Container,
-        usage: Usage,
+        count: Count,
     },
 }
 

@@ -36,6 +36,15 @@ pub enum Roundup {
     },
     /// This doubt is over or, on an operator's word, any.
     Cleared(Option<DoubtId>),
+    /// From a node that has not caught up. Processes are named by their incarnations.
+    AskSealed {
+        asker: u64,
+    },
+    Sealed {
+        asker: u64,
+        author: u64,
+        lanes: [(LaneId, Offset); 2],
+    },
     /// For an inventory, from any site. See [`super::client::Call::Inventory`].
     Count {
         id: RequestId,

@@ -10,7 +10,7 @@ use plait_protocol::wire::client::Call;
 use plait_protocol::wire::peer::Message;
 use plait_sim::{node, users};
 
-use crate::restarts::restart_site;
+use crate::restarts::{restart, restart_site};
 use crate::*;
 
 const KIMS_KEY: KeyId = KeyId(7);
@@ -244,4 +244,33 @@ fn a_rename_during_a_count_changes_nothing() {
         let (_, usage) = join(client.session.quota(), rename).await.0.unwrap().unwrap();
         assert_eq!(usage, Usage { bytes: 4095, files: 12 });
     });
+}
+
+/// With two of three restarted, the site waits too, and its cutter may be the node that has kept running.
+#[test]
+fn further_restarts_of_a_site_that_waits_give_no_room_back() {
+    for restarted in [2, 3] {
+        case(&[THREE, THREE], async move |sim| {
+            let setting = QuotaSetting { set: 1, quota: Quota { bytes: None, files: Some(5) } };
+            let quotas = [(users::container(), setting)].into();
+            assert!(sim.amend(node(0, 0), &Policy { quotas, ..Policy::default() }).await);
+            sim.sleep(ms(500)).await;
+            let (nodes, mut taken) = (sim.world().nodes_of(SiteId(0)), Vec::new());
+            sim.world().isolate(SiteId(0));
+            for turn in 0..3 {
+                restart(sim, &nodes[..restarted]);
+                sim.sleep(SOON).await;
+                let client = open(sim, node(0, 0)).await;
+                for number in 0..3 {
+                    match client.put(&format!("{turn}/{number}"), "data").await {
+                        Err(Error::OverQuota(_)) => {}
+                        outcome => taken.push(outcome.map(|()| turn).unwrap()),
+                    }
+                    sim.sleep(ms(600)).await;
+                }
+                client.kill();
+            }
+            assert_eq!(taken, [0, 0, 0, 1, 1]);
+        });
+    }
 }

@@ -4,7 +4,7 @@ use plait_client::{LockKey, LockKind, Path, Span};
 use plait_model::SiteId;
 use plait_protocol::wire::locks::LEASE;
 use plait_protocol::wire::peer::Message;
-use plait_sim::{Crash, Fullness, node, noise, users};
+use plait_sim::{Crash, Fullness, node, users};
 
 use crate::access::revocation;
 use crate::freeing::{SIZE, freed, frees, put_all};
@@ -72,23 +72,6 @@ fn a_revoked_users_flushed_write_outlasts_lost_disks_at_two_sites() {
         assert!(sim.amend(HOME, &revocation()).await);
         sim.settle().await;
         assert!(read(sim, HOME, "f").await.is_some(), "a flushed write does not show");
-    });
-}
-
-#[test]
-#[should_panic(expected = "a site that is cut off refuses a put")]
-fn a_large_put_that_changes_nodes_at_a_waiting_site_succeeds() {
-    unsettled_case(&[THREE, THREE], async |sim| {
-        sim.world().isolate(HERE);
-        restart_site(sim, HERE);
-        let client = open(sim, HOME).await;
-        let lose_its_node = async {
-            sim.sleep(ms(500)).await;
-            sim.world().end_process(client.home().unwrap(), Crash::Kill);
-            sim.sleep(ms(500)).await;
-        };
-        let put = client.put_slowly("f", noise(1, 3 << 20).into(), lose_its_node).await;
-        assert!(put.is_ok(), "a site that is cut off refuses a put: {put:?}");
     });
 }
 

@@ -5,13 +5,13 @@ use plait_model::SiteId;
 use plait_model::status::Waiting;
 use plait_protocol::wire::lasting::Lasting;
 use plait_protocol::wire::peer::Message;
-use plait_sim::{Crash, node};
+use plait_sim::{Crash, node, noise};
 
 use crate::*;
 
 const HERE: SiteId = SiteId(0);
 
-fn restart(sim: &Sim, nodes: &[NodeId]) {
+pub fn restart(sim: &Sim, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| sim.world().end_process(node, Crash::PowerLoss));
     nodes.iter().for_each(|&node| sim.world().start(node));
 }
@@ -258,5 +258,44 @@ fn a_site_that_is_added_does_not_end_the_wait_for_the_one_disk_that_knows() {
         let status = sim.status_of(HERE).await.unwrap();
         assert!(!status.missing.is_empty() || read(sim, node(0, 0), "f").await.is_some(), "{status:?}");
         sim.declare_lost(&status).await;
+    });
+}
+
+/// The upload begins at `home`, which dies before the commit.
+async fn put_across_nodes(sim: &Sim, home: NodeId, meanwhile: impl FnOnce()) -> plait_client::Result<()> {
+    let client = open(sim, home).await;
+    let lose_its_node = async {
+        sim.sleep(ms(500)).await;
+        sim.world().end_process(client.home().unwrap(), Crash::Kill);
+        meanwhile();
+        sim.sleep(ms(500)).await;
+    };
+    client.put_slowly("f", noise(1, 3 << 20).into(), lose_its_node).await
+}
+
+#[test]
+fn a_large_put_that_changes_nodes_at_a_waiting_site_succeeds() {
+    for (number, starts_again) in [(0, false), (2, false), (0, true)] {
+        case(&[THREE, THREE], async move |sim| {
+            let (apart, home) = (sim.world().isolate(SiteId(0)), node(0, number));
+            restart_site(sim, SiteId(0));
+            if starts_again {
+                sim.sleep(SOON).await;
+                restart(sim, &[home]);
+            }
+            put_across_nodes(sim, home, || {}).await.unwrap();
+            sim.world().heal(apart);
+            sim.sleep(AGES).await;
+            assert_eq!(open(sim, node(1, 0)).await.get("f").await.unwrap().unwrap(), noise(1, 3 << 20));
+        });
+    }
+}
+
+#[test]
+fn but_not_at_a_node_that_has_started_since_its_blocks_were_staged() {
+    case(&[THREE, THREE], async |sim| {
+        sim.world().isolate(SiteId(0));
+        let put = put_across_nodes(sim, node(0, 0), || restart_site(sim, SiteId(0))).await;
+        assert!(matches!(put, Err(Error::Unavailable(_))), "{put:?}");
     });
 }

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use plait_model::access::Usage;
 use plait_model::query::{Answer, Ask, Found, Query};
-use plait_model::{Container, Cut, NodeId, Path, ShardId};
+use plait_model::{Container, Cut, LaneCut, NodeId, Path, ShardId};
 
 use super::gossip::tell;
 use crate::node::context::Context;
+use crate::node::round::voter::Voter;
 use crate::wire::access::{Count, Notice};
 use crate::wire::peer::{CutRef, Message, RequestId, Scope, Unanswered};
 use crate::{Now, ms};
@@ -49,8 +50,8 @@ struct Walk {
 struct Tally {
     /// The last result, if it was slow in coming, and its cut.
     slow: Option<(Usage, Arc<Cut>)>,
-    /// What a walk found at a stored cut.
-    stored: Option<Usage>,
+    /// What the last walk found, if that was at a stored cut.
+    stored: Option<(Usage, Arc<Cut>)>,
     walk: Option<Walk>,
     /// Who waits for the next walk, with their tickets.
     askers: BTreeMap<NodeId, u64>,
@@ -63,18 +64,40 @@ pub struct Counter {
     tallies: BTreeMap<Container, Tally>,
 }
 
+pub fn has_no_views(cx: &Context, voter: &Voter) -> bool {
+    !cx.is_caught_up() || voter.site_is_waiting(cx)
+}
+
+/// The stored cut, and the site's own logs that it holds back. Those are all that the site has taken while it waits.
+fn all_acknowledged(cx: &Context) -> Arc<Cut> {
+    let own = cx.cuts.known.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me.site);
+    let mut cut = Cut::clone(&cx.cuts.known);
+    cut.join(&Cut { lanes: own.map(|(&lane, it)| (lane, LaneCut::at(it.upto))).collect(), ..Cut::default() });
+    cut.into()
+}
+
+fn count_for(to: NodeId, cut: &Cut, usage: Usage, slow: bool) -> Count {
+    let theirs = cut.lanes.iter().filter(|(lane, _)| lane.author() == to);
+    Count { usage, slow, lanes: theirs.map(|(&lane, cut)| (lane, cut.upto)).collect() }
+}
+
 fn report(
     cx: &mut Context,
     to: NodeId,
     container: &Container,
     ticket: Option<u64>,
     cut: &Cut,
-    count: (Usage, bool),
+    (usage, slow): (Usage, bool),
 ) {
-    let theirs = cut.lanes.iter().filter(|(lane, _)| lane.author() == to);
-    let count =
-        Count { usage: count.0, slow: count.1, lanes: theirs.map(|(&lane, cut)| (lane, cut.upto)).collect() };
-    tell(cx, to, Notice::Counted { container: container.clone(), ticket, count });
+    tell(
+        cx,
+        to,
+        Notice::Counted { container: container.clone(), ticket, count: count_for(to, cut, usage, slow) },
+    );
+}
+
+fn report_stored(cx: &mut Context, to: NodeId, container: &Container, (usage, cut): &(Usage, Arc<Cut>)) {
+    tell(cx, to, Notice::Stored { container: container.clone(), count: count_for(to, cut, *usage, false) });
 }
 
 impl Part {
@@ -105,13 +128,14 @@ impl Walk {
 }
 
 impl Tally {
-    fn begin_if_due(&mut self, cx: &mut Context, container: &Container) {
+    fn begin_if_due(&mut self, cx: &mut Context, voter: &Voter, container: &Container) {
         let due = self.walk.is_none() && !self.askers.is_empty() && cx.now >= self.not_before;
-        let is_unsure = !cx.is_caught_up();
-        if !due || (is_unsure && (self.stored.is_some() || !cx.cuts.has_any())) {
+        if !due || !cx.cuts.has_any() {
             return;
         }
-        let cut = cx.cuts.published.as_ref().map_or(&cx.cuts.known, |(_, cut)| cut).clone();
+        let is_unsure = has_no_views(cx, voter);
+        let published = cx.cuts.published.as_ref().filter(|_| !is_unsure);
+        let cut = published.map_or_else(|| all_acknowledged(cx), |(_, cut)| cut.clone());
         let (shards, askers) = (cx.directory.layout(cx.site().shards), std::mem::take(&mut self.askers));
         let (usage, parts) = Default::default();
         let walk = self.walk.insert(Walk { began: cx.now, cut, is_unsure, shards, usage, parts, askers });
@@ -120,16 +144,23 @@ impl Tally {
 }
 
 impl Counter {
-    pub fn request(&mut self, cx: &mut Context, from: NodeId, container: Container, ticket: u64) {
+    pub fn request(
+        &mut self,
+        cx: &mut Context,
+        voter: &Voter,
+        from: NodeId,
+        container: Container,
+        ticket: u64,
+    ) {
         let tally = self.tallies.entry(container.clone()).or_default();
         tally.askers.insert(from, ticket);
         tally.wanted = cx.now;
-        if let Some((usage, cut)) = &tally.slow {
+        if let Some(stored) = tally.stored.as_ref().filter(|_| has_no_views(cx, voter)) {
+            report_stored(cx, from, &container, stored);
+        } else if let Some((usage, cut)) = &tally.slow {
             report(cx, from, &container, None, cut, (*usage, true));
-        } else if let Some(usage) = tally.stored.filter(|_| !cx.is_caught_up()) {
-            tell(cx, from, Notice::Stored { container: container.clone(), usage });
         }
-        tally.begin_if_due(cx, &container);
+        tally.begin_if_due(cx, voter, &container);
     }
 
     pub fn has_asked(&self, id: RequestId) -> bool {
@@ -149,20 +180,19 @@ impl Counter {
             if until.is_some() {
                 walk.add_part(cx, container, part.shard, until.clone());
             }
-            if let Some(Walk { usage, askers, .. }) =
-                tally.walk.take_if(|walk| walk.parts.is_empty() && walk.is_unsure)
-            {
-                tally.stored = Some(usage);
-                for to in askers.into_keys() {
-                    tell(cx, to, Notice::Stored { container: container.clone(), usage });
-                }
-            } else if let Some(Walk { began, cut, usage, askers, .. }) =
+            let Some(Walk { began, cut, is_unsure, usage, askers, .. }) =
                 tally.walk.take_if(|walk| walk.parts.is_empty())
-            {
-                // A small container whose count met a stalled node is still a small one.
-                let slow = cx.now > began + SLOW && usage.files > plait_model::limits::PAGE as u64;
-                let rest = (cx.now - began) * REST;
-                tally.not_before = cx.now + if slow { rest } else { rest.min(LONGEST_QUICK_REST) };
+            else {
+                continue;
+            };
+            // A small container whose count met a stalled node is still a small one.
+            let slow = cx.now > began + SLOW && usage.files > plait_model::limits::PAGE as u64;
+            let rest = (cx.now - began) * REST;
+            tally.not_before = cx.now + if slow { rest } else { rest.min(LONGEST_QUICK_REST) };
+            if is_unsure {
+                let stored = tally.stored.insert((usage, cut));
+                askers.into_keys().for_each(|to| report_stored(cx, to, container, stored));
+            } else {
                 askers
                     .into_iter()
                     .for_each(|(to, ticket)| report(cx, to, container, Some(ticket), &cut, (usage, slow)));
@@ -171,11 +201,13 @@ impl Counter {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.tallies.retain(|_, tally| cx.now < tally.wanted + FORGET);
         for (container, tally) in &mut self.tallies {
+            tally.stored.take_if(|_| !has_no_views(cx, voter));
             let is_outdated = |walk: &mut Walk| {
-                walk.shards != cx.directory.layout(cx.site().shards) || (walk.is_unsure && cx.is_caught_up())
+                walk.shards != cx.directory.layout(cx.site().shards)
+                    || (walk.is_unsure && !has_no_views(cx, voter))
             };
             if let Some(walk) = tally.walk.take_if(is_outdated) {
                 walk.askers
@@ -189,7 +221,7 @@ impl Counter {
                     }
                 }
             }
-            tally.begin_if_due(cx, container);
+            tally.begin_if_due(cx, voter, container);
         }
     }
 }

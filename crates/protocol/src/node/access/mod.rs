@@ -164,11 +164,11 @@ impl Guard {
                 self.calls.canvasses.answered(from, id, key, differing.as_deref());
                 differing.inspect(|theirs| self.gossip.compared(cx, voter, from, theirs));
             }
-            Notice::Count { container, ticket } => self.counter.request(cx, from, container, ticket),
+            Notice::Count { container, ticket } => self.counter.request(cx, voter, from, container, ticket),
             Notice::Counted { container, ticket, count } => {
                 self.accounts.counted(cx, &container, ticket, count)
             }
-            Notice::Stored { container, usage } => self.accounts.stored(&container, usage),
+            Notice::Stored { container, count } => self.accounts.stored(cx, voter, &container, count),
         }
         cx.wake_now();
     }
@@ -233,7 +233,7 @@ impl Guard {
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.gossip.tick(cx, voter);
-        self.counter.tick(cx);
+        self.counter.tick(cx, voter);
         self.depths.tick(cx.now);
         self.calls.canvasses.tick(cx);
         if self.summing_up.due(cx.now, ms(1000)) {

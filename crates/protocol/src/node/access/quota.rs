@@ -9,6 +9,7 @@ use std::time::Duration;
 use plait_model::access::{Quota, Usage};
 use plait_model::{Change, Container, Piece, Position, limits};
 
+use super::counter::has_no_views;
 use super::gossip::tell;
 use crate::node::context::Context;
 use crate::node::round::voter::Voter;
@@ -54,7 +55,7 @@ fn charge_of(op: &Op) -> Charge {
 struct Account {
     /// `None` until the first count.
     counted: Option<Usage>,
-    /// Stands in for it at a site that waits. Without either, writes go ahead as if it were zero.
+    /// Takes its place at a site that waits. Without either, writes go ahead as if it were zero.
     stored: Option<Usage>,
     slow: bool,
     /// The highest ticket that a count has answered, and when one last did.
@@ -77,6 +78,15 @@ impl Account {
             cx.wake_now();
         }
         self.drawn
+    }
+
+    fn drop_charges_in(&mut self, count: &Count) {
+        self.charges.retain(|&(position, usage)| {
+            let included =
+                count.lanes.iter().any(|&(lane, upto)| lane == position.lane && position.end <= upto);
+            self.uncounted = self.uncounted - if included { usage } else { Usage::default() };
+            !included
+        });
     }
 }
 
@@ -128,7 +138,7 @@ impl Accounts {
         let (account, charge, staging) = (self.of(cx, container), charge_of(op), op.edits.is_empty());
         let adds = Usage { bytes: if staging { op.staged_before.min(limits::FILE) } else { 0 }, files: 0 }
             + charge.usage;
-        let before = account.counted.or(account.stored).unwrap_or_default() + account.uncounted;
+        let before = account.stored.or(account.counted).unwrap_or_default() + account.uncounted;
         let after = before + adds;
         let excess = match quota {
             Quota { bytes: Some(most), .. } if charge.usage.bytes > 0 && after.bytes > most => {
@@ -142,8 +152,8 @@ impl Accounts {
         // The rest of a change that has begun cannot be left out.
         if (charge.usage.bytes > 0 || charge.may_create) && (!spender.mid_change || op.payload.is_some()) {
             let since = spender.waiting_since.unwrap_or(cx.now);
-            // A site that waits gets no newer count.
-            let is_final = voter.site_is_waiting(cx) && account.counted.or(account.stored).is_some();
+            // A site that waits answers no ticket.
+            let is_final = voter.site_is_waiting(cx) && account.stored.or(account.counted).is_some();
             if !account.slow && !is_final && cx.now < since + PATIENCE {
                 let doubtful =
                     spender.waiting_since.is_none() || account.unacknowledged + account.charges.len() > 0;
@@ -217,18 +227,14 @@ impl Accounts {
             return;
         }
         account.answered = ticket.map_or(account.answered, |ticket| (ticket, cx.now));
-        (account.counted, account.slow) = (Some(count.usage), count.slow);
-        account.charges.retain(|&(position, usage)| {
-            let included =
-                count.lanes.iter().any(|&(lane, upto)| lane == position.lane && position.end <= upto);
-            account.uncounted = account.uncounted - if included { usage } else { Usage::default() };
-            !included
-        });
+        (account.counted, account.stored, account.slow) = (Some(count.usage), None, count.slow);
+        account.drop_charges_in(&count);
     }
 
-    pub fn stored(&mut self, container: &Container, usage: Usage) {
-        if let Some(account) = self.0.get_mut(container) {
-            account.stored = Some(usage);
+    pub fn stored(&mut self, cx: &Context, voter: &Voter, container: &Container, count: Count) {
+        if let Some(account) = self.0.get_mut(container).filter(|_| has_no_views(cx, voter)) {
+            account.stored = Some(count.usage);
+            account.drop_charges_in(&count);
         }
     }
 

@@ -16,6 +16,7 @@ mod neighbours;
 mod newcomers;
 mod opening;
 mod thrift;
+mod uploads;
 mod writer;
 
 mod reading;
@@ -258,6 +259,7 @@ impl Home {
             Message::Flushed(id) => self.errands.flushed(cx, from.site, id),
             Message::Roundup(answer) => {
                 self.doubts.receive(cx, from, &answer);
+                self.writes.receive(cx, from, &answer);
                 self.stocktaking.receive(cx, &self.writes, from, &answer);
                 self.gatherings.receive(cx, from, &answer);
                 self.locks.rounded_up(cx, from, &answer);

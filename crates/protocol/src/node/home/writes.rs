@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::access::Bearer;
-use plait_model::{Change, Container, Cut, Deps, LaneId, Offset, SessionId};
+use plait_model::retained::Claim;
+use plait_model::{Change, Container, Cut, Deps, LaneId, NodeId, Offset, SessionId};
 
 use super::borrowing;
 use super::clock::RECENT;
 use super::share::Share;
+use super::uploads::Uploads;
 use super::writer::Writer;
 use crate::node::context::Context;
 use crate::node::floor::Borrowers;
@@ -21,6 +22,7 @@ use crate::node::refusal::Refusal;
 use crate::node::round::voter::Voter;
 use crate::wire::client::{Edit, Op, Reply};
 use crate::wire::round::Standing;
+use crate::wire::roundup::Roundup;
 use crate::{Error, Now, ms};
 
 /// A session that writes fewer bytes a second gains too little from another node.
@@ -45,6 +47,7 @@ pub struct Writes {
     /// Whether any writer may be held back.
     holding_back: bool,
     share: Share,
+    uploads: Uploads,
 }
 
 impl Writes {
@@ -61,6 +64,7 @@ impl Writes {
             reassuring: Every::default(),
             holding_back: false,
             share: Share::default(),
+            uploads: Uploads::default(),
         }
     }
 
@@ -120,8 +124,7 @@ impl Writes {
     ) {
         self.writers.entry(conn).or_insert_with(|| {
             let (id, credential) = (self.authors[0].new_log(), &principal.credential);
-            let (name, key, issued) = (principal.name.clone(), credential.key, credential.terms.issued);
-            let principal = Arc::new(Bearer { name, key, issued });
+            let principal = Arc::new(principal.bearer());
             Writer::new(Log {
                 conn,
                 id,
@@ -135,6 +138,15 @@ impl Writes {
                 eager: false,
             })
         });
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &Roundup) {
+        let own = self.authors.each_ref().map(|author| (author.lane, author.sealed()));
+        self.uploads.receive(cx, own, from, message);
+    }
+
+    fn has_waited(&self, now: Now) -> bool {
+        self.waiting_since.is_some_and(|since| now > since + WAITS_FOR_LONG)
     }
 
     pub fn forget(&mut self, conn: ConnId) {
@@ -156,7 +168,8 @@ impl Writes {
     }
 
     pub fn write(&mut self, cx: &mut Context, conn: ConnId, op: Op) {
-        let (own_lanes, seq) = (self.lanes(), op.seq);
+        let (own_lanes, seq, has_waited) = (self.lanes(), op.seq, self.has_waited(cx.now));
+        let is_fresh = |claim: &Claim| self.uploads.are_fresh(claim, &own_lanes);
         let is_open = |writer: &&mut Writer| !writer.discarding && !writer.is_dismissed;
         let Some(writer) = self.writers.get_mut(&conn).filter(is_open) else { return };
         if !writer.moving.is_empty() || writer.wants_bulk(cx.now, &op, self.share) != writer.bulk {
@@ -175,11 +188,10 @@ impl Writes {
             .map_or(Ok(()), |(_, refusal)| Err(refusal))
             .and_then(|()| check_room(cx, self.full_since, &writer.log, &op))
             .and_then(|()| writer.thrift.admit(cx, &op, writer.log.mid_change))
-            .and_then(|()| append(cx, &own_lanes, author, borrowers, &mut writer.log, op));
+            .and_then(|()| append(cx, is_fresh, author, borrowers, &mut writer.log, op));
         match appended {
             Ok(()) => writer.appended = seq,
             Err(Refusal { error, elsewhere }) => {
-                let has_waited = self.waiting_since.is_some_and(|since| cx.now > since + WAITS_FOR_LONG);
                 let elsewhere = elsewhere && !(has_waited && matches!(error, Error::Unavailable(_)));
                 (writer.discarding, writer.refusal) = (true, Some(Reply::Refused { seq, error, elsewhere }));
                 self.settle(cx, conn);
@@ -233,6 +245,7 @@ impl Writes {
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.waiting_since = voter.site_is_waiting(cx).then(|| self.waiting_since.unwrap_or(cx.now));
+        self.uploads.tick(cx, self.has_waited(cx.now));
         if std::mem::take(&mut self.holding_back) {
             let still = self.lanes().map(|lane| cx.pressure.holds_back(cx.now, lane));
             for writer in self.writers.values_mut() {
@@ -278,7 +291,7 @@ fn check_room(cx: &Context, full_since: Option<Now>, log: &Log, op: &Op) -> Resu
 /// Appends `op`, unless it names something that the floor may pass.
 fn append(
     cx: &mut Context,
-    own_lanes: &[LaneId],
+    is_fresh: impl Fn(&Claim) -> bool,
     author: &mut Author,
     borrowers: &mut Borrowers,
     log: &mut Log,
@@ -290,7 +303,7 @@ fn append(
             .map_err(|error| Refusal { elsewhere: matches!(error, Error::Unavailable(_)), error })?;
     }
     let claims = borrowing::claims_of(&op, &cx.floor.pledge.bar);
-    cx.floor.check(&claims.exact, own_lanes, cx.is_caught_up())?;
+    cx.floor.check(&claims.exact, cx.is_caught_up() || is_fresh(&claims.exact))?;
     if op.snapshot {
         let completed = borrowing::complete_snapshot(&log.container, &mut op, log.mid_change);
         completed.map_err(|reason| Refusal::anywhere(Error::Invalid(reason)))?;
