@@ -6,8 +6,6 @@
 
 **Cause.** Only `close` and `fsync` waited for writes and announced them. The write-back at `munmap` was only queued.
 
-**Fix.** Once a writer has closed a descriptor of the file, each write-back is synced before its reply. That costs such a write-back the time of an `fsync`.
-
-Each run of dirty pages takes a sync of its own, so 4,000 scattered pages took 1.4 to 1.8 s in three runs, against 0.1 s before.
+**Fix.** Once a writer has closed a descriptor of the file, write-backs are [synced](scattered_pages_of_a_mapping_are_synced_together.md) before `munmap` returns. That costs it the time of an `fsync`.
 
 **Test.** The case of this name.

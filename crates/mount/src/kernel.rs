@@ -441,8 +441,9 @@ impl Filesystem for Kernel {
     ) {
         let (file, len) = (self.files.get(fh), data.len() as u32);
         if origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            let id = request.request_id();
             return serve!(self, request, reply, |_volume, data| file?
-                .write_pages(offset, data)
+                .write_pages(id, offset, data)
                 .await
                 .map(|()| len));
         }

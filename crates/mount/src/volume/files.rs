@@ -515,7 +515,7 @@ impl OpenFile {
         self.check_saved().await.and(announced)
     }
 
-    fn written(&self) -> Result<u64> {
+    pub(super) fn written(&self) -> Result<u64> {
         Ok(self.volume.state.lock().inodes.get(self.ino)?.written)
     }
 

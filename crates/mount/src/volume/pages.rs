@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use fuser::{Errno, INodeNo, Notifier};
+use fuser::{Errno, INodeNo, Notifier, RequestId};
 use futures::future::join_all;
 use plait_client::{Kind, Stat};
 use plait_model::limits;
@@ -44,6 +44,8 @@ pub enum Caching {
 pub struct Pages {
     /// A writer has closed a descriptor.
     may_outlast_close: bool,
+    /// A write-back that is yet to begin its sync.
+    gathering: Option<RequestId>,
     /// The states of the file that it has read pages from.
     from: Vec<(Lineage, u64)>,
     reading: u32,
@@ -82,6 +84,15 @@ struct Reading<'a>(&'a OpenFile);
 impl Drop for Reading<'_> {
     fn drop(&mut self) {
         self.0.volume.with_pages(self.0.ino, |pages| pages.reading -= 1);
+    }
+}
+
+/// A write-back that will sync the later ones too. Whoever waits for those waits for all pages that the kernel had sent before.
+struct Gathering<'a>(&'a OpenFile, RequestId);
+
+impl Drop for Gathering<'_> {
+    fn drop(&mut self) {
+        self.0.volume.with_pages(self.0.ino, |pages| pages.gathering.take_if(|it| *it == self.1));
     }
 }
 
@@ -342,16 +353,28 @@ impl OpenFile {
     }
 
     /// Writes what a mapping has changed in these pages.
-    pub async fn write_pages(&self, offset: u64, data: Vec<u8>) -> Result<()> {
+    pub async fn write_pages(&self, request: RequestId, offset: u64, data: Vec<u8>) -> Result<()> {
         // The call may be given up wherever it waits.
         let mut write_back = WriteBack { file: self, outcome: Err(Errno::EIO) };
         write_back.outcome = self.queue_pages(offset, data).await;
         write_back.outcome?;
-        if self.volume.with_pages(self.ino, |pages| pages.may_outlast_close) == Some(true) {
+        if let Some(gathering) = self.gather(request) {
+            self.volume.acknowledged(self.written()?).await;
+            drop(gathering);
             // The inode keeps a refusal for the next call, and the mount for its exit code.
             _ = self.sync().await;
         }
         Ok(())
+    }
+
+    /// `None` if a write-back that has been queued needs no sync of its own.
+    fn gather(&self, request: RequestId) -> Option<Gathering<'_>> {
+        let State { pages, .. } = &mut *self.volume.state.lock();
+        let pages = pages.get_mut(&self.ino)?;
+        (pages.may_outlast_close && pages.gathering.is_none_or(|other| request < other)).then(|| {
+            pages.gathering = Some(request);
+            Gathering(self, request)
+        })
     }
 
     /// A mapping lasts beyond the `close` of its descriptor, and no call follows its last write-back.
