@@ -102,6 +102,10 @@ pub fn split(path: &Path) -> (&[u8], &[u8]) {
     path.iter().rposition(|&byte| byte == b'/').map_or((&[], path), |at| (&path[..at], &path[at + 1..]))
 }
 
+pub fn parent_of(path: &Path) -> Path {
+    Path::dir(split(path).0).expect("a path's parent is a path")
+}
+
 impl Cache {
     fn dir(&mut self, path: &[u8]) -> &mut Dir {
         if !self.dirs.contains_key(path) {

@@ -15,8 +15,9 @@ use plait_model::{OrderKey, SessionId, Time};
 use rustc_hash::FxHashMap;
 
 use crate::backlog::Edit;
-use crate::cache::Asked;
+use crate::cache::{Asked, parent_of, split};
 use crate::errors::{Result, ensure};
+use crate::numbers::{Numbers, Slot};
 use crate::predict::{UNSTAMPED, is_same_file, predict, stamp};
 use crate::scratch::{Scratch, ScratchDir};
 use crate::times;
@@ -58,6 +59,8 @@ pub struct Inode {
     /// The name that a twin has stood in for, until the file changes. Its version may be of that name.
     former: Option<Stat>,
     pub link: Link,
+    /// Where it got its number.
+    slot: Slot,
     /// The size that the kernel has.
     pub kernel_size: u64,
     /// While it is closed, the state of the file that all the kernel's pages are from.
@@ -98,8 +101,9 @@ pub struct Inode {
 }
 
 impl Inode {
-    fn new(stat: Stat) -> Self {
+    fn new(stat: Stat, slot: Slot) -> Self {
         Self {
+            slot,
             kernel_size: stat.size,
             stat,
             twins: Vec::new(),
@@ -238,13 +242,15 @@ fn is_untouched(old: &Stat, now: &Stat, own: SessionId) -> bool {
 pub struct Inodes {
     by_number: FxHashMap<u64, Inode>,
     by_path: BTreeMap<Path, u64>,
+    numbers: Numbers,
     own: SessionId,
 }
 
 impl Inodes {
     pub fn new(own: SessionId) -> Self {
-        let by_number = [(ROOT, Inode::new(Stat::implicit_dir(Path::default())))].into_iter().collect();
-        Self { by_number, by_path: [(Path::default(), ROOT)].into(), own }
+        let by_number =
+            [(ROOT, Inode::new(Stat::implicit_dir(Path::default()), Slot::default()))].into_iter().collect();
+        Self { by_number, by_path: [(Path::default(), ROOT)].into(), numbers: Numbers::default(), own }
     }
 
     pub fn get(&mut self, ino: u64) -> Result<&mut Inode> {
@@ -274,21 +280,47 @@ impl Inodes {
         self.by_number.get(&self.at(path)?)?.names().find(|name| name.path == *path)
     }
 
-    /// The number that the path has or would get. It follows from the path, so it outlasts the kernel's caches.
-    pub fn number(&self, path: &Path) -> u64 {
+    /// The number that the path has or would get.
+    pub fn number(&mut self, path: &Path) -> u64 {
         self.at(path).unwrap_or_else(|| {
-            let first = (plait_model::path::hash("", path.as_bytes()) >> 2).max(ROOT);
-            (first..).find(|ino| !self.by_number.contains_key(ino)).expect("the numbers do not run out")
+            let slot = self.slot(path);
+            self.free_number(slot)
         })
+    }
+
+    fn slot(&mut self, path: &Path) -> Slot {
+        let (mut dir, mut unknown) = (parent_of(path), Vec::new());
+        let mut number = loop {
+            if let Some(number) = self.at(&dir).or(dir.is_root().then_some(ROOT)) {
+                break number;
+            }
+            unknown.push(split(&dir).1.to_vec());
+            dir = parent_of(&dir);
+        };
+        for name in unknown.iter().rev() {
+            number = self.free_number(Slot::of(number, name));
+        }
+        Slot::of(number, split(path).1)
+    }
+
+    /// For a file that the kernel does not know. It may still know one that has left the slot.
+    fn free_number(&mut self, slot: Slot) -> u64 {
+        while self.by_number.contains_key(&self.numbers.at(slot)) {
+            self.numbers.renew(slot);
+        }
+        self.numbers.at(slot)
     }
 
     /// Counts one reference by the kernel to the inode at the path, which is made if there is none.
     pub fn remember(&mut self, stat: &Stat) -> (u64, &mut Inode) {
-        let ino = self.number(&stat.path);
-        let inode = self.by_number.entry(ino).or_insert_with(|| {
+        let ino = self.at(&stat.path).unwrap_or_else(|| {
+            let slot = self.slot(&stat.path);
+            let ino = self.free_number(slot);
             self.by_path.insert(stat.path.clone(), ino);
-            Inode::new(stat.clone())
+            self.by_number.insert(ino, Inode::new(stat.clone(), slot));
+            ino
         });
+        let inode = self.by_number.get_mut(&ino).expect("every path has its inode");
         inode.lookups += 1;
         (ino, inode)
     }
@@ -329,10 +361,10 @@ impl Inodes {
         let Some(inode) = self.by_number.get_mut(&ino).filter(|_| ino != ROOT) else { return };
         inode.lookups = inode.lookups.saturating_sub(lookups);
         if inode.lookups == 0 && inode.handles == 0 && inode.twins.is_empty() {
-            if inode.is_named() {
-                self.by_path.remove(&inode.stat.path);
-            }
-            self.by_number.remove(&ino);
+            let Some(inode) = self.by_number.remove(&ino).filter(Inode::is_named) else { return };
+            self.by_path.remove(&inode.stat.path);
+            let slot = self.slot(&inode.stat.path);
+            self.numbers.moved(ino, inode.slot, slot);
         }
     }
 
@@ -460,6 +492,30 @@ mod tests {
                 inodes.observe(ino, &found.path, Some(&found));
             }
             assert!(!inodes.get(ino).unwrap().is_named());
+        }
+    }
+
+    #[test]
+    fn a_file_keeps_its_number_when_the_kernel_forgets_it() {
+        let path = |name: &str| Path::file(name).unwrap();
+        for (is_made_first, is_parent_first) in [(false, false), (false, true), (true, false), (true, true)] {
+            let mut inodes = Inodes::new(1);
+            let find = |inodes: &mut Inodes, dir: &str| {
+                [dir.into(), format!("{dir}/f")]
+                    .map(|name| inodes.remember(&Stat::implicit_dir(path(&name))).0)
+            };
+            let forget = |inodes: &mut Inodes, [dir, file]: [u64; 2]| {
+                let order = if is_parent_first { [dir, file] } else { [file, dir] };
+                order.into_iter().for_each(|ino| inodes.forget(ino, 1));
+            };
+            let old = find(&mut inodes, "out");
+            inodes.rename(&path("out"), &path("old"), OrderKey::default());
+            let early = is_made_first.then(|| find(&mut inodes, "out"));
+            forget(&mut inodes, old);
+            let new = early.unwrap_or_else(|| find(&mut inodes, "out"));
+            forget(&mut inodes, new);
+            assert!(new.iter().all(|ino| !old.contains(ino)));
+            assert_eq!([find(&mut inodes, "out"), find(&mut inodes, "old")], [new, old]);
         }
     }
 

@@ -16,6 +16,7 @@ mod inodes;
 mod interrupts;
 mod kernel;
 mod lease;
+mod numbers;
 mod originals;
 mod owners;
 mod place;

@@ -147,7 +147,7 @@ impl Volume {
     }
 
     fn add_entries(&self, dir: &mut OpenDir, children: Vec<Stat>) {
-        let inodes = &self.state.lock().inodes;
+        let inodes = &mut self.state.lock().inodes;
         for stat in children {
             let name = split(&stat.path).1;
             if name.len() <= KERNEL_NAME {

@@ -45,7 +45,7 @@ use self::pump::Progress;
 pub use self::space::Space;
 pub use self::xattrs::awaited_by;
 use crate::backlog::Backlog;
-use crate::cache::{Asked, Cache, split};
+use crate::cache::{Asked, Cache, parent_of};
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::{Inode, Inodes, ROOT};
 use crate::place::Root;
@@ -266,8 +266,4 @@ impl Volume {
         let granted = AccessFlags::from_bits_truncate((stat.mode >> 6).into());
         ensure(!self.checks_modes || granted.contains(access), Errno::EACCES)
     }
-}
-
-fn parent_of(path: &Path) -> Path {
-    Path::dir(split(path).0).expect("a path's parent is a path")
 }
