@@ -14,6 +14,8 @@ they could be fooled. Cuts, the floor, the census and the status took such a rec
    was made after the cut took the flush, since any later rename could name those bytes again. A site that may lack bytes asks its own cutter the same.
 5. **Lost bytes replace nothing.** Once they are declared lost, a put over a file and an overwrite within it count for nothing, and an append adds no bytes.
    A put with nothing under it, and a write into a hole or past the end, fail as lost, since they would otherwise vanish or read as zeros.
+6. **Nor does what rests on them.** A rename's departure lists the bytes that its put names, and is as hollow as that put. A write through an open file needs the record that
+   began the file. Freeing goes by the same tests as reading, with what the site lacks in the place of what is lost (`absent.rs`).
 
 With those, hollow records are safe enough to take from any site, which ends the wedges between sites of unequal size.
 
@@ -34,5 +36,4 @@ With those, hollow records are safe enough to take from any site, which ends the
 - After a declared loss, the first read of a file looks at all of its pieces.
 
 ## Still open
-A rename of a file that is only partly lost counts for nothing if its target exists, though the source is gone. The rest of its bytes stay on disk until the
-target is replaced, but no path shows them. Undoing the whole rename needs a loss that names one log, which the topology cannot express.
+A path shows one file. So a flushed version is still displaced if its path was [used again](bugs/a_rotated_log_keeps_what_was_flushed.md) after a rename of lost bytes.

@@ -7,6 +7,6 @@ lost. The source was gone and the target had its earlier contents, so no path sh
 
 **Cause.** A put over a file counts for nothing if it names lost bytes, but the rename's removal of its source still counts.
 
-**Fix.** None yet. Undoing the whole rename needs [a loss that names one log](../hollow-copies.md#still-open).
+**Fix.** The removal [counts for nothing too](a_flushed_file_outlasts_a_lost_rewrite_and_its_rename.md), so both paths keep their flushed contents.
 
-**Test.** `a_rename_of_a_partly_lost_file_keeps_the_rest_of_it` in `crates/sim/tests/sim/known_issues.rs`, expected to fail.
+**Test.** `a_rename_of_a_partly_lost_file_keeps_the_rest_of_it` in `crates/sim/tests/sim/hollow.rs`.

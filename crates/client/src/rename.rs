@@ -5,7 +5,7 @@ mod writers;
 
 use std::collections::BTreeSet;
 
-use plait_model::change::{Moved, meta_bytes};
+use plait_model::change::{Freight, Moved, meta_bytes};
 use plait_model::late::Departure;
 use plait_model::query::{Detail, File, Stat};
 use plait_model::{Change, Kind, OrderKey, Path, Piece, limits, mode, path};
@@ -54,6 +54,8 @@ struct Plan {
     dirs: Vec<(Stat, usize, usize)>,
     /// The empty directory whose record it replaces.
     replaced: Option<Path>,
+    /// [`Freight::losses`], from before the view was read.
+    losses: u32,
 }
 
 /// It takes nothing, but it dates the parent, and tells programs that are inside that the directory has gone.
@@ -66,7 +68,8 @@ impl Plan {
         change.check().map_err(Error::Invalid)?;
         let meta = if let Change::Put { attrs, .. } = &change { meta_bytes(&attrs.meta) } else { 0 };
         let sessions = change.moved().map_or(0, |moved| moved.seen.len());
-        let size = path.as_bytes().len() + meta + 32 * (1 + change.pieces().len() + sessions);
+        let ranges = change.freight().map_or(0, |freight| freight.ranges.len());
+        let size = path.as_bytes().len() + meta + 32 * (1 + change.pieces().len() + sessions + ranges);
         // It stays with the put before it, so that no loss of a batch takes a file from both of its paths.
         if size > self.room && change.moved().is_none() {
             self.drafts.push(Draft::default());
@@ -79,8 +82,10 @@ impl Plan {
 
     async fn add(&mut self, view: &Reader, file: File, to: Path, keep_source: bool) -> Result<()> {
         let File { stat, pieces, moved, vouchers } = view.whole_layout(file).await?;
+        let departures =
+            (!keep_source).then(|| parts::departures(&stat, moved, &Freight::of(&pieces, self.losses)));
+        let mut departures = departures.into_iter().flatten();
         let mut arrivals = parts::arrivals(stat.attrs(), pieces, vouchers).into_iter();
-        let mut departures = (!keep_source).then(|| parts::departures(&stat, moved)).into_iter().flatten();
         let (put, vouchers) = arrivals.next().expect("a file begins with a put");
         self.push(to.clone(), put)?;
         let number = self.drafts.len() - 1;
@@ -135,6 +140,7 @@ impl Plan {
 }
 
 async fn plan(
+    mut plan: Plan,
     view: &Reader,
     from: &Path,
     to: &Path,
@@ -149,7 +155,6 @@ async fn plan(
         children.next_file(),
         occupants.next()
     )?;
-    let mut plan = Plan::default();
     if top.is_none() && child.is_none() {
         return Err(Error::NotFound(from.clone()));
     } else if from == to {
@@ -283,7 +288,7 @@ impl Session {
         let mut top = view.layout(top).await?;
         while let Some(file) = below.next_file().await?.or_else(|| top.take()) {
             let File { stat, moved, .. } = view.whole_layout(file).await?;
-            for change in parts::departures(&stat, moved) {
+            for change in parts::departures(&stat, moved, &Freight::default()) {
                 queued.push(self.queue(view.removal(&stat.path, change)).await?);
             }
         }
@@ -298,7 +303,7 @@ impl Session {
         let mut view = self.latest();
         let Some(file) = view.request_file(Read::Layout(path.clone())).await? else { return Ok(Vec::new()) };
         let File { stat, moved, .. } = view.whole_layout(file).await?;
-        let changes = parts::departures(&stat, moved).into_iter();
+        let changes = parts::departures(&stat, moved, &Freight::default()).into_iter();
         Ok(changes.map(|change| view.removal(path, change.split_file().0)).collect())
     }
 
@@ -328,6 +333,7 @@ impl Session {
         if self.port().inspect(|machine| machine.paths_under_way().any(|path| gate::touches(&ends, path))) {
             self.port().drain(self.0.timeout).await?;
         }
+        let mut blank = Plan { losses: self.port().inspect(|machine| machine.losses()), ..Plan::default() };
         let mut view = self.latest();
         let read = Read::PlainLayout { from: from.clone(), to: to.clone() };
         let (is_behind, mut layout, ()) =
@@ -339,12 +345,11 @@ impl Session {
         let Plan { mut drafts, replaced, .. } = match layout {
             // Only the shards that own the two paths have been asked.
             Some(file) if from != to => {
-                let mut plan = Plan::default();
                 each(&file.stat)?;
-                plan.add(&view, kind.narrow(file), to, kind.keeps_source()).await.map(|()| plan)?
+                blank.add(&view, kind.narrow(file), to, kind.keeps_source()).await.map(|()| blank)?
             }
             _ if kind == Relocation::RenameIfFile => return Ok(None),
-            _ => plan(&view, &from, &to, kind, each).await?,
+            _ => plan(blank, &view, &from, &to, kind, each).await?,
         };
         drafts.iter_mut().for_each(|draft| draft.lease.clone_from(&view.lease));
         if drafts.is_empty() {

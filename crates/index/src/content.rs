@@ -169,13 +169,18 @@ impl Reader<'_> {
     /// new one depends on. It is named only where it would pass for a part of this file.
     fn moved(&self, name: &[u8], version: &Version, after: Option<SessionId>, most: usize) -> Result<Moved> {
         let mut seen = BTreeMap::new();
-        self.replay(name, version, Wanted::KeysFrom(OrderKey::default()), |record, _, _| {
-            if Some(record.key) > version.floor && Some(record.key.session) > after {
-                seen.insert(record.key.session, record.key);
+        let mut see = |key: OrderKey| {
+            if Some(key) > version.floor && Some(key.session) > after {
+                let last = seen.entry(key.session).or_insert(key);
+                *last = key.max(*last);
                 if seen.len() > most {
                     seen.pop_last();
                 }
             }
+        };
+        version.undone.into_iter().for_each(|(key, _)| see(key));
+        self.replay(name, version, Wanted::KeysFrom(OrderKey::default()), |record, _, _| {
+            see(record.key);
             Ok(ControlFlow::Continue(()))
         })?;
         let born = version.state.inode.as_ref().map(|inode| inode.born);

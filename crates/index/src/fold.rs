@@ -95,6 +95,10 @@ impl Shape {
             && (self.regular || matches!(change, Change::SetAttrs { .. }))
     }
 
+    pub fn began_at(&self, key: OrderKey) -> bool {
+        self.born == Some(key)
+    }
+
     /// Whether the change would only put other bytes in the place of a regular file's.
     pub fn is_replaced_by(&self, change: &Change) -> bool {
         match change {
@@ -122,7 +126,8 @@ impl Shape {
             Change::Truncate { size } => (end.min(*size), *size, 0, true),
             Change::Rewrite => (0, 0, 0, true),
             Change::SetAttrs { .. } | Change::MovedAway(_) => return None,
-            Change::ToFile { .. } | Change::Departed(_) | Change::RewriteAs { .. } => return None,
+            Change::ToFile { .. } | Change::RewriteAs { .. } => return None,
+            Change::Departed(_) | Change::DepartedWith { .. } => return None,
         };
         let written = at.min(LONGEST)..at.saturating_add(len).min(LONGEST);
         let edit = Edit { was: end, erased: kept..self.size, size: kept.max(written.end), written };
@@ -185,11 +190,14 @@ impl Inode {
         Stat { path, kind, size, mtime, mode, meta, last: Some(last), lineage, dated }
     }
 
-    /// Follows the operation with this key, if that began the file.
-    pub fn begin(&mut self, key: OrderKey, mode: Option<u16>, mask: &Mask) {
+    /// Follows the operation with this key, if that began the file. Writers who open it after an `undone` rename name
+    /// that as its beginning, or their writes would pass for late ones.
+    pub fn begin(&mut self, key: OrderKey, mode: Option<u16>, mask: &Mask, undone: Option<OrderKey>) {
         if self.born == key {
             self.mode = mode.unwrap_or(self.mode);
             self.taken = mask.highest().filter(|taken| *taken > key);
+            self.rewritten =
+                self.rewritten.max(undone.filter(|undone| self.kind == Kind::File && *undone > key));
         }
     }
 
@@ -270,7 +278,7 @@ impl State {
         }
         if let (Some(inode), Some(edit)) = (&mut self.inode, &edit) {
             (inode.size, inode.mtime, inode.last) = (edit.size, mtime, key);
-            inode.rewritten = self.shape.rewritten;
+            inode.rewritten = inode.rewritten.max(self.shape.rewritten);
             inode.writes += 1;
             inode.note(key);
         }

@@ -16,6 +16,7 @@ use crate::record::{Record, Records, Sight};
 use crate::summaries::{HotPath, Summaries, Summary, Unfolded};
 use crate::table::{Cursor, Table};
 use crate::tuning::Tuning;
+use crate::undoing::Sequel;
 use crate::vacancies::Vacancies;
 use crate::version::{Segment, Version, Wanted};
 
@@ -43,7 +44,7 @@ struct Descent {
     /// Whether it ended at the top of a summary, which it continues.
     resumes: bool,
     newest: Option<OrderKey>,
-    /// Or the last void truncation, which changes the records below it too.
+    /// Or the last void truncation, or write that keeps a rename from being undone. They change the records below too.
     last_rename: Option<OrderKey>,
     /// The oldest records to apply, newest first.
     held: Vec<Record>,
@@ -61,7 +62,7 @@ impl Descent {
         most_rows: usize,
         tuning: &Tuning,
     ) -> Result<Option<Self>> {
-        let (mut found, mut truncations) = (Self::default(), Vec::new());
+        let (mut found, mut truncations, mut sequel) = (Self::default(), Vec::new(), Sequel::default());
         let mut top = summary.map(|summary| summary.top);
         while let Some(row @ (key, _)) = records.peek()? {
             if Some(key) <= found.start.floor {
@@ -75,11 +76,23 @@ impl Descent {
             let Some(record) = records.take(row)? else { continue };
             found.newest.get_or_insert(key);
             if let Change::MovedAway(moved) = &record.change {
+                found.start.positions.extend(record.positions());
+                found.last_rename =
+                    found.last_rename.max(record.freight_lost.and(sequel.write)).max(Some(key));
+                if let Some(declared) = record.freight_lost.filter(|&declared| sequel.lets_undo(declared)) {
+                    let (_, latest) = found.start.undone.get_or_insert((key, declared));
+                    *latest = declared.max(*latest);
+                    continue;
+                }
+                sequel.pass(&record);
                 found.start.mask.add(key, moved);
                 found.start.floor = found.start.mask.through;
-                found.start.positions.extend(record.positions());
-                found.last_rename.get_or_insert(key);
             } else if !found.start.mask.hides(key) {
+                sequel.pass(&record);
+                let undone = summary.and_then(|summary| summary.version.undone);
+                if undone.is_some_and(|(_, declared)| !sequel.lets_undo(declared)) {
+                    top = None;
+                }
                 if fold::resets(&record.change) && !record.is_hollow {
                     found.start.floor = Some(key);
                 }

@@ -97,10 +97,9 @@ fn stored_parts(table: &dyn Table, name: &[u8], low: OrderKey) -> Result<Vec<Par
 }
 
 fn departure(change: &[u8]) -> Option<Departure> {
-    if let Ok(Change::Departed(departure)) = codec::decode(change, "change") {
-        Some(*departure)
-    } else {
-        None
+    match codec::decode(change, "change").ok()? {
+        Change::Departed(departure) | Change::DepartedWith { departure, .. } => Some(*departure),
+        _ => None,
     }
 }
 
@@ -178,7 +177,8 @@ impl Finder<'_> {
             } else if let Some(part) = departure(change) {
                 let mut row = key::departures(name);
                 key::push_record(&mut row, key, position);
-                self.rows.push(&row, &[&[record::NO_CHANGE], change]);
+                let plain = codec::encode(&Change::Departed(part.clone().into()));
+                self.rows.push(&row, &[&[record::NO_CHANGE], &plain]);
                 parts.push((key, position, part));
             }
         }

@@ -2,8 +2,9 @@
 //! arrival, and answers queries at any view that its frontier covers.
 //!
 //! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `folders`, `late`, `voided`, `history`, `summaries`, `version`,
-//! `record`, and then `fold`, `key` and `table`. docs/index.md has the stored format.
+//! `undoing`, `record`, and then `absent`, `fold`, `key` and `table`. docs/index.md has the stored format.
 
+mod absent;
 mod activity;
 mod content;
 mod error;
@@ -25,6 +26,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod tuning;
+mod undoing;
 mod vacancies;
 mod verdict;
 mod version;

@@ -6,13 +6,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use plait_model::change::{Amendment, Verb};
+use plait_model::change::{Amendment, Freight, Verb};
 use plait_model::codec::{self, Damaged};
 use plait_model::cut::{EVERY_LOG, keep_highest};
+use plait_model::ranges::LaneRanges;
 use plait_model::stencil::Stencil;
 use plait_model::topology::Lost;
-use plait_model::{Block, Change, Cut, Offset, OrderKey, Piece, Position, View, late, limits};
+use plait_model::{Block, Change, Cut, Offset, OrderKey, Piece, Position, Time, View, late, limits};
+use rustc_hash::FxHashMap;
 
+use crate::absent::Absent;
 use crate::error::Result;
 use crate::key;
 use crate::table::{Cursor, Rows, Table};
@@ -77,6 +80,11 @@ pub struct Record {
     pub clears: bool,
     /// The mode of the file, if this begins one and is no put.
     pub mode: Option<u16>,
+    /// What a rename names at the new path.
+    freight: Option<Box<Freight>>,
+    /// When some of that was declared lost, or else the parts that the site lacks. Both are known after a look.
+    pub freight_lost: Option<Time>,
+    pub freight_lacked: LaneRanges,
     position: Position,
     resent: Vec<Position>,
     /// In a late file, the [`key::partner`] of each copy.
@@ -84,6 +92,8 @@ pub struct Record {
     pub in_parts: bool,
     /// It names bytes that are not to be had, so it takes no other version's place. See [`Self::look_for`].
     pub is_hollow: bool,
+    /// What began its file is lost, or is a hollow put. So it belongs to no file that began earlier.
+    pub is_orphan: bool,
     /// Some of its pieces are runs of zeros. That too is known only after a look.
     pub is_sparse: bool,
     /// For the put that begins a rename in several parts: where a lost range starts that may have had a later part.
@@ -104,6 +114,7 @@ impl Record {
         });
         let clears = matches!(change, Change::ToFile { amendment: Amendment::Clear, .. });
         let mode = if let Change::RewriteAs { mode } = change { Some(mode) } else { None };
+        let freight = change.freight().cloned().map(Box::new);
         let (change, to_file) = change.split_file();
         let record = Self {
             key,
@@ -113,11 +124,15 @@ impl Record {
             seen,
             clears,
             mode,
+            freight,
+            freight_lost: None,
+            freight_lacked: LaneRanges::default(),
             position,
             resent: Vec::new(),
             partners: Vec::new(),
             in_parts: flag == IN_PARTS,
             is_hollow: false,
+            is_orphan: false,
             is_sparse: false,
             lost_after: None,
         };
@@ -174,18 +189,23 @@ impl Record {
         Piece::total_size(self.change.pieces())
     }
 
-    /// Finds out whether it is hollow: whether `is_absent` holds for a block that it names. Gives the number of
-    /// its pieces.
-    pub fn look_for(
-        &mut self,
-        table: &dyn Table,
-        name: &[u8],
-        is_absent: impl Fn(Block) -> bool,
-    ) -> Result<usize> {
+    /// Finds out whether it is hollow: whether a block that it names, or some of its freight, is `absent`.
+    /// Gives the number of its pieces.
+    pub fn look_for(&mut self, table: &dyn Table, name: &[u8], absent: Absent) -> Result<usize> {
+        if absent.is_empty() {
+            return Ok(0);
+        } else if let Some(freight) = &self.freight {
+            self.freight_lost = absent.loss_of(freight);
+            if self.freight_lost.is_none() {
+                self.freight_lacked = absent.lacked_of(freight);
+            }
+            self.is_hollow = self.freight_lost.is_some() || !self.freight_lacked.is_empty();
+            return Ok(freight.ranges.len());
+        }
         let (mut is_hollow, mut is_sparse, mut pieces) = (false, false, 0);
         self.pieces(table, name, 0..self.size(), |_, piece| {
             pieces += 1;
-            is_hollow |= piece.block().is_some_and(&is_absent);
+            is_hollow |= piece.block().is_some_and(|block| absent.has_some_of(block));
             is_sparse |= piece.block().is_none();
             true
         })?;
@@ -198,7 +218,7 @@ impl Record {
     fn less_lost_append(mut self) -> Self {
         if let (Change::Append { pieces }, true) = (&mut self.change, self.is_hollow) {
             pieces.clear();
-            (self.in_parts, self.is_hollow) = (false, false);
+            self.in_parts = false;
         }
         self
     }
@@ -287,9 +307,36 @@ pub fn is_lost(lost: &[Lost], position: Position) -> bool {
     lost.iter().any(|lost| lost.lane == position.lane && lost.range.contains(&last))
 }
 
-pub fn has_lost_bytes(lost: &[Lost], block: Block) -> bool {
-    let Range { start, end } = block.range();
-    lost.iter().any(|lost| lost.lane == block.lane && lost.range.start < end && start < lost.range.end)
+/// Whether the path has an operation with this key that is sure to be part of its file, by a copy that `counts`.
+/// Also gives the number of pieces that it looked at.
+pub fn has_beginning(
+    table: &dyn Table,
+    name: &[u8],
+    born: OrderKey,
+    absent: Absent,
+    counts: impl Fn(Position) -> bool,
+) -> Result<(bool, usize)> {
+    let mut from = name.to_vec();
+    key::push_order(&mut from, born);
+    let (mut cursor, mut pieces) = (Cursor::name_from(table, name, &from)?, 0);
+    while let Some((row, value)) = cursor.row() {
+        let (key, position) = key::parse_record(row)?;
+        if key != born {
+            break;
+        } else if counts(position)
+            && !is_lost(absent.lost, position)
+            && let Some(mut copy) = Record::decode(key, position, value)
+        {
+            if matches!(copy.change, Change::Put { .. }) {
+                pieces += copy.look_for(table, name, absent)?;
+            }
+            if !copy.is_hollow {
+                return Ok((true, pieces));
+            }
+        }
+        cursor.advance()?;
+    }
+    Ok((false, pieces))
 }
 
 /// The operations of one path, newest first.
@@ -301,6 +348,8 @@ pub struct Records<'a, 'b> {
     pub rows: usize,
     /// The rows passed over because the view lacks them.
     pub unseen: Vec<(OrderKey, Position)>,
+    /// What [`has_beginning`] has said.
+    beginnings: FxHashMap<OrderKey, bool>,
 }
 
 impl<'a, 'b> Records<'a, 'b> {
@@ -309,7 +358,7 @@ impl<'a, 'b> Records<'a, 'b> {
         if cursor.row().is_some_and(|(key, _)| key::is_hint(key) && key::name_of(key) == name) {
             cursor.advance()?;
         }
-        Ok(Self { cursor, name, sight, rows: 0, unseen: Vec::new() })
+        Ok(Self { cursor, name, sight, rows: 0, unseen: Vec::new(), beginnings: FxHashMap::default() })
     }
 
     /// The key and position of the next row, whether or not it counts.
@@ -354,15 +403,25 @@ impl<'a, 'b> Records<'a, 'b> {
     }
 
     /// Says how many pieces that took.
-    fn look_for_losses(&self, record: &mut Record) -> Result<usize> {
+    fn look_for_losses(&mut self, record: &mut Record) -> Result<usize> {
         let (lost, Position { lane, end, .. }) = (self.sight.lost, record.position);
         if lost.is_empty() {
             return Ok(0);
         }
-        let pieces = record.look_for(self.cursor.table(), self.name, |block| has_lost_bytes(lost, block))?;
+        let (table, absent) = (self.cursor.table(), Absent::declared(lost));
+        let mut pieces = record.look_for(table, self.name, absent)?;
         if pieces >= limits::PIECES && matches!(record.change, Change::Put { .. }) {
             let later = lost.iter().find(|lost| lost.lane == lane && lost.range.end > end);
             record.lost_after = later.map(|lost| lost.range.start);
+        }
+        if let Some(born) = record.to_file {
+            if !self.beginnings.contains_key(&born) {
+                let counts = |position| self.sight.view.contains(position);
+                let (has_begun, looked_at) = has_beginning(table, self.name, born, absent, counts)?;
+                self.beginnings.insert(born, has_begun);
+                pieces += looked_at;
+            }
+            record.is_orphan = !self.beginnings[&born];
         }
         Ok(pieces)
     }
@@ -375,7 +434,7 @@ impl<'a, 'b> Records<'a, 'b> {
         // A summary remembers what a look at many pieces has found.
         let is_hollow = |put: &Record| {
             let mut blocks = put.change.pieces().iter().filter_map(Piece::block);
-            put.in_parts || blocks.any(|block| has_lost_bytes(self.sight.lost, block))
+            put.in_parts || blocks.any(|block| Absent::declared(self.sight.lost).has_some_of(block))
         };
         Ok(put.filter(|put| self.sight.lost.is_empty() || !is_hollow(put)))
     }

@@ -7,17 +7,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use plait_model::cut::keep_highest;
+use plait_model::ranges::LaneRanges;
 use plait_model::retained::Kept;
 use plait_model::stencil::Stencil;
-use plait_model::topology::Lost;
-use plait_model::{Block, Change, Cut, Kind, LaneId, Offset, OrderKey, Position, Ranges, Retained};
+use plait_model::{Block, Change, Cut, Kind, LaneId, Offset, OrderKey, Position, Ranges, Retained, Time};
 use rustc_hash::FxHashMap;
 
+use crate::absent::Absent;
 use crate::error::Result;
 use crate::fold::{self, Mask};
 use crate::key;
 use crate::record::{self, Record};
 use crate::table::Table;
+use crate::undoing::Sequel;
 use crate::voided::{self, End};
 
 const MOST_PUT_OFF: usize = 16;
@@ -44,6 +46,11 @@ struct Descent {
     is_cleared: bool,
     /// Likewise the bytes in which patches stand for a block.
     patched: BTreeMap<(OrderKey, Block), Ranges>,
+    sequel: Sequel,
+    /// What renames take that may yet be undone, because the site lacks some of their freight.
+    leaving: Mask,
+    /// The parts that it lacks. Only the new path keeps those named, or no delete there could end the lack.
+    lacked: LaneRanges,
 }
 
 /// The last record of a cut.
@@ -75,8 +82,21 @@ impl Descent {
         let is_rename = matches!(change, Change::MovedAway(_));
         let applies = Some(*key) > self.base && (is_rename || !self.mask.hides(*key));
         let mut decides = 0..0;
+        // A declaration that is still to come is later than all that the floor has.
+        let is_hollow = record.is_hollow
+            && (!is_rename || self.sequel.lets_undo(record.freight_lost.unwrap_or(Time::MAX)));
+        // It may leave, and what it covers stay.
+        let may_leave = !is_rename && self.leaving.hides(*key) && Some(*key) > self.leaving.through;
+        let counts = applies && !is_hollow && !may_leave;
+        if counts {
+            self.sequel.pass(record);
+        }
         match change {
-            _ if !applies || record.is_hollow => {}
+            Change::MovedAway(moved) if applies && is_hollow && record.freight_lost.is_none() => {
+                self.leaving.add(*key, moved);
+                self.lacked.extend(record.freight_lacked.iter());
+            }
+            _ if !counts => {}
             Change::MovedAway(moved) => {
                 self.mask.add(*key, moved);
                 self.base = self.mask.through;
@@ -96,10 +116,10 @@ impl Descent {
         let begins = matches!(change, Change::Put { attrs, .. } if attrs.kind == Kind::File);
         let (born, is_seen) = (record.to_file.or(begins.then_some(*key)), record.is_among(&self.seen));
         self.last = Some(Last { key: *key, applies, decides, born, is_seen });
-        if record.clears && applies {
+        if record.clears && counts {
             self.clearing = record.to_file.map(|born| (born, *key));
         }
-        if let Some(seen) = record.seen.as_ref().filter(|_| applies) {
+        if let Some(seen) = record.seen.as_ref().filter(|_| counts) {
             self.seen.extend(seen.iter());
             keep_highest(&mut self.seen);
         }
@@ -114,7 +134,7 @@ impl Descent {
         }
     }
 
-    /// Whether later records have overwritten these bytes of the last, which are in `block`.
+    /// Whether later records have overwritten or taken these bytes of the last, which are in `block`.
     fn covers(&self, bytes: &Range<u64>, block: Block) -> bool {
         let covers_in = |born: OrderKey| match *bytes == (0..u64::MAX) {
             true => self.emptied.contains(&born),
@@ -123,9 +143,14 @@ impl Descent {
                 .flatten()
                 .any(|decided| decided.covers(bytes)),
         };
+        let has_left =
+            |key| self.lacked.of(block.lane).bytes_within(block.range()) > 0 && self.leaving.hides(key);
         self.decided.covers(bytes)
             || (self.is_cleared && *bytes == (0..u64::MAX))
-            || self.last.as_ref().is_some_and(|last| last.is_seen || last.born.is_some_and(covers_in))
+            || self
+                .last
+                .as_ref()
+                .is_some_and(|last| last.is_seen || has_left(last.key) || last.born.is_some_and(covers_in))
     }
 }
 
@@ -177,7 +202,7 @@ impl Snapshots<'_> {
 pub struct Judge<'a> {
     floor: &'a Cut,
     snapshots: Snapshots<'a>,
-    lost: &'a [Lost],
+    absent: Absent<'a>,
     name: Vec<u8>,
     at_floor: Descent,
     /// By the numbers of the cuts that are kept of the path's container, once the floor has left some doubt.
@@ -196,14 +221,14 @@ pub struct Judge<'a> {
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(retained: &'a Retained, lost: &'a [Lost]) -> Self {
+    pub fn new(retained: &'a Retained, absent: Absent<'a>) -> Self {
         let (name, at_floor, at_kept, put_off, applying) = Default::default();
         let (floor, snapshots) =
             (&*retained.floor, Snapshots { kept: &retained.kept, reaches: FxHashMap::default() });
         Self {
             floor,
             snapshots,
-            lost,
+            absent,
             name,
             at_floor,
             at_kept,
@@ -224,7 +249,7 @@ impl<'a> Judge<'a> {
             self.put_off.clear();
         }
         let needed = || record.partners.iter().copied().chain([position]);
-        let is_lost = needed().any(|position| record::is_lost(self.lost, position));
+        let is_lost = needed().any(|position| record::is_lost(self.absent.lost, position));
         self.is_open = is_lost || !needed().all(|position| self.floor.contains(position));
         self.applying.0 = !self.is_open && self.at_floor.applies(record);
         if self.is_open {
@@ -278,8 +303,8 @@ impl<'a> Judge<'a> {
             return Ok(false);
         };
         if self.ends.is_none() {
-            let ends = self.ends.insert(voided::final_ends(table, &self.name)?);
-            ends.retain(|&(_, at)| self.floor.contains(at) && !record::is_lost(self.lost, at));
+            let ends = self.ends.insert(voided::final_ends(table, &self.name, self.absent)?);
+            ends.retain(|&(_, at)| self.floor.contains(at));
         }
         let container = key::container_of(&self.name);
         let kept =
@@ -295,7 +320,7 @@ impl<'a> Judge<'a> {
         let kept = self.at_kept.iter_mut().flatten().map(|(_, descent)| descent);
         for descent in kept.chain([&mut self.at_floor]).filter(|descent| !descent.is_cleared) {
             if let Some((born, key)) = descent.clearing.take() {
-                descent.is_cleared = voided::keeps_its_file(table, &self.name, self.lost, born, key)?;
+                descent.is_cleared = voided::keeps_its_file(table, &self.name, self.absent, born, key)?;
             }
         }
         Ok(())

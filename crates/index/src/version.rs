@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use plait_model::change::meta_bytes;
 use plait_model::cut::condense;
-use plait_model::{Change, Cut, OrderKey, Position, Ranges, limits};
+use plait_model::{Change, Cut, OrderKey, Position, Ranges, Time};
 
 use crate::fold::{Mask, Shape, State};
 use crate::record::Record;
@@ -85,6 +85,8 @@ pub struct Version {
     pub floor: Option<OrderKey>,
     /// The last put above that whose bytes are lost. A rename takes it along, whether or not it applies.
     pub hollow_put: Option<OrderKey>,
+    /// The last rename above that which is [undone](crate::undoing), and the time of the declaration that undid it.
+    pub undone: Option<(OrderKey, Time)>,
     /// The first record that may have left a hole. It is known only while something is lost.
     pub first_hole: Option<OrderKey>,
     pub mask: Mask,
@@ -130,7 +132,11 @@ impl Version {
             self.tail_touched.add(&edit.erased);
             self.tail_touched.add(&edit.written);
         }
-        self.state.inode.iter_mut().for_each(|inode| inode.begin(record.key, record.mode, &self.mask));
+        let undone = self.undone.map(|(key, _)| key);
+        self.state
+            .inode
+            .iter_mut()
+            .for_each(|inode| inode.begin(record.key, record.mode, &self.mask, undone));
         self.positions.extend(record.positions());
         self.records += 1;
         self.tail.push(record);
@@ -155,10 +161,7 @@ impl Version {
         // Lost bytes must not read as zeros.
         let may_bare_a_hole =
             || record.change.has_offset() && self.first_hole.is_some_and(|hole| hole < record.key);
-        // A later part of a long rename has the time of its put and goes on after that one's pieces. It fits no other file.
-        let goes_on =
-            matches!(record.change, Change::WriteAt { offset, .. } if offset >= limits::PIECES as u64 - 1);
-        let is_astray = |born: OrderKey| goes_on && born.time == record.key.time && self.floor != Some(born);
+        let is_astray = |born| record.is_orphan && !shape.began_at(born);
         record.to_file.is_some_and(|born| !shape.admits(born, &record.change, &self.mask) || is_astray(born))
             || (record.is_hollow && shape.is_replaced_by(&record.change) && !may_bare_a_hole())
     }

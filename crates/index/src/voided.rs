@@ -8,10 +8,10 @@ use plait_model::change::Verb;
 use plait_model::codec::Damaged;
 use plait_model::ids::DAY;
 use plait_model::query::Voided;
-use plait_model::topology::Lost;
 use plait_model::{Change, OrderKey, Position, Time};
 use rustc_hash::FxHashMap;
 
+use crate::absent::Absent;
 use crate::error::Result;
 use crate::fold::Mask;
 use crate::key;
@@ -97,14 +97,14 @@ fn rows_above(
     table: &dyn Table,
     name: &[u8],
     low: OrderKey,
-    mut visit: impl FnMut(OrderKey, Position, &[u8]),
+    mut visit: impl FnMut(OrderKey, Position, &[u8]) -> Result<()>,
 ) -> Result<()> {
     let mut cursor = Cursor::name(table, name)?;
     for _ in 0..ROWS {
         let Some((row, value)) = cursor.row() else { break };
         if key::is_record(row) {
             match key::parse_record(row)? {
-                (key, position) if key > low => visit(key, position, value),
+                (key, position) if key > low => visit(key, position, value)?,
                 _ => break,
             }
         }
@@ -113,12 +113,18 @@ fn rows_above(
     Ok(())
 }
 
-/// A path's puts, deletes and renames. What one of them voids stays void, whatever else arrives.
-pub fn final_ends(table: &dyn Table, name: &[u8]) -> Result<Vec<(End, Position)>> {
+/// A path's puts, deletes and renames that need nothing `absent`. What one of them voids stays void, whatever else arrives.
+pub fn final_ends(table: &dyn Table, name: &[u8], absent: Absent) -> Result<Vec<(End, Position)>> {
     let mut ends = Vec::new();
     rows_above(table, name, OrderKey::default(), |key, position, value| {
         let end = End::of(key, position, value).filter(|end| !matches!(end.how, Ending::Rewritten));
-        ends.extend(end.map(|end| (end, position)));
+        if let Some(end) = end.filter(|_| !record::is_lost(absent.lost, position))
+            && let Some(mut record) = Record::decode(key, position, value)
+        {
+            record.look_for(table, name, absent)?;
+            ends.extend((!record.is_hollow).then_some((end, position)));
+        }
+        Ok(())
     })?;
     Ok(ends)
 }
@@ -127,11 +133,11 @@ pub fn final_ends(table: &dyn Table, name: &[u8]) -> Result<Vec<(End, Position)>
 pub fn keeps_its_file(
     table: &dyn Table,
     name: &[u8],
-    lost: &[Lost],
+    absent: Absent,
     born: OrderKey,
     write: OrderKey,
 ) -> Result<bool> {
-    let (mut cursor, mut has_begun) = (Cursor::name(table, name)?, false);
+    let mut cursor = Cursor::name(table, name)?;
     while let Some((row, value)) = cursor.row() {
         if key::is_record(row) {
             let (key, position) = key::parse_record(row)?;
@@ -140,11 +146,10 @@ pub fn keeps_its_file(
             } else if End::of(key, position, value).is_some_and(|end| end.voids(born, false, write)) {
                 return Ok(false);
             }
-            has_begun |= key == born && !record::is_lost(lost, position);
         }
         cursor.advance()?;
     }
-    Ok(has_begun)
+    Ok(record::has_beginning(table, name, born, absent, |_| true)?.0)
 }
 
 impl Voids {
@@ -203,7 +208,10 @@ impl Voids {
             let mut known = self.older.remove(name).filter(|known| known.low <= low);
             if known.is_none() {
                 let ends = &mut known.insert(Ends { low, ends: Vec::new() }).ends;
-                rows_above(table, name, low, |key, at, value| ends.extend(End::of(key, at, value)))?;
+                rows_above(table, name, low, |key, at, value| {
+                    ends.extend(End::of(key, at, value));
+                    Ok(())
+                })?;
             }
             if self.recent.len() >= PATHS {
                 self.older = std::mem::take(&mut self.recent);
@@ -232,6 +240,7 @@ impl Voids {
         rows_above(table, name, low, |key, position, value| {
             ends.extend(End::of(key, position, value).filter(|other| other.key > end.key));
             writes.extend(record::verb(value).map(|verb| (verb, key, position)));
+            Ok(())
         })?;
         ends.push(end);
         for (_, write, position) in writes.into_iter().filter(|&(verb, write, _)| is_void(verb, write, &ends))

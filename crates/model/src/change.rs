@@ -1,6 +1,7 @@
 //! What one index record does to one path.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::checksum;
 use crate::compression::{self, Codec};
 use crate::late::Departure;
+use crate::ranges::LaneRanges;
 use crate::stencil::Stencil;
 pub use crate::verb::{Amends, Verb};
 use crate::{LaneId, Offset, OrderKey, Position, limits};
@@ -111,6 +113,27 @@ pub struct Moved {
     pub seen: Vec<OrderKey>,
 }
 
+/// The stored bytes that a rename names at the new path.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Freight {
+    pub ranges: Vec<(LaneId, Range<Offset>)>,
+    /// How many ranges had been declared lost before the rename. It moves a file that has lost those like any other.
+    pub losses: u32,
+}
+
+impl Freight {
+    /// Beyond this many ranges in a lane, one stands for them all.
+    const EXACT: usize = 16 << 10;
+
+    pub fn of(pieces: &[Piece], losses: u32) -> Self {
+        let mut blocks: Vec<_> = pieces.iter().filter_map(Piece::block).collect();
+        blocks.sort_unstable();
+        let mut ranges: LaneRanges = blocks.iter().map(|block| (block.lane, block.range())).collect();
+        ranges.coarsen(Self::EXACT);
+        Self { ranges: ranges.iter().collect(), losses }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     Put {
@@ -154,6 +177,11 @@ pub enum Change {
     /// that its writer has not seen.
     EnsureDir {
         mtime: Option<i64>,
+    },
+    /// A [`Self::Departed`] that takes nothing if some of the freight is declared lost.
+    DepartedWith {
+        departure: Box<Departure>,
+        freight: Box<Freight>,
     },
 }
 
@@ -216,9 +244,13 @@ impl Change {
     pub fn moved(&self) -> Option<&Moved> {
         match self {
             Change::MovedAway(moved) => Some(moved),
-            Change::Departed(departure) => Some(&departure.moved),
+            Change::Departed(departure) | Change::DepartedWith { departure, .. } => Some(&departure.moved),
             _ => None,
         }
+    }
+
+    pub fn freight(&self) -> Option<&Freight> {
+        if let Change::DepartedWith { freight, .. } = self { Some(freight) } else { None }
     }
 
     /// See [`Amendment::Empty`].
@@ -244,7 +276,9 @@ impl Change {
     pub fn split_file(self) -> (Self, Option<OrderKey>) {
         match self {
             Change::ToFile { born, amendment } => (amendment.into(), Some(born)),
-            Change::Departed(departure) => (Change::MovedAway(departure.moved), None),
+            Change::Departed(departure) | Change::DepartedWith { departure, .. } => {
+                (Change::MovedAway(departure.moved), None)
+            }
             Change::RewriteAs { .. } => (Change::Rewrite, None),
             change => (change, None),
         }
@@ -295,7 +329,9 @@ impl Change {
             Change::SetAttrs { meta, .. } => {
                 (0, &[], meta.iter().map(|(k, v)| k.len() + v.as_ref().map_or(0, String::len)).sum())
             }
-            Change::Delete | Change::MovedAway(_) | Change::Departed(_) => return Ok(()),
+            Change::Delete | Change::MovedAway(_) | Change::Departed(_) | Change::DepartedWith { .. } => {
+                return Ok(());
+            }
             Change::Rewrite | Change::RewriteAs { .. } | Change::EnsureDir { .. } => return Ok(()),
             _ if self.stencil().is_some_and(|stencil| !stencil.is_within_limits()) => {
                 return Err("a patch may cover one block".into());
@@ -374,7 +410,7 @@ pub enum Flaw {
 
 impl Block {
     /// Where it lies in its lane.
-    pub fn range(&self) -> std::ops::Range<Offset> {
+    pub fn range(&self) -> Range<Offset> {
         self.offset..self.offset.saturating_add(self.stored.into())
     }
 

@@ -121,6 +121,11 @@ impl FromIterator<Range<Offset>> for Ranges {
 pub struct LaneRanges(BTreeMap<LaneId, Ranges>);
 
 impl LaneRanges {
+    pub fn none() -> &'static Self {
+        static NONE: LaneRanges = LaneRanges(BTreeMap::new());
+        &NONE
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::wan::Wan;
-use crate::{LaneId, NodeId, Offset, SiteId};
+use crate::{LaneId, NodeId, Offset, SiteId, Time};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topology {
@@ -57,6 +57,8 @@ pub enum MemberState {
 pub struct Lost {
     pub lane: LaneId,
     pub range: Range<Offset>,
+    /// The latest time in any site's cut when it was declared. Zero if a release before 0.6.0 did that.
+    pub time: Time,
 }
 
 impl Site {

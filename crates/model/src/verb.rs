@@ -22,6 +22,8 @@ pub enum Verb {
     Departed,
     RewriteAs,
     EnsureDir,
+    /// This too comes out as moved away.
+    DepartedWith,
 }
 
 /// The start of an [`Amendment`](crate::change::Amendment).
@@ -39,7 +41,7 @@ pub enum Amends {
 impl Verb {
     pub fn of(encoded: &[u8]) -> Option<Self> {
         Some(match postcard::take_from_bytes(encoded).ok()?.0 {
-            Verb::Departed => Verb::MovedAway,
+            Verb::Departed | Verb::DepartedWith => Verb::MovedAway,
             Verb::RewriteAs => Verb::Rewrite,
             verb => verb,
         })

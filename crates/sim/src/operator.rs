@@ -8,7 +8,7 @@ use plait_client::Error;
 use plait_model::access::{Policy, SessionKey};
 use plait_model::ranges::LaneRanges;
 use plait_model::status::{Status, inventory};
-use plait_model::topology::{Lost, MemberState, Site};
+use plait_model::topology::{MemberState, Site};
 use plait_model::{NodeId, SiteId, Topology};
 use plait_protocol::node::Principal;
 use plait_protocol::wire::client::{Basis, Call, Hello, Reply, Request};
@@ -189,7 +189,7 @@ impl Sim {
         }
         if !lost.is_empty() {
             self.world().faults.count("range declared lost");
-            let lost = lost.iter().map(|(lane, range)| Lost { lane, range });
+            let lost = inventory::declaration(&lost, &inventories);
             self.reconfigure(|topology| topology.lost.extend(lost)).await;
         }
     }

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::{os::unix::fs::FileExt, sync::Arc};
 
@@ -16,7 +17,8 @@ use plait_model::cut::Elsewhere;
 use plait_model::disk::{Outcome, Recovered};
 use plait_model::patched::{HasCuts, Patched, Visit};
 use plait_model::retained::{Pledge, Pledged};
-use plait_model::{Cut, LaneId, Ranges, Topology, codec};
+use plait_model::topology::{Lost, Site};
+use plait_model::{Cut, LaneId, Offset, Ranges, Topology, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::directory::{self, settle};
@@ -90,15 +92,17 @@ impl Stored for Policy {
 }
 
 impl Stored for Topology {
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
+        type First = (u64, u64, Vec<Site>, Vec<(LaneId, Range<Offset>)>);
         let record = split_record(slot)?.0;
-        let (sequence, version, sites, lost, wan) = codec::unwrap(2, record, "slot").ok().or_else(|| {
-            let (sequence, version, sites, lost) = codec::unwrap(1, record, "slot").ok()?;
-            Some((sequence, version, sites, lost, Default::default()))
-        })?;
-        Some((sequence, Self { version, sites, lost, wan, ..Self::default() }))
+        let first = || Some((codec::unwrap::<First>(1, record, "slot").ok()?, Default::default()));
+        let second = || Some((codec::unwrap(2, record, "slot").ok().or_else(first)?, Default::default()));
+        let (((sequence, version, sites, lost), wan), closed) =
+            codec::unwrap(3, record, "slot").ok().or_else(second)?;
+        let lost = lost.into_iter().map(|(lane, range)| Lost { lane, range, time: 0 }).collect();
+        Some((sequence, Self { version, sites, lost, wan, closed }))
     }
 }
 

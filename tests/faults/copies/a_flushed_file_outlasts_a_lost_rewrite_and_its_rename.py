@@ -1,4 +1,3 @@
-# xfail
 """Arden flushes `run/result`. One step there replaces it (with `append`: appends to it), and the next renames `run` to the new name
 `done`. Arden is lost before a slow link has carried the new bytes (with `full`: they do not fit at Brisk). The operator retires it, and declares
 lost what the status lists. The flushed bytes must be readable at Brisk, under the old name or the new. Control: no rename."""

@@ -1,4 +1,3 @@
-# xfail
 """Arden flushes `result`. One step there replaces it with a large file. The next opens that in a mount and fills in its header
 (with `truncate`: cuts it short). Arden is lost before a slow link has carried the large file. The operator retires it, and declares lost
 what the status lists. A write through an open file never lands in another file, so Brisk must have the flushed version unchanged, or

@@ -182,7 +182,7 @@ impl Census {
         if self.suspects.due.len() > most {
             let Some(left) = self.look_ups.checked_sub(self.suspects.due.len()) else { return Ok(false) };
             self.look_ups = left;
-            let mut judge = Judge::new(inquiry.retained, inquiry.lost);
+            let mut judge = inquiry.judge();
             std::mem::take(&mut self.suspects.due)
                 .iter()
                 .try_for_each(|name| self.judge_again(inquiry, &mut judge, name))?;

@@ -22,10 +22,12 @@ use plait_model::{Ranges, Retained};
 pub use self::census::Census;
 use self::pass::Pass;
 pub use self::pruned::Pruned;
+use crate::absent::Absent;
 use crate::error::{Error, Result};
-use crate::record::{self, Record};
+use crate::record::Record;
 use crate::table::{Frontier, Table};
 use crate::tuning::Tuning;
+use crate::verdict::Judge;
 
 /// One survey of a table.
 pub struct Inquiry<'a> {
@@ -43,14 +45,17 @@ pub struct Inquiry<'a> {
 }
 
 impl Inquiry<'_> {
+    fn absent(&self) -> Absent<'_> {
+        Absent { lost: self.lost, lacked: self.lacked }
+    }
+
+    fn judge(&self) -> Judge<'_> {
+        Judge::new(self.retained, self.absent())
+    }
+
     /// Readies a record to be judged. A site gives up no version for one whose bytes it lacks.
     fn examine(&self, name: &[u8], mut record: Record) -> Result<Record> {
-        if !self.lost.is_empty() || !self.lacked.is_empty() {
-            record.look_for(self.table, name, |block| {
-                self.lacked.of(block.lane).bytes_within(block.range()) > 0
-                    || record::has_lost_bytes(self.lost, block)
-            })?;
-        }
+        record.look_for(self.table, name, self.absent())?;
         Ok(record)
     }
 

@@ -12,7 +12,6 @@ use crate::error::Result;
 use crate::key;
 use crate::record::Record;
 use crate::table::Sieve;
-use crate::verdict::Judge;
 
 #[derive(Default)]
 struct Count {
@@ -34,7 +33,7 @@ impl Pass {
     pub fn over(inquiry: &Inquiry, census: &mut Census) -> Result<Self> {
         let listed =
             inquiry.listed.iter().map(|&region| (region, Count { bytes: 0, blocks: Some(Vec::new()) }));
-        let (room, mut judge) = (inquiry.tuning.listed_blocks, Judge::new(inquiry.retained, inquiry.lost));
+        let (room, mut judge) = (inquiry.tuning.listed_blocks, inquiry.judge());
         let mut pass = Self { regions: listed.collect(), room, dead_in_parts: FxHashSet::default() };
         census.fill(inquiry, &mut |key, record, position, enter| {
             let matters = judge.matters(key::name_of(key), record, position);
@@ -70,7 +69,7 @@ impl Pass {
 
     /// Removes dead records from the table, and says how many. Any that stay are harmless.
     pub fn prune(&self, inquiry: &Inquiry) -> Result<usize> {
-        let (mut judge, mut removed) = (Judge::new(inquiry.retained, inquiry.lost), 0);
+        let (mut judge, mut removed) = (inquiry.judge(), 0);
         let mut keeps = |key: &[u8], value: &[u8]| {
             if key::is_part(key) {
                 return Ok(key != PRUNED_BY && !self.dead_in_parts.contains(key::record_of_part(key)));

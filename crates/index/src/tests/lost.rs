@@ -1,9 +1,15 @@
 //! Records that outlast a loss of their bytes, or of the rest of their change.
 
+use std::sync::Arc;
+
+use plait_model::change::{Amendment, Freight};
+use plait_model::late::Departure;
 use plait_model::query::Detail;
 use plait_model::topology::Lost;
+use plait_model::usage::Region;
 use plait_model::{Change, LaneId, OrderKey, Piece, limits};
 
+use super::reclaim::retained;
 use super::rig::*;
 use crate::Replica;
 
@@ -13,11 +19,80 @@ fn script() -> Script {
 
 /// Of the block that [`data`] makes.
 fn loss_of(id: u64) -> Lost {
-    Lost { lane: LaneId(1), range: id..id + 1 }
+    Lost { lane: LaneId(1), range: id..id + 1, time: 0 }
 }
 
 fn pieces(asker: &Asker, offset: u64) -> Vec<Piece> {
     asker.file("f", Detail::Range { offset, len: u64::MAX }).0.unwrap().pieces
+}
+
+/// The blocks that a site keeps once the floor has passed everything, if it lacks some and others are lost.
+fn kept(s: &Script, lacked: &[u64], lost: &[Lost]) -> Vec<u64> {
+    let lacked = Arc::new(lacked.iter().map(|&id| (LaneId(1), id..id + 4)).collect());
+    let (retained, listed) = (retained(&s.cut, &[]), [Region { lane: LaneId(1), number: 0 }].into());
+    let survey = s.replica.survey_twice((&retained, None), &retained.horizon, (lost, &lacked), &listed);
+    let ranges = survey.unwrap().unwrap().0.into_values().flat_map(|usage| usage.ranges.unwrap().ranges());
+    ranges.flatten().map(|range| range.start).collect()
+}
+
+fn key(time: u64, session: u64) -> OrderKey {
+    OrderKey { time, session }
+}
+
+fn write_at(offset: u64, id: u64) -> Change {
+    Change::WriteAt { offset, pieces: vec![data(id, 4)] }
+}
+
+#[test]
+fn a_change_to_a_lost_file_spares_the_one_before_it() {
+    let (record, bytes) = (Lost { lane: LaneId(2), range: 0..1, time: 0 }, loss_of(200));
+    for (beginning, lost) in [
+        (put(vec![data(200, 4)]), record.clone()),
+        (put(vec![data(200, 4)]), bytes),
+        (Change::Rewrite, record),
+    ] {
+        let mut s = script();
+        s.write(0, 1, "f", put(vec![data(100, 4)]));
+        s.write(2, 2, "f", beginning);
+        for (time, change) in (3..).zip([write_at(0, 300), append(400, 4), Change::Truncate { size: 1 }]) {
+            s.write(0, time, "f", change.to_file(key(2, 2)));
+        }
+        s.write(0, 6, "f", append(500, 4).to_file(key(1, 0)));
+        assert_eq!(pieces(&Asker { lost: &[lost], ..s.now() }, 0), [data(100, 4), data(500, 4)]);
+    }
+}
+
+#[test]
+fn a_loss_voids_no_change_whose_file_is_left() {
+    let (mut s, lost) = (script(), [loss_of(200)]);
+    s.write(0, 1, "f", put(vec![data(200, 4)]));
+    s.write(0, 2, "f", append(300, 4).to_file(key(1, 0)));
+    // This writer takes its own first write for the beginning.
+    s.write(2, 3, "f", append(200, 4));
+    s.write(2, 4, "f", append(400, 4).to_file(key(3, 2)));
+    assert_eq!(Asker { lost: &lost, ..s.now() }.blocks("f").unwrap(), [200, 300, 400]);
+}
+
+#[test]
+fn a_put_without_its_bytes_frees_no_write_to_the_file_that_it_replaces() {
+    let mut s = script();
+    s.write(0, 1, "f", put(vec![data(100, 4)]));
+    s.write(2, 2, "f", put(vec![data(200, 4)]));
+    s.write(0, 3, "f", append(300, 4).to_file(key(1, 0)));
+    assert_eq!(kept(&s, &[200], &[]), [100, 200, 300]);
+    assert_eq!(kept(&s, &[], &[loss_of(200)]), [100, 200, 300]);
+    assert_eq!(kept(&s, &[], &[]), [200]);
+}
+
+#[test]
+fn emptying_a_file_without_its_bytes_frees_no_append_to_the_one_before_it() {
+    let mut s = script();
+    s.write(0, 1, "f", append(100, 4));
+    s.write(2, 2, "f", put(vec![data(200, 4)]));
+    s.write(2, 3, "f", Change::ToFile { born: key(2, 2), amendment: Amendment::Clear });
+    assert_eq!(kept(&s, &[200], &[]), [100]);
+    assert_eq!(kept(&s, &[], &[loss_of(200)]), [100]);
+    assert_eq!(kept(&s, &[], &[]), [0; 0]);
 }
 
 #[test]
@@ -55,11 +130,103 @@ fn a_lost_part_of_a_long_rename_is_neither_zeros_nor_part_of_another_file() {
     }
     assert_eq!(pieces(&s.now(), first), [data(200, 4), data(300, 4)]);
 
-    let lost = [Lost { lane: LaneId(0), range: 2..3 }];
+    let lost = [Lost { lane: LaneId(0), range: 2..3, time: 0 }];
     let [missing, last] = pieces(&Asker { lost: &lost, ..s.now() }, first)[..] else { panic!("two pieces") };
     assert_eq!(missing.block().map(|it| (it.lane, it.offset, missing.size())), Some((LaneId(0), 2, 4)));
     assert_eq!(last, data(300, 4));
 
-    let lost = [Lost { lane: LaneId(0), range: 1..2 }];
+    let lost = [Lost { lane: LaneId(0), range: 1..2, time: 0 }];
     assert_eq!(pieces(&Asker { lost: &lost, ..s.now() }, 0), [data(100, 4)]);
+}
+
+/// Renames "f" to `to` as a session would that knows of these losses.
+fn rename(s: &mut Script, time: u64, to: &str, lost: &[Lost]) {
+    let file = Asker { lost, ..s.now() }.file("f", Detail::Layout).0.unwrap();
+    let (began, opening) = (file.stat.lineage.born.unwrap(), file.stat.lineage.opening().unwrap());
+    let departure = Departure { moved: file.moved, began, opening, is_last: true }.into();
+    let freight = Freight::of(&file.pieces, lost.len() as u32).into();
+    s.write(0, time, to, put(file.pieces));
+    s.write(0, time, "f", Change::DepartedWith { departure, freight });
+}
+
+/// Block 100 of "f" is followed by a change with block 200, and a rename to "g" at time 3.
+fn renamed_after(change: Change) -> Script {
+    let mut s = script();
+    s.write(0, 1, "f", put(vec![data(100, 4)]));
+    s.write(2, 2, "f", change);
+    rename(&mut s, 3, "g", &[]);
+    s
+}
+
+fn declared_at(time: u64) -> [Lost; 1] {
+    [Lost { time, ..loss_of(200) }]
+}
+
+#[test]
+fn a_rename_of_lost_bytes_leaves_the_file_where_it_was() {
+    for change in [put(vec![data(200, 4)]), append(200, 4), write_at(0, 200)] {
+        let (mut s, lost) = (renamed_after(change), declared_at(3));
+        assert_eq!(s.now().blocks("f"), None);
+        assert!(kept(&s, &[200], &[]).contains(&100) && kept(&s, &[], &lost).contains(&100));
+        assert_eq!(Asker { lost: &lost, ..s.now() }.blocks("f").unwrap(), [100]);
+
+        let stat = Asker { lost: &lost, ..s.now() }.file("f", Detail::Stat).0.unwrap().stat;
+        s.write(0, 4, "f", append(300, 4).to_file(stat.lineage.opening().unwrap()));
+        s.write(0, 5, "f", append(400, 4));
+        let asker = Asker { lost: &lost, ..s.now() };
+        assert_eq!(asker.blocks("f").unwrap(), [100, 300, 400]);
+        assert_eq!(asker.list("", false, 9).0.len(), 2, "no late file");
+
+        rename(&mut s, 6, "h", &lost);
+        let asker = Asker { lost: &lost, ..s.now() };
+        assert_eq!((asker.blocks("f"), asker.blocks("h").unwrap()), (None, vec![100, 300, 400]));
+    }
+}
+
+#[test]
+fn a_file_that_is_known_to_be_lost_can_be_renamed() {
+    let (mut s, lost) = (script(), declared_at(1));
+    s.write(0, 1, "f", put(vec![data(200, 4)]));
+    rename(&mut s, 2, "g", &lost);
+    assert_eq!(Asker { lost: &lost, ..s.now() }.blocks("f"), None);
+}
+
+#[test]
+fn a_rename_of_lost_bytes_spares_the_file_that_began_after_it() {
+    let (mut s, lost) = (Script::new(Replica::in_memory_tuned(tiny())), declared_at(99));
+    (1..20).for_each(|time| _ = s.write(0, time, "f", append(if time == 9 { 200 } else { 100 }, 4)));
+    rename(&mut s, 20, "g", &[]);
+    let before = s.cut.clone();
+    assert_eq!(Asker { lost: &lost, ..s.now() }.blocks("f").unwrap(), [100; 18]);
+    s.write(2, 21, "f", append(300, 4));
+    assert_eq!(Asker { lost: &lost, ..s.now() }.blocks("f").unwrap(), [300]);
+    let earlier = Asker { lost: &lost, view: Arc::new(before).into(), ..s.now() };
+    assert_eq!(earlier.blocks("f").unwrap(), [100; 18]);
+    rename(&mut s, 22, "h", &lost);
+    assert_eq!(Asker { lost: &lost, ..s.now() }.blocks("f"), None);
+}
+
+#[test]
+fn what_a_rename_replaced_is_freed_once_it_cannot_be_undone() {
+    let mut s = renamed_after(put(vec![data(200, 4)]));
+    assert_eq!(kept(&s, &[200], &[]), [100, 200]);
+    s.write(0, 4, "g", Change::Delete);
+    assert_eq!(kept(&s, &[200], &[]), [100], "only the new path names what the site lacks");
+    assert_eq!(kept(&s, &[], &[]), [0; 0]);
+
+    let mut s = renamed_after(put(vec![data(200, 4)]));
+    s.write(0, 4, "f", append(300, 4));
+    assert_eq!(kept(&s, &[200], &[]), [200, 300]);
+}
+
+#[test]
+fn a_write_that_may_leave_with_a_rename_covers_none_that_stays() {
+    let mut s = script();
+    s.write(2, 2, "f", write_at(0, 200));
+    s.write(2, 3, "f", write_at(0, 300));
+    s.write(2, 4, "f", append(400, 4));
+    rename(&mut s, 5, "g", &[]);
+    s.write(1, 1, "f", write_at(0, 100));
+    assert!(kept(&s, &[400], &[]).contains(&100));
+    assert_eq!(s.now().blocks("f").unwrap(), [100]);
 }

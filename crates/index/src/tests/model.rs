@@ -430,7 +430,7 @@ fn run(seed: u64, mut replica: Replica, restart: impl Fn(Replica) -> Replica) {
             0 | 1 => replica = restart(replica),
             2 => {
                 let start = world.rng.random_range(0..=world.ends[0]);
-                world.lost.push(Lost { lane: LaneId(0), range: start..start + 20 });
+                world.lost.push(Lost { lane: LaneId(0), range: start..start + 20, time: 0 });
             }
             _ => {}
         }

@@ -151,6 +151,7 @@ fn the_start_of_an_encoded_change_says_what_it_does() {
         (Change::Delete, Verb::Delete),
         (set.clone(), Verb::SetAttrs),
         (Change::MovedAway(Moved::default()), Verb::MovedAway),
+        (Change::DepartedWith { departure: Box::default(), freight: Box::default() }, Verb::MovedAway),
         (Change::Rewrite, Verb::Rewrite),
         (Change::RewriteAs { mode: 0 }, Verb::Rewrite),
         (Change::EnsureDir { mtime: None }, Verb::EnsureDir),

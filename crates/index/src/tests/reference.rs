@@ -71,6 +71,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         if let Some(born) = to_file {
             let is_it = |stat: &Stat| {
                 file.writes.keys().next() <= Some(&born)
+                    && changes.contains_key(&born)
                     && !(stat.lineage.rewritten > Some(born)
                         && matches!(change, Change::WriteAt { .. } | Change::Truncate { size: 1.. }))
                     && (stat.kind == Kind::File || matches!(change, Change::SetAttrs { .. }))
@@ -91,6 +92,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             Change::MovedAway(_)
             | Change::ToFile { .. }
             | Change::Departed(_)
+            | Change::DepartedWith { .. }
             | Change::RewriteAs { .. }
             | Change::EnsureDir { .. } => {
                 continue;

@@ -38,7 +38,7 @@ fn a_resent_append_counts_once_whichever_copy_the_view_has() {
     assert_eq!(s.since(&with_original).growth("f").0, Some(vec![]));
     assert_eq!(s.since(&with_original).changes("", None, 9).0, []);
     for missing in [original, copy] {
-        let lost = [Lost { lane: missing.lane, range: 0..1 }];
+        let lost = [Lost { lane: missing.lane, range: 0..1, time: 0 }];
         assert_eq!(Asker { lost: &lost, ..s.now() }.blocks("f"), Some(vec![1, 2]));
     }
 }

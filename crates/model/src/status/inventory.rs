@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Testimony;
 use crate::ranges::LaneRanges;
+use crate::topology::Lost;
 use crate::{Cut, LaneId, NodeId, Offset, Ranges, SiteId, Topology};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -111,6 +112,12 @@ pub fn short_of_sites(wanted: &LaneRanges, sites: &[Inventory], count: usize) ->
         }
     }
     at_most.pop().unwrap_or_default()
+}
+
+/// What declares `ranges` lost, just after the sites have given these.
+pub fn declaration(ranges: &LaneRanges, sites: &[Inventory]) -> Vec<Lost> {
+    let time = sites.iter().map(|site| site.cut.time).max().unwrap_or(0);
+    ranges.iter().map(|(lane, range)| Lost { lane, range, time }).collect()
 }
 
 /// The parts of `listed` that no node of the sites is known to have. Bytes inside a held batch count as absent only at a

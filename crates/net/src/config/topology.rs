@@ -6,7 +6,7 @@ use std::path::Path;
 
 use plait_model::topology::{Lost, Member, MemberState, Site};
 use plait_model::wan::Wan;
-use plait_model::{NodeId, Offset, SiteId, Topology};
+use plait_model::{NodeId, Offset, SiteId, Time, Topology};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
@@ -67,6 +67,8 @@ struct LostEntry {
     lane: Spanned<String>,
     start: Offset,
     end: Offset,
+    #[serde(default, skip_serializing_if = "is_default")]
+    time: Time,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -78,7 +80,7 @@ pub fn load_topology(path: &Path) -> Result<Topology, ConfigError> {
     let source = Source::read(path)?;
     let file: TopologyFile = source.parse_as(Kind::Topology)?;
     let lost = |entry: &LostEntry| match entry.lane.as_ref().parse() {
-        Ok(lane) => Ok(Lost { lane, range: entry.start..entry.end }),
+        Ok(lane) => Ok(Lost { lane, range: entry.start..entry.end, time: entry.time }),
         Err(_) => Err(source.error_at(&entry.lane, "a lane is 16 hexadecimal digits")),
     };
     let topology = Topology {
@@ -108,6 +110,7 @@ pub fn save_topology(path: &Path, topology: &Topology) -> Result<(), ConfigError
         lane: unplaced(lost.lane.to_string()),
         start: lost.range.start,
         end: lost.range.end,
+        time: lost.time,
     };
     let cap = |(&(from, to), &mbit): (&(SiteId, SiteId), _)| {
         let name = |site| Some(unplaced(topology.site(site)?.name.clone()));

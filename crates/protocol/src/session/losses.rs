@@ -42,6 +42,11 @@ impl Losses {
 }
 
 impl<W> Session<W> {
+    /// How many ranges it knows to have been declared lost.
+    pub fn losses(&self) -> u32 {
+        self.past.losses.harmless as u32
+    }
+
     pub(super) fn hear_of_losses(&mut self, lost: &[Lost]) {
         if self.past.losses.is_robbed_by(lost) {
             let reason = "data that it may have written or read has been declared lost; open a new session";

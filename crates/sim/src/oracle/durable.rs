@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::batch::Batch;
+use plait_model::topology::Lost;
 use plait_model::{Block, Cut, LaneId, NodeId, Offset, Ranges, SiteId};
 use plait_protocol::Now;
 
@@ -280,10 +281,16 @@ impl Oracle {
 
     /// Tells the model of the files which records name bytes that are declared lost.
     pub(super) fn note_lost_bytes(&mut self) {
-        let is_lost = |block: Block| {
-            let Range { start, end } = block.range();
-            self.lost.iter().any(|it| it.lane == block.lane && it.range.start < end && start < it.range.end)
+        let hits = |it: &Lost, block: Block| {
+            it.lane == block.lane && it.range.start < block.range().end && block.offset < it.range.end
         };
+        let is_lost = |block| self.lost.iter().any(|it| hits(it, block));
+        let mut freight = BTreeMap::new();
+        for ((_, put), (op, removal)) in self.history.records().zip(self.history.records().skip(1)) {
+            let mut later = removal.departs_after.iter().flat_map(|&known| self.lost.iter().skip(known));
+            let loss = later.find(|it| put.blocks().any(|block| hits(it, block)));
+            freight.extend(loss.map(|it| ((op, removal.path.clone()), it.time)));
+        }
         let paths = |test: &dyn Fn(&Record) -> bool| {
             let mut paths = BTreeMap::<_, Vec<_>>::new();
             let records = self.history.records().filter(|(_, it)| !it.lost && test(it));
@@ -298,6 +305,7 @@ impl Oracle {
         hollow.retain(|_, paths| !paths.is_empty());
         let sparse = paths(&|record| record.pieces.iter().any(|it| it.size() > 0 && it.block().is_none()));
         (self.files.hollow, self.files.sparse) = (hollow, sparse);
+        (self.files.lost_freight, self.files.has_losses) = (freight, !self.lost.is_empty());
     }
 
     /// An operator has declared ranges lost, which excuses nothing that a flush still covers.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use plait_model::late::{self, Writes};
 use plait_model::query::Stat;
-use plait_model::{Attrs, Kind, Meta, OrderKey, Path, Ranges};
+use plait_model::{Attrs, Kind, Meta, OrderKey, Path, Ranges, Time};
 
 use super::history::{OpId, OpSet};
 
@@ -28,6 +28,8 @@ enum Entry {
     Effect(Effect, Attrs),
     /// A rename took everything up to its view's last put or delete, and these operations.
     MovedAway(Option<OrderKey>, Vec<OrderKey>),
+    /// What a view has in the place of a rename whose bytes are lost.
+    Undone,
 }
 
 /// What the checkers compare of a file, beside its bytes.
@@ -58,7 +60,7 @@ pub struct State<'a> {
     attrs: Option<&'a Attrs>,
     /// The last delete, if it hides something.
     delete: Option<OpId>,
-    /// Changes of attributes since then that found no file.
+    /// Changes of attributes since then that found no file, and renames that were undone.
     idle: Vec<OrderKey>,
 }
 
@@ -197,6 +199,9 @@ pub struct Files {
     /// The paths at which each operation names bytes that are declared lost, and those where it has holes.
     pub hollow: BTreeMap<OpId, Vec<Path>>,
     pub sparse: BTreeMap<OpId, Vec<Path>>,
+    /// The paths from which each rename took bytes that were declared lost afterwards, and when.
+    pub lost_freight: BTreeMap<(OpId, Path), Time>,
+    pub has_losses: bool,
 }
 
 /// A rename or a copy, of a file or a directory.
@@ -262,7 +267,7 @@ impl Files {
             let shown: Vec<_> = self.shown(&path, |op, at| view.has_at(op, at));
             let through = shown.iter().filter_map(|&(key, _, entry)| match entry {
                 Entry::Effect(Effect::Put(_) | Effect::Delete, _) => Some(key),
-                Entry::Effect(..) => None,
+                Entry::Effect(..) | Entry::Undone => None,
                 Entry::MovedAway(through, _) => *through,
             });
             let is_seen = |key: &OrderKey| {
@@ -314,7 +319,24 @@ impl Files {
             }
         }
         shown.sort_by_key(|&(key, ..)| key);
+        for at in (0..shown.len()).rev().filter(|_| !self.lost_freight.is_empty()) {
+            if self.is_undone(path, shown[at].1, &shown[at + 1..]) {
+                shown[at].2 = &Entry::Undone;
+            }
+        }
         shown
+    }
+
+    /// Whether `op` took lost bytes from the path, and none of what came `later` made use of the room.
+    fn is_undone(&self, path: &Path, op: OpId, later: &[(OrderKey, OpId, &Entry)]) -> bool {
+        let Some(&declared) = self.lost_freight.get(&(op, path.clone())) else { return false };
+        !later.iter().any(|&(key, op, entry)| match entry {
+            Entry::MovedAway(..) => true,
+            Entry::Effect(Effect::Append(_) | Effect::WriteAt(..) | Effect::Truncate(_), _) => {
+                key.time <= declared && !self.hollow.contains_key(&op)
+            }
+            _ => false,
+        })
     }
 
     pub fn state_at(&self, path: &Path, view: &OpSet) -> State<'_> {
@@ -327,12 +349,23 @@ impl Files {
 
     fn fold<'a>(&self, path: &Path, entries: Vec<(OrderKey, OpId, &'a Entry)>) -> State<'a> {
         let is_moved = |key| entries.iter().any(|(.., entry)| entry.moves(key));
+        let is_lost = |born| {
+            let is_hollow = |op| self.hollow.get(&op).is_some_and(|paths| paths.contains(path));
+            let beginning = entries.iter().find(|&&(key, ..)| key == born);
+            self.has_losses
+                && beginning.is_none_or(|&(_, op, it)| {
+                    matches!(it, Entry::Effect(Effect::Put(_), _)) && is_hollow(op)
+                })
+        };
         let mut state = State::default();
         for &(key, op, entry) in entries.iter().filter(|&&(key, ..)| !is_moved(key)) {
+            state.idle.extend(matches!(entry, Entry::Undone).then_some(key));
             let Entry::Effect(effect, attrs) = entry else { continue };
             let began = state.writes.first().map(|&(key, ..)| key);
             if let Effect::ToFile(born, _) = effect
-                && (began.is_none_or(|began| began > *born) || is_moved(*born))
+                && (began.is_none_or(|began| began > *born)
+                    || is_moved(*born)
+                    || (began != Some(*born) && is_lost(*born)))
             {
                 continue;
             }

@@ -66,6 +66,8 @@ pub struct Record {
     pub at: Position,
     pub lost: bool,
     pub pieces: Vec<Piece>,
+    /// For a rename's removal of the file that the record before it puts: how many losses its session knew of.
+    pub departs_after: Option<usize>,
 }
 
 impl Record {
@@ -159,6 +161,7 @@ impl History {
                     at: position,
                     lost: false,
                     pieces: change.pieces().into(),
+                    departs_after: change.freight().map(|freight| freight.losses as usize),
                 };
                 let is_borrowed = |block| op.borrowed.as_ref().is_none_or(|blocks| blocks.contains(&block));
                 assert!(record.blocks().all(is_borrowed), "no copying: {:?} has copied its bytes", op.key);

@@ -214,7 +214,7 @@ fn a_site_that_has_not_heard_of_a_loss_adopts_no_cut_that_passes_over_it() {
         let cause = position(&writer).await;
         writer.forge(Deps { positions: vec![Position { end: 1 << 40, ..cause }], whole: None });
         writer.put("held", "data").await.unwrap();
-        let lost = Lost { lane: cause.lane, range: 0..position(&writer).await.end };
+        let lost = Lost { lane: cause.lane, range: 0..position(&writer).await.end, time: 0 };
         sim.world().lose(|_, to, message| to.site == BEHIND && matches!(message, Message::Topology(_)));
         let mut topology = sim.world().topology.clone();
         topology.lost.push(lost.clone());

@@ -70,6 +70,56 @@ fn and_appends_and_overwrites_whose_bytes_never_came() {
 }
 
 #[test]
+fn a_rename_of_a_partly_lost_file_keeps_the_rest_of_it() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, node(0, 0), "target", "replaced").await;
+        let client = flush_and_fill(sim).await;
+        client.write("f", append(" and lost")).await.unwrap();
+        client.rename("f", "target").await.unwrap();
+        lose_the_large_site(sim, client).await;
+        let reader = open(sim, node(1, 0)).await;
+        assert_eq!(text(&reader, "f").await.unwrap(), "flushed");
+        assert_eq!(text(&reader, "target").await.unwrap(), "replaced");
+    });
+}
+
+#[test]
+fn a_flushed_file_outlasts_renames_of_a_replacement_whose_bytes_never_came() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let client = flush_and_fill(sim).await;
+        client.put("f", "second").await.unwrap();
+        client.rename("f", "g").await.unwrap();
+        client.rename("g", "h").await.unwrap();
+        lose_the_large_site(sim, client).await;
+        fill(sim, SMALL.0, Fullness::Roomy);
+        sim.sleep(SOON).await;
+        let client = open(sim, node(1, 0)).await;
+        client.write("f", append(" and more")).await.unwrap();
+        assert_eq!(text(&client, "f").await.unwrap(), "flushed and more");
+        client.rename("h", "bin").await.unwrap();
+        assert_eq!(text(&client, "h").await, None, "a file that is known to be lost moves");
+    });
+}
+
+#[test]
+fn a_small_site_frees_what_was_replaced_renamed_and_deleted_without_its_bytes() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let client = open(sim, node(0, 0)).await;
+        put_all(&client, &["f"]).await;
+        client.flush(SOON).await.unwrap();
+        fill(sim, SMALL.0, Fullness::Small);
+        sim.sleep(SOON).await;
+        client.put("f", "second").await.unwrap();
+        client.rename("f", "g").await.unwrap();
+        sim.sleep(AGES * 2).await;
+        assert!(freed(sim, SMALL.0).await < SIZE as u64);
+        client.write("g", Effect::Delete).await.unwrap();
+        frees(sim, SMALL.0, 1).await;
+        client.flush(AGES).await.unwrap();
+    });
+}
+
+#[test]
 fn lost_bytes_in_a_hole_do_not_read_as_zeros() {
     case(&[BRIEF, BRIEF], async |sim| {
         let client = flush_and_fill(sim).await;

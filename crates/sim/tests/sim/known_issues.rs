@@ -17,16 +17,17 @@ const HOME: NodeId = node(0, 0);
 
 #[test]
 #[should_panic(expected = "no path shows the flushed bytes")]
-fn a_rename_of_a_partly_lost_file_keeps_the_rest_of_it() {
+fn a_rotated_log_keeps_what_was_flushed() {
     unsettled_case(&[BRIEF, BRIEF], async |sim| {
         let client = open(sim, HOME).await;
-        client.put("target", "replaced").await.unwrap();
-        client.put("source", "flushed").await.unwrap();
+        client.put("log.old", "replaced").await.unwrap();
+        client.put("log", "flushed").await.unwrap();
         client.flush(SOON).await.unwrap();
         fill(sim, THERE.0, Fullness::Small);
         sim.sleep(SOON).await;
-        client.write("source", append(" and lost")).await.unwrap();
-        client.rename("source", "target").await.unwrap();
+        client.write("log", append(" and lost")).await.unwrap();
+        client.rename("log", "log.old").await.unwrap();
+        client.put("log", "").await.unwrap();
         sim.sleep(AGES * 2).await;
         client.kill();
         sim.world().destroy_site(HERE);
@@ -34,7 +35,7 @@ fn a_rename_of_a_partly_lost_file_keeps_the_rest_of_it() {
         sim.sleep(AGES).await;
         sim.declare_lost(&sim.status_of(THERE).await.unwrap()).await;
         sim.sleep(AGES).await;
-        let shown = [read(sim, node(1, 0), "source").await, read(sim, node(1, 0), "target").await];
+        let shown = [read(sim, node(1, 0), "log").await, read(sim, node(1, 0), "log.old").await];
         assert!(shown.contains(&Some("flushed".into())), "no path shows the flushed bytes: {shown:?}");
     });
 }

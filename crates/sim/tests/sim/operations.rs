@@ -164,7 +164,7 @@ async fn rename_in_three_batches(sim: &Sim) -> [Lost; 3] {
     let listening = sim.world().lose(move |_, _, message| {
         if let Message::Copy { run, .. } = message {
             let end = run.start + run.batches.iter().map(|batch| batch.len() as u64).sum::<u64>();
-            noted.borrow_mut().push(Lost { lane: run.lane, range: run.start..end });
+            noted.borrow_mut().push(Lost { lane: run.lane, range: run.start..end, time: 0 });
         }
         false
     });

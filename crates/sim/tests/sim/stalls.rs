@@ -229,7 +229,7 @@ fn a_lost_range_at_the_end_of_a_lane_is_not_repaired() {
         let kept = put("kept").await;
         sees(sim, &open(sim, node(1, 0)).await, "kept", "data").await;
         let unshipped = stop_shipping(sim, |_| true);
-        let lost = Lost { lane: kept.lane, range: kept.end..put("lost").await.end };
+        let lost = Lost { lane: kept.lane, range: kept.end..put("lost").await.end, time: 0 };
         writer.session.close().await.unwrap();
         (0..2).for_each(|number| restart_with(sim, node(0, number), None));
         sim.world().heal([unshipped]);

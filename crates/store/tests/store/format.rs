@@ -7,7 +7,7 @@ use plait_model::change::Payload;
 use plait_model::compression::Codec;
 use plait_model::disk::Job;
 use plait_model::retained::{Intact, Kept, Pledge, Pledged, Retained};
-use plait_model::topology::{Member, MemberState, Site};
+use plait_model::topology::{Lost, Member, MemberState, Site};
 use plait_model::{Attrs, Change, Deps, Piece, Position, SiteId, Topology, codec};
 use tempfile::tempdir;
 
@@ -152,6 +152,19 @@ fn the_sample_topology_with_gateways_and_caps_is_read() {
     fs::copy(sample, slot).unwrap();
     let recovered = Rig::open(dir.path(), options(200)).recovered.topology.clone();
     assert_eq!(recovered, Some(topology));
+}
+
+#[test]
+fn lost_ranges_in_a_topology_of_version_3_are_read() {
+    let (dir, mut topology) = (tempdir().unwrap(), topology());
+    topology.lost.push(Lost { lane: LANE, range: 5..9, time: 0 });
+    topology.closed.insert(NODE.site);
+    drop(Rig::open(dir.path(), options(200)));
+    let Topology { version, sites, wan, closed, .. } = &topology;
+    let record = codec::wrap(3, &(1u64, version, sites, vec![(LANE, 5u64..9)], wan, closed));
+    let slot = [&(record.len() as u32).to_le_bytes()[..], &record].concat();
+    fs::write(dir.path().join("topology.0"), slot).unwrap();
+    assert_eq!(Rig::open(dir.path(), options(200)).recovered.topology, Some(topology));
 }
 
 /// Pledge slots of every version. `PLAIT_RECORD_PLEDGE` records the last anew. The second disowns batches.

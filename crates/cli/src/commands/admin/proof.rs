@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use futures::future::try_join_all;
 use plait_model::ranges::LaneRanges;
 use plait_model::status::{Holdings, Inventory, inventory};
-use plait_model::topology::Site;
+use plait_model::topology::{Lost, Site};
 use plait_model::{NodeId, SiteId, Topology};
 
 use super::cluster::Cluster;
@@ -123,7 +123,7 @@ pub async fn closed_inventory(cluster: &Cluster, site: SiteId) -> Result<Invento
 }
 
 /// The parts of `listed` that no node has. Unless `force`, every node of every site must say so.
-pub async fn loss(cluster: &Cluster, listed: LaneRanges, force: bool) -> Result<LaneRanges> {
+pub async fn loss(cluster: &Cluster, listed: LaneRanges, force: bool) -> Result<Vec<Lost>> {
     let (topology, deadline) = (cluster.written(), Instant::now() + PATIENCE);
     // A node knows that it lacks bytes only once it has sought them, which may be after the status has listed them.
     let (sites, lost) = loop {
@@ -149,5 +149,5 @@ pub async fn loss(cluster: &Cluster, listed: LaneRanges, force: bool) -> Result<
         "{} may still serve files from a damaged copy: save what can be read, and pass --force",
         names(topology, &damaged)
     );
-    Ok(lost)
+    Ok(inventory::declaration(&lost, &sites))
 }

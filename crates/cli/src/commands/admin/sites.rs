@@ -4,8 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use plait_model::ranges::LaneRanges;
 use plait_model::status::{HeldBack, Status};
-use plait_model::topology::{Lost, Site};
+use plait_model::topology::Site;
 use plait_model::{LaneId, Ranges, SiteId, Topology};
 use plait_net::deploy::Deployment;
 
@@ -143,7 +144,8 @@ pub async fn declare_lost(
         cluster.agreed()?;
     }
     let lost = proof::loss(&cluster, ranges.iter().map(|range| (lane, range)).collect(), force).await?;
-    topology.lost.extend(lost.iter().map(|(lane, range)| Lost { lane, range }));
+    topology.lost.extend(lost.iter().cloned());
+    let lost: LaneRanges = lost.into_iter().map(|lost| (lane, lost.range)).collect();
     cluster.change(topology).await?;
     if lost.of(lane).bytes() < ranges.bytes() {
         show::line("some node has a copy of a part of that, which stays")?;
