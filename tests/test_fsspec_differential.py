@@ -70,10 +70,10 @@ class Reference(LocalFileSystem):
             os.rmdir(name)
 
     def mv(self, path1, path2, **_):
-        """A final `/` means into a directory, and a link never replaces its own target."""
+        """A final `/` on the target alone means into a directory. No link replaces its own target."""
         old = Path(path1)
         old.lstat()
-        if path2.endswith("/") and old != Path(path2):
+        if path2.endswith("/") and not path1.endswith("/") and old != Path(path2):
             os.makedirs(path2, exist_ok=True)
         if (
             old.is_symlink()

@@ -1,5 +1,6 @@
 """Bugs that are open. Each test asserts what should hold, and has a file of its name in journal/bugs."""
 
+import asyncio
 import contextlib
 import errno
 import fcntl
@@ -112,3 +113,18 @@ def test_a_lock_follows_a_rename_in_another_mount(mount):
         with opened(two / "new", os.O_RDWR) as rival, contextlib.suppress(BlockingIOError):
             fcntl.flock(rival, fcntl.LOCK_EX | fcntl.LOCK_NB)
             raise AssertionError(PROMISE)
+
+
+def test_a_close_in_another_threads_own_code_saves_nothing(arden):
+    async def fail():
+        file = arden.writer("f")
+        try:
+            file.write(b"half")
+            raise KeyError
+        finally:
+            await asyncio.to_thread(lambda: file.close())
+
+    arden.put("f", b"old")
+    with pytest.raises(KeyError):
+        asyncio.run(fail())
+    assert arden.get("f") == b"old", PROMISE

@@ -1,5 +1,6 @@
 """Python's open files under interrupts, threads, caches and refusals. They hang on the interpreter's ways."""
 
+import asyncio
 import contextlib
 import gc
 import gzip
@@ -57,6 +58,38 @@ def test_threads_share_a_text_file(fs, container, mode, compression):
         list(pool.map(lambda start: file.writelines(lines[start::8]), range(8)))
     with fs.open(f"{container}/f", compression=compression) as file, ThreadPoolExecutor(8) as pool:
         assert sorted(pool.map(lambda _: file.read(201).decode(), lines)) == sorted(lines)
+
+
+@every_opener
+def test_an_exit_stack_saves_unless_an_exception_leaves_it(fs, name, how):
+    with pytest.raises(KeyError, match="not saved"), contextlib.ExitStack() as stack:
+        write(stack.enter_context(OPENERS[how](fs, name)), "half")
+        stack.callback({}.pop, "missing")
+    assert fs.cat(name) == OLD
+    with contextlib.ExitStack() as stack:
+        write(stack.enter_context(OPENERS[how](fs, name)), "whole")
+        stack.enter_context(contextlib.suppress(KeyError))
+        raise KeyError
+    assert read(fs, name, how) == b"whole"
+
+
+@pytest.mark.parametrize("mode", ["w", "wb"])
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_a_close_that_is_handed_to_a_thread_saves_only_a_good_write(fs, name, mode, compression):
+    async def save(text, keys):
+        file = await asyncio.to_thread(fs.open, name, mode, compression=compression)
+        try:
+            await asyncio.to_thread(file.write, text if mode == "w" else text.encode())
+            keys.pop()
+        finally:
+            await asyncio.to_thread(file.close)
+
+    with pytest.raises(KeyError, match="not saved"):
+        asyncio.run(save("half", set()))
+    assert fs.cat(name) == OLD
+    asyncio.run(save("whole", {1}))
+    with fs.open(name, compression=compression) as file:
+        assert file.read() == b"whole"
 
 
 @every_opener

@@ -13,8 +13,10 @@ arguments. Neither another thread's exception nor a destructor was seen.
 through, and need no such sign. A close from a step that can only drop objects counts as a drop. On a Python that the tests have
 not run on, any close beside an exception saves nothing and raises, which also refuses a good write in an `except` block.
 
-None yet for `to_thread`: the exception lives in a suspended coroutine, and nothing public leads from the worker thread to the
-task that waits for it. Refusing every close on another thread than the writes' would refuse all good `to_thread` writes. A
-destructor that runs as a function returns also still looks like a call.
+With `to_thread` the exception lives in a suspended coroutine, and nothing public leads from the worker thread to that. But
+`file.close` is looked up in the handler, so that look-up takes the exception along. Refusing every close on another thread than the
+writes' would have refused all good `to_thread` writes. Still unseen: a close that the other thread looks up itself, as in
+`to_thread(lambda: file.close())`, and a destructor that runs as a function returns.
 
-**Test.** The case of this name, whose variant `hard` still fails, and `tests/test_python_files.py`.
+**Test.** The case of this name with its variant `hard`, and `tests/test_python_files.py`. In `tests/test_known_issues.py`,
+`test_a_close_in_another_threads_own_code_saves_nothing` is expected to fail.

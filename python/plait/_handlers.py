@@ -1,10 +1,12 @@
 """What the code that handles an exception is doing, as far as its bytecode tells."""
 
+import contextlib
 import dis
 import functools
 import sys
 from collections.abc import Iterator
 from types import CodeType, FrameType
+from typing import NamedTuple
 
 IS_KNOWN = sys.implementation.name == "cpython" and sys.version_info < (3, 16)
 """Whether the tests have held this module to this Python's compiler."""
@@ -13,6 +15,7 @@ _ENDS_HANDLER = {"POP_EXCEPT", "RAISE_VARARGS", "RERAISE"}
 _ALWAYS_JUMPS = {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT"}
 _CLEAN_UP = {"close", "flush", "detach", "tell", "__exit__", "__del__"}
 _WRITES = {"write", "writelines", "writerow", "writerows", "print"}
+_STACK_EXITS = (contextlib.ExitStack.__exit__.__code__, contextlib.AsyncExitStack.__aexit__.__code__)
 _ONLY_DROPS = ("POP_EXCEPT", "POP_TOP", "RERAISE", "RAISE_VARARGS", "STORE_FAST", "STORE_NAME", "DELETE_")
 
 
@@ -46,14 +49,31 @@ def _ends(error: BaseException) -> set[str]:
     return {steps[at].opname for at in seen} & _ENDS_HANDLER
 
 
-def is_passing(error: BaseException) -> bool:
-    """Whether `error` is on its way through a `with` or a `finally`, and not caught by an `except`."""
-    return "RERAISE" in _ends(error)
+class Failure(NamedTuple):
+    error: BaseException
+    is_passing: bool
+    """It is on its way through a `with` or a `finally`, and not caught by an `except`."""
+    will_raise: bool
+    """The `except` block that has caught it ends in a `raise`, whichever way it goes."""
 
 
-def will_raise(error: BaseException) -> bool:
-    """Whether the `except` block that has caught `error` ends in a `raise`, whichever way it goes."""
-    return _ends(error) == {"RAISE_VARARGS"}
+def at_hand() -> Failure | None:
+    """The exception that the caller runs for.
+
+    An `ExitStack` may have swallowed the one that is being handled, or have caught another from an exit.
+    """
+    error = sys.exception()
+    for frame in _up_to_handler(sys._getframe(), error):
+        if frame.f_code in _STACK_EXITS:
+            names = frame.f_locals
+            if (pending := names["exc"] if "exc" in names else names["exc_details"][1]) is not None:
+                return Failure(pending, is_passing=True, will_raise=False)
+            if names["received_exc"]:
+                return None
+    if error is None:
+        return None
+    ends = _ends(error)
+    return Failure(error, "RERAISE" in ends, ends == {"RAISE_VARARGS"})
 
 
 @functools.lru_cache(maxsize=256)
@@ -98,10 +118,11 @@ def _cleans_up(frame: FrameType) -> bool:
     )
 
 
-def _up_to_handler(frame: FrameType | None, error: BaseException) -> Iterator[FrameType]:
+def _up_to_handler(frame: FrameType | None, error: BaseException | None) -> Iterator[FrameType]:
+    trace = error.__traceback__ if error else None
     while frame:
         yield frame
-        frame = None if error.__traceback__ and frame is error.__traceback__.tb_frame else frame.f_back
+        frame = None if trace and frame is trace.tb_frame else frame.f_back
 
 
 def brings_data(caller: FrameType, error: BaseException) -> bool:

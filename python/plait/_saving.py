@@ -7,21 +7,50 @@ on its way, and so do finalisers.
 import contextlib
 import os
 import sys
+import threading
 import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar, copy_context
 from types import FrameType
 from typing import Any, TypeVar, cast
 
 from . import _handlers, _native
 from ._forks import Lock
-from ._handlers import brings_data, is_passing, will_raise
+from ._handlers import Failure, at_hand, brings_data
 from .errors import Error, LocalError
 
 Method = TypeVar("Method", bound=Callable[..., object])
 
 _dropped: dict[str, list[int]] = defaultdict(list)
 """The debts of each name that was not saved, with nobody to raise to."""
+
+_handed_on: ContextVar[Failure | None] = ContextVar("handed_on", default=None)
+"""What the thread that asked for this close was handling."""
+
+
+class _Close:
+    def __init__(self, close: Any) -> None:
+        self._close = close
+
+    def __get__(self, file: object, kind: type | None = None) -> Any:
+        bound = self._close.__get__(file, kind)
+        if file is None or sys.exception() is None:
+            return bound
+        failure, asker = at_hand(), threading.get_ident()
+
+        def close() -> None:
+            context = copy_context()
+            if threading.get_ident() != asker:
+                context.run(_handed_on.set, failure)
+            context.run(bound)
+
+        return close
+
+
+def across_threads(close: Method) -> Method:
+    """For `close`. With `await to_thread(file.close)` in a `finally`, only its look-up sees the exception."""
+    return cast(Method, _Close(close))
 
 
 def watched(method: Method) -> Method:
@@ -79,9 +108,9 @@ class Attempt:
     def __init__(self, name: str) -> None:
         self._name, self._pid = name, os.getpid()
         # Clean-up code may make a whole write of its own.
-        error = sys.exception()
-        self._failure, self._finaliser = error if error and is_passing(error) else None, _finaliser()
-        self._written_during = error
+        failure, self._finaliser = at_hand(), _finaliser()
+        self._failure = failure.error if failure and failure.is_passing else None
+        self._written_during = sys.exception()
         self.dropped = self.is_handed_over = False
         # Not every file that is left open is finalised.
         self._debt = _native.owe(repr(name))
@@ -112,6 +141,8 @@ class Attempt:
     def is_good(self) -> bool:
         """Whether a close by the caller should save the write. If not, it has said why."""
         closer = sys._getframe(1).f_back
+        while closer and closer.f_code.co_name == "close" and closer.f_globals is globals():
+            closer = closer.f_back
         # A destructor in C++ has no frame of its own.
         if (
             self.dropped
@@ -121,18 +152,20 @@ class Attempt:
             if self._pid == os.getpid():  # Or it is the parent's to save.
                 warn_unsaved(self._name, "the file was dropped without close()")
             return False
-        error = sys.exception()
-        if error and not _handlers.IS_KNOWN:
+        if not (failure := at_hand() or _handed_on.get()):
+            return True
+        error = failure.error
+        if not _handlers.IS_KNOWN:
             raise Error(
                 f"the write to {self._name!r} was not saved, since on this Python Plait cannot tell whether "
                 f"{type(error).__name__} cut it short; if it is whole, close the file outside any handler"
             )
-        if error is None or error is self._failure:
+        if error is self._failure:
             return True
-        if not is_passing(error):
+        if not failure.is_passing:
             if error is self._written_during:
                 return True
-            if not will_raise(error):
+            if not failure.will_raise:
                 if isinstance(error, StopIteration | StopAsyncIteration):
                     return True
                 raise Error(
@@ -172,6 +205,7 @@ class SavedOnClose:
         if self._cut:
             raise Error("an earlier write to this file was cut short, so it is not saved") from self._cut
 
+    @across_threads
     def close(self) -> None:
         """Saves the file, unless an exception has cut the write short."""
         with self._lock():

@@ -7,5 +7,6 @@ __all__ = ["PlaitFileSystem"]
 
 _cached.guard_cached_writes()
 _wrappers.write_text_through()
+_wrappers.close_across_threads()
 _wrappers.close_below_archives()
 _wrappers.remove_keys_literally()

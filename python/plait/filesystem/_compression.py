@@ -12,7 +12,7 @@ from fsspec.compression import compr, register_compression
 
 from .. import _args
 from .._forks import Lock
-from .._saving import SavedOnClose, closed_on_failure, watched
+from .._saving import SavedOnClose, across_threads, closed_on_failure, watched
 from ._files import AppendFile, ReadFile
 
 
@@ -68,6 +68,7 @@ class CompressedFile(io.BufferedIOBase):
             self._attempt.note_look()
         return bool(self._compressor.closed)
 
+    @across_threads
     def close(self) -> None:
         with self._lock(), self._file:
             self._compressor.close()

@@ -2,13 +2,12 @@
 
 import contextlib
 import io
-import sys
 from typing import Any, NamedTuple
 
 from fsspec.spec import AbstractBufferedFile
 
 from .. import _args, _forks, _native
-from .._handlers import is_passing
+from .._handlers import at_hand
 from .._reading import View
 from .._records import Stat
 from .._saving import Attempt, SavedOnClose, passes_for_seekable, warn_unsaved, watched
@@ -284,7 +283,7 @@ class AppendFile(AbstractBufferedFile):
                 raise ValueError("Flush on closed file")
             try:
                 # An exception that is on its way has told the caller already.
-                if self._is_in_doubt and (passing := sys.exception()) and is_passing(passing):
+                if self._is_in_doubt and (failure := at_hand()) and failure.is_passing:
                     return
                 self._check_sure()
                 self._send()

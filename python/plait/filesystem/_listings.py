@@ -85,12 +85,12 @@ class Listings(Base):
     def checksum(self, path: str) -> int:
         return int(self.ukey(path), 16)
 
-    def _below(self, path: str, recursive: bool, link_depth: float = 0) -> tuple[Info, list[Info]]:
+    def _below(self, path: str, recursive: bool, enters_links: bool = False) -> tuple[Info, list[Info]]:
         """Describes `path`, and what lies below it, at one cut."""
         (session, inner), name = self._locate(path), self._strip_protocol(path)
         with session.view() as view:
             top = view.stat(inner, follow_symlinks=True)
-            below = list(_describe_all(view, top.path, name, recursive, link_depth)) if top.is_dir else []
+            below = list(_describe_all(view, top.path, name, recursive, enters_links)) if top.is_dir else []
         return describe(top, name), below
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Info] | list[str]:
@@ -106,17 +106,14 @@ class Listings(Base):
         maxdepth: int | None = None,
         withdirs: bool = False,
         detail: bool = False,
-        enters_links: bool | None = None,
         **_: Any,
     ) -> dict[str, Info] | list[str]:
         """It enters links only to read a data set: `rsync` and others delete what it finds."""
         check_depth(maxdepth)
-        if enters_links is None:
-            enters_links = _calling_package() in _READ_DATA_SETS
+        enters_links = _calling_package() in _READ_DATA_SETS
         self._check_known(path)
-        depth = maxdepth or float("inf")
         try:
-            top, below = self._below(path, maxdepth != 1, depth if enters_links else 0)
+            top, below = self._below(path, maxdepth != 1, enters_links)
         except MISSING:
             return {} if detail else []
         found = {info["name"]: info for info in [top, *below]}
@@ -125,7 +122,7 @@ class Listings(Base):
             # A directory also takes the place of a file that a plain put has left on its path.
             while found.get(parent := parent.rpartition("/")[0], {}).get("type") != "directory":
                 found[parent] = describe(Stat(parent, "directory", 0, 0, 0o755, {}), parent)
-        deepest = top["name"].count("/") + depth
+        deepest = top["name"].count("/") + (maxdepth or float("inf"))
         names = sorted(
             name
             for name, info in found.items()
@@ -136,8 +133,7 @@ class Listings(Base):
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
         if {"", ".", ".."} & set(self._strip_protocol(path).split("/")):
             raise InvalidError(f"bad pattern {path!r}: a part is empty, '.' or '..'")
-        # As in a shell, `*` passes through a link and `**` does not.
-        return super().glob(path, maxdepth, **{"enters_links": "**" not in str(path), **options})
+        return super().glob(path, maxdepth, **options)
 
     def walk(
         self,
@@ -176,7 +172,7 @@ class Listings(Base):
     def du(
         self, path: str, total: bool = True, maxdepth: int | None = None, withdirs: bool = False, **_: Any
     ) -> int | dict[str, int]:
-        found: Any = self.find(path, maxdepth, withdirs, detail=True, enters_links=False)
+        found: Any = self.find(path, maxdepth, withdirs, detail=True)
         sizes: dict[str, int] = {name: info["size"] for name, info in found.items()}
         return sum(sizes.values()) if total else sizes
 
@@ -188,12 +184,9 @@ def describe(stat: Stat, name: str) -> Info:
 
 
 def _describe_all(
-    view: Reading, top: str, name: str, recursive: bool, link_depth: float, links: tuple[str, ...] = ()
+    view: Reading, top: str, name: str, recursive: bool, enters_links: bool, links: tuple[str, ...] = ()
 ) -> Iterator[Info]:
-    """What is below the directory `top`, which is called `name` and was reached through `links`.
-
-    Links are entered for what lies up to `link_depth` levels below it.
-    """
+    """What is below the directory `top`, which is called `name` and was reached through `links`."""
     skip = len(top) + 1 if top else 0
     stats = list(view.list(top, recursive))
     if not recursive:
@@ -203,12 +196,11 @@ def _describe_all(
         stats = [dated.get(stat.path, stat) for stat in stats]
     for stat in stats:
         yield (info := _describe_at(view, stat, f"{name}/{stat.path[skip:]}"))
-        levels_left = link_depth - stat.path[skip:].count("/") - 1
-        if levels_left > 0 and stat.is_symlink and info["type"] == "directory":
+        if recursive and enters_links and stat.is_symlink and info["type"] == "directory":
             target, way = view.stat(stat.path, follow_symlinks=True).path, (*links, stat.path)
             # One that leads to a directory above itself has no end.
             if target and not any(link.startswith(f"{target}/") for link in way):
-                yield from _describe_all(view, target, info["name"], levels_left > 1, levels_left, way)
+                yield from _describe_all(view, target, info["name"], True, True, way)
 
 
 def _describe_at(view: Reading, stat: Stat, name: str, must_lead: bool = False) -> Info:

@@ -86,7 +86,8 @@ class Moves(Writes):
                 raise _from_errno(errno.ENOENT, given)
             plain = self._strip_protocol(given)
             is_plain = is_one(sources) and self._strip_protocol(list(matches)) == [plain]
-            if is_plain and (top == plain or not (ends_in_slash(target) or self._is_folder(top))):
+            says_into = ends_in_slash(target) and not ends_in_slash(given)
+            if is_plain and (top == plain or not (says_into or self._is_folder(top))):
                 yield given, top, True
                 continue
             for source, name in matches.items():

@@ -90,7 +90,7 @@ def named(fs: Any, name: str) -> dict[str, str]:
     while wild and fs.lexists("/".join(parts[: wild[0] + 1])):
         del wild[0]
     pattern = "/".join(part if number in wild else escape(part) for number, part in enumerate(parts))
-    matches = fs.glob(pattern + "/" * ends_in_slash(name), enters_links=False) if wild else []
+    matches = fs.glob(pattern + "/" * ends_in_slash(name)) if wild else []
     if not matches and pattern != name:
         raise NotFoundError(errno.ENOENT, "No such file; for a pattern, pass the result of glob()", str(name))
     return {match: "/".join(match.split("/")[wild[0] :]) for match in matches}

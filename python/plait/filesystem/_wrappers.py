@@ -7,7 +7,7 @@ from fsspec.core import OpenFile, PickleableTextIOWrapper
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.zip import ZipFileSystem
 
-from .._saving import SavedOnClose, closed_on_failure
+from .._saving import SavedOnClose, across_threads, closed_on_failure
 from ._base import is_ours
 from ._compression import CompressedFile
 from ._files import AppendFile
@@ -28,6 +28,11 @@ def write_text_through() -> None:
             begin(self, buffer, *args, **options)
 
     PickleableTextIOWrapper.__init__ = __init__
+
+
+def close_across_threads() -> None:
+    for wrapper in OpenFile, PickleableTextIOWrapper:
+        wrapper.close = across_threads(wrapper.close)
 
 
 def close_below_archives() -> None:

@@ -13,7 +13,7 @@ from fsspec.implementations.local import LocalFileSystem
 
 from .. import _args
 from .._args import Data
-from .._saving import closed_on_failure
+from .._saving import across_threads, closed_on_failure
 from ..errors import InvalidError, _from_errno
 from ._compression import wrap_compressors
 from ._files import AppendFile, ReadFile, WriteFile
@@ -22,6 +22,10 @@ from ._reads import Reads
 from ._transaction import CheckedTransaction, refuse_nesting
 
 DEFAULT_MODE = 0o644
+
+
+class TextFile(io.TextIOWrapper):
+    close = across_threads(io.TextIOWrapper.close)
 
 
 class Writes(Reads):
@@ -50,7 +54,7 @@ class Writes(Reads):
             )
             with closed_on_failure(binary):
                 # One that holds bytes back can lose some of them when threads share it.
-                return io.TextIOWrapper(binary, write_through=True, **text)
+                return TextFile(binary, write_through=True, **text)
         return super().open(path, mode, block_size, cache_options, compression, **options)
 
     def _open(self, path: str, mode: str = "rb", **options: Any) -> ReadFile | WriteFile | AppendFile:

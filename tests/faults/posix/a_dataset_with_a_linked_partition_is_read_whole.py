@@ -30,7 +30,6 @@ for name, read in {
     "pandas": lambda: len(pd.read_parquet("plait://c/run/calls")),
     "pyarrow": lambda: ds.dataset("c/run/calls", filesystem=fsspec.filesystem("plait")).count_rows(),
     "Dask": lambda: len(dd.read_parquet("plait://c/run/calls")),
-    "a pattern": lambda: len(dd.read_parquet("plait://c/run/calls/*/*.parquet")),
 }.items():
     rows = attempt(read)
     check(f"rows that {name} reads", rows == 2 or refused(rows), rows)

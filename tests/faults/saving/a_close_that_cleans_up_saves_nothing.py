@@ -1,4 +1,4 @@
-# also: hard; xfail
+# also: hard
 """A write fails halfway, and ordinary clean-up code closes the file or drops it. The old file must stay. On
 Python 3.14 the part `with_block` fails too. The parts `asyncio_finally` and `pyarrow_dropped` run only with
 the argument `hard`. In the control each file is simply closed in a `finally`."""
