@@ -25,22 +25,29 @@ pub fn outlines(scrap: &Scrap, lane: LaneId, range: Range<Offset>) -> Vec<Outlin
     outlines
 }
 
+/// A batch that a scrap does not give whole.
+pub struct Damaged {
+    pub outline: Outline,
+    /// The data that the scrap was written with. A pack lacks what had been freed.
+    pub had: Ranges,
+}
+
 pub enum Remnant {
     /// The batch has staged blocks here, whose commits have not been found.
     Unknown(Ranges),
     Sound(Batch),
 }
 
-/// `None` if every write in the batch has lost all its bytes.
-pub fn of(scrap: &Scrap, outline: &Outline, commits: &Commits) -> Option<Remnant> {
-    let (lane, data) = (outline.header.lane, outline.header.data());
-    let is_inside = |it: &Block| it.lane == lane && data.contains(&it.offset) && it.range().end <= data.end;
+/// `None` if damage has taken all the bytes of every write in the batch.
+pub fn of(scrap: &Scrap, Damaged { outline, had }: &Damaged, commits: &Commits) -> Option<Remnant> {
+    let lane = outline.header.lane;
+    let is_inside = |it: &Block| it.lane == lane && it.stored > 0 && had.covers(&it.range());
     let records = commits::named_by(outline)?;
     let has_other_writes = records.iter().any(|blocks| !blocks.iter().any(is_inside));
     let mut blocks: Vec<_> =
         records.iter().flatten().chain(&commits.blocks).copied().filter(is_inside).collect();
     blocks.sort_by_key(|block| block.offset);
-    let unknown = blocks.iter().map(Block::range).collect::<Ranges>().gaps(data);
+    let unknown = had.clone().without(&blocks.iter().map(Block::range).collect());
     if !unknown.is_empty() {
         return Some(Remnant::Unknown(unknown));
     }
@@ -54,6 +61,6 @@ pub fn of(scrap: &Scrap, outline: &Outline, commits: &Commits) -> Option<Remnant
             bytes.extend_from_slice(&stored);
         }
     }
-    (has_other_writes || !ranges.is_empty())
+    (has_other_writes || had.is_empty() || !ranges.is_empty())
         .then(|| Remnant::Sound(Batch::thinned(outline, &Remains { ranges, bytes: bytes.into() })))
 }

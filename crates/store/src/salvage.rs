@@ -15,8 +15,8 @@ use plait_model::{Offset, Ranges};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::commits::Commits;
-use crate::pack::{file::Reader, keep};
-use crate::remnant::{self, Remnant};
+use crate::pack::{file::Reader, keep, read::each_frame};
+use crate::remnant::{self, Damaged, Remnant};
 use crate::scan::{self, Scanner};
 use crate::scrap::{Origin, Scrap};
 use crate::{disk::Disk, lane::Lane, write};
@@ -31,11 +31,40 @@ const RESTS: u32 = 10;
 struct Attempts {
     due: Instant,
     pause: Duration,
-    /// The damaged batches of which the last found something left.
+    /// The damaged batches of which the last found something left, or could not tell.
     damaged: Ranges,
     /// Those whose remnants it has stored. A thinned copy from elsewhere does not stand in for them.
     packed: Ranges,
     commits: Commits,
+}
+
+/// What an attempt could not read.
+#[derive(Default)]
+struct Damage {
+    batches: Vec<Damaged>,
+    /// Headers or indexes are damaged here. The blocks may be sound, and a shard may know their records.
+    unoutlined: Ranges,
+}
+
+impl Damage {
+    /// A thinned copy from elsewhere supplies the outlines that `marred` lacks among the scrap's `own`.
+    fn new(disk: &Arc<Disk>, lane: &Arc<Lane>, marred: Ranges, own: Vec<Outline>) -> Self {
+        let (mut batches, mut unoutlined) = (own, marred);
+        batches.iter().for_each(|outline| unoutlined.remove(span(outline)));
+        for range in unoutlined.clone().iter() {
+            let packs = lane.packs.overlapping(&range);
+            let frames =
+                packs.iter().filter_map(|pack| each_frame(disk, lane, pack, &range, Reader::outlines));
+            for outline in frames.flatten().flatten() {
+                if unoutlined.bytes_within(span(&outline)) > 0 {
+                    unoutlined.remove(span(&outline));
+                    batches.push(outline);
+                }
+            }
+        }
+        let whole = |outline: Outline| Damaged { had: outline.header.data().into(), outline };
+        Self { batches: batches.into_iter().map(whole).collect(), unoutlined }
+    }
 }
 
 pub fn run(disk: &Arc<Disk>) {
@@ -55,9 +84,13 @@ pub fn run(disk: &Arc<Disk>) {
                 };
                 let mut it = earlier.remove(&scrap.path).unwrap_or(first);
                 if it.due <= began && !disk.is_broken() {
-                    if let Some(damaged) = try_again(disk, lane, &scrap) {
-                        let remnants = remnants(disk, lane, &scrap, &damaged, &mut it);
-                        it.damaged = remnants.iter().map(|(range, _)| range.clone()).collect();
+                    if let Some(Damage { batches, unoutlined }) = try_again(disk, lane, &scrap) {
+                        let remnants = remnants(disk, lane, &scrap, &batches, &mut it);
+                        it.damaged = remnants
+                            .iter()
+                            .map(|(range, _)| range.clone())
+                            .chain(unoutlined.iter())
+                            .collect();
                         if it.pause >= REMNANTS_FROM {
                             pack_remnants(disk, lane, remnants, &mut it.packed);
                         }
@@ -86,7 +119,7 @@ fn wanted(disk: &Disk, lane: &Lane, packed: &Ranges) -> Ranges {
     lane.held().gaps(0..disk.cut.lock().upto(lane.id)).without(packed)
 }
 
-fn try_again(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap) -> Option<Vec<Outline>> {
+fn try_again(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap) -> Option<Damage> {
     let outcome = match &scrap.origin {
         Origin::Segment { start } => from_segment(disk, lane, scrap, *start),
         Origin::Pack { range } => from_pack(disk, lane, scrap, range),
@@ -103,13 +136,13 @@ fn remnants(
     disk: &Arc<Disk>,
     lane: &Lane,
     scrap: &Scrap,
-    damaged: &[Outline],
+    damaged: &[Damaged],
     attempts: &mut Attempts,
 ) -> Vec<(Range<Offset>, Remnant)> {
     let find = |commits: &Commits| -> Vec<_> {
         damaged
             .iter()
-            .filter_map(|outline| Some((span(outline), remnant::of(scrap, outline, commits)?)))
+            .filter_map(|batch| Some((span(&batch.outline), remnant::of(scrap, batch, commits)?)))
             .collect()
     };
     let (found, wanted) = (find(&attempts.commits), wanted(disk, lane, &attempts.packed));
@@ -140,13 +173,7 @@ fn pack_remnants(disk: &Disk, lane: &Lane, remnants: Vec<(Range<Offset>, Remnant
     }
 }
 
-/// Gives the outlines of batches that are still damaged, as `from_pack` does.
-fn from_segment(
-    disk: &Arc<Disk>,
-    lane: &Arc<Lane>,
-    scrap: &Scrap,
-    start: Offset,
-) -> io::Result<Vec<Outline>> {
+fn from_segment(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap, start: Offset) -> io::Result<Damage> {
     let (asked, mut batches) = (scrap.left.lock().clone(), Vec::new());
     let scanner = Scanner::new(scan::open_uncached(&scrap.path)?, start, scan::AT_ONCE)?;
     let survey = scanner.survey(lane.id, &asked, |batch| batches.push(batch))?;
@@ -160,7 +187,8 @@ fn from_segment(
     write::submit(disk, whole);
     let left = scrap.left.lock().clone();
     shrink(scrap, start, &packed.without(&left))?;
-    Ok(survey.marred.iter().flat_map(|range| remnant::outlines(scrap, lane.id, range)).collect())
+    let own = survey.marred.iter().flat_map(|range| remnant::outlines(scrap, lane.id, range)).collect();
+    Ok(Damage::new(disk, lane, survey.marred, own))
 }
 
 /// Gives back the room of what has been packed, once the segment itself is gone.
@@ -174,16 +202,27 @@ fn shrink(scrap: &Scrap, start: Offset, packed: &Ranges) -> io::Result<()> {
     Ok(())
 }
 
-fn from_pack(disk: &Disk, lane: &Lane, scrap: &Scrap, range: &Range<Offset>) -> io::Result<Vec<Outline>> {
+fn from_pack(disk: &Arc<Disk>, lane: &Arc<Lane>, scrap: &Scrap, range: &Range<Offset>) -> io::Result<Damage> {
     scrap.forget_frames();
     let (reader, is_proven) = Reader::rescue(&scrap.path, lane.id, range)?;
     let left = scrap.left.lock().clone();
     let frames = reader.frames.iter().filter(|frame| is_proven && left.bytes_within(frame.range.clone()) > 0);
-    let (mut sound, mut damaged) = (Vec::new(), Vec::new());
+    let (mut sound, mut damaged) = (Vec::new(), Damage::default());
     for frame in frames {
         match reader.batches(frame) {
             Ok(batches) => sound.extend(batches.iter().map(|(outline, kept)| Batch::thinned(outline, kept))),
-            Err(_) => damaged.extend(reader.outlines(frame).unwrap_or_default()),
+            Err(_) => {
+                let own = reader.outlines(frame).unwrap_or_default();
+                let mut damage = Damage::new(disk, lane, frame.range.clone().into(), own);
+                if let Ok(kept) = reader.kept_ranges(frame) {
+                    damage
+                        .batches
+                        .iter_mut()
+                        .for_each(|it| it.had = kept.within(it.outline.header.data()).collect());
+                }
+                damaged.batches.extend(damage.batches);
+                damage.unoutlined.iter().for_each(|range| damaged.unoutlined.insert(range));
+            }
         }
     }
     pack(disk, lane, scrap, sound);
