@@ -178,7 +178,7 @@ pub enum Outcome {
         lane: LaneId,
         range: Range<Offset>,
     },
-    /// All batches of a cut that are not held, but of which a damaged file may serve some blocks.
+    /// What damaged files may still serve: batches of a cut that are not held, and the bytes saved from such.
     Scraps(LaneRanges),
     /// Sent about once a second.
     Space {

@@ -35,6 +35,8 @@ struct Attempts {
     damaged: Ranges,
     /// Those whose remnants it has stored. A thinned copy from elsewhere does not stand in for them.
     packed: Ranges,
+    /// The bytes in those. Until its next sweep the node may still take them for gone.
+    saved: Ranges,
     commits: Commits,
 }
 
@@ -80,6 +82,7 @@ pub fn run(disk: &Arc<Disk>) {
                     pause: TICK,
                     damaged: Ranges::default(),
                     packed: Ranges::default(),
+                    saved: Ranges::default(),
                     commits: Commits::default(),
                 };
                 let mut it = earlier.remove(&scrap.path).unwrap_or(first);
@@ -92,7 +95,7 @@ pub fn run(disk: &Arc<Disk>) {
                             .chain(unoutlined.iter())
                             .collect();
                         if it.pause >= REMNANTS_FROM {
-                            pack_remnants(disk, lane, remnants, &mut it.packed);
+                            pack_remnants(disk, lane, remnants, &mut it);
                         }
                     }
                     it.pause = LONGEST_PAUSE.min(2 * it.pause);
@@ -100,6 +103,7 @@ pub fn run(disk: &Arc<Disk>) {
                 }
                 let wanted = wanted(disk, lane, &it.packed);
                 unheld.extend(it.damaged.iter().flat_map(|it| wanted.within(it)).map(|it| (lane.id, it)));
+                unheld.extend(it.saved.iter().map(|it| (lane.id, it)));
                 attempts.insert(scrap.path.clone(), it);
             }
         }
@@ -160,16 +164,19 @@ fn remnants(
 }
 
 /// The scrap stays, since the other blocks may read well again.
-fn pack_remnants(disk: &Disk, lane: &Lane, remnants: Vec<(Range<Offset>, Remnant)>, packed: &mut Ranges) {
-    let wanted = wanted(disk, lane, packed);
+fn pack_remnants(disk: &Disk, lane: &Lane, remnants: Vec<(Range<Offset>, Remnant)>, attempts: &mut Attempts) {
+    let wanted = wanted(disk, lane, &attempts.packed);
     let sound = |(range, remnant)| match remnant {
         Remnant::Sound(batch) if wanted.covers(&range) => Some(batch),
         _ => None,
     };
     let remnants: Vec<_> = remnants.into_iter().filter_map(sound).collect();
-    let spans: Vec<_> = remnants.iter().map(|batch| span(&batch.outline())).collect();
+    let spans: Vec<_> = remnants.iter().map(|it| (span(&it.outline()), it.remains().ranges)).collect();
     if keep::commit(disk, lane, remnants, |range| report_packed(disk, lane, range)) {
-        spans.into_iter().for_each(|range| packed.insert(range));
+        for (span, saved) in spans {
+            attempts.packed.insert(span);
+            saved.iter().for_each(|range| attempts.saved.insert(range));
+        }
     }
 }
 

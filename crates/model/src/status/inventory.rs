@@ -26,7 +26,7 @@ pub struct Holdings {
     pub hollow: LaneRanges,
     /// Named bytes that it lacks, and has sought everywhere.
     pub gone: LaneRanges,
-    /// Damaged batches that it does not hold, though some of their files may be readable there.
+    /// What a damaged file of its may still serve: batches that it does not hold, and bytes that it has saved from such.
     pub scraps: LaneRanges,
 }
 
@@ -89,7 +89,9 @@ impl Inventory {
         let mut kept: LaneRanges = held.iter().filter(is_acknowledged).collect();
         if self.silent(topology).is_empty() {
             let gone: LaneRanges = self.nodes.values().flat_map(|holdings| holdings.gone.iter()).collect();
-            kept = kept.without(&gone.without(&self.copies(None)));
+            let scraps: LaneRanges =
+                self.nodes.values().flat_map(|holdings| holdings.scraps.iter()).collect();
+            kept = kept.without(&gone.without(&self.copies(None)).without(&scraps));
         } else {
             kept.extend(self.cut.lanes.iter().map(|(&lane, it)| (lane, 0..it.upto)));
         }
