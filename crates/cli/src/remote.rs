@@ -14,7 +14,7 @@ use plait_model::path::NameError;
 use plait_model::snapshot::ContainerAt;
 use plait_net::config::ClientConfig;
 
-use crate::interrupt::Interrupted;
+use crate::interrupt::{Interrupted, unless_interrupted};
 use crate::show::report_arrival;
 
 pub const SCHEME: &str = "plait://";
@@ -183,9 +183,32 @@ impl Writing {
         container: impl Display,
         work: impl AsyncFnOnce(&Session) -> Result<()>,
     ) -> Result<()> {
+        self.complete(&self.opening.open(config, container).await?, work).await
+    }
+
+    /// Likewise for work that claims names. After a signal it gives them back, or others would wait out their leases.
+    pub async fn run_with_claims(
+        &self,
+        config: &ClientConfig,
+        container: impl Display,
+        work: impl AsyncFnOnce(&Session) -> Result<()>,
+    ) -> Result<()> {
+        const PATIENCE: Duration = Duration::from_secs(2);
         let session = self.opening.open(config, container).await?;
+        let outcome = unless_interrupted(self.complete(&session, work)).await;
+        if outcome.is_err() {
+            _ = tokio::time::timeout(PATIENCE, session.close()).await;
+        }
+        outcome?
+    }
+
+    async fn complete(
+        &self,
+        session: &Session,
+        work: impl AsyncFnOnce(&Session) -> Result<()>,
+    ) -> Result<()> {
         let outcome = async {
-            work(&session).await?;
+            work(session).await?;
             if self.flush {
                 session.flush(self.opening.timeout).await?;
             }

@@ -125,9 +125,8 @@ impl Command {
                 } else {
                     to.name()
                 };
-                writing
-                    .run(config, &from.container, async |session| Ok(session.mv(from.name(), target).await?))
-                    .await
+                let mv = async |session: &Session| Ok(session.mv(from.name(), target).await?);
+                writing.run_with_claims(config, &from.container, mv).await
             }
         }
     }

@@ -13,6 +13,7 @@ use plait_model::query::Stat;
 use plait_model::{OrderKey, Path, path};
 use plait_protocol::Error;
 use plait_protocol::wire::locks::{LockKey, LockKind, Span};
+use tokio::runtime::Handle;
 
 use super::Relocation;
 use crate::{Claim, Result, Session};
@@ -27,6 +28,38 @@ fn outermost(path: &Path) -> Path {
 
 async fn if_prompt<T>(call: impl Future<Output = Result<T>>) -> Option<T> {
     tokio::time::timeout(PATIENCE, call).await.ok()?.ok()
+}
+
+/// The claims of a directory's rename. They end after its announcement, even if its caller has given up.
+struct Moving {
+    session: Session,
+    top: Path,
+    claims: Vec<Claim>,
+}
+
+impl Moving {
+    async fn end(&mut self) -> Result<()> {
+        // Everybody below would wait for an early session's backlog. To them, its rename is then another site's.
+        if self.session.await_arrival(PATIENCE).await.is_ok() {
+            if_prompt(self.session.announce(&self.top)).await;
+        }
+        try_join_all(self.claims.drain(..).map(Claim::release)).await.map(drop)
+    }
+}
+
+impl Drop for Moving {
+    fn drop(&mut self) {
+        if let Some(runtime) = Handle::try_current().ok().filter(|_| !self.claims.is_empty()) {
+            let (session, top, claims) =
+                (self.session.clone(), self.top.clone(), std::mem::take(&mut self.claims));
+            runtime.spawn(async move {
+                if !session.is_early() {
+                    if_prompt(session.announce(&top)).await;
+                }
+                drop(claims);
+            });
+        }
+    }
 }
 
 impl Session {
@@ -104,16 +137,12 @@ impl Session {
         each: impl FnMut(&Stat) -> Result<()>,
     ) -> Result<Option<OrderKey>> {
         // Of two directories that move to one name, the second must find the first there. All renamers claim in one order.
-        let mut claims = Vec::new();
+        let mut moving = Moving { session: self.clone(), top: outermost(from), claims: Vec::new() };
         for name in BTreeSet::from(ends) {
-            claims.push(self.reserve(name).await?);
+            moving.claims.push(self.reserve(name).await?);
         }
         let news = async { if_prompt(self.await_site()).await.is_some() };
         let key = self.relocate_after(news, ends.map(Path::as_bytes), kind, each).await?;
-        // Everybody below would wait for an early session's backlog. To them, its rename is then another site's.
-        if self.await_arrival(PATIENCE).await.is_ok() {
-            if_prompt(self.announce(&outermost(from))).await;
-        }
-        try_join_all(claims.into_iter().map(Claim::release)).await.map(|_| key)
+        moving.end().await.map(|()| key)
     }
 }
