@@ -53,6 +53,11 @@ impl Session {
         (Calling::new(self.port(), id, awaited), version.unwrap_or(0))
     }
 
+    /// Why a call is still waiting, if a node has said. It is for an owner that keeps the time itself.
+    pub fn excuse(&self) -> Option<String> {
+        self.port().inspect(Machine::excuse)
+    }
+
     /// Waits for a random while before another attempt at a lock, and longer after more of them.
     pub async fn back_off(&self, attempts: u32) -> Result<()> {
         self.call(Call::Lock(LockCall::Pause(attempts))).await.map(drop)

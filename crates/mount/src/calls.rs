@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use fuser::{Errno, Request};
 use futures::FutureExt;
+use plait_client::Session;
 use tokio::runtime::Handle;
 
 use crate::caller;
@@ -16,11 +17,18 @@ const STUCK_AFTER: Duration = Duration::from_secs(1);
 pub struct Calls {
     pub runtime: Handle,
     pub timeout: Duration,
+    session: Session,
+}
+
+/// Comes while the call that has run out of time is still with the session.
+pub fn warn_of_silence(session: &Session, timeout: Duration) {
+    let excuse = session.excuse().map_or(String::new(), |excuse| format!(" ({excuse})"));
+    warn(format!("the site did not answer within {timeout:?}; queued writes are kept{excuse}"));
 }
 
 impl Calls {
-    pub fn new(timeout: Duration) -> Self {
-        Self { runtime: Handle::current(), timeout }
+    pub fn new(session: Session, timeout: Duration) -> Self {
+        Self { runtime: Handle::current(), timeout, session }
     }
 
     /// Answers at once if `work` need not wait. If it is given up, it is dropped where it waits.
@@ -35,7 +43,7 @@ impl Calls {
         if let Some(result) = work.as_mut().now_or_never() {
             return answer(result);
         }
-        let (thread, timeout) = (request.pid(), self.timeout);
+        let (thread, timeout, session) = (request.pid(), self.timeout, self.session.clone());
         self.runtime.spawn(async move {
             let began = Instant::now();
             let result = loop {
@@ -44,7 +52,7 @@ impl Calls {
                 } else if caller::is_dying(thread).await {
                     break Err(Errno::EINTR);
                 } else if began.elapsed() >= timeout {
-                    warn(format!("the site did not answer within {timeout:?}; queued writes are kept"));
+                    warn_of_silence(&session, timeout);
                     break Err(Errno::EIO);
                 }
             };

@@ -77,7 +77,7 @@ impl Kernel {
         cache_reads: bool,
         read_only: bool,
     ) -> Self {
-        let (calls, owner) = (Calls::new(timeout), Ownership::of_this_process());
+        let (calls, owner) = (Calls::new(volume.session.clone(), timeout), Ownership::of_this_process());
         Self {
             volume,
             calls,

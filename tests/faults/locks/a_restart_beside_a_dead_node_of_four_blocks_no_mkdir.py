@@ -1,4 +1,3 @@
-# xfail
 """Of four nodes one is dead, and another is restarted cleanly. `control`: no restart."""
 
 import sys

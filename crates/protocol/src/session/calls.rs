@@ -15,6 +15,8 @@ pub(super) struct Calling<W> {
     quiet_until: Now,
     /// `None` for the session's own fetch of a whole cut.
     pub waiter: Option<W>,
+    /// Why the last node gave it up. Other calls may go well meanwhile.
+    pub excuse: Option<String>,
 }
 
 fn wait_of(call: &mut Call) -> Option<&mut Duration> {
@@ -70,6 +72,7 @@ impl<W> Session<W> {
             deadline,
             quiet_until,
             waiter,
+            excuse: None,
         };
         if self.link == Link::Up {
             self.requests.push_back(calling.request(id));

@@ -268,7 +268,10 @@ impl<W> Session<W> {
                 }
             }
             Reply::Refused { seq, error, elsewhere } => self.refused(seq, error, elsewhere),
-            Reply::Done { result: Err(Error::Unavailable(reason)), id } if self.calls.contains_key(&id) => {
+            Reply::Done { result: Err(Error::Unavailable(reason)), id }
+                if let Some(calling) = self.calls.get_mut(&id) =>
+            {
+                calling.excuse = Some(reason.clone());
                 self.leave(&reason);
                 self.excuse = Some(reason);
             }

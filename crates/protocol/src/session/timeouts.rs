@@ -31,6 +31,11 @@ impl<W> Session<W> {
         }
     }
 
+    /// Why a node has given up the oldest call that one has, and that still waits.
+    pub fn excuse(&self) -> Option<String> {
+        self.calls.values().find_map(|calling| calling.excuse.clone())
+    }
+
     /// The callers' operations stay queued, and may yet take effect.
     pub(super) fn expire(&mut self, now: Now) {
         if self.opening.as_ref().is_some_and(|&(_, deadline)| deadline <= now) {
@@ -53,11 +58,12 @@ impl<W> Session<W> {
         }
         self.calls.values_mut().for_each(|calling| calling.count_down(now));
         let late = self.calls.iter().filter(|(_, calling)| calling.deadline <= now);
-        let late: Vec<_> = late.map(|(&id, calling)| (id, calling.awaited())).collect();
-        for (id, awaited) in late {
+        let late: Vec<_> =
+            late.map(|(&id, calling)| (id, calling.awaited(), calling.excuse.clone())).collect();
+        for (id, awaited, excuse) in late {
             if let Some(waiter) = self.cancel(id) {
-                let error =
-                    Error::Unavailable(format!("time ran out waiting for {awaited}: {}", self.holdup()));
+                let holdup = excuse.unwrap_or_else(|| self.holdup());
+                let error = Error::Unavailable(format!("time ran out waiting for {awaited}: {holdup}"));
                 self.events.push_back(Event::Done(waiter, Err(error)));
             }
         }

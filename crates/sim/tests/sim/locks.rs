@@ -305,15 +305,39 @@ fn the_next_holder_waits_for_a_dead_ones_write_whose_two_disks_are_down() {
 }
 
 #[test]
-fn locks_work_when_a_node_restarts_while_another_of_five_is_dead() {
-    case(&[Shape::of(5)], async |sim| {
-        sim.world().end_process(node(0, 4), Crash::PowerLoss);
-        restart_with(sim, node(0, 1), None);
-        sim.sleep(SOON).await;
+fn locks_work_and_stay_held_when_a_node_restarts_while_another_of_four_or_five_is_dead() {
+    for size in [4, 5] {
+        case(&[Shape::of(size)], async move |sim| {
+            let holder = open(sim, node(0, 0)).await;
+            let names: Vec<_> = (0..10).map(|number| format!("held{number}")).collect();
+            join_all(names.iter().map(|name| lock(&holder, name))).await;
+            sim.world().end_process(node(0, size - 1), Crash::PowerLoss);
+            restart_with(sim, node(0, 1), None);
+            sim.sleep(SOON).await;
+            let client = open(sim, node(0, 1)).await;
+            for name in &names {
+                assert!(is_busy(&client, name).await && !is_busy(&client, &format!("free/{name}")).await);
+            }
+            holder.put("f", "still mine").await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_creation_that_waits_for_an_absent_node_names_it() {
+    case(&[THREE], async |sim| {
+        (0..3).for_each(|number| sim.world().end_process(node(0, number), Crash::PowerLoss));
+        (0..2).for_each(|number| sim.world().start(node(0, number)));
+        sim.sleep(SOON * 2).await;
         let client = open(sim, node(0, 1)).await;
-        for name in (0..10).map(|number| format!("lock{number}")) {
-            assert!(!is_busy(&client, &name).await);
-        }
+        let reading = async {
+            for _ in 0..70 {
+                sim.sleep(ms(100)).await;
+                client.get("f").await.unwrap();
+            }
+        };
+        let error = futures::join!(client.session.claim("new"), reading).0.err().unwrap().to_string();
+        assert!(error.contains("s0-2"), "{error}");
     });
 }
 
@@ -485,21 +509,23 @@ fn is_ask(message: &Message) -> bool {
 
 #[test]
 fn a_vote_from_before_a_restart_counts_for_no_grant() {
-    case(&[Shape::of(4)], async |sim| {
+    case(&[Shape::of(6)], async |sim| {
         let (asked, nodes) = (note_voters(sim), sim.world().nodes_of(SiteId(0)));
         for &home in &nodes {
             open(sim, home).await.session.test_lock(key("lock"), ALL).await.unwrap();
             sim.sleep(ms(300)).await;
         }
         let (panel, outside): (Vec<_>, Vec<_>) = nodes.iter().partition(|&it| asked.borrow().contains(it));
-        let (&[late, restarted, other], &[home]): (&[NodeId], &[NodeId]) = (&panel, &outside) else {
+        let (&[a, b, restarted, c, d], &[home]): (&[NodeId], &[NodeId]) = (&panel, &outside) else {
             panic!()
         };
-        let (first, second) = (open(sim, home).await, open(sim, other).await);
-        let from_first = sim.world().lose(move |from, to, it| is_ask(it) && from == home && to == late);
-        let others = sim
-            .world()
-            .lose(move |from, to, it| is_ask(it) && [(home, other), (other, late)].contains(&(from, to)));
+        let (late, rest) = ([a, b], [c, d]);
+        let (first, second) = (open(sim, home).await, open(sim, c).await);
+        let from_first =
+            sim.world().lose(move |from, to, it| is_ask(it) && from == home && late.contains(&to));
+        let others = sim.world().lose(move |from, to, it| {
+            is_ask(it) && ((from == home && rest.contains(&to)) || (from == c && late.contains(&to)))
+        });
         let overtake = async {
             sim.sleep(ms(50)).await;
             restart_with(sim, restarted, Some(back_up(sim, 0).swap_remove(restarted.number.into()).1));

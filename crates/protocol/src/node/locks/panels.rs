@@ -15,10 +15,8 @@ pub struct Panels {
 impl Panels {
     pub fn new(cx: &Context) -> Self {
         let members: Vec<_> = cx.site().members().map(|(node, it)| (node, it.machine.as_str())).collect();
-        let size = match members.len() {
-            5.. => 5,
-            count => count.min(3),
-        };
+        // Of four, any two that keep their memory meet every majority. So one may restart while another is dead.
+        let size = members.len().min(5);
         let panel = |start| {
             // The next nodes round the ring, on as many machines as it has.
             let mut chosen = Vec::<(NodeId, &str)>::new();

@@ -108,7 +108,10 @@ impl Polls {
     fn review(&mut self, cx: &mut Context, panels: &Panels, id: RequestId, asker: Asker, mut poll: Poll) {
         let decision = match poll.tally(cx.now, panels.of(poll.lock), |node| cx.directory.is_up(node)) {
             Tally::Open if cx.now > poll.began + GIVE_UP_AFTER => {
-                Decision::Failed(Error::Unavailable("no majority of a lock's nodes answers".into()))
+                let silent = panels.of(poll.lock).iter().filter(|&&node| !poll.has_voted(node));
+                let names = silent.map(|&node| cx.topology.node_name(node)).collect::<Vec<_>>().join(", ");
+                let reason = format!("no majority of a lock's nodes answers: there is no vote from {names}");
+                Decision::Failed(Error::Unavailable(reason))
             }
             Tally::Open => return drop(self.open.insert(id, (asker, poll))),
             Tally::Amended => return self.restart(cx, panels, asker, poll),
