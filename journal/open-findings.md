@@ -21,8 +21,6 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - While a site is silent, flushes fail if no holder in reach has bytes that the cut shows, until it returns, or is retired and they are declared lost.
 - A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.
 - A restart waits for the backlog of an early session that began to write in its last half second.
-- A lock keeps each earlier name of its file, so a dozen renames of a directory with 300 locked files end in `ENOLCK`. An unlinked hard link stays locked too.
-- Ctrl-C of `plait mv` leaves its claim behind, so an `fsync` below that directory waits for 10 s.
 - Deleting many very deep paths can delay other sessions' deep puts in that container past their time-out. One rename of many such paths is not paced at all.
 - A limited reader can wait for good behind a revoked user's log in another container, if its node's cut lacked its dependencies.
 - On a local file system that records no time of birth, a download can refuse a link that `ln -sfn` made.

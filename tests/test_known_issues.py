@@ -3,14 +3,13 @@
 import asyncio
 import contextlib
 import errno
-import fcntl
 import os
 import time
 
 import pytest
 from conftest import running
 from harness import PATIENCE, eventually, noise, paths
-from mounts import mounted, opened
+from mounts import mounted
 
 MIB = 1 << 20
 # Only an assertion with this message is expected to fail, so a broken set-up fails its test.
@@ -102,17 +101,6 @@ def test_a_new_mount_dates_a_directory_after_its_late_change(own_cluster, contai
     with mounted(own_cluster, "arden", container, tmp_path, "--after", here.token()) as top:
         assert sorted(os.listdir(top / "d")) == ["first", "late"]
         assert (top / "d").stat().st_mtime_ns > (top / "target").stat().st_mtime_ns, PROMISE
-
-
-def test_a_lock_follows_a_rename_in_another_mount(mount):
-    one, two = mount(), mount()
-    with opened(one / "old") as held:
-        fcntl.flock(held, fcntl.LOCK_EX)
-        os.fsync(held)
-        (two / "old").rename(two / "new")
-        with opened(two / "new", os.O_RDWR) as rival, contextlib.suppress(BlockingIOError):
-            fcntl.flock(rival, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            raise AssertionError(PROMISE)
 
 
 def test_a_close_in_another_threads_own_code_saves_nothing(arden):

@@ -12,6 +12,7 @@ import struct
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -117,12 +118,98 @@ def test_a_lock_follows_its_file_to_a_new_name_and_ends_there_too(pair, change):
             assert takes(theirs, fcntl.LOCK_EX)
 
 
+@pytest.mark.parametrize("mover", ["mount", "mount, above", "mount, by a link", "session", "session, twice"])
+def test_a_lock_follows_a_rename_in_another_mount(pair, cluster, container, mover):
+    one, two = pair
+    (one / "dir").mkdir()
+    (one / "dir/old").touch()
+    with opened(one / "dir/old") as ours, cluster.connect("arden", container) as session:
+        assert takes(ours, fcntl.LOCK_EX) and set_range(ours, fcntl.F_WRLCK, 10, 20)
+        name = "moved/old" if mover == "mount, above" else "new"
+        if mover == "mount, above":
+            (two / "dir").rename(two / "moved")
+        elif mover == "mount, by a link":
+            os.link(two / "dir/old", two / name)
+            (two / "dir/old").unlink()
+        elif mover == "mount":
+            (two / "dir/old").rename(two / name)
+        else:
+            eventually(lambda: session.exists("dir/old"))
+            session.rename("dir/old", "between" if mover.endswith("twice") else name)
+            if mover.endswith("twice"):
+                session.rename("between", name)
+            session.copy(name, "copy")
+            assert session.stat(name).meta == {}
+            eventually((two / "copy").exists)
+            with opened(two / "copy") as copy:
+                assert takes(copy, fcntl.LOCK_EX)
+        for root in pair:
+            eventually((root / name).exists)
+            with opened(root / name, os.O_RDWR) as rival:
+                assert not takes(rival, fcntl.LOCK_SH) and not set_range(rival, fcntl.F_RDLCK, 15, 1)
+                assert in_the_way(rival, fcntl.F_RDLCK, 0, 0) == (fcntl.F_WRLCK, 10, 20)
+                assert set_range(rival, fcntl.F_WRLCK, 0, 10)
+                assert set_range(rival, fcntl.F_UNLCK, 0, 10)
+        fcntl.flock(ours, fcntl.LOCK_UN)
+        with opened(two / name, os.O_RDWR) as rival:
+            assert takes(rival, fcntl.LOCK_EX)
+
+
+def test_a_lock_follows_a_file_that_two_mounts_made_side_by_side(mount):
+    roots, together = [mount(), mount()], threading.Barrier(2, timeout=PATIENCE)
+
+    def make(number, side):
+        together.wait()
+        return os.open(roots[side] / f"old{number}", os.O_RDWR | os.O_CREAT, 0o644)
+
+    def move_and_try(number, side):
+        (roots[side] / f"old{number}").rename(roots[side] / f"new{number}")
+        with opened(roots[1] / f"new{number}", os.O_RDWR) as rival:
+            return takes(rival, fcntl.LOCK_EX)
+
+    with ThreadPoolExecutor(2) as pool, contextlib.ExitStack() as stack:
+        for number in range(20):
+            ours, theirs = pool.map(make, [number] * 2, [0, 1])
+            stack.callback(os.close, ours)
+            assert takes(ours, fcntl.LOCK_EX)
+            os.close(theirs)
+            assert number < 10 or not move_and_try(number, 0)
+        # The holder's mount has by then heard who began each file.
+        time.sleep(3)
+        assert not any(move_and_try(number, 1) for number in range(10))
+
+
+@pytest.mark.parametrize("change", ["rename", "link"])
+def test_a_locked_file_leaves_its_earlier_name_to_the_next(pair, change):
+    one, two = pair
+    with opened(one / "log") as ours:
+        assert takes(ours, fcntl.LOCK_EX)
+        getattr(os, change)(one / "log", one / "log.1")
+        (one / "log").unlink(missing_ok=True)
+        with opened(two / "log") as successor, opened(two / "log.1") as rival:
+            assert takes(successor, fcntl.LOCK_EX) and not takes(rival, fcntl.LOCK_EX)
+
+
+def test_renames_of_a_directory_use_up_no_locks(pair):
+    (pair[0] / "0").mkdir()
+    with contextlib.ExitStack() as stack:
+        for number in range(300):
+            assert takes(stack.enter_context(opened(pair[0] / f"0/{number}")), fcntl.LOCK_EX)
+        for step in range(30):
+            (pair[0] / str(step)).rename(pair[0] / str(step + 1))
+        with opened(pair[1] / "30/299") as rival:
+            assert not takes(rival, fcntl.LOCK_SH)
+
+
 def test_a_locked_file_replaces_one_that_another_mount_has_locked(pair):
     with opened(pair[0] / "new") as ours, opened(pair[1] / "lock") as theirs:
         assert takes(ours, fcntl.LOCK_EX) and takes(theirs, fcntl.LOCK_SH)
         (pair[0] / "new").rename(pair[0] / "lock")
         os.write(ours, b"still mine")
         os.fsync(ours)
+        fcntl.flock(theirs, fcntl.LOCK_UN)
+        with opened(pair[1] / "lock") as rival:
+            assert not takes(rival, fcntl.LOCK_SH)
 
 
 def test_a_close_that_is_not_the_last_keeps_the_lock_and_no_rival_waiting(pair):

@@ -1,17 +1,22 @@
-# A lock does not follow a rename
+# A lock did not follow a rename
 
-**Found by** a review of the manual, which states it as a limit.
+**Found by** a review of the manual, which stated it as a limit.
 
-**How it showed.** One mount locked a file and renamed it. Another mount then got an exclusive lock on it under the new name.
+**How it showed.** One mount locked a file, and anyone renamed it. Another mount then got an exclusive lock on it under the new name.
 
-**Cause.** A lock's key is its file's path.
+**Cause.** A lock's key was its file's path, and a file's lineage begins anew with each rename.
 
-**Fix.** Before a mount renames a file that it has locked, or a directory above, it takes the same lock under the new name. The old name stays
-locked, since others may have opened the file by it.
+**Fix.** A file has an identity: a hash of where and when it began, which the put of a rename or a link stores as hidden metadata. A mount locks the
+name, and then the identity. The name is still needed, since two who create a lock file at once each take it for their own. It is given back once the holder's
+mount has moved or unlinked it and the file lives on.
 
-Two cases are open. A rename by anyone else does not move the lock, though the holder's writes to that file then fail. And the lock does not follow onto a name
-that another mount has locked, since `rename` must not wait for the file that it replaces. Both need a key that outlasts a rename, and no
-file has one: its lineage begins anew.
+Each lock now takes two questions in turn, a holder's writes are put to two panels, and a session may hold 8,192 keys. The first lock of a new file waits until its creation is sent. A
+renamed file's record grows by 21 bytes. Files that an earlier release renamed count as new at their present path.
 
-**Test.** `test_a_lock_follows_its_file_to_a_new_name_and_ends_there_too` in `tests/test_locks.py`. In `tests/test_known_issues.py`,
-`test_a_lock_follows_a_rename_in_another_mount` is expected to fail.
+The first fix had the holder's mount lock each name that it gave the file. That missed others' renames and a rename onto a locked name, ended in `ENOLCK` after a dozen
+renames of a directory with 300 locked files, and kept an unlinked hard link locked.
+
+**Left open.** Of two mounts that create a file at once without `O_EXCL` or `O_TRUNC`, the later takes its own write for the beginning, and so locks the wrong identity. It looks again after
+50 ms, 0.3 s and 2.3 s, and at its own renames. Someone else's rename before that is not followed. Waiting for a cut would shorten that time, and cost each new file's first lock a round.
+
+**Test.** In `tests/test_locks.py`, `test_a_lock_follows_a_rename_in_another_mount` and the four after it, and `test_a_lock_follows_its_file_to_a_new_name_and_ends_there_too`.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use plait_model::change::{Freight, Moved, meta_bytes};
 use plait_model::late::Departure;
 use plait_model::query::{Detail, File, Stat};
-use plait_model::{Change, Kind, OrderKey, Path, Piece, limits, mode, path};
+use plait_model::{Attrs, Change, Kind, OrderKey, Path, Piece, limits, mode, origin, path};
 use plait_protocol::Error;
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::{Edit, Read};
@@ -24,6 +24,8 @@ pub(crate) enum Relocation {
     Copy,
     /// A copy that is no more open to others than the record of this kind and mode, which it replaces.
     CopyOver(Kind, u16),
+    /// A copy that has the identity of its source.
+    Link,
     Rename,
     /// It does nothing unless the source exists, and neither path is or was a directory's.
     RenameIfFile,
@@ -31,7 +33,15 @@ pub(crate) enum Relocation {
 
 impl Relocation {
     fn keeps_source(self) -> bool {
-        matches!(self, Self::Copy | Self::CopyOver(..))
+        matches!(self, Self::Copy | Self::CopyOver(..) | Self::Link)
+    }
+
+    fn attrs_of(self, source: &Stat) -> Attrs {
+        let mut attrs = source.attrs();
+        if let Some(identity) = source.identity().filter(|_| self == Self::Link || !self.keeps_source()) {
+            origin::insert(&mut attrs.meta, identity);
+        }
+        attrs
     }
 
     /// The source's top, with the mode that it gets at the target.
@@ -80,12 +90,12 @@ impl Plan {
         Ok(())
     }
 
-    async fn add(&mut self, view: &Reader, file: File, to: Path, keep_source: bool) -> Result<()> {
+    async fn add(&mut self, view: &Reader, file: File, to: Path, kind: Relocation) -> Result<()> {
         let File { stat, pieces, moved, vouchers } = view.whole_layout(file).await?;
-        let departures =
-            (!keep_source).then(|| parts::departures(&stat, moved, &Freight::of(&pieces, self.losses)));
+        let departures = (!kind.keeps_source())
+            .then(|| parts::departures(&stat, moved, &Freight::of(&pieces, self.losses)));
         let mut departures = departures.into_iter().flatten();
-        let mut arrivals = parts::arrivals(stat.attrs(), pieces, vouchers).into_iter();
+        let mut arrivals = parts::arrivals(kind.attrs_of(&stat), pieces, vouchers).into_iter();
         let (put, vouchers) = arrivals.next().expect("a file begins with a put");
         self.push(to.clone(), put)?;
         let number = self.drafts.len() - 1;
@@ -179,7 +189,7 @@ async fn plan(
     match top {
         Some(file) => {
             each(&file.stat)?;
-            plan.add(view, kind.narrow(file), to.clone(), keep_source).await?
+            plan.add(view, kind.narrow(file), to.clone(), kind).await?
         }
         // The source has no record to put in the place of the directory's own.
         None if matches!(kind, Relocation::CopyOver(..))
@@ -201,7 +211,7 @@ async fn plan(
             }
         }
         each(&file.stat)?;
-        plan.add(view, file, target, keep_source).await?;
+        plan.add(view, file, target, kind).await?;
         child = children.next_file().await?;
     }
     plan.leave_implicit(dirs)?;
@@ -280,6 +290,16 @@ impl Session {
         self.relocate(from.as_ref(), to.as_ref(), Relocation::Copy, check).await
     }
 
+    /// Like [`Self::copy_checked`], but the copy has the [identity](Stat::identity) of its source, and so its locks.
+    pub async fn link_checked(
+        &self,
+        from: impl AsRef<[u8]>,
+        to: impl AsRef<[u8]>,
+        check: impl FnMut(&Stat) -> Result<()>,
+    ) -> Result<Option<OrderKey>> {
+        self.relocate(from.as_ref(), to.as_ref(), Relocation::Link, check).await
+    }
+
     /// Ends a move to another container: removes a file or a tree as the fixed `view` shows it, file by file.
     /// A write that the view lacks stays.
     pub async fn remove_seen(&self, view: &Reader, top: impl AsRef<[u8]>) -> Result<()> {
@@ -346,7 +366,7 @@ impl Session {
             // Only the shards that own the two paths have been asked.
             Some(file) if from != to => {
                 each(&file.stat)?;
-                blank.add(&view, kind.narrow(file), to, kind.keeps_source()).await.map(|()| blank)?
+                blank.add(&view, kind.narrow(file), to, kind).await.map(|()| blank)?
             }
             _ if kind == Relocation::RenameIfFile => return Ok(None),
             _ => plan(blank, &view, &from, &to, kind, each).await?,
@@ -381,8 +401,6 @@ impl Session {
 
 #[cfg(test)]
 mod tests {
-    use plait_model::Attrs;
-
     use super::*;
 
     #[test]

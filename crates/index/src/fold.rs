@@ -158,6 +158,7 @@ pub struct Inode {
     pub born: OrderKey,
     rewritten: Option<OrderKey>,
     taken: Option<OrderKey>,
+    origin: Option<u64>,
     /// The operations on its bytes since it was made, that one included.
     pub writes: u64,
     /// A hash of their keys. A rename and a late append can change the bytes and nothing else here.
@@ -179,6 +180,7 @@ impl Inode {
             born: last,
             rewritten: None,
             taken: None,
+            origin: None,
             writes: 0,
             digest: 0,
         }
@@ -186,7 +188,7 @@ impl Inode {
 
     pub fn into_stat(self, path: Path) -> Stat {
         let Self { kind, size, mtime, dated, mode, meta, last, born, rewritten, taken, digest, .. } = self;
-        let lineage = Lineage { born: Some(born), rewritten, taken, digest };
+        let lineage = Lineage { born: Some(born), rewritten, taken, digest, origin: self.origin };
         Stat { path, kind, size, mtime, mode, meta, last: Some(last), lineage, dated }
     }
 
@@ -247,6 +249,7 @@ impl State {
                 inode.date(key);
                 inode.mode = attrs.mode.unwrap_or(inode.mode);
                 inode.meta = std::mem::take(&mut attrs.meta);
+                inode.origin = plait_model::origin::take(&mut inode.meta);
                 mtime = attrs.mtime.unwrap_or(mtime);
             }
             Change::Delete => self.inode = None,

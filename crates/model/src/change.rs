@@ -16,8 +16,10 @@ use crate::{LaneId, Offset, OrderKey, Position, limits};
 
 pub type Meta = BTreeMap<String, String>;
 
+/// As the limits count them.
 pub fn meta_bytes(meta: &Meta) -> usize {
-    meta.iter().map(|(name, value)| name.len() + value.len()).sum()
+    let shown = meta.iter().filter(|(name, value)| crate::origin::parse(name, value).is_none());
+    shown.map(|(name, value)| name.len() + value.len()).sum()
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ pub mod late;
 pub mod layered;
 pub mod limits;
 pub mod mode;
+pub mod origin;
 pub mod page;
 pub mod patched;
 pub mod path;

@@ -2,8 +2,8 @@
 
 mod closing;
 mod held;
+mod keys;
 mod losses;
-mod names;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +17,9 @@ use tokio::sync::{Notify, watch};
 
 use self::closing::Patience;
 use self::held::Held;
+use self::keys::Keys;
 use super::Volume;
+use crate::calls::warn_of_silence;
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::{Inode, Link};
 use crate::owners::{Owner, Owners};
@@ -42,8 +44,10 @@ pub struct Locks {
     pub(super) ahead: Mutex<BTreeMap<Path, (Instant, Claim)>>,
     /// For each change to a file's locks. A release keeps it while it saves what has been written.
     files: Turns,
-    /// For each call to the site about a path. Whoever has it waits for nothing else, so a rename can take it.
-    paths: Turns,
+    /// For each call to the site about a key. Whoever has it waits for nothing else, so a rename can take it.
+    keys: Turns,
+    /// Makes one step of the last look for an obstacle and the grant.
+    granting: Mutex<()>,
     released: Notify,
 }
 
@@ -55,6 +59,11 @@ const ON_FILES: [LockKind; 2] = [LockKind::File, LockKind::Bytes];
 /// Stands for the inode in [`Locks::files`].
 fn turn_of((_, ino): Target) -> Path {
     Path::file(ino.to_string()).expect("a number is a name")
+}
+
+/// Stands for the key in [`Locks::keys`].
+fn turn_at(key: LockKey) -> Path {
+    Path::file(key.path.to_string()).expect("a number is a name")
 }
 
 /// Notes that an owner waits for another, until it is dropped.
@@ -75,17 +84,17 @@ impl Locks {
         self.held.lock().get(&target).is_some_and(|held| held.owners.any(test))
     }
 
-    /// Gives the paths under which the site may now have more of the lock than its owners.
-    fn change(&self, target: Target, change: impl FnOnce(&mut Owners)) -> Vec<Path> {
+    /// Gives the keys under which the site may now have more of the lock than its owners.
+    fn change(&self, target: Target, change: impl FnOnce(&mut Owners)) -> Vec<LockKey> {
         let mut all = self.held.lock();
         let Some(held) = all.get_mut(&target) else { return Vec::new() };
-        let paths = held.paths().cloned().collect();
+        let keys = held.keys();
         change(&mut held.owners);
         held.trim();
         if held.owners.is_empty() {
             all.remove(&target);
         }
-        paths
+        keys
     }
 
     fn wait(&self, waiter: Owner, holder: Owner) -> Result<Waiting<'_>> {
@@ -102,40 +111,32 @@ fn lock_errno(error: plait_client::Error) -> Errno {
 }
 
 impl Volume {
-    /// The path under which the site knows the lock first, and the other names that need it.
-    fn locked_paths(&self, target: Target) -> Result<(Path, Vec<Path>)> {
-        let held = self.locks.held.lock().get(&target).map(|held| held.path.clone());
-        let mut names = self.names_of(target.1);
-        let path = held.or(names.first().cloned()).ok_or(Errno::ESTALE)?;
-        names.retain(|name| *name != path);
-        Ok((path, names))
-    }
-
-    /// What is in the way within this mount. A path has several inodes here once another mount has replaced its
-    /// file, as the later of two creators does. They share one lock, as they do at the site.
-    fn obstacle(&self, path: &Path, (kind, ino): Target, owner: Owner, want: Span) -> Option<Obstacle<Busy>> {
+    /// What is in the way within this mount. A file has several inodes here once another mount has moved or linked it. So
+    /// has a name once another has replaced its file, as the later of two creators does. They share one lock, as at the site.
+    fn obstacle(&self, keys: Keys, (kind, ino): Target, owner: Owner, want: Span) -> Option<Obstacle<Busy>> {
         let conflicts: Vec<_> = {
-            let held = self.locks.held.lock();
-            let same =
-                held.iter().filter(|(other, it)| other.0 == kind && (other.1 == ino || it.path == *path));
-            same.filter_map(|(other, it)| Some((other.1, it.owners.conflict(owner, want)?, it.closing)))
-                .collect()
+            let conflict = |(&(other_kind, other), held): (&Target, &Held)| {
+                let is_same = other == ino || keys.identity.is_some_and(|key| !held.spans_at(key).is_empty());
+                let is_near =
+                    other_kind == kind && (is_same || (keys.name.is_some() && held.name == keys.name));
+                Some((other, is_same, is_near.then(|| held.owners.conflict(owner, want))??, held.closing))
+            };
+            self.locks.held.lock().iter().filter_map(conflict).collect()
         };
         let inodes = &mut self.state.lock().inodes;
         let mut is_replaced = |ino| inodes.get(ino).is_ok_and(|inode| matches!(inode.link, Link::Stale));
-        let (_, (holder, span), closing) = conflicts
+        let (.., (holder, span), closing) = conflicts
             .into_iter()
-            .find(|&(other, ..)| other == ino || is_replaced(other) || is_replaced(ino))?;
+            .find(|&(other, is_same, ..)| is_same || is_replaced(other) || is_replaced(ino))?;
         Some((Some(holder), Busy { span, closing: closing.map(|number| (0, number)) }))
     }
 
     pub async fn test_lock(&self, target: Target, owner: Owner, want: Span) -> Result<Option<Obstacle>> {
-        let (path, names) = self.locked_paths(target)?;
-        if let Some((holder, busy)) = self.obstacle(&path, target, owner, want) {
+        let keys = self.keys_of(target).await?;
+        if let Some((holder, busy)) = self.obstacle(keys, target, owner, want) {
             return Ok(Some((holder, busy.span)));
         }
-        for name in [path].iter().chain(&names) {
-            let key = LockKey::new(target.0, name);
+        for key in keys.all() {
             if let Some(busy) = self.session.test_lock(key, want).await.map_err(lock_errno)? {
                 return Ok(Some((None, busy.span)));
             }
@@ -143,36 +144,52 @@ impl Volume {
         Ok(None)
     }
 
-    /// If it fails or is dropped, the site may have granted something that [`Self::give_up`] must give back.
-    async fn try_lock(&self, target: Target, owner: Owner, want: Span) -> Result<Option<Obstacle<Busy>>> {
+    /// Another mount's obstacle comes with its key. If it fails or is dropped, the site may have granted something that
+    /// [`Self::give_up`] must give back.
+    async fn try_lock(
+        &self,
+        target: Target,
+        owner: Owner,
+        want: Span,
+    ) -> Result<Option<(Obstacle<Busy>, Option<LockKey>)>> {
         let file = turn_of(target);
         let _turn = self.locks.files.take(&file).await;
-        let (path, names) = self.locked_paths(target)?;
-        if let Some(obstacle) = self.obstacle(&path, target, owner, want) {
-            return Ok(Some(obstacle));
+        let keys = self.keys_of(target).await?;
+        if let Some(obstacle) = self.obstacle(keys, target, owner, want) {
+            return Ok(Some((obstacle, None)));
         }
-        self.locks.held.lock().entry(target).or_insert_with(|| Held::new(path.clone()));
+        let before = self.locks.held.lock().entry(target).or_insert_with(|| Held::new(keys.name)).keys();
+        let mut added = Vec::new();
         let obstacle = async {
-            for name in &names {
-                if let Some(busy) = self.lock_name(target, name, want).await? {
-                    return Ok(Some((None, busy)));
+            for key in keys.all() {
+                let name = turn_at(key);
+                let _turn = self.locks.keys.take(&name).await;
+                self.locks.held.lock().entry(target).and_modify(|held| held.ask(key));
+                if let Some(busy) = self.session.try_lock(key, want).await.map_err(lock_errno)? {
+                    return Ok(Some(((None, busy), Some(key))));
                 }
+                self.locks
+                    .held
+                    .lock()
+                    .entry(target)
+                    .and_modify(|held| added.extend(held.note(key, want).then_some(key)));
             }
-            let _turn = self.locks.paths.take(&path).await;
-            if let Some(obstacle) = self.obstacle(&path, target, owner, want) {
-                return Ok(Some(obstacle));
-            }
-            let key = LockKey::new(target.0, &path);
-            let busy = self.session.try_lock(key, want).await.map_err(lock_errno)?;
-            if busy.is_none() {
+            let _granting = self.locks.granting.lock();
+            let obstacle = self.obstacle(keys, target, owner, want);
+            if obstacle.is_none() {
                 self.locks.held.lock().entry(target).and_modify(|held| held.owners.set(owner, want));
             }
-            Ok::<_, Errno>(busy.map(|busy| (None, busy)))
+            Ok::<_, Errno>(obstacle.map(|obstacle| (obstacle, None)))
         };
         let obstacle = obstacle.await?;
         if obstacle.is_some() {
-            let paths = self.locks.change(target, |_| ());
-            drop(self.give_back(target.0, paths.into_iter().filter(|name| *name != path)).await);
+            // Anything else goes only with a release, which first saves what has been written.
+            self.locks.held.lock().entry(target).and_modify(|held| held.take_back(&added, want));
+            drop(self.give_back(added).await);
+            let mut all = self.locks.held.lock();
+            if all.get_mut(&target).is_some_and(|held| held.forget_unused(&before)) {
+                all.remove(&target);
+            }
         }
         Ok(obstacle)
     }
@@ -196,13 +213,18 @@ impl Volume {
             // As in Linux, or two that convert at once would wait for each other.
             self.unlock(target, move |other| other.id == owner.id, want).await?;
         }
+        let is_first = !self.locks.is_held(target, |_, _| true);
         let mut patience = Patience::new(target.0, timeout);
         let acquire = async {
             for attempts in 0.. {
                 let released = self.locks.released.notified();
-                let attempt = tokio::time::timeout(timeout, self.try_lock(target, owner, want));
-                let Some((holder, busy)) = attempt.await.map_err(|_| Errno::ENOLCK)?? else { break };
-                ensure(waits || patience.lasts(busy), Errno::EAGAIN)?;
+                let attempt = {
+                    let mut attempt = std::pin::pin!(self.try_lock(target, owner, want));
+                    let outcome = tokio::time::timeout(timeout, &mut attempt).await;
+                    outcome.inspect_err(|_| warn_of_silence(&self.session, timeout))
+                };
+                let Some(((holder, busy), key)) = attempt.map_err(|_| Errno::ENOLCK)?? else { break };
+                ensure(waits || patience.lasts(key, busy), Errno::EAGAIN)?;
                 match holder.filter(|_| waits) {
                     Some(holder) => {
                         let _waiting = (target.0 == LockKind::Bytes)
@@ -222,7 +244,9 @@ impl Volume {
         };
         match result {
             Ok(()) => {
-                drop(tokio::time::timeout(timeout, self.follow_missed_names(target)).await);
+                if is_first {
+                    self.check_identity(target);
+                }
                 if lowers { self.give_up(target, |_| ()).await } else { Ok(()) }
             }
             Err(Errno::EAGAIN | Errno::EDEADLK) => result,
@@ -258,8 +282,8 @@ impl Volume {
             let turn = volume.locks.files.take(&file).await;
             volume.write_back_all().await;
             volume.drain().await;
-            let paths = volume.locks.change(target, change);
-            let unlocked = volume.give_back(target.0, paths).await;
+            let keys = volume.locks.change(target, change);
+            let unlocked = volume.give_back(keys).await;
             drop(turn);
             volume.locks.released.notify_waiters();
             futures::future::try_join_all(unlocked).await.map(drop).map_err(errno)
@@ -267,22 +291,20 @@ impl Volume {
         async { task.await.unwrap_or(Err(Errno::EIO)) }
     }
 
-    /// Begins to unlock what no inode needs of these paths.
-    async fn give_back<P: IntoIterator<Item = Path>>(
+    /// Begins to unlock what no inode needs under these keys.
+    async fn give_back<K: IntoIterator<Item = LockKey>>(
         &self,
-        kind: LockKind,
-        paths: P,
-    ) -> Vec<impl Future<Output = plait_client::Result<()>> + use<P>> {
+        keys: K,
+    ) -> Vec<impl Future<Output = plait_client::Result<()>> + use<K>> {
         let mut unlocked = Vec::new();
-        for path in paths {
-            let _turn = self.locks.paths.take(&path).await;
-            let mut keep = Vec::new();
-            for (_, held) in self.locks.held.lock().iter().filter(|(other, _)| other.0 == kind) {
-                keep.extend(held.spans_at(&path));
-            }
+        for key in keys {
+            let name = turn_at(key);
+            let _turn = self.locks.keys.take(&name).await;
+            let mut keep: Vec<_> =
+                self.locks.held.lock().values().flat_map(|held| held.spans_at(key)).copied().collect();
             keep.sort_unstable();
             keep.dedup();
-            unlocked.push(self.session.unlock(LockKey::new(kind, &path), keep));
+            unlocked.push(self.session.unlock(key, keep));
         }
         unlocked
     }

@@ -194,6 +194,7 @@ impl Volume {
             (self.remove(&dir, &path, claim), path)
         };
         removed?.await?;
+        self.free_lost_names().await;
         self.announce_entry(&path).await
     }
 
@@ -276,7 +277,6 @@ impl Volume {
         self.make_explicit(&mut self.state.lock(), &dir)?;
         let last = self.drain().await;
         self.admit(Intent::Change).await?;
-        self.extend_locks(&from, &to).await?;
         // Once begun it runs to its end, even if the caller gives up: the inodes must follow their files.
         let renaming = tokio::spawn(async move {
             let mut left_behind = self.state.lock().inodes.files_from(&from);
@@ -309,6 +309,7 @@ impl Volume {
                     state.inodes.rename(&from, &to, key);
                 }
             }
+            self.free_lost_names().await;
             let announced = match (is_dir, is_exclusive) {
                 (true, _) => self.announce_dir(&to).await,
                 (false, true) => Ok(()),
@@ -338,7 +339,7 @@ impl Volume {
                 }
                 (state.inodes.at(&from) == Some(ino)).then_some(()).ok_or(Error::NotFound(from.clone()))
             };
-            match self.session.copy_checked(&from, to, is_own).await {
+            match self.session.link_checked(&from, to, is_own).await {
                 Err(Error::NotFound(_)) => self.state.lock().cache.doubt(&from),
                 copied => return copied.map_err(errno),
             }
@@ -355,7 +356,6 @@ impl Volume {
         ensure(!self.state.lock().closed, Errno::EIO)?;
         self.drain().await;
         self.admit(Intent::Change).await?;
-        self.extend_locks(&from, &to).await?;
         // As for a rename, and no write may come before the inode has both names.
         let linking = tokio::spawn(async move {
             let _alone = alone;

@@ -12,8 +12,8 @@ use crate::ms;
 
 /// A holder that a voter has not heard from for this long may lose its lock to another.
 pub const LEASE: Duration = ms(10_000);
-/// The most locks that a session may hold on files, and again on names, and the most spans in each.
-pub const MOST_LOCKS: usize = 4096;
+/// The most locks that a session may hold on files, and again on names, and the most spans in each. A mount takes two for a file.
+pub const MOST_LOCKS: usize = 8192;
 pub const MOST_SPANS: usize = 1024;
 
 /// Locks of different kinds never conflict.

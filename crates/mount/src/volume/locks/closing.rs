@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use plait_client::{Busy, LockKind};
+use plait_client::{Busy, LockKey, LockKind};
 use plait_model::SessionId;
 
 use super::{ON_FILES, Target, turn_of};
@@ -25,8 +25,8 @@ pub struct Patience {
     began: Instant,
     least: Duration,
     most: Duration,
-    /// The first close that it has met of each holder. A later one had not returned when the call began.
-    met: BTreeMap<SessionId, u64>,
+    /// The first close that it has met of each holder, under each key. A later one had not returned when the call began.
+    met: BTreeMap<(SessionId, Option<LockKey>), u64>,
 }
 
 impl Patience {
@@ -35,9 +35,10 @@ impl Patience {
         Self { began: Instant::now(), least, most, met: BTreeMap::new() }
     }
 
-    pub fn lasts(&mut self, busy: Busy) -> bool {
-        let is_open =
-            busy.closing.is_some_and(|(holder, close)| *self.met.entry(holder).or_insert(close) == close);
+    pub fn lasts(&mut self, key: Option<LockKey>, busy: Busy) -> bool {
+        let is_open = busy
+            .closing
+            .is_some_and(|(holder, close)| *self.met.entry((holder, key)).or_insert(close) == close);
         self.began.elapsed() < if is_open { self.most } else { self.least }
     }
 }
@@ -62,17 +63,18 @@ impl Volume {
         else {
             return Vec::new();
         };
-        let keys = held.keys(target.0);
+        let keys = held.keys();
         let (versions, told): (Vec<_>, Vec<_>) =
             keys.iter().map(|&key| self.session.begin_closing(key)).unzip();
-        held.closing = Some(versions[0]);
+        let number = versions.iter().copied().max();
+        held.closing = number;
         let volume = self.clone();
         tokio::spawn(async move {
             tokio::time::sleep(RELEASED_WITHIN).await;
             let file = turn_of(target);
             let _turn = volume.locks.files.take(&file).await;
             if let Some(held) = volume.locks.held.lock().get_mut(&target) {
-                held.closing.take_if(|close| *close == versions[0]);
+                held.closing.take_if(|close| Some(*close) == number);
             }
             keys.into_iter()
                 .zip(versions)

@@ -1,18 +1,19 @@
-//! One kind of lock on one inode: who has it in this mount, and under which paths the site knows it.
+//! One kind of lock on one inode: who has it in this mount, and what the site has granted for it.
 
 use std::collections::BTreeMap;
 
-use plait_client::{LockKey, LockKind, Path, Span};
+use plait_client::{LockKey, Span};
 use plait_model::query::Lineage;
 
 use crate::owners::Owners;
 
+#[derive(Default)]
 pub struct Held {
-    /// Here the site has granted all that the owners have. It stays while any of that is held.
-    pub path: Path,
+    /// See [`Keys::name`](super::keys::Keys::name).
+    pub name: Option<LockKey>,
     pub owners: Owners,
-    /// What it has granted under the file's other names.
-    pub elsewhere: BTreeMap<Path, Vec<Span>>,
+    /// It has each key under which the site may have granted something.
+    granted: BTreeMap<LockKey, Vec<Span>>,
     /// Numbers a close that may be about to end it.
     pub closing: Option<u64>,
     /// The file had this lineage and size while the lock still stood.
@@ -25,40 +26,82 @@ fn common(a: Span, b: Span) -> Option<Span> {
 }
 
 impl Held {
-    pub fn new(path: Path) -> Self {
-        Self { path, owners: Owners::default(), elsewhere: BTreeMap::new(), closing: None, read: None }
+    pub fn new(name: Option<LockKey>) -> Self {
+        Self { name, ..Self::default() }
     }
 
-    pub fn paths(&self) -> impl Iterator<Item = &Path> {
-        [&self.path].into_iter().chain(self.elsewhere.keys())
+    pub fn keys(&self) -> Vec<LockKey> {
+        self.granted.keys().copied().collect()
     }
 
-    pub fn keys(&self, kind: LockKind) -> Vec<LockKey> {
-        self.paths().map(|path| LockKey::new(kind, path)).collect()
+    /// What it needs of the site's lock under `key`.
+    pub fn spans_at(&self, key: LockKey) -> &[Span] {
+        self.granted.get(&key).map_or(&[], Vec::as_slice)
     }
 
-    /// What it needs of the site's lock on `path`.
-    pub fn spans_at(&self, path: &Path) -> Vec<Span> {
-        match self.path == *path {
-            true => self.owners.spans().collect(),
-            false => self.elsewhere.get(path).cloned().unwrap_or_default(),
-        }
-    }
-
-    /// What the owners have, and the site has not granted under `path`.
-    pub fn lacking_at(&self, path: &Path) -> Vec<Span> {
-        let granted = self.spans_at(path);
+    /// What the owners have, and the site has not granted under `key`.
+    pub fn lacking_at(&self, key: LockKey) -> Vec<Span> {
+        let granted = self.spans_at(key);
         self.owners.spans().filter(|&span| granted.iter().all(|&it| common(it, span) != Some(span))).collect()
     }
 
-    /// Keeps under the other names only what an owner has.
+    /// Comes before a call, which may be dropped just as the site grants it.
+    pub fn ask(&mut self, key: LockKey) {
+        self.granted.entry(key).or_default();
+    }
+
+    /// Whether the grant is new.
+    pub fn note(&mut self, key: LockKey, span: Span) -> bool {
+        let granted = self.granted.entry(key).or_default();
+        let is_new = !granted.contains(&span);
+        granted.extend(is_new.then_some(span));
+        is_new
+    }
+
+    /// Notes as much of a grant as the owners still have.
+    pub fn note_owned(&mut self, key: LockKey, span: Span) {
+        let owned: Vec<_> = self.owners.spans().filter_map(|it| common(it, span)).collect();
+        owned.into_iter().for_each(|span| _ = self.note(key, span));
+    }
+
+    pub fn take_back(&mut self, keys: &[LockKey], span: Span) {
+        let noted = self.granted.iter_mut().filter(|(key, _)| keys.contains(key));
+        noted.for_each(|(_, granted)| granted.retain(|it| *it != span));
+    }
+
+    /// Drops the keys that a failed attempt has added to those `before` it. Whether nothing at all is left.
+    pub fn forget_unused(&mut self, before: &[LockKey]) -> bool {
+        self.granted.retain(|key, granted| !granted.is_empty() || before.contains(key));
+        self.granted.is_empty() && self.owners.is_empty()
+    }
+
+    pub fn lose_name(&mut self, key: LockKey) {
+        self.name.take_if(|name| *name == key);
+        self.granted.entry(key).and_modify(Vec::clear);
+    }
+
+    /// Keeps only what an owner has. Spans that the owners have joined become one.
     pub fn trim(&mut self) {
-        self.elsewhere.retain(|_, granted| {
-            let parts =
-                self.owners.spans().flat_map(|span| granted.iter().filter_map(move |&it| common(it, span)));
-            *granted = parts.collect();
+        self.granted.retain(|_, granted| {
             granted.sort_unstable();
-            granted.dedup();
+            let mut kept = Vec::new();
+            for owned in self.owners.spans() {
+                let mut parts = Vec::<Span>::new();
+                for part in granted
+                    .iter()
+                    .filter_map(|&it| common(it, owned))
+                    .filter(|it| it.exclusive == owned.exclusive)
+                {
+                    match parts.last_mut().filter(|last| part.first <= last.last.saturating_add(1)) {
+                        Some(last) => last.last = last.last.max(part.last),
+                        None => parts.push(part),
+                    }
+                }
+                kept.extend(parts);
+            }
+            kept.sort_unstable();
+            kept.dedup();
+            *granted = kept;
             !granted.is_empty()
         });
     }

@@ -15,7 +15,7 @@ impl Volume {
     pub(in crate::volume) async fn confirm_read(&self, ino: u64, stat: &Stat) -> Result<()> {
         let state = Some((stat.lineage, stat.size));
         for kind in ON_FILES {
-            let found = self.locks.held.lock().get(&(kind, ino)).map(|held| (held.keys(kind), held.read));
+            let found = self.locks.held.lock().get(&(kind, ino)).map(|held| (held.keys(), held.read));
             let Some((keys, read)) = found else { continue };
             // SQLite takes `EIO` from a read for damage to the database.
             if read == state {
@@ -36,7 +36,7 @@ impl Volume {
             self.locks.confirmed.fetch_max(acknowledged, Relaxed);
             return Ok(());
         }
-        let keys = |kind| self.locks.held.lock().get(&(kind, ino)).map(|held| held.keys(kind));
+        let keys = |kind| self.locks.held.lock().get(&(kind, ino)).map(|held| held.keys());
         self.confirm_keys(ON_FILES.into_iter().filter_map(keys).flatten().collect()).await.map_err(errno)
     }
 

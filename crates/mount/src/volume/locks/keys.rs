@@ -1,0 +1,110 @@
+//! The two keys under which the site locks a file.
+//!
+//! Its [identity](plait_client::Stat::identity) follows it through renames and links. Its name joins those who have made it
+//! side by side, and so each take it for a file of their own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::Errno;
+use plait_client::{LockKey, Stat};
+
+use super::{Target, lock_errno, turn_at};
+use crate::errors::Result;
+use crate::predict::UNSTAMPED;
+use crate::volume::Volume;
+
+/// When the holder of a file that this mount has made looks whether another had begun it first.
+const LOOK_AFTER: [Duration; 3] =
+    [Duration::from_millis(50), Duration::from_millis(250), Duration::from_millis(2000)];
+
+#[derive(Clone, Copy)]
+pub(super) struct Keys {
+    /// `None` once a locked file has lost the name under which it was locked.
+    pub name: Option<LockKey>,
+    pub identity: Option<LockKey>,
+}
+
+impl Keys {
+    /// In the order in which everybody takes them.
+    pub fn all(self) -> impl Iterator<Item = LockKey> {
+        self.name.into_iter().chain(self.identity)
+    }
+}
+
+fn identity_of(stat: &Stat, (kind, _): Target) -> Option<LockKey> {
+    stat.identity().filter(|_| stat.lineage.born != UNSTAMPED).map(|path| LockKey { kind, path })
+}
+
+impl Volume {
+    pub(super) async fn keys_of(&self, target @ (kind, ino): Target) -> Result<Keys> {
+        let begun = self
+            .state
+            .lock()
+            .inodes
+            .get(ino)
+            .map(|it| (it.stat.lineage.born == UNSTAMPED).then_some(it.begun))?;
+        self.stamped(begun.unwrap_or(0)).await;
+        let held = self.locks.held.lock().get(&target).map(|held| held.name);
+        let stat = self.state.lock().inodes.get(ino)?.stat.clone();
+        let name = held.unwrap_or_else(|| Some(LockKey::new(kind, &stat.path)));
+        Ok(Keys { name, identity: identity_of(&stat, target) })
+    }
+
+    /// Locks the file under its identity, if that has turned out to be another.
+    async fn follow(&self, target: Target) -> Result<()> {
+        let key = identity_of(&self.state.lock().inodes.get(target.1)?.stat, target).ok_or(Errno::ESTALE)?;
+        if self.locks.held.lock().get(&target).is_none_or(|held| held.lacking_at(key).is_empty()) {
+            return Ok(());
+        }
+        let name = turn_at(key);
+        let _turn = self.locks.keys.take(&name).await;
+        let lacking = self.locks.held.lock().get_mut(&target).map(|held| {
+            held.ask(key);
+            held.lacking_at(key)
+        });
+        for span in lacking.unwrap_or_default() {
+            if self.session.try_lock(key, span).await.map_err(lock_errno)?.is_some() {
+                return Err(Errno::EAGAIN);
+            }
+            self.locks.held.lock().entry(target).and_modify(|held| held.note_owned(key, span));
+        }
+        Ok(())
+    }
+
+    /// Comes after a grant. Of writers who start a file side by side, the later hear only then where it began.
+    pub(super) fn check_identity(self: &Arc<Self>, target: Target) {
+        let is_own = self.state.lock().inodes.get(target.1).is_ok_and(|inode| inode.begun > 0);
+        let volume = self.clone();
+        if is_own {
+            tokio::spawn(async move {
+                for pause in LOOK_AFTER {
+                    tokio::time::sleep(pause).await;
+                    if !volume.locks.is_held(target, |_, _| true) {
+                        break;
+                    }
+                    _ = volume.node_or_last(target.1).await;
+                    _ = volume.follow(target).await;
+                }
+            });
+        }
+    }
+
+    /// Comes after this mount has moved or removed a name. A locked file that lives on under another leaves it to the next.
+    pub(in crate::volume) async fn free_lost_names(&self) {
+        let named = |(&target, held): (&Target, &super::Held)| Some((target, held.name?));
+        let all: Vec<_> = self.locks.held.lock().iter().filter_map(named).collect();
+        let mut unlocked = Vec::new();
+        for (target, key) in all {
+            let names = self.state.lock().inodes.get(target.1).map(|it| (it.is_named(), it.targets()));
+            let Ok((true, names)) = names else { continue };
+            if names.iter().all(|(name, _)| LockKey::new(target.0, name) != key)
+                && self.follow(target).await.is_ok()
+            {
+                self.locks.held.lock().entry(target).and_modify(|held| held.lose_name(key));
+                unlocked.extend(self.give_back([key]).await);
+            }
+        }
+        futures::future::join_all(unlocked).await;
+    }
+}
