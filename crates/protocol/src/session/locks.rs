@@ -41,7 +41,8 @@ struct Release<W> {
     /// The close that it has all the effects of.
     closed: Option<Version>,
     deadline: Now,
-    waiter: W,
+    /// `None` once its time is up. The release still takes place.
+    waiter: Option<W>,
 }
 
 pub(super) struct Locks<W> {
@@ -68,7 +69,13 @@ impl<W> Locks<W> {
     /// Gives up all, and returns the callers that were waiting.
     pub fn end(&mut self) -> impl Iterator<Item = W> + use<W> {
         self.holdings.clear();
-        std::mem::take(&mut self.releases).into_iter().map(|release| release.waiter)
+        std::mem::take(&mut self.releases).into_iter().filter_map(|release| release.waiter)
+    }
+
+    /// The callers whose time is up while their releases wait for writes.
+    pub fn overdue(&mut self, now: Now) -> Vec<W> {
+        let late = self.releases.iter_mut().filter(|release| release.deadline <= now);
+        late.filter_map(|release| release.waiter.take()).collect()
     }
 
     fn grants<'a>(holdings: impl Iterator<Item = (&'a LockKey, &'a Holding)>) -> Result<Vec<Grant>, Error> {
@@ -195,7 +202,7 @@ impl<W> Session<W> {
             return self.events.push_back(Event::Done(waiter, result));
         };
         let (was, after) = (std::mem::replace(&mut holding.held, keep), self.outbox.last().unwrap_or(0));
-        self.locks.releases.push_back(Release { key, was, after, closed: None, deadline, waiter });
+        self.locks.releases.push_back(Release { key, was, after, closed: None, deadline, waiter: Some(waiter) });
         self.release_locks(now);
     }
 
@@ -216,7 +223,7 @@ impl<W> Session<W> {
     pub fn end_closing(&mut self, now: Now, key: LockKey, version: Version, deadline: Now, waiter: W) {
         if self.locks.holdings.get(&key).is_some_and(|holding| holding.closing == Some(version)) {
             let (was, closed) = (Vec::new(), Some(version));
-            self.locks.releases.push_back(Release { key, was, after: 0, closed, deadline, waiter });
+            self.locks.releases.push_back(Release { key, was, after: 0, closed, deadline, waiter: Some(waiter) });
             self.release_locks(now);
         }
     }
@@ -274,7 +281,8 @@ impl<W> Session<W> {
             let holding = self.locks.revise(key);
             holding.wrote = self.past.last().filter(|_| self.outbox.has_edited);
             holding.closing.take_if(|version| Some(*version) == closed);
-            self.tell(now, key, self.locks.telling(key), deadline, Some(waiter));
+            let deadline = if waiter.is_some() { deadline } else { Now::MAX };
+            self.tell(now, key, self.locks.telling(key), deadline, waiter);
         }
     }
 

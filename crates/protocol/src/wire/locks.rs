@@ -181,12 +181,22 @@ pub enum Experience {
     Present,
 }
 
+/// The panels of an earlier topology, as far as a node that never had it needs to know them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Former {
+    pub checksum: u32,
+    pub nodes: usize,
+    pub majority: usize,
+}
+
 /// What a voter's word counts for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Memory {
     pub experience: Experience,
     /// The size of the panels under which it voted before, until the site's nodes all vote under the present ones.
     pub former_size: Option<usize>,
+    /// For as long, which panels those last were.
+    pub former: Option<Former>,
     /// Its holds and its floor account for all that earlier holders wrote.
     pub is_whole: bool,
 }

@@ -3,7 +3,7 @@
 use plait_model::{NodeId, codec};
 
 use crate::node::context::Context;
-use crate::wire::locks::LockId;
+use crate::wire::locks::{Former, LockId};
 
 /// One panel starts at each node of the site.
 #[derive(Default)]
@@ -41,6 +41,10 @@ impl Panels {
 
     pub fn size(&self) -> usize {
         self.all.first().map_or(0, Vec::len)
+    }
+
+    pub fn as_former(&self) -> Former {
+        Former { checksum: self.checksum, nodes: self.all.len(), majority: self.all.first().map_or(1, |it| majority(it)) }
     }
 
     pub fn of(&self, (_, hash): LockId) -> &[NodeId] {

@@ -91,13 +91,22 @@ impl Recovery {
 
     /// Whether it has heard of every release from a voter whose memory is whole.
     pub fn is_whole(&self, me: NodeId, panels: &Panels, former: Option<&Panels>) -> bool {
+        let knows_the_former = self.has_heard_the_former_panels();
         let was_there = |it: Memory| match former {
             Some(_) => it.former_size.is_some(),
-            None => it.experience == Experience::Present,
+            // One that is still recovering has not voted under the present panels, and would know if it had.
+            None => it.experience == Experience::Present || (knows_the_former && it.former.is_some()),
         };
         relevant(me, panels, former).all(|panel| {
             panel.len() - self.count(panel, |it| it.is_whole && was_there(it)) < panels::majority(panel)
         })
+    }
+
+    /// Whether the whole voters that it has heard meet every majority of the panels that they have all just left.
+    fn has_heard_the_former_panels(&self) -> bool {
+        let mut left = self.heard.values().filter_map(|it| it.former);
+        let whole = self.heard.values().filter(|it| it.is_whole && it.former.is_some()).count();
+        left.next().is_some_and(|first| left.all(|it| it == first) && first.nodes < whole + first.majority)
     }
 
     /// Whether it has heard of every grant that it can hope to.

@@ -35,6 +35,7 @@ pub struct LockVoter {
     former: Option<Arc<Panels>>,
     /// Their size, until all nodes do.
     former_size: Option<usize>,
+    last_left: Option<Former>,
     /// When it last recovered, by its table's clock.
     recovered: Now,
     helped: u64,
@@ -62,6 +63,7 @@ impl LockVoter {
             table,
             former: None,
             former_size: None,
+            last_left: None,
             recovered: Now::ZERO,
             helped: cx.incarnation,
             helping,
@@ -87,6 +89,7 @@ impl LockVoter {
     pub fn leave(&mut self, cx: &mut Context, panels: Arc<Panels>) {
         if self.has_recovered() {
             self.former_size = Some(self.former_size.map_or(panels.size(), |size| size.min(panels.size())));
+            self.last_left = Some(panels.as_former());
             self.former = Some(panels);
         }
         self.phase = Phase::Unasked;
@@ -132,7 +135,8 @@ impl LockVoter {
             (_, None) => Experience::None,
         };
         let former_size = self.former.as_ref().map(|former| former.size()).or(self.former_size);
-        let memory = Memory { experience, former_size, is_whole: !self.table.has_lapse };
+        let former = self.last_left.filter(|_| former_size.is_some());
+        let memory = Memory { experience, former_size, former, is_whole: !self.table.has_lapse };
         cx.send_on(to, Channel::Bulk, Message::Locks(LockMessage::Recovered { id, memory, holds }));
     }
 
