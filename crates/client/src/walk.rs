@@ -73,6 +73,7 @@ pub(crate) struct Known {
     pub targets: HashMap<Path, Bytes>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every step is a place")]
 pub(crate) enum Step {
     Done(Place),
     /// The walk goes on once these are known.

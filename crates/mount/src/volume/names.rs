@@ -350,7 +350,7 @@ impl Volume {
     pub async fn link(self: Arc<Self>, ino: u64, parent: u64, name: &OsStr) -> Result<Node> {
         let alone = self.paths.clone().write_owned().await;
         self.catch_up_inode(ino).await?;
-        let from = self.name_of(ino).await?;
+        self.name_of(ino).await?;
         let to = self.vacancy(parent, name).await?;
         let claim = self.claim(&to).await?;
         ensure(!self.state.lock().closed, Errno::EIO)?;

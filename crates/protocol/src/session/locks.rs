@@ -202,7 +202,14 @@ impl<W> Session<W> {
             return self.events.push_back(Event::Done(waiter, result));
         };
         let (was, after) = (std::mem::replace(&mut holding.held, keep), self.outbox.last().unwrap_or(0));
-        self.locks.releases.push_back(Release { key, was, after, closed: None, deadline, waiter: Some(waiter) });
+        self.locks.releases.push_back(Release {
+            key,
+            was,
+            after,
+            closed: None,
+            deadline,
+            waiter: Some(waiter),
+        });
         self.release_locks(now);
     }
 
@@ -223,7 +230,14 @@ impl<W> Session<W> {
     pub fn end_closing(&mut self, now: Now, key: LockKey, version: Version, deadline: Now, waiter: W) {
         if self.locks.holdings.get(&key).is_some_and(|holding| holding.closing == Some(version)) {
             let (was, closed) = (Vec::new(), Some(version));
-            self.locks.releases.push_back(Release { key, was, after: 0, closed, deadline, waiter: Some(waiter) });
+            self.locks.releases.push_back(Release {
+                key,
+                was,
+                after: 0,
+                closed,
+                deadline,
+                waiter: Some(waiter),
+            });
             self.release_locks(now);
         }
     }

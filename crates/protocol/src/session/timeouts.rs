@@ -57,7 +57,8 @@ impl<W> Session<W> {
             self.fail_waiting(|waiting| waiting.deadline <= now, &error);
         }
         for waiter in self.locks.overdue(now) {
-            let reason = format!("time ran out waiting for the writes before a lock's release: {}", self.holdup());
+            let reason =
+                format!("time ran out waiting for the writes before a lock's release: {}", self.holdup());
             self.events.push_back(Event::Done(waiter, Err(Error::Unavailable(reason))));
         }
         self.calls.values_mut().for_each(|calling| calling.count_down(now));

@@ -44,7 +44,11 @@ impl Panels {
     }
 
     pub fn as_former(&self) -> Former {
-        Former { checksum: self.checksum, nodes: self.all.len(), majority: self.all.first().map_or(1, |it| majority(it)) }
+        Former {
+            checksum: self.checksum,
+            nodes: self.all.len(),
+            majority: self.all.first().map_or(1, |it| majority(it)),
+        }
     }
 
     pub fn of(&self, (_, hash): LockId) -> &[NodeId] {
