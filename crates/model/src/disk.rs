@@ -106,6 +106,11 @@ pub enum Job {
         lanes: Vec<Unnamed>,
         permitted: bool,
     },
+    /// Deletes the files that hold nothing outside `range`, of which other machines have proved their copies.
+    Release {
+        lane: LaneId,
+        range: Range<Offset>,
+    },
     /// Replaces the stored cut, atomically. Each covers the last, so one may stand in for earlier ones.
     SaveCut {
         id: JobId,
@@ -172,6 +177,11 @@ pub enum Outcome {
         put_off: Vec<(LaneId, Range<Offset>)>,
         total: u64,
         lacking: Vec<Lack>,
+    },
+    /// Answers each [`Job::Release`] with the batches that are no longer held.
+    Released {
+        lane: LaneId,
+        ranges: Ranges,
     },
     /// One of several thinned copies of these batches was damaged. The others may lack some of its data.
     Thinner {

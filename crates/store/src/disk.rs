@@ -1,6 +1,6 @@
 //! The state that a store's threads share.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{collections::BTreeMap, fs::File, io, time::Duration};
 
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -50,6 +50,8 @@ pub struct Disk {
     pub readers: Arc<Pool>,
     pub background: Arc<Pool>,
     pub report: Report,
+    /// Held while files are rewritten or released.
+    pub freeing: Mutex<()>,
     lanes: RwLock<BTreeMap<LaneId, Arc<Lane>>>,
     /// Read-locked across each report of a sync, so that none follows `Broken`. `submit` never takes it.
     broken: RwLock<bool>,
@@ -72,6 +74,7 @@ impl Disk {
             cached: Cached::default(),
             calls: Calls::default(),
             cut: Mutex::default(),
+            freeing: Mutex::default(),
             precedence: Precedence::default(),
             site,
             files: Cache::new(options.open_files),
@@ -192,6 +195,20 @@ impl Disk {
             }
             Err(error) => tracing::debug!(lane = %lane.id, %error, "cannot rename a segment"),
         }
+    }
+
+    /// Stops holding a segment, and deletes it unless it is pinned.
+    pub fn discard(&self, lane: &Lane, segment: &Segment) {
+        let held = lane.held_in(segment);
+        lane.release(segment, &held);
+        lane.forget(segment);
+        if !segment.pinned.load(Relaxed)
+            && let Err(error) = segment.remove()
+        {
+            tracing::debug!(lane = %lane.id, %error, "cannot delete a segment");
+        }
+        self.files.remove(&segment.id);
+        self.space.give_back(held.bytes());
     }
 
     /// Saves `value` in one of the registers, unless a newer one overtakes it, and then reports `done`.

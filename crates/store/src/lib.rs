@@ -19,6 +19,7 @@ mod precedence;
 mod read;
 mod recover;
 mod register;
+mod release;
 mod remnant;
 mod reserve;
 mod salvage;
@@ -94,6 +95,7 @@ impl Store {
                 pack::keep::submit(disk, batches)
             }
             Job::Free { id, lanes, permitted } => pack::free::submit(disk, id, lanes, permitted),
+            Job::Release { lane, range } => release::submit(disk, lane, range),
             Job::Write { batches } => write::submit(disk, batches),
             Job::ReadBlocks { id, blocks } => return read::blocks(disk, id, blocks),
             Job::ReadBatches { id, lane, range, budget } => read::batches(disk, id, lane, range, budget),

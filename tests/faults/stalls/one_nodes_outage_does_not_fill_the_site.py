@@ -1,4 +1,3 @@
-# xfail
 """A site of three nodes is two thirds full. One node is away for longer than `repair_after`, as in a reboot, and comes back
 with its disk. Nothing is written meanwhile. The site must take writes again. In the control the node is back in time."""
 

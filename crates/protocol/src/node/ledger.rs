@@ -139,7 +139,8 @@ impl Ledger {
         self.writing.retain(|(other, ..)| *other != lane);
     }
 
-    pub fn damaged(&mut self, lane: LaneId, range: Range<Offset>) {
+    /// The disk no longer holds the range.
+    pub fn forget(&mut self, lane: LaneId, range: Range<Offset>) {
         self.writing.retain(|(other, run, _)| *other != lane || !overlap(run, &range));
         self.thinning.forget(lane, range.clone());
         self.held.entry(lane).or_default().remove(range);

@@ -40,6 +40,11 @@ impl Context {
         self.topology.member(node).map(|member| member.machine.as_str())
     }
 
+    /// On how many of this site's machines the lane should be.
+    pub fn copies_due(&self, lane: LaneId) -> usize {
+        if lane.author().site == self.me.site { 2 } else { self.site().remote_copies.into() }
+    }
+
     pub fn keeper_of(&self, lane: LaneId) -> Option<NodeId> {
         if lane.author().site == self.me.site && self.directory.is_authored(lane) {
             return Some(lane.author());

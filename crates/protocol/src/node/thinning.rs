@@ -76,6 +76,12 @@ impl Thinning {
         self.in_doubt().iter().chain(self.gone.iter()).collect()
     }
 
+    /// Whether any of those lies in the range.
+    pub fn may_lack(&self, lane: LaneId, range: &Range<Offset>) -> bool {
+        let all = [&self.unchecked, &self.checking, &self.sought, &self.gone];
+        all.iter().any(|ranges| ranges.of(lane).bytes_within(range.clone()) > 0)
+    }
+
     /// What to store. It names the copies that it speaks for, since others may reach the disk before the next does.
     pub fn intact(&self, held: &BTreeMap<LaneId, Ranges>) -> Intact {
         let all = held.iter().flat_map(|(&lane, ranges)| ranges.iter().map(move |range| (lane, range)));

@@ -1,13 +1,13 @@
 //! The messages of a sweep, in which a holder asks every shard which of its bytes are still in use.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use plait_model::disk::Lack;
 use plait_model::usage::{Listed, Region, Survey, Usage};
-use plait_model::{LaneId, Offset, ShardId};
+use plait_model::{LaneId, Offset, Ranges, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::Now;
@@ -55,6 +55,24 @@ pub enum Sweep {
         lack: Lack,
     },
     Refill(Refill),
+    /// Asks another holder to prove its copy, so that this one may give up its own.
+    Prove {
+        id: u64,
+        copy: Holding,
+    },
+    /// Whether the holder has just read and verified all of that, and is not about to give it up.
+    Proved {
+        id: u64,
+        is_whole: bool,
+    },
+}
+
+/// Consecutive batches, and the data that a disk has of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    pub lane: LaneId,
+    pub batches: Range<Offset>,
+    pub data: Ranges,
 }
 
 /// Answers [`Sweep::Seek`].
@@ -95,7 +113,8 @@ impl Sweep {
             Sweep::Ask(_, question) => 16 * (question.lanes.len() + question.listed.len()),
             Sweep::Answer { finding: Finding::Found { survey, .. }, .. } => survey.values().map(bytes).sum(),
             Sweep::Refill(refill) => refill.bytes(),
-            Sweep::Answer { .. } | Sweep::Seek { .. } => 0,
+            Sweep::Prove { copy, .. } => 16 * copy.data.iter().count(),
+            Sweep::Answer { .. } | Sweep::Seek { .. } | Sweep::Proved { .. } => 0,
         }
     }
 }

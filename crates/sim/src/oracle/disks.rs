@@ -1,6 +1,6 @@
 //! The bytes that each disk really has, whatever its node believes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use plait_model::batch::Batch;
@@ -79,6 +79,28 @@ pub struct Disks {
 }
 
 impl Oracle {
+    /// The node has given up these batches. Enough other machines must have them, unless injected faults took those.
+    pub fn released(&mut self, node: NodeId, lane: LaneId, ranges: &Ranges) {
+        let Some(disk) = self.disks.present.get_mut(&node) else { return };
+        for range in ranges.iter() {
+            disk.bytes.entry(lane).or_default().remove(range.clone());
+            disk.rotten.entry(lane).or_default().remove(range);
+        }
+        for range in ranges.iter() {
+            self.checks.count("surplus copies");
+            for end in self.copies.ends_before(lane, range.end).filter(|&end| end > range.start) {
+                let former = self.disks.former.iter().map(|(node, disk, _)| (node, disk));
+                let disks = self.disks.present.iter().chain(former).filter(|(it, _)| it.site == node.site);
+                let holders = disks.filter(|(_, disk)| disk.seems_to_have(lane, &(end - 1..end)));
+                let machines: BTreeSet<_> = holders.map(|(&it, _)| self.copies.machine(it)).collect();
+                assert!(
+                    machines.len() >= self.copies_due(node.site, lane),
+                    "kept: {node} gave up lane {lane} at {end}, which only {machines:?} have"
+                );
+            }
+        }
+    }
+
     /// The node is being told that this batch is damaged.
     pub fn found_damage(&mut self, node: NodeId, lane: LaneId, range: Range<Offset>, now: Now) {
         self.disks.present.get_mut(&node).into_iter().for_each(|it| it.find_damage(lane, range.clone(), now));

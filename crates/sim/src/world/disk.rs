@@ -259,6 +259,13 @@ impl Disk {
                 }
                 Some(Outcome::Freed { id, put_off: Vec::new(), total: self.freed, lacking })
             }
+            Job::Release { lane, range } => {
+                let within = (lane, range.start)..(lane, range.end);
+                let gone = self.batches.extract_if(within, |_, batch| batch.header.end() <= range.end);
+                let ranges: Ranges = gone.map(|(_, it)| it.header.start..it.header.end()).collect();
+                self.rotten.retain(|place| self.batches.contains_key(place));
+                Some(Outcome::Released { lane, ranges })
+            }
             Job::SaveCut { id, cut } => {
                 if self.cut.as_ref().is_none_or(|&(newest, _)| newest < id) {
                     self.cut = Some((id, cut));

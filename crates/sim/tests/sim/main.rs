@@ -25,6 +25,7 @@ mod seeds;
 mod silence;
 mod stalls;
 mod stranded;
+mod surplus;
 mod timeouts;
 mod traps;
 mod unshown;

@@ -77,6 +77,7 @@ pub fn submit(disk: &Arc<Disk>, id: JobId, lanes: Vec<Unnamed>, permitted: bool)
     let shared = disk.clone();
     disk.background.run(move || {
         let (disk, mut put_off, mut lacking) = (&shared, Vec::new(), Vec::new());
+        let _no_release = disk.freeing.lock();
         for unnamed in lanes {
             let Some(lane) = &disk.lane(unnamed.lane) else { continue };
             // What finds no room is still lacking, and is fetched again.
@@ -295,17 +296,8 @@ impl Freeing<'_> {
         let _alone = lane.changing.lock();
         keep::discard(disk, lane, is_replaced);
         for segment in &chain.segments {
-            let held = lane.held_in(segment);
-            if held.without(packed).is_empty() {
-                lane.release(segment, &held);
-                lane.forget(segment);
-                if !segment.pinned.load(Relaxed)
-                    && let Err(error) = segment.remove()
-                {
-                    tracing::debug!(lane = %lane.id, %error, "cannot delete a segment");
-                }
-                disk.files.remove(&segment.id);
-                disk.space.give_back(held.bytes());
+            if lane.held_in(segment).without(packed).is_empty() {
+                disk.discard(lane, segment);
             }
         }
     }

@@ -325,3 +325,24 @@ fn a_full_store_takes_writes_again_once_data_is_freed() {
     rig.write(&batches[60..]);
     rig.check(&batches, &freed);
 }
+
+#[test]
+fn a_release_deletes_only_the_files_that_lie_within_its_range() {
+    let (dir, batches) = (tempdir().unwrap(), lane(&[100_000; 50]));
+    let mut rig = Rig::open(dir.path(), options(SEGMENT));
+    batches.chunks(1).for_each(|batch| rig.write(batch));
+    let starts: Vec<_> = segments(dir.path()).into_iter().map(|(start, _)| start).collect();
+    // The third file becomes a pack.
+    rig.free(&(starts[2]..starts[2] + SEGMENT / 4).into(), Offset::MAX);
+    rig.send(Job::Release { lane: LANE, range: batches[1].header.start..starts[4] - 1 });
+    let released = rig.wait(|outcome| match outcome {
+        Outcome::Released { lane: LANE, ranges } => Some(ranges.clone()),
+        _ => None,
+    });
+    assert_eq!(released, (starts[1]..starts[3]).into());
+    rig.close();
+    let mut rig = Rig::open(dir.path(), options(SEGMENT));
+    assert_eq!(rig.held(), spans(&batches).without(&released));
+    rig.write(&batches);
+    assert_eq!(rig.ship(0..spans(&batches).end()).len(), batches.len());
+}

@@ -6,6 +6,7 @@
 
 mod refill;
 mod supplier;
+mod surplus;
 mod surveyor;
 mod sweeper;
 
@@ -16,6 +17,7 @@ use plait_model::usage::Survey;
 use plait_model::{NodeId, ShardId};
 
 use self::supplier::Supplier;
+use self::surplus::Surplus;
 use self::surveyor::Surveyor;
 use self::sweeper::Sweeper;
 use super::context::Context;
@@ -26,6 +28,11 @@ use crate::wire::sweep::Sweep;
 /// The time from one sweep to the next.
 fn interval(cx: &Context) -> Duration {
     (cx.floor.retention / 4).clamp(ms(200), ms(10_000))
+}
+
+/// Whether room is urgent.
+fn is_scarce(cx: &Context) -> bool {
+    cx.disk.space().free < cx.disk.space().total / 3
 }
 
 /// Whether more can be dead by one than by the other.
@@ -40,12 +47,14 @@ fn differ(one: &Revision, other: &Revision) -> bool {
 pub struct Reclaimer {
     pub sweeper: Sweeper,
     pub supplier: Supplier,
+    pub surplus: Surplus,
     surveyors: BTreeMap<ShardId, Surveyor>,
 }
 
 impl Reclaimer {
     pub fn new(cx: &Context) -> Self {
-        Self { sweeper: Sweeper::new(cx), supplier: Supplier::default(), surveyors: BTreeMap::new() }
+        let (supplier, surplus, surveyors) = Default::default();
+        Self { sweeper: Sweeper::new(cx), supplier, surplus, surveyors }
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Sweep) {
@@ -58,6 +67,8 @@ impl Reclaimer {
             Sweep::Answer { id, shard, finding } => self.sweeper.answered(cx, id, shard, finding),
             Sweep::Seek { id, asked, lack } => self.supplier.asked(cx, from, (id, asked), lack),
             Sweep::Refill(refill) => self.sweeper.seeker.answered(cx, refill),
+            Sweep::Prove { id, copy } => self.surplus.asked(cx, from, id, copy),
+            Sweep::Proved { id, is_whole } => self.surplus.proved(cx, from, id, is_whole),
         }
     }
 
@@ -75,5 +86,6 @@ impl Reclaimer {
         }
         self.supplier.release(cx);
         self.sweeper.tick(cx);
+        self.surplus.tick(cx);
     }
 }

@@ -13,7 +13,7 @@ use plait_model::usage::{Judged, Listed, Region, Survey};
 use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, ShardId};
 
 use super::refill::{self, Seeker};
-use super::{differ, interval};
+use super::{differ, interval, is_scarce};
 use crate::node::context::Context;
 use crate::wire::floor::{Checked, Revision};
 use crate::wire::peer::{Channel, Message};
@@ -28,8 +28,6 @@ const MOST_SOUGHT: usize = 64 << 10;
 const CHANGE: u64 = 64;
 /// And after this long in any case, since a copy and a delete can cancel out in the count.
 const LIST_AGAIN_AFTER: Duration = ms(86_400_000);
-/// Sweeps are urgent while less than one part in this many of the disk is free.
-const SCARCE: u64 = 3;
 /// A file that is still partly in use is rewritten at most once in this time, or in four windows.
 const MOST_PATIENCE: Duration = ms(30_000);
 /// A sweep is given up when a replica has not answered this many reminders.
@@ -111,10 +109,6 @@ pub struct Sweeper {
 
 fn may_free(cx: &Context, revision: &Revision) -> bool {
     revision.permit.processes.get(&cx.me) == Some(&cx.incarnation)
-}
-
-fn is_scarce(cx: &Context) -> bool {
-    cx.disk.space().free < cx.disk.space().total / SCARCE
 }
 
 fn regions_of(ranges: &LaneRanges) -> impl Iterator<Item = Region> {

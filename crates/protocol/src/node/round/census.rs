@@ -102,7 +102,7 @@ impl Census {
         let mut shortages = Vec::new();
         for lane in lanes {
             let due: Ranges = leaving.of(lane).iter().chain(std::iter::once(0..cut.upto(lane))).collect();
-            let copies = if lane.author().site == cx.me.site { 2 } else { cx.site().remote_copies.into() };
+            let copies = cx.copies_due(lane);
             // Lost bytes may lie inside a batch that is still held, and that is only ever copied whole.
             let is_held = |range: &Range<Offset>| {
                 // An open end says only what a node expects to get.
