@@ -6,6 +6,6 @@
 
 **Cause.** `Space` counts the lanes and leaves out the index.
 
-**Fix.** None yet. Left to try: count the index too.
+**Fix.** The index counts too, with its write buffers, so a limit now holds fewer small files. It never takes the room for deletes, since it can grow without a write, as when a node takes over a replica. That, and the copy that a merge makes, can still pass the limit for a while.
 
-**Test.** `tests/faults/stalls/space_limit_bounds_the_data_directory.py`, which is expected to fail.
+**Test.** `tests/faults/stalls/space_limit_bounds_the_data_directory.py`.

@@ -114,6 +114,11 @@ impl Replica {
         Self { pruned, ..Self::on(Box::new(table), self.frontier(), self.tuning) }
     }
 
+    /// The room that it takes on disk, with what it has yet to write.
+    pub fn stored_bytes(&self) -> u64 {
+        self.table.stored_bytes()
+    }
+
     /// How far the replica has each lane.
     pub fn frontier(&self) -> Frontier {
         self.frontier.read().clone()

@@ -107,6 +107,9 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
     tokio::spawn(outreach::keep_spares_open(shared.clone()));
     tokio::spawn(timer::keep_time(shared.clone()));
     tokio::spawn(cpu::meter(shared.clone(), cores()));
+    if config.space_limit.is_some() {
+        tokio::spawn(replicas::count_space(shared.clone()));
+    }
     tokio::spawn(systemd::report(shared.clone()));
     let result = tokio::select! {
         reason = halted.recv() => Err(anyhow!(reason.unwrap_or_default())),

@@ -16,6 +16,7 @@ use plait_protocol::node::{IndexJob, IndexOutcome, Input};
 use crate::shared::Shared;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+const COUNT_EVERY: Duration = Duration::from_millis(50);
 
 /// Look-ups hold it for reading, so that none is under way when the replica's files are deleted.
 pub type Slot = Arc<RwLock<Option<Replica>>>;
@@ -54,6 +55,17 @@ pub struct Replicas {
 pub fn found_in(dir: &Path) -> Vec<ShardId> {
     let parse = |entry: std::fs::DirEntry| entry.file_name().to_str()?.parse().ok();
     std::fs::read_dir(dir).into_iter().flatten().flatten().filter_map(parse).collect()
+}
+
+/// Keeps telling the store how much of its space limit the replicas take.
+pub async fn count_space(shared: Arc<Shared>) {
+    loop {
+        let bytes = |(_, slot): &(_, Slot)| Some(slot.try_read()?.as_ref().map_or(0, Replica::stored_bytes));
+        if let Some(bytes) = shared.index_slots().iter().map(bytes).sum() {
+            shared.store.count_index(bytes);
+        }
+        tokio::time::sleep(COUNT_EVERY).await;
+    }
 }
 
 impl Replicas {

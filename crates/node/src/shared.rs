@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
 use plait_model::disk::Job;
-use plait_model::{Container, NodeId};
+use plait_model::{Container, NodeId, ShardId};
 use plait_net::config::NodeConfig;
 use plait_net::tls::Identity;
 use plait_protocol::Now;
@@ -21,7 +21,7 @@ use crate::audit::AuditLog;
 use crate::gathering::Gathering;
 use crate::lookups::Turns;
 use crate::outbound::Peers;
-use crate::replicas::{Lookup, Replicas, Submitted};
+use crate::replicas::{Lookup, Replicas, Slot, Submitted};
 use crate::router::Router;
 use crate::shortcut::{AtHand, Shortcuts};
 use crate::threads::Threads;
@@ -158,6 +158,10 @@ impl Shared {
     /// The container of the connection's session, once it has one.
     pub fn container(&self, conn: ConnId) -> Option<Container> {
         self.core().node.container(conn).cloned()
+    }
+
+    pub fn index_slots(&self) -> Vec<(ShardId, Slot)> {
+        self.core().replicas.slots()
     }
 
     pub fn vitals(self: &Arc<Self>) -> Vitals {

@@ -124,6 +124,11 @@ impl Store {
         self.disk.calls.longest()
     }
 
+    /// The index takes so much of the space limit.
+    pub fn count_index(&self, bytes: u64) {
+        self.disk.space.count_index(bytes);
+    }
+
     /// Something else in the data directory has found no space.
     pub fn make_room(&self) {
         self.disk.make_room();

@@ -10,7 +10,7 @@ const SMALLEST_SEGMENT: u64 = 256 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Acts as the disk's size, for lane data.
+    /// Acts as the disk's size, for lane data and the index.
     pub space_limit: Option<u64>,
     /// How fast the background scrub reads. Zero turns it off.
     pub scrub_bytes_per_s: u64,

@@ -1,4 +1,4 @@
-//! Counts lane data against the space limit.
+//! Counts lane data and the index against the space limit.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, path::Path};
@@ -11,11 +11,12 @@ pub const NEARLY_FULL: u64 = 1 << 30;
 pub struct Space {
     limit: u64,
     used: AtomicU64,
+    index: AtomicU64,
 }
 
 impl Space {
     pub fn new(limit: Option<u64>, used: u64) -> Self {
-        Self { limit: limit.unwrap_or(u64::MAX), used: used.into() }
+        Self { limit: limit.unwrap_or(u64::MAX), used: used.into(), index: 0.into() }
     }
 
     pub fn take(&self, bytes: u64) -> Result<(), Fault> {
@@ -27,9 +28,16 @@ impl Space {
         self.used.load(Relaxed)
     }
 
-    /// What is left of the limit.
+    pub fn count_index(&self, bytes: u64) {
+        self.index.store(bytes, Relaxed);
+    }
+
+    /// What is left of the limit. The index can grow without a write, so it never takes the last sixth of a node's
+    /// reserve, which is enough for deletes.
     pub fn left(&self) -> u64 {
-        self.limit.saturating_sub(self.used())
+        let beside_lanes = self.limit.saturating_sub(self.used());
+        let for_deletes = beside_lanes.min(NEARLY_FULL.min(self.limit / 8) / 6);
+        beside_lanes.saturating_sub(self.index.load(Relaxed)).max(for_deletes)
     }
 
     /// Counts bytes whether or not they fit.

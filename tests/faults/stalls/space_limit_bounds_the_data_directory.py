@@ -1,4 +1,3 @@
-# xfail
 """An operator sets `space_limit`, "the most that `data` may hold". Jobs write small files until the site has
 no space. No node's data directory may then be more than a quarter over the limit. With `control`, the files
 are large."""

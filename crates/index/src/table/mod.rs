@@ -110,6 +110,11 @@ pub trait Table: Send + Sync {
         true
     }
 
+    /// The room that it takes on disk, or will at most once its buffers are written. A merge takes more for a while.
+    fn stored_bytes(&self) -> u64 {
+        0
+    }
+
     /// The rows from `from` up to but not including `to`, at least those written before the call.
     /// `name` is given if all such keys have that name.
     fn scan(&self, from: &[u8], to: &[u8], name: Option<&[u8]>) -> Result<Box<dyn Scan + '_>>;

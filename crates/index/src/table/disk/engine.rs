@@ -79,6 +79,12 @@ impl Engine {
         self.layers.read().clone()
     }
 
+    pub fn stored_bytes(&self) -> u64 {
+        let layers = self.layers();
+        let buffers = layers.sealed.iter().chain([&layers.buffer]).map(|buffer| buffer.weight() as u64);
+        buffers.chain(layers.runs.iter().map(|run| run.bytes())).sum()
+    }
+
     pub fn scan(&self, from: &[u8], to: &[u8], name: Option<&[u8]>) -> Result<Merge> {
         let (layers, name) = (self.layers(), name.map(Probe::new));
         let mut sources = Vec::new();

@@ -68,6 +68,10 @@ impl Table for DiskTable {
         self.engine.is_ready_for(rows, bytes)
     }
 
+    fn stored_bytes(&self) -> u64 {
+        self.engine.stored_bytes()
+    }
+
     fn scan(&self, from: &[u8], to: &[u8], name: Option<&[u8]>) -> Result<Box<dyn Scan + '_>> {
         Ok(Box::new(self.engine.scan(from, to, name)?))
     }
