@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use plait_model::{Attrs, CutName, Path};
 use plait_protocol::Error;
 use plait_protocol::wire::client::{At, Call, Read, Response, Value};
-use plait_protocol::wire::locks::{Busy, Grant, LockCall, LockKey, LockKind, Ruling, Span, Version};
+use plait_protocol::wire::locks::{Busy, Grant, LockCall, LockKey, LockKind, Ruling, Span, Tellers, Version};
 use tokio::sync::oneshot;
 
 use crate::port::{self, Calling, Machine, unexpected};
@@ -147,11 +147,21 @@ impl Session {
     /// Makes later views have all that the site's other sessions have announced under this path. True if a read that
     /// began with this call may lack some of it.
     pub fn await_announced(&self, path: &Path) -> impl Future<Output = Result<bool>> + use<> {
+        self.ask_announced(path, Tellers::All)
+    }
+
+    /// Like [`Self::await_announced`], but passes over early sessions, and so never waits for another site.
+    pub fn await_announced_promptly(&self, path: &Path) -> impl Future<Output = Result<bool>> + use<> {
+        self.ask_announced(path, Tellers::NotEarly)
+    }
+
+    fn ask_announced(&self, path: &Path, tellers: Tellers) -> impl Future<Output = Result<bool>> + use<> {
         let (session, marks) = (self.clone(), self.port().inspect(Machine::marks));
         let key = LockKey::new(LockKind::Name, path);
         async move {
             let look = || async {
-                let Ruling::Yes { enough } = ruling(session.call(Call::Lock(LockCall::Look(key))).await?)?
+                let Ruling::Yes { enough } =
+                    ruling(session.call(Call::Lock(LockCall::Look(key, tellers))).await?)?
                 else {
                     return Ok(None);
                 };

@@ -8,6 +8,7 @@
 //! Every other change by name does both: it asks first, and tells afterwards. A directory that moves or goes takes all
 //! names below it along, so that is told under the first component of its path, where everybody below asks too.
 
+use std::ffi::OsStr;
 use std::time::Duration;
 
 use fuser::Errno;
@@ -60,7 +61,7 @@ impl Volume {
         if self.closes.is_none() {
             return Ok(());
         }
-        let asking = self.ask_panel(|| self.session.await_announced(path));
+        let asking = self.ask_panel(|| self.session.await_announced_promptly(path));
         let (is_behind, above, _) = futures::join!(asking, self.catch_up_above(path), meanwhile);
         if is_behind? | above? {
             self.state.lock().cache.doubt(path);
@@ -71,7 +72,7 @@ impl Volume {
     /// Likewise for the directories above `path`. True if earlier answers may lack a change to them.
     pub(super) async fn catch_up_above(&self, path: &Path) -> Result<bool> {
         let Some(top) = top_above(path) else { return Ok(false) };
-        let is_behind = self.ask_panel(|| self.session.await_announced(&top)).await?;
+        let is_behind = self.ask_panel(|| self.session.await_announced_promptly(&top)).await?;
         if is_behind {
             let cache = &mut self.state.lock().cache;
             dirs_above(path).for_each(|dir| cache.doubt(&dir));
@@ -82,7 +83,8 @@ impl Volume {
     /// Likewise for the names in `dir`. True if what `meanwhile` has listed may lack one.
     pub(super) async fn catch_up_entries(&self, dir: &Path, meanwhile: impl Future) -> Result<bool> {
         let key = entries_of(dir);
-        let is_behind = futures::join!(self.ask_panel(|| self.session.await_announced(&key)), meanwhile).0?;
+        let is_behind =
+            futures::join!(self.ask_panel(|| self.session.await_announced_promptly(&key)), meanwhile).0?;
         if is_behind {
             self.state.lock().cache.doubt_listing(dir);
         }
@@ -110,6 +112,17 @@ impl Volume {
     pub(super) async fn catch_up_unless_told(&self) -> Result<()> {
         if self.closes.is_none() {
             self.session.await_site().await.map_err(errno)?;
+        }
+        Ok(())
+    }
+
+    /// Comes before a call takes the paths in order to claim this name. A claim waits for what an early session has
+    /// written there, and with the paths held the whole mount would.
+    pub(super) async fn outwait_early(&self, parent: u64, name: &OsStr) -> Result<()> {
+        let Some(path) = self.path_in(parent, name) else { return Ok(()) };
+        let is_claimed = self.locks.ahead.lock().contains_key(&path);
+        if !is_claimed && self.ask_panel(|| self.session.await_announced(&path)).await? {
+            self.state.lock().cache.doubt(&path);
         }
         Ok(())
     }

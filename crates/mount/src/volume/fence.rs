@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
 use fuser::Errno;
@@ -133,7 +132,7 @@ impl Volume {
         if self.state.lock().fence.losses.is_empty() {
             return;
         }
-        let path = self.path_of(parent).ok().flatten().and_then(|dir| dir.join(name.as_bytes()).ok());
+        let path = self.path_in(parent, name);
         let is_lost = |path: &Path| self.state.lock().fence.losses.contains_key(path);
         if let Some(path) = path.filter(|path| is_lost(path) && unlinks()) {
             self.state.lock().fence.losses.remove(&path);

@@ -124,6 +124,9 @@ impl Volume {
         mode: u16,
         flags: OFlags,
     ) -> Result<(Node, OpenFile)> {
+        if flags.contains(OFlags::EXCL) {
+            self.outwait_early(parent, name).await?;
+        }
         let _paths = self.paths.read().await;
         let path = self.vacancy(parent, name).await?;
         let claim = if flags.contains(OFlags::EXCL) { Some(self.claim(&path).await?) } else { None };

@@ -17,8 +17,7 @@ const RELIED_ON_FOR: Duration = Duration::from_secs(5);
 impl Volume {
     /// Whether `name` is an implicit directory, or was one a moment ago.
     pub fn was_implicit(&self, parent: u64, name: &OsStr) -> bool {
-        let path = self.path_of(parent).ok().flatten().and_then(|dir| dir.join(name.as_encoded_bytes()).ok());
-        path.is_some_and(|path| self.just_found(&path).is_some())
+        self.path_in(parent, name).is_some_and(|path| self.just_found(&path).is_some())
     }
 
     fn just_found(&self, path: &Path) -> Option<(u64, Stat)> {
@@ -31,6 +30,7 @@ impl Volume {
 
     /// Makes it explicit for a `mkdir` of it or, with `is_above`, below it. For that it may have emptied just now.
     pub async fn keep_dir(&self, parent: u64, name: &OsStr, is_above: bool) -> Result<()> {
+        self.outwait_early(parent, name).await?;
         let _paths = self.paths.read().await;
         let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
         let Some((ino, last)) = self.just_found(&path) else { return Ok(()) };

@@ -192,6 +192,11 @@ impl Volume {
         Ok(inode.is_named().then(|| inode.stat.path.clone()))
     }
 
+    /// The path of `name` by what is known of `parent`.
+    fn path_in(&self, parent: u64, name: &OsStr) -> Option<Path> {
+        self.path_of(parent).ok()??.join(name.as_bytes()).ok()
+    }
+
     /// Brings the inode at `path` up to date, and in the same step gives `then` what is there.
     async fn look<T>(&self, path: &Path, then: impl FnOnce(&mut Inodes, Option<Stat>) -> T) -> Result<T> {
         if let Some(found) = self.cached(path) {

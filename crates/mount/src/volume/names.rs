@@ -33,6 +33,12 @@ impl Volume {
         name: &OsStr,
         creates: impl FnOnce() -> bool,
     ) -> Result<(Node, bool)> {
+        let may_be_free =
+            self.path_in(parent, name).is_some_and(|path| self.cached(&path).flatten().is_none());
+        let creates = may_be_free && creates();
+        if creates {
+            self.outwait_early(parent, name).await?;
+        }
         let _paths = self.paths.read().await;
         let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
         // The site may yet refuse what is queued.
@@ -44,7 +50,7 @@ impl Volume {
         let look = || self.look(&path, |_, _| ());
         // The kernel answers many calls from this alone, by the kind, the mode or the size. So it always asks. A claim
         // shows that the name is free as surely as its panel's word would, and saves the create that trip.
-        let is_settled = self.cached(&path).flatten().is_none() && creates() && {
+        let is_settled = creates && self.cached(&path).flatten().is_none() && {
             self.catch_up_above(&path).await?;
             futures::join!(self.claim_ahead(&path), look()).0
         };
@@ -119,6 +125,7 @@ impl Volume {
         mode: u16,
         data: Vec<u8>,
     ) -> Result<Node> {
+        self.outwait_early(parent, name).await?;
         let _paths = self.paths.read().await;
         let path = self.vacancy(parent, name).await?;
         let claim = self.claim(&path).await?;
@@ -173,6 +180,7 @@ impl Volume {
     }
 
     pub async fn unlink(&self, parent: u64, name: &OsStr) -> Result<()> {
+        self.outwait_early(parent, name).await?;
         let shared = self.paths.read().await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
         let claim = self.reserve_existing(&path, false).await?;
@@ -199,6 +207,7 @@ impl Volume {
     }
 
     pub async fn rmdir(&self, parent: u64, name: &OsStr) -> Result<()> {
+        self.outwait_early(parent, name).await?;
         let _paths = self.paths.read().await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
         let claim = self.reserve_existing(&path, true).await?;
@@ -232,6 +241,7 @@ impl Volume {
     ) -> Result<()> {
         ensure(RenameFlags::RENAME_NOREPLACE.contains(flags), Errno::EINVAL)?;
         ensure(to.1.len() <= NAME, Errno::ENAMETOOLONG)?;
+        futures::try_join!(self.outwait_early(from.0, from.1), self.outwait_early(to.0, to.1))?;
         let alone = self.paths.clone().write_owned().await;
         let ends = async move |volume: &Self| {
             let (dir, from) = volume.child(from.0, from.1, AccessFlags::W_OK).await?;
@@ -348,6 +358,7 @@ impl Volume {
 
     /// The new name shares the stored bytes.
     pub async fn link(self: Arc<Self>, ino: u64, parent: u64, name: &OsStr) -> Result<Node> {
+        self.outwait_early(parent, name).await?;
         let alone = self.paths.clone().write_owned().await;
         self.catch_up_inode(ino).await?;
         self.name_of(ino).await?;

@@ -83,7 +83,7 @@ pub enum LockCall {
     /// Whether another session holds something that conflicts.
     Test(LockKey, Span),
     /// Answered like a grant, at a cut with all that other sessions have told of their writes. It takes nothing.
-    Look(LockKey),
+    Look(LockKey, Tellers),
     /// Answered after a random while, which grows with the number of attempts so far.
     Pause(u32),
 }
@@ -240,7 +240,15 @@ pub enum Question {
         passage: Option<Passage>,
     },
     Test(Span),
-    Look,
+    Look(Tellers),
+}
+
+/// Whose writes a look waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tellers {
+    All,
+    /// An early session's may stay hidden until its inputs have come from another site.
+    NotEarly,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

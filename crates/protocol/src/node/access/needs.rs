@@ -32,7 +32,7 @@ pub fn of_call(call: &Call) -> Need {
         Call::Read { read, .. } | Call::ReadEarly { read, .. } => of_read(read),
         Call::Lock(LockCall::Tell(_, telling)) => of_telling(telling),
         Call::Usage
-        | Call::Lock(LockCall::Check(_) | LockCall::Test(..) | LockCall::Look(_) | LockCall::Pause(_)) => {
+        | Call::Lock(LockCall::Check(_) | LockCall::Test(..) | LockCall::Look(..) | LockCall::Pause(_)) => {
             Need::Read
         }
         Call::Flush { .. }

@@ -148,9 +148,9 @@ impl Locks {
             LockCall::Check(grant) => {
                 (grant.key, Question::Check { granted: grant.version, time: 0, passage: None })
             }
-            LockCall::Look(key) => {
+            LockCall::Look(key, tellers) => {
                 wanting = Some((basis.fresh.then(|| voter.draw_ticket(cx)), basis));
-                (key, Question::Look)
+                (key, Question::Look(tellers))
             }
             LockCall::Test(key, span) => (key, Question::Test(span)),
         };

@@ -82,8 +82,10 @@ impl Table {
                 Verdict::Yes(Legacy::default())
             }
             Question::Check { .. } => Verdict::Unknown,
-            Question::Look => {
-                let wrote = self.others(lock, session).filter_map(|(_, entry)| entry.hold.wrote).collect();
+            Question::Look(tellers) => {
+                let holds = self.others(lock, session).map(|(_, entry)| &entry.hold);
+                let holds = holds.filter(|hold| tellers == Tellers::All || !hold.is_early);
+                let wrote = holds.filter_map(|hold| hold.wrote).collect();
                 Verdict::Yes(Legacy { wrote, ..Legacy::default() })
             }
             Question::Test(span) => {
