@@ -274,3 +274,19 @@ def test_a_cached_file_that_grows_shows_no_zeros(resting, arden, is_own):
             lines += file.read(4096)
         eventually(lambda: lines.extend(file.read()) or len(lines) == 5000)
         assert lines == b"line\n" * 1000
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue, in a race")
+def test_a_cached_read_has_one_view(resting, arden):
+    def write():
+        for number in range(1, 200):
+            arden.write_at("data", 0, bytes([number]) * size)
+
+    size, mixed = 256 << 10, 0
+    with opened(resting / "data", os.O_RDONLY) as data:
+        (writer := threading.Thread(target=write)).start()
+        while writer.is_alive():
+            os.posix_fadvise(data, size // 2, 0, os.POSIX_FADV_DONTNEED)
+            got = os.pread(data, size, 0)
+            mixed += got[0] != got[-1]
+    assert not mixed
