@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Bearer, Credential, KeyId, Secret};
 use crate::ids::DAY;
-use crate::{Container, NodeId, Time, codec};
+use crate::{Container, LaneId, NodeId, Offset, Position, Time, codec};
 
 /// Secrets that are this much older than the newest are forgotten.
 const SECRETS_KEPT: Time = 7 * DAY;
@@ -64,6 +64,7 @@ pub enum Act {
     Revoke(KeyId),
     RevokeBefore(Subject, Time),
     Limit(Container, QuotaSetting),
+    Spare(KeyId, LaneId, Offset),
 }
 
 /// Acts, by their authors.
@@ -77,6 +78,9 @@ pub struct Policy {
     pub quotas: BTreeMap<Container, QuotaSetting>,
     /// They make and check vouchers, and never leave the nodes.
     pub secrets: BTreeSet<Secret>,
+    /// How far lanes went when each key was first revoked. Its writes up to there are older than that, and may show.
+    /// An operator lists only the keys, and each node adds the lanes.
+    pub spared: BTreeMap<KeyId, BTreeMap<LaneId, Offset>>,
     /// Acts whose authors have yet to be checked against another site's revocations. All the rest is for good.
     pub unchecked: Unchecked,
 }
@@ -86,7 +90,7 @@ impl Policy {
         let revokes = |act: &Act| match act {
             Act::Revoke(key) => *key == credential.key,
             Act::RevokeBefore(whose, time) => whose == subject && credential.terms.issued < *time,
-            Act::Limit(..) => false,
+            Act::Limit(..) | Act::Spare(..) => false,
         };
         self.revokes_for_good(subject, credential) || self.unchecked.values().flatten().any(revokes)
     }
@@ -94,6 +98,15 @@ impl Policy {
     pub fn revokes_for_good(&self, subject: &Subject, credential: &Credential) -> bool {
         self.revoked.contains(&credential.key)
             || self.revoked_before.get(subject).is_some_and(|&time| credential.terms.issued < time)
+    }
+
+    /// Whether a write must not show, which a node took from `bearer` before it had the revocations.
+    pub fn withholds(&self, bearer: &Bearer, write: Position) -> bool {
+        let spare = Act::Spare(bearer.key, write.lane, write.end);
+        let spares = |act: &Act| {
+            matches!(*act, Act::Spare(key, lane, upto) if (key, lane) == (bearer.key, write.lane) && upto >= write.end)
+        };
+        bearer.is_revoked(self) && !self.has(&spare) && !self.unchecked.values().flatten().any(spares)
     }
 
     /// Why the credentials are good for nothing at `clock`, as the end of a sentence about them.
@@ -119,7 +132,10 @@ impl Policy {
     fn acts(&self) -> impl Iterator<Item = Act> {
         let keys = self.revoked.iter().map(|&key| Act::Revoke(key));
         let subjects = self.revoked_before.iter().map(|(it, &time)| Act::RevokeBefore(it.clone(), time));
-        keys.chain(subjects).chain(self.quotas.iter().map(|(it, &setting)| Act::Limit(it.clone(), setting)))
+        let quotas = self.quotas.iter().map(|(it, &setting)| Act::Limit(it.clone(), setting));
+        let spared = (self.spared.iter())
+            .flat_map(|(&key, lanes)| lanes.iter().map(move |(&lane, &upto)| Act::Spare(key, lane, upto)));
+        keys.chain(subjects).chain(quotas).chain(spared)
     }
 
     /// Whether it has the act for good, or a later one in its place.
@@ -128,6 +144,7 @@ impl Policy {
             Act::Revoke(key) => self.revoked.contains(key),
             Act::RevokeBefore(subject, time) => self.revoked_before.get(subject) >= Some(time),
             Act::Limit(container, setting) => self.quotas.get(container) >= Some(setting),
+            Act::Spare(key, lane, upto) => self.spared.get(key).and_then(|it| it.get(lane)) >= Some(upto),
         }
     }
 
@@ -137,6 +154,7 @@ impl Policy {
             Act::Revoke(key) => _ = self.revoked.insert(key),
             Act::RevokeBefore(subject, time) => _ = self.revoked_before.insert(subject, time),
             Act::Limit(container, setting) => _ = self.quotas.insert(container, setting),
+            Act::Spare(key, lane, upto) => _ = self.spared.entry(key).or_default().insert(lane, upto),
         }
     }
 

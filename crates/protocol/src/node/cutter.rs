@@ -527,7 +527,7 @@ impl Cutter {
         }
         self.barred = unchecked::barred(&offers, |position, bearer| {
             let is_shown_elsewhere = || cx.cuts.elsewhere.0.values().any(|cut| cut.contains(position));
-            self.catch_up.lets_pass(cx, bearer) || had_shown(position) || is_shown_elsewhere()
+            self.catch_up.lets_pass(cx, bearer, position) || had_shown(position) || is_shown_elsewhere()
         });
         let is_barred = |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
         let cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, is_barred);

@@ -2,6 +2,7 @@
 
 use plait_client::Error;
 use plait_model::{Deps, SiteId};
+use plait_model::access::Policy;
 use plait_protocol::wire::lasting::Lasting;
 use plait_protocol::wire::peer::{Errand, Message};
 use plait_sim::{Crash, node, users};
@@ -233,4 +234,24 @@ fn a_write_is_kept_and_listed_if_every_disk_that_had_let_it_in_is_gone() {
         let unshown = sim.status_of(HERE).await.unwrap().unshown;
         assert_eq!(unshown.iter().map(|log| &log.principal).collect::<Vec<_>>(), ["kim"]);
     });
+}
+
+#[test]
+fn a_write_from_before_its_users_first_revocation_shows() {
+    for pause in [ms(0), SOON] {
+        case(&[THREE, THREE], async move |sim| {
+            let (apart, nodes) = (sim.world().isolate(HERE), sim.world().nodes_of(HERE));
+            restart_site(sim, HERE);
+            open_kim(sim).await.put("f", "in time").await.unwrap();
+            sim.sleep(pause).await;
+            let first = Policy { spared: [Default::default()].into(), ..revocation() };
+            for node in nodes {
+                assert!(sim.amend(node, &first).await);
+            }
+            assert!(sim.status_of(HERE).await.unwrap().unshown.is_empty());
+            restart_site(sim, HERE);
+            sim.world().heal(apart);
+            sees(sim, &open(sim, node(1, 0)).await, "f", "in time").await;
+        });
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use plait_model::access::{Bearer, KeyId, Policy, Quota, QuotaSetting, Secret, Subject};
 use plait_model::disk::{Job, Outcome};
-use plait_model::{NodeId, SiteId};
+use plait_model::{LaneId, NodeId, SiteId};
 use plait_store::Options;
 use tempfile::tempdir;
 
@@ -28,7 +28,8 @@ fn first_policy() -> Policy {
 
 fn policy() -> Policy {
     let author = Bearer { name: "lee".into(), key: KeyId(8), issued: 9 };
-    Policy { unchecked: first_policy().on_the_word_of(author).unchecked, ..first_policy() }
+    let all = Policy { spared: [(KeyId(10), [(LaneId(11), 12)].into())].into(), ..first_policy() };
+    Policy { unchecked: all.on_the_word_of(author).unchecked, ..all }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use plait_model::access::{Credential, KeyId, Policy, QuotaSetting, Right, Subject, Terms};
+use plait_model::access::{Bearer, KeyId, Policy, QuotaSetting, Right};
 use plait_model::{Container, Time};
 use plait_net::config::{ClientConfig, parse_size};
 use plait_net::deploy::{Deployment, Issued, next_time};
@@ -106,15 +106,19 @@ fn list_quotas(policy: &Policy) -> Result<()> {
     Ok(())
 }
 
+fn bearer(Issued { key, name, issued, .. }: &Issued) -> Result<Bearer> {
+    Ok(Bearer { name: name.clone(), key: key.parse().map_err(anyhow::Error::msg)?, issued: *issued })
+}
+
 fn list(deployment: &Deployment) -> Result<()> {
     let (register, now) = (deployment.register()?, next_time(0));
     let policy = register.policy()?;
     let date = |time: Time| show::time(time as i64);
-    for Issued { key, name, admin, issued, expires, grants } in register.issued {
-        let terms = Terms { issued, ..Terms::default() };
-        let credential = Credential { key: key.parse().map_err(anyhow::Error::msg)?, terms };
+    for entry in register.issued {
+        let is_revoked = bearer(&entry)?.is_revoked(&policy);
+        let Issued { key, name, admin, issued, expires, grants } = entry;
         let state = match expires {
-            _ if policy.revokes(&Subject::Client(name.clone()), &credential) => "revoked".into(),
+            _ if is_revoked => "revoked".into(),
             Some(expiry) if expiry <= now => "expired".into(),
             Some(expiry) => format!("expires {}", date(expiry)),
             None => "valid".into(),
@@ -139,6 +143,7 @@ async fn revoke(
     const HINT: &str =
         "nothing was revoked. `plait admin credentials` lists them; for any others, add --unlisted";
     let mut register = everyone.deployment.register()?;
+    let earlier = register.policy()?;
     let unknown = keys.iter().copied().find(|key| register.issued.iter().all(|it| it.key != key.to_string()));
     for path in file {
         keys.push(ClientConfig::load(&path)?.identity.credential().key);
@@ -171,5 +176,9 @@ async fn revoke(
         }
     }
     register.save()?;
-    everyone.revoke(Policy::default()).await
+    // Only of these is it known that nothing was written after their revocation.
+    let issued = register.issued.iter().map(bearer).collect::<Result<Vec<_>>>()?;
+    let first = issued.iter().filter(|it| it.is_revoked(&policy) && !it.is_revoked(&earlier));
+    let spared = first.map(|it| (it.key, Default::default())).collect();
+    everyone.revoke(Policy { spared, ..Policy::default() }).await
 }

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plait_model::access::{Bearer, Policy, Quota};
-use plait_model::{Container, codec, limits};
+use plait_model::{Container, LaneId, Offset, codec, limits};
 
 use super::canvass::Canvasses;
+use super::counter::has_no_views;
 use super::gossip::Gossip;
 use super::quota::Accounts;
 use crate::node::caller::{self, Caller};
@@ -33,14 +34,24 @@ pub struct Calls {
     pub canvasses: Canvasses,
 }
 
+/// How far the lanes go that may have writes which wait for the revocations.
+fn waiting_lanes(cx: &Context, voter: &Voter) -> BTreeMap<LaneId, Offset> {
+    let known = &cx.cuts.known;
+    let holding = known.lanes.iter().filter(|(_, cut)| !cut.held.is_empty()).map(|(&lane, cut)| (lane, cut.upto));
+    let stored = cx.disk.held.iter().map(|(&lane, ranges)| (lane, ranges.end()));
+    let is_beyond = |&(lane, end): &(LaneId, Offset)| lane.author().site == cx.me.site && end > known.upto(lane);
+    holding.chain(stored.filter(is_beyond).filter(|_| has_no_views(cx, voter))).collect()
+}
+
 /// Adds an operator's revocations and quotas to the node's.
 fn amend(
     cx: &mut Context,
     voter: &Voter,
     gossip: &mut Gossip,
-    acts: &Policy,
+    mut acts: Policy,
     author: Bearer,
 ) -> Result<(), Error> {
+    acts.spared.values_mut().for_each(|lanes| *lanes = waiting_lanes(cx, voter));
     let mut amendment = acts.on_the_word_of(author);
     if gossip.can_check(cx) {
         amendment = amendment.in_force();
@@ -77,11 +88,11 @@ impl Calls {
                 let policy = Policy { secrets: Default::default(), ..Policy::clone(&cx.policy) };
                 cx.finish(caller, Ok(Value::Policy(Box::new(policy)).into()));
             }
-            Call::Amend(amendment) => match amend(cx, voter, gossip, &amendment, who.bearer()) {
+            Call::Amend(amendment) => match amend(cx, voter, gossip, amendment, who.bearer()) {
                 Ok(()) => _ = self.waiting.insert(caller, (Awaited::Saved, cx.now)),
                 Err(error) => cx.finish(caller, Err(error)),
             },
-            Call::Vouch(revocations) => match amend(cx, voter, gossip, &revocations, who.bearer()) {
+            Call::Vouch(revocations) => match amend(cx, voter, gossip, revocations, who.bearer()) {
                 Ok(()) => return Some(Call::Vouch(Policy::default())),
                 Err(error) => cx.finish(caller, Err(error)),
             },

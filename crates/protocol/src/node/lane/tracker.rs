@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use plait_model::access::Policy;
 use plait_model::batch::{BatchIndex, Opener, Part};
-use plait_model::{Container, Cut, Deps, LaneCut, LaneId, LogId, Offset, Time, codec};
+use plait_model::{Container, Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time, codec};
 
 use super::borrowed::borrowed_by;
 use crate::wire::round::{Need, NeedKind, Offer};
@@ -252,8 +252,10 @@ impl Tracker {
         self.logs.iter().chain(&self.resting).filter_map(move |(&log, queue)| {
             let is_foreign =
                 queue.needs.iter().any(|need| need.container.zip(ours).is_some_and(|(it, ours)| it != ours));
-            let mut unchecked = queue.needs.iter().filter_map(|need| need.unchecked.as_ref());
-            let never_shows = unchecked.any(|bearer| bearer.is_revoked(policy));
+            let never_shows = queue.needs.iter().any(|need| {
+                let write = Position { lane: self.lane, log, end: need.end };
+                need.unchecked.as_ref().is_some_and(|bearer| policy.withholds(bearer, write))
+            });
             let unfinished = queue.needs.back().filter(|need| need.kind == NeedKind::Unfinished);
             let is_overtaken = |need: &&Need| {
                 need.borrowed.as_ref().is_some_and(|it| !it.claim.allows(bar)) && queue.is_uncleared(need)

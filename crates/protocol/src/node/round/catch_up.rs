@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use plait_model::access::{Bearer, Policy, Unchecked};
 use plait_model::status::Waiting;
-use plait_model::{Cut, LaneCut, LaneId, NodeId, Offset, SiteId};
+use plait_model::{Cut, LaneCut, LaneId, NodeId, Offset, Position, SiteId};
 
 use super::quorum::{Quorum, meet_every_majority};
 use super::status::lead;
@@ -125,10 +125,10 @@ impl CatchUp {
         }
     }
 
-    /// Whether the site has the revocations, and none of them is for these credentials.
-    pub fn lets_pass(&self, cx: &Context, bearer: &Bearer) -> bool {
+    /// Whether the site has the revocations, and none of them withholds this write.
+    pub fn lets_pass(&self, cx: &Context, bearer: &Bearer, write: Position) -> bool {
         let is_told = self.question.as_ref().is_some_and(|question| !question.answers.is_empty());
-        (self.waiting.is_none() || is_told) && !bearer.is_revoked(&cx.policy)
+        (self.waiting.is_none() || is_told) && !cx.policy.withholds(bearer, write)
     }
 
     /// Asks the sites that have yet to answer.
