@@ -2,6 +2,7 @@
 
 mod policy;
 mod proofs;
+mod setters;
 
 use std::collections::BTreeMap;
 use std::{fmt, str::FromStr};
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::policy::{Act, Policy, Quota, QuotaSetting, Subject, Unchecked, Usage};
 pub use self::proofs::{Allowance, Secret, SessionKey, Voucher};
+pub use self::setters::Setters;
 use crate::codec::Damaged;
 use crate::{Container, Time, text};
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Bearer, Credential, KeyId, Secret};
+use super::{Bearer, Credential, KeyId, Secret, Setters};
 use crate::ids::DAY;
 use crate::{Container, LaneId, NodeId, Offset, Position, Time, codec};
 
@@ -83,6 +83,7 @@ pub struct Policy {
     pub spared: BTreeMap<KeyId, BTreeMap<LaneId, Offset>>,
     /// Acts whose authors have yet to be checked against another site's revocations. All the rest is for good.
     pub unchecked: Unchecked,
+    pub setters: Setters,
 }
 
 impl Policy {
@@ -103,9 +104,7 @@ impl Policy {
     /// Whether a write must not show, which a node took from `bearer` before it had the revocations.
     pub fn withholds(&self, bearer: &Bearer, write: Position) -> bool {
         let spare = Act::Spare(bearer.key, write.lane, write.end);
-        let spares = |act: &Act| {
-            matches!(*act, Act::Spare(key, lane, upto) if (key, lane) == (bearer.key, write.lane) && upto >= write.end)
-        };
+        let spares = |act: &Act| matches!(*act, Act::Spare(key, lane, upto) if (key, lane) == (bearer.key, write.lane) && upto >= write.end);
         bearer.is_revoked(self) && !self.has(&spare) && !self.unchecked.values().flatten().any(spares)
     }
 
@@ -198,6 +197,7 @@ impl Policy {
             self.unchecked.entry(author.clone()).or_default().extend(acts.iter().cloned());
         }
         self.drop_settled();
+        self.setters.join(&other.setters);
         self.secrets.extend(&other.secrets);
         let newest = self.secrets.last().map_or(0, |secret| secret.made);
         self.secrets.retain(|secret| newest - secret.made <= SECRETS_KEPT);

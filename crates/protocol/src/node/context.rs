@@ -1,6 +1,10 @@
 //! What all of a node's roles share: the time, what it knows of the cluster, and its outputs.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use plait_model::access::Policy;
 use plait_model::batch::Batch;
@@ -25,7 +29,7 @@ use super::thinning::Thinning;
 use super::wan::Wan;
 use crate::wire::TopologyStamp;
 use crate::wire::client::{Reply, Response};
-use crate::wire::peer::{Channel, Errand, Message};
+use crate::wire::peer::{Channel, Errand, Message, Tidings};
 use crate::wire::roundup::DoubtId;
 use crate::wire::wan::Class;
 use crate::{Error, Now};
@@ -45,6 +49,8 @@ pub struct Context {
     pub doubt: Option<DoubtId>,
     /// It has heard of a topology that ends it, and is about to take that.
     pub is_parting: bool,
+    /// The nodes that it has heard, while its disk has never caught up and no operator has confirmed its topology.
+    pub heard_as_newcomer: Option<BTreeSet<NodeId>>,
     /// No site up to this one was added after this node's own.
     pub last_older_site: SiteId,
     pub pace: Pace,
@@ -107,6 +113,7 @@ impl Context {
             saved_topology: (0, 0),
             doubt: Some(incarnation),
             is_parting: false,
+            heard_as_newcomer: None,
             last_older_site: founders.fold(setup.me.site, SiteId::max),
             pace: Pace::new(0, 0.0, 0.0),
             cpu: Cpu::default(),
@@ -163,10 +170,12 @@ impl Context {
     }
 
     pub fn send_topology(&mut self, to: NodeId) {
-        let topology = self.topology.clone();
+        let (topology, setter) =
+            (self.topology.clone(), self.policy.setters.of(self.topology_stamp).cloned());
+        let tidings = Box::new(Tidings { topology, setter, heard: self.heard_as_newcomer.clone() });
         self.send(
             to,
-            if self.is_caught_up() { Message::Topology(topology) } else { Message::Introduction(topology) },
+            if self.is_caught_up() { Message::Topology(tidings) } else { Message::Introduction(tidings) },
         );
     }
 

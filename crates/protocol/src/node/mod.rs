@@ -92,7 +92,7 @@ impl Node {
         let mut cx = Context::new(setup, clocks);
         let (mut keepers, mut shards) = (Keepers::default(), Shards::default());
         replicas.into_iter().for_each(|shard| shards.open(&mut cx, shard));
-        Self {
+        let mut node = Self {
             guard: Guard::new(&mut cx),
             home: Home::new(&mut cx, &mut keepers),
             keepers,
@@ -109,7 +109,9 @@ impl Node {
             next_tick: clocks.now,
             topologies: Topologies::default(),
             cx,
-        }
+        };
+        node.cx.heard_as_newcomer = (!node.voter.has_data()).then(|| [node.cx.me].into());
+        node
     }
 
     /// When [`Self::advance`] is next due, if nothing arrives first.
@@ -209,7 +211,10 @@ impl Node {
         self.set_clocks(clocks);
         let cx = &mut self.cx;
         match input {
-            Input::Peer(from, message) => self.receive(from, message),
+            Input::Peer(from, message) => {
+                cx.heard_as_newcomer.iter_mut().for_each(|heard| _ = heard.insert(from));
+                self.receive(from, message)
+            }
             Input::Connected(conn, principal) => {
                 self.guard.connected(conn, principal.clone());
                 self.home.connected(conn, principal);

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use plait_model::access::{Policy, Setters};
 use plait_model::{NodeId, Topology};
 
 use super::context::{Context, stamp};
 use super::pace::Every;
-use crate::wire::peer::Message;
+use crate::wire::access::Notice;
+use crate::wire::peer::{Message, Tidings};
 use crate::{Now, ms};
 
 /// The least gap between topologies sent to nodes that may not know this one, or that it does not know.
@@ -28,8 +30,13 @@ pub struct Topologies {
 
 /// A node that has not caught up has only its file. That may come from a stale deployment directory, and give it the
 /// number of another, or have changes that nobody has confirmed.
-fn check(cx: &Context, from: NodeId, new: &Topology, is_introduction: bool) -> Result<(), String> {
-    let old = &cx.topology;
+fn check(cx: &Context, from: NodeId, tidings: &Tidings, is_introduction: bool) -> Result<(), String> {
+    let (old, new) = (&cx.topology, &tidings.topology);
+    if let Some(setter) =
+        tidings.setter.as_ref().filter(|it| from.site != cx.me.site && it.is_revoked(&cx.policy))
+    {
+        return Err(format!("{} set it, with credentials that are revoked", setter.name));
+    }
     new.check()?;
     old.check_kept_by(new)?;
     let destroys = new.lost != old.lost || old.member_ids().any(|node| new.member(node).is_none());
@@ -37,27 +44,43 @@ fn check(cx: &Context, from: NodeId, new: &Topology, is_introduction: bool) -> R
         Err("only `plait admin apply` can move a node".into())
     } else if is_introduction && destroys && old.member(from).is_none() {
         Err("only `plait admin` can remove, retire or give up anything".into())
+    } else if let Some(heard) =
+        tidings.heard.as_ref().filter(|_| is_introduction && old.member(from).is_none())
+        && new
+            .member_ids()
+            .any(|it| old.site(it.site).is_some() && old.member(it).is_none() && !heard.contains(&it))
+    {
+        // Members that are not installed yet would count against every majority.
+        Err("it waits for all of the nodes that it adds, or for `plait admin apply`".into())
     } else {
         Ok(())
     }
 }
 
+/// An operator has sent this node a topology. A new node that runs it may be the only one that they reach.
+pub fn confirmed(cx: &mut Context, topology: &Topology) {
+    if !cx.is_caught_up() && *topology == *cx.topology {
+        cx.heard_as_newcomer = None;
+        let others: Vec<_> = cx.members().filter(|&node| node != cx.me).collect();
+        others.into_iter().for_each(|node| cx.send_topology(node));
+    }
+}
+
 impl Topologies {
-    pub fn offered(
-        &mut self,
-        cx: &mut Context,
-        from: NodeId,
-        topology: Arc<Topology>,
-        is_introduction: bool,
-    ) {
-        let theirs = stamp(&topology);
+    pub fn offered(&mut self, cx: &mut Context, from: NodeId, tidings: Box<Tidings>, is_introduction: bool) {
+        let theirs = stamp(&tidings.topology);
         if theirs <= cx.topology_stamp {
             return cx.share_topology(from, theirs);
-        } else if let Err(reason) = check(cx, from, &topology, is_introduction) {
+        } else if let Err(reason) = check(cx, from, &tidings, is_introduction) {
             if self.warning.due(cx.now, WARN_EVERY) {
-                tracing::warn!(%from, version = topology.version, "refused a topology: {reason}");
+                tracing::warn!(%from, version = theirs.0, "refused a topology: {reason}");
             }
             return;
+        }
+        let Tidings { topology, setter, .. } = *tidings;
+        if let Some(setter) = setter {
+            let policy = Policy { setters: Setters::one(theirs, setter), ..Policy::default() };
+            cx.send(cx.me, Message::Access(Box::new(Notice::Policy(policy.into()))));
         }
         if from.site != cx.me.site && topology.site(cx.me.site).is_some_and(|site| site.retired) {
             cx.is_parting = true;
@@ -80,12 +103,16 @@ impl Topologies {
     }
 
     pub fn tick(&mut self, cx: &mut Context, is_quorate: bool, is_cutter: bool) {
+        if cx.is_caught_up() {
+            cx.heard_as_newcomer = None;
+        }
         if let Some((last, _)) = self.last.take_if(|&mut (_, at)| at <= cx.now) {
             cx.set_topology(last);
         } else if let Some((last, _)) = &self.last {
             if !self.is_mute && self.parting.due(cx.now, INTRODUCE_EVERY) {
                 let others: Vec<_> = cx.members().filter(|&node| node != cx.me).collect();
-                others.into_iter().for_each(|node| cx.send(node, Message::Topology(last.clone())));
+                let tidings = Box::new(Tidings { topology: last.clone(), ..Tidings::default() });
+                others.into_iter().for_each(|node| cx.send(node, Message::Topology(tidings.clone())));
             }
         } else if !is_quorate || is_cutter {
             // The others may not know that this node has been added, or it that it has been removed. And one that

@@ -125,6 +125,27 @@ fn a_revoked_administrators_acts_at_a_restarted_site_are_undone() {
 }
 
 #[test]
+fn no_other_site_takes_her_topology() {
+    for (is_revoked, retires) in [(true, true), (true, false), (false, false)] {
+        unsettled_case(&[THREE, THREE], async move |sim| {
+            let apart = restart_apart(sim).await;
+            if is_revoked {
+                revoke_eve(sim, node(1, 0)).await;
+            }
+            let mut hers = sim.world().topology.clone();
+            (hers.version, hers.sites[1].retired, hers.sites[1].remote_copies) = (2, retires, 1);
+            assert!(sim.call_as(eve(), node(0, 0), Call::Reconfigure(hers)).await);
+            restart_site(sim, SiteId(0));
+            sim.world().heal(apart);
+            sim.sleep(AGES).await;
+            let version = sim.status_of(SiteId(1)).await.unwrap().topology_version;
+            assert_eq!(version, if is_revoked { 1 } else { 2 });
+            publish(sim, node(1, 0), "f", "data").await;
+        });
+    }
+}
+
+#[test]
 fn another_administrators_are_in_force_at_once_and_outlast_her_later_revocation() {
     case(&[THREE, THREE], async |sim| {
         let apart = restart_apart(sim).await;

@@ -1,8 +1,8 @@
 //! What a node takes before it has the revocations shows only if its credentials pass, or some site has shown it.
 
 use plait_client::Error;
-use plait_model::{Deps, SiteId};
 use plait_model::access::Policy;
+use plait_model::{Deps, SiteId};
 use plait_protocol::wire::lasting::Lasting;
 use plait_protocol::wire::peer::{Errand, Message};
 use plait_sim::{Crash, node, users};
@@ -240,7 +240,8 @@ fn a_write_is_kept_and_listed_if_every_disk_that_had_let_it_in_is_gone() {
 fn a_write_from_before_its_users_first_revocation_shows() {
     for pause in [ms(0), SOON] {
         case(&[THREE, THREE], async move |sim| {
-            let (apart, nodes) = (sim.world().isolate(HERE), sim.world().nodes_of(HERE));
+            let apart = sim.world().isolate(HERE);
+            let nodes = sim.world().nodes_of(HERE);
             restart_site(sim, HERE);
             open_kim(sim).await.put("f", "in time").await.unwrap();
             sim.sleep(pause).await;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use plait_model::access::{Bearer, KeyId, Policy, Quota, QuotaSetting, Secret, Subject};
+use plait_model::access::{Bearer, KeyId, Policy, Quota, QuotaSetting, Secret, Setters, Subject};
 use plait_model::disk::{Job, Outcome};
 use plait_model::{LaneId, NodeId, SiteId};
 use plait_store::Options;
@@ -29,7 +29,8 @@ fn first_policy() -> Policy {
 fn policy() -> Policy {
     let author = Bearer { name: "lee".into(), key: KeyId(8), issued: 9 };
     let all = Policy { spared: [(KeyId(10), [(LaneId(11), 12)].into())].into(), ..first_policy() };
-    Policy { unchecked: all.on_the_word_of(author).unchecked, ..all }
+    let setters = Setters::one((13, 14), author.clone());
+    Policy { setters, unchecked: all.on_the_word_of(author).unchecked, ..all }
 }
 
 #[test]

@@ -113,12 +113,10 @@ impl Cluster {
     }
 
     pub async fn install(&mut self, topology: Topology) -> Result<()> {
-        self.check_way_back(&topology).await?;
+        self.check_delivery(&topology).await?;
         self.save(topology)?;
         let topology = self.written();
-        // A retired site would stop before it had told anyone, so it hears from the others.
-        let is_live = |site: &&Reached| topology.site_named(&site.name).is_some_and(|it| !it.retired);
-        let sites: Vec<_> = self.sites.iter().filter(is_live).collect();
+        let sites: Vec<_> = self.recipients(topology).collect();
         let outcomes = join_all(sites.iter().map(|site| send(&site.session, topology))).await;
         let accepted = outcomes.iter().any(Result::is_ok);
         for (site, outcome) in sites.iter().zip(outcomes) {
@@ -131,6 +129,41 @@ impl Cluster {
             "the change is in {} only: `plait admin apply` sends it again, and `plait admin pull` drops it",
             self.file().display()
         );
+        Ok(())
+    }
+
+    /// A retired site would stop before it had told anyone, so it hears from the others.
+    fn recipients(&self, new: &Topology) -> impl Iterator<Item = &Reached> {
+        self.sites.iter().filter(|site| new.site_named(&site.name).is_some_and(|it| !it.retired))
+    }
+
+    /// Fails if it is known that `new` could not reach every site that stays.
+    pub async fn check_delivery(&self, new: &Topology) -> Result<()> {
+        anyhow::ensure!(
+            self.recipients(new).next().is_some(),
+            "only a site that this retires has answered: run the command where it reaches one that stays"
+        );
+        self.check_way_back(new).await
+    }
+
+    /// Fails if a site has a majority, and would lose that to nodes which `new` adds and which do not run.
+    pub async fn check_growth(&self, new: &Topology) -> Result<()> {
+        for Reached { name, topology, .. } in self.recipients(new) {
+            let (Some(was), Some(site)) = (topology.site_named(name), new.site_named(name)) else { continue };
+            if site.member_ids().all(|node| topology.member(node).is_some()) {
+                continue;
+            }
+            let running = self.running_nodes(site).await?;
+            let has_majority = |site: &Site| {
+                2 * site.member_ids().filter(|it| running.contains(it)).count() > site.member_ids().count()
+            };
+            anyhow::ensure!(
+                has_majority(site) || !has_majority(was),
+                "only {} of the {} nodes of {name} answer, so it would give no views: start the new ones first",
+                running.len(),
+                site.member_ids().count()
+            );
+        }
         Ok(())
     }
 

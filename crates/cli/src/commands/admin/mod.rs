@@ -236,6 +236,7 @@ async fn apply(cluster: &mut Cluster, confirm: &Confirm) -> Result<()> {
     let changes = changes::between(cluster.running(), &topology)
         .context("the directory undoes what the cluster has; if it is stale, run `plait admin pull` first")?;
     changes.iter().try_for_each(|change| show::line(&change.text))?;
+    cluster.check_growth(&topology).await?;
     // A stale directory gives a new machine the number of an old one, which looks like a move.
     let moves_the_needed = cluster.running().moved_in(&topology).next().is_some()
         && cluster.statuses().await?.iter().any(|it| !it.missing.is_empty() || !it.hiding.is_empty());
@@ -249,6 +250,10 @@ async fn apply(cluster: &mut Cluster, confirm: &Confirm) -> Result<()> {
 fn pull(mut cluster: Cluster) -> Result<()> {
     let (running, file) = (cluster.running().clone(), cluster.file());
     if running != *cluster.written() {
+        // The next change spreads them to any site that has refused them.
+        for change in changes::between(cluster.written(), &running).unwrap_or_default() {
+            eprintln!("plait: taking over from the cluster: {}", change.text);
+        }
         let kept = file.with_extension("toml.old");
         std::fs::copy(&file, &kept)?;
         show::line(format_args!("the earlier file is now {}", kept.display()))?;

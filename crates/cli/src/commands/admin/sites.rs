@@ -47,6 +47,7 @@ pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
     site.retired = true;
     retired.closed.remove(&id);
     retired.check().map_err(anyhow::Error::msg)?;
+    cluster.check_delivery(&retired).await?;
     let refusal = || format!("will not retire {name} without --force");
     let is_running = async |cluster: &Cluster| {
         // An earlier run was killed. The last check decides, and opens the site if it refuses.
@@ -62,6 +63,7 @@ pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Con
         confirm.ask(&format!("Retire {name}? Whatever only that site holds is lost."))?;
         cluster.reach().await?;
         cluster.agreed()?;
+        cluster.check_delivery(&retired).await?;
     }
     if !force && (is_running(&cluster).await? || has_run) {
         close_for_good(&mut cluster, id, name).await.with_context(refusal)?;

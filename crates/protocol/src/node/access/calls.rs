@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plait_model::access::{Bearer, Policy, Quota};
+use plait_model::access::{Bearer, Policy, Quota, Setters};
 use plait_model::{Container, LaneId, Offset, codec, limits};
 
 use super::canvass::Canvasses;
@@ -11,9 +11,10 @@ use super::counter::has_no_views;
 use super::gossip::Gossip;
 use super::quota::Accounts;
 use crate::node::caller::{self, Caller};
-use crate::node::context::Context;
+use crate::node::context::{self, Context};
 use crate::node::io::{ConnId, Principal};
 use crate::node::round::voter::Voter;
+use crate::node::topologies;
 use crate::wire::client::{Call, Value};
 use crate::{Error, Now, ms};
 
@@ -37,9 +38,11 @@ pub struct Calls {
 /// How far the lanes go that may have writes which wait for the revocations.
 fn waiting_lanes(cx: &Context, voter: &Voter) -> BTreeMap<LaneId, Offset> {
     let known = &cx.cuts.known;
-    let holding = known.lanes.iter().filter(|(_, cut)| !cut.held.is_empty()).map(|(&lane, cut)| (lane, cut.upto));
+    let holding =
+        known.lanes.iter().filter(|(_, cut)| !cut.held.is_empty()).map(|(&lane, cut)| (lane, cut.upto));
     let stored = cx.disk.held.iter().map(|(&lane, ranges)| (lane, ranges.end()));
-    let is_beyond = |&(lane, end): &(LaneId, Offset)| lane.author().site == cx.me.site && end > known.upto(lane);
+    let is_beyond =
+        |&(lane, end): &(LaneId, Offset)| lane.author().site == cx.me.site && end > known.upto(lane);
     holding.chain(stored.filter(is_beyond).filter(|_| has_no_views(cx, voter))).collect()
 }
 
@@ -96,6 +99,14 @@ impl Calls {
                 Ok(()) => return Some(Call::Vouch(Policy::default())),
                 Err(error) => cx.finish(caller, Err(error)),
             },
+            Call::Reconfigure(topology) => {
+                if cx.topology.check_successor(&topology).is_ok() && !gossip.can_check(cx) {
+                    let setters = Setters::one(context::stamp(&topology), who.bearer());
+                    gossip.join(cx, voter, &Policy { setters, ..Policy::default() }, cx.me);
+                }
+                topologies::confirmed(cx, &topology);
+                return Some(Call::Reconfigure(topology));
+            }
             Call::Canvass { except } => self.canvasses.begin(cx, caller, &except),
             Call::Usage => match cx.policy.quota(container) {
                 Some(quota) => {

@@ -108,6 +108,12 @@ impl Gossip {
         joined.join(other);
         if self.can_check(cx) {
             joined.check_authors();
+            // A site is also alone once somebody has retired the others.
+            if self.has_heard_abroad
+                && joined.setters.of(cx.topology_stamp).is_some_and(|it| !it.is_revoked(&joined))
+            {
+                joined.setters.pass(cx.topology.version);
+            }
         }
         if joined == *cx.policy {
             return;
@@ -130,7 +136,8 @@ impl Gossip {
 
     pub fn compare(&self, cx: &mut Context, from: NodeId, start: u64, digest: u64) {
         let differing = (digest != cx.policy_digest).then(|| cx.policy.clone());
-        let (informed, can_check) = (cx.is_caught_up() && self.is_informed(cx.now), self.can_check(cx));
+        let informed = cx.is_caught_up() && self.is_informed(cx.now);
+        let can_check = self.has_heard_abroad && self.can_check(cx);
         tell(cx, from, Notice::Compared { start, informed, can_check, differing });
     }
 
@@ -171,7 +178,7 @@ impl Gossip {
         if !self.comparing.due(cx.now, period) {
             return;
         }
-        if !cx.policy.unchecked.is_empty() {
+        if !cx.policy.unchecked.is_empty() || cx.policy.setters.of(cx.topology_stamp).is_some() {
             self.join(cx, voter, &Policy::default(), cx.me);
         }
         let near = neighbours(cx);

@@ -78,10 +78,12 @@ impl Heard {
 
     /// The answer to `site`, from a cutter that has got to `cut`.
     pub fn past_of(&self, cx: &Context, site: SiteId, cut: &Arc<Cut>) -> Past {
+        // The other site would wait for a topology that it refuses.
+        let is_refused = cx.policy.setters.of(cx.topology_stamp).is_some_and(|it| it.is_revoked(&cx.policy));
         Past {
             published: self.all.0.get(&site).cloned().unwrap_or_default(),
             cut: cut.clone(),
-            topology_version: cx.topology.version,
+            topology_version: if is_refused { 0 } else { cx.topology.version },
             revoked: cx.policy.revoked.clone(),
             revoked_before: cx.policy.revoked_before.clone(),
         }

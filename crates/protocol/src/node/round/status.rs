@@ -248,7 +248,8 @@ type UnshownLogs = BTreeMap<(LaneId, LogId), Unshown>;
 fn unshown(cx: &Context, first_needs: &Needs<'_>, barred: &BTreeSet<Position>) -> UnshownLogs {
     let describe = |(&(lane, log), need): (&(LaneId, LogId), &&Need)| {
         let write = Position { lane, log, end: need.end };
-        let bearer = need.unchecked.as_ref().filter(|it| barred.contains(&write) && cx.policy.withholds(it, write))?;
+        let bearer =
+            need.unchecked.as_ref().filter(|it| barred.contains(&write) && cx.policy.withholds(it, write))?;
         let (principal, node) = (bearer.name.clone(), cx.topology.node_name(lane.author()));
         Some(((lane, log), Unshown { principal, node, lane: lane.to_string(), log }))
     };
