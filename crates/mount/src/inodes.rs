@@ -449,6 +449,12 @@ impl Inodes {
     /// `key` is the rename's, with which the files begin anew.
     pub fn rename(&mut self, from: &Path, to: &Path, key: OrderKey) {
         self.unlink(to);
+        // The rename has found nothing below its target, so someone else has taken these away.
+        for (path, ino) in self.files_from(to) {
+            self.observe(ino, &path, None);
+        }
+        let dirs: Vec<_> = self.below(to).map(|(path, _)| path.clone()).collect();
+        dirs.iter().for_each(|dir| self.detach(dir, |_| Link::Stale));
         let nearby =
             self.by_path.range(from..).take_while(|(path, _)| path.as_bytes().starts_with(from.as_bytes()));
         let target = |path: &Path| match path.below(from) {
@@ -458,7 +464,6 @@ impl Inodes {
         let moves: Vec<_> =
             nearby.filter_map(|(path, &ino)| Some((ino, path.clone(), target(path)?))).collect();
         for (ino, old, path) in moves {
-            self.detach(&path, |_| Link::Stale);
             let Some(inode) = self.by_number.get_mut(&ino) else { continue };
             // The rename's own record has all that was written.
             inode.is_amended &= !inode.twins.is_empty();
