@@ -65,6 +65,8 @@ impl Leases {
     /// What to tell the home node, if that is due.
     fn renew(&mut self, now: Now) -> Option<Request> {
         if self.all.is_empty() {
+            // The node then knows of none, so it must hear of the next at once.
+            self.renewed = None;
             return self.since.take().map(|_| Request::Lease(Claim::default(), Duration::ZERO));
         } else if self.renewed.is_some_and(|at| now < at + self.renewal) {
             return None;

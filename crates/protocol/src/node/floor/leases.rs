@@ -50,7 +50,8 @@ impl Leases {
         }
         // The lanes that a session's cut leaves out are at the bar, and so is all that it has lost.
         claim.cut.iter_mut().for_each(|cut| Arc::make_mut(cut).join(&cx.floor.pledge.bar));
-        let ends = cx.now + cx.floor.lease_term();
+        // The session may be cut off just before its next renewal.
+        let ends = cx.now + cx.floor.renewal() + cx.floor.lease_term();
         let arrived = self.sessions.get(&conn).map_or(cx.now, |lease| lease.arrived);
         let is_beyond_window = cx.floor.windows.longest().1.goal(cx.now).is_some_and(|it| !claim.allows(it));
         // A lease that has an age when it arrives was taken at another node.

@@ -195,3 +195,22 @@ fn the_longest_window_holds_through_restarts_of_the_others() {
         floor_passes(sim, node(0, 0)).await;
     });
 }
+
+#[test]
+fn a_view_that_closely_follows_another_outlasts_a_stop_within_the_term() {
+    case(&[Shape { retention: ms(3000), ..THREE }], async |sim| {
+        publish(sim, node(0, 0), "f", "v1").await;
+        sim.sleep(ms(13_000)).await;
+        let client = open(sim, node(0, 0)).await;
+        let first = client.session.view().await.unwrap();
+        sim.sleep(ms(100)).await;
+        drop(first);
+        sim.sleep(ms(100)).await;
+        let view = client.session.view().await.unwrap();
+        sim.sleep(ms(100)).await;
+        client.stop_for(ms(11_000));
+        delete(sim, node(0, 1), "f").await;
+        sim.sleep(ms(11_000)).await;
+        assert_eq!(text_at(&view, "f").await.unwrap(), "v1");
+    });
+}
