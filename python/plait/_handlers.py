@@ -3,6 +3,7 @@
 import contextlib
 import dis
 import functools
+import inspect
 import sys
 from collections.abc import Iterator
 from types import CodeType, FrameType
@@ -74,6 +75,13 @@ def at_hand() -> Failure | None:
         return None
     ends = _ends(error)
     return Failure(error, "RERAISE" in ends, ends == {"RAISE_VARARGS"})
+
+
+def may_end_dropped_generator(error: BaseException) -> bool:
+    """Nobody then sees what it raises. `asyncio.run` cancels the task that closes an asynchronous one."""
+    code = error.__traceback__.tb_frame.f_code if error.__traceback__ else None
+    is_asynchronous = code is not None and bool(code.co_flags & inspect.CO_ASYNC_GENERATOR)
+    return isinstance(error, GeneratorExit) or (is_asynchronous and type(error).__name__ == "CancelledError")
 
 
 @functools.lru_cache(maxsize=256)

@@ -18,7 +18,7 @@ from typing import Any, TypeVar, cast
 from . import _handlers, _native
 from ._forks import Lock
 from ._handlers import Failure, at_hand, brings_data
-from .errors import Error, LocalError
+from .errors import ClosedError, Error, LocalError
 
 Method = TypeVar("Method", bound=Callable[..., object])
 
@@ -81,6 +81,14 @@ def _finaliser() -> int | None:
     return id(frame) if frame else None
 
 
+def _closer() -> FrameType | None:
+    """The code that has called into this module. A thread of Arrow's has none."""
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_globals is globals():
+        frame = frame.f_back
+    return frame
+
+
 def warn_unsaved(name: str, why: str) -> None:
     """For a finaliser, which has nobody to raise to. Unless it saves `name`, the process will fail."""
     _dropped[name].append(_native.owe(repr(name)))
@@ -110,6 +118,7 @@ class Attempt:
         # Clean-up code may make a whole write of its own.
         failure, self._finaliser = at_hand(), _finaliser()
         self._failure = failure.error if failure and failure.is_passing else None
+        self._trace = self._failure.__traceback__ if self._failure else None
         self._written_during = sys.exception()
         self.dropped = self.is_handed_over = False
         # Not every file that is left open is finalised.
@@ -120,6 +129,11 @@ class Attempt:
         error = sys.exception()
         if error and error is not self._written_during and brings_data(sys._getframe(2), error):
             self._written_during = error
+
+    def check_process(self) -> None:
+        """For a `write` that would only fill a buffer."""
+        if self._pid != os.getpid() and not self.dropped:
+            raise ClosedError("a file that is being written cannot cross a fork; open another")
 
     def note_look(self) -> None:
         """For `closed`, which the wrappers of `io` read at each write that they buffer."""
@@ -140,9 +154,7 @@ class Attempt:
 
     def is_good(self) -> bool:
         """Whether a close by the caller should save the write. If not, it has said why."""
-        closer = sys._getframe(1).f_back
-        while closer and closer.f_code.co_name == "close" and closer.f_globals is globals():
-            closer = closer.f_back
+        closer = _closer()
         # A destructor in C++ has no frame of its own.
         if (
             self.dropped
@@ -160,7 +172,8 @@ class Attempt:
                 f"the write to {self._name!r} was not saved, since on this Python Plait cannot tell whether "
                 f"{type(error).__name__} cut it short; if it is whole, close the file outside any handler"
             )
-        if error is self._failure:
+        # `Future.result` raises the same one anew.
+        if error is self._failure and (error.__traceback__ is self._trace or not failure.is_passing):
             return True
         if not failure.is_passing:
             if error is self._written_during:
@@ -175,9 +188,16 @@ class Attempt:
         self.fail(error)
         return False
 
+    def note_refusal(self, error: Exception) -> None:
+        """For a close that raises. Compiled code may drop that, as Arrow's `copy_files` does."""
+        if not _closer():
+            warn_unsaved(self._name, str(error))
+
     def fail(self, cause: BaseException) -> None:
         """Makes the loss known, also where `cause` would pass for success."""
         message = f"the write to {self._name!r} was cut short, and was not saved"
+        if _handlers.may_end_dropped_generator(cause):
+            warn_unsaved(self._name, "its generator did not run to its end")
         ends = GeneratorExit | StopIteration | StopAsyncIteration
         if isinstance(cause, ends) or (isinstance(cause, SystemExit) and not cause.code):
             raise Error(message)
@@ -215,6 +235,10 @@ class SavedOnClose:
                     self._check_whole()
                     self._save()
                     is_saved = True
+            except Exception as error:
+                if attempt:
+                    attempt.note_refusal(error)
+                raise
             finally:
                 if attempt:
                     attempt.end(is_saved)

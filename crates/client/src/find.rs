@@ -111,6 +111,19 @@ impl Reader {
         self.find_many([name.as_ref()], last).await?.pop().ok_or_else(unexpected)?
     }
 
+    /// What a copy of `name` is made of. A link stands for the regular file that it leads to, if there is one.
+    pub async fn find_source(&self, name: &[u8]) -> Result<Stat> {
+        let own = self.find(name, Last::Keep).await?;
+        if own.kind != Kind::Symlink {
+            return Ok(own);
+        }
+        match self.find(name, Last::Follow).await {
+            Ok(file) if file.kind == Kind::File => Ok(file),
+            Err(error) if !error.leads_nowhere() => Err(error),
+            _ => Ok(own),
+        }
+    }
+
     /// [`Self::find`] for each name, at one view.
     pub async fn find_many<N: AsRef<[u8]>>(
         &self,

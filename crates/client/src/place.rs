@@ -213,6 +213,13 @@ impl Session {
         self.relocate(from.path.as_bytes(), to.path.as_bytes(), kind, |_| Ok(())).await.map(drop)
     }
 
+    /// The path of what [`crate::Reader::find_source`] finds.
+    pub async fn source_of(&self, name: &[u8]) -> Result<Path> {
+        self.check_writable()?;
+        self.await_abandoned().await?;
+        Ok(self.latest().find_source(name).await?.path)
+    }
+
     async fn ends(&self, from: &[u8], to: &[u8], last: Last) -> Result<(Stat, Place)> {
         self.check_writable()?;
         let names = [Name::parse(from, Last::Keep)?, Name::parse(to, Last::Keep)?, Name::parse(to, last)?];

@@ -253,7 +253,8 @@ impl Connection {
     }
 
     fn copy(&self, py: Python<'_>, src: &[u8], dst: &[u8]) -> PyResult<()> {
-        block(py, self.0.get(py)?.cp(src, dst))
+        let session = self.0.get(py)?;
+        block(py, async { session.cp(session.source_of(src).await?, dst).await })
     }
 
     fn upload(&self, py: Python<'_>, path: &[u8], attrs: AttrFields, occupant: &str) -> PyResult<Upload> {

@@ -181,7 +181,7 @@ impl Reader {
             let view = reader.fixed().await?;
             plait_transfer::download(
                 &view,
-                view.find(path, Last::Keep).await?,
+                view.find_source(path).await?,
                 &local,
                 Default::default(),
                 &progress,

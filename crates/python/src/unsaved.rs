@@ -76,7 +76,10 @@ extern "C" fn fail_if_owing(status: c_int, _: *mut c_void) {
             0 => String::new(),
             count => format!(" and {count} more"),
         };
-        let _ = writeln!(std::io::stderr(), "plait: not saved, for want of a close(): {first}{more}");
+        let _ = writeln!(
+            std::io::stderr(),
+            "plait: not saved, for want of a close() that succeeded: {first}{more}"
+        );
         // SAFETY: glibc lets a handler call it. The other handlers still run, and the last status counts.
         unsafe { exit(1) }
     }

@@ -6,6 +6,7 @@ from ._system import PlaitFileSystem
 __all__ = ["PlaitFileSystem"]
 
 _cached.guard_cached_writes()
+_cached.guard_cached_looks()
 _wrappers.write_text_through()
 _wrappers.close_across_threads()
 _wrappers.close_below_archives()

@@ -1,4 +1,4 @@
-"""Writes through `simplecache::`, which uploads its local files at any close, even after a failure."""
+"""fsspec's caches. They upload their local files at any close, and take any error for a missing file."""
 
 import contextlib
 import os
@@ -9,8 +9,10 @@ from fsspec.implementations import cached
 from .. import _args
 from .._forks import Lock
 from .._saving import Attempt, SavedOnClose, watched
+from ..errors import LinkError
 from ._base import is_ours
 from ._compression import wrap_compressors
+from ._listings import MISSING
 from ._transaction import complete
 
 _Plain: Any = cached.LocalTempFile
@@ -116,3 +118,22 @@ def guard_cached_writes() -> None:
     _Plain.__new__ = staticmethod(_new_file)
     cached.WholeFileCacheFileSystem.commit_many = commit_each
     cached.WriteCachedTransaction.complete = complete_checked
+
+
+def guard_cached_looks() -> None:
+    def guard(name: str, types: set[str]) -> None:
+        plainly = getattr(cached.CachingFileSystem, name)
+
+        def ask(self: Any, path: str, **options: Any) -> bool:
+            if not is_ours(self):
+                return bool(plainly(self, path, **options))
+            try:
+                return self.info(path)["type"] in types
+            except (*MISSING, LinkError):
+                return False
+
+        setattr(cached.CachingFileSystem, name, ask)
+
+    guard("exists", {"file", "directory", "other"})
+    guard("isfile", {"file"})
+    guard("isdir", {"directory"})

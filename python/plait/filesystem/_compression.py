@@ -48,6 +48,7 @@ class CompressedFile(io.BufferedIOBase):
     @watched
     def write(self, data: Any, /) -> int:
         if self._attempt:
+            self._attempt.check_process()
             self._attempt.note_write()
         with self._lock():
             self._compressor.write(_args.contiguous(data))

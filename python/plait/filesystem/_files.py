@@ -161,6 +161,7 @@ class WriteFile(SavedOnClose, AbstractBufferedFile):
                 raise ValueError("I/O operation on closed file.")
             self._check_whole()
             if self._attempt:
+                self._attempt.check_process()
                 self._attempt.note_write()
             count = self.buffer.write(_args.contiguous(data))
             self.loc += count

@@ -195,7 +195,9 @@ def _describe_all(
         dated = {stat.path: stat for stat in dirs if stat}
         stats = [dated.get(stat.path, stat) for stat in stats]
     for stat in stats:
-        yield (info := _describe_at(view, stat, f"{name}/{stat.path[skip:]}"))
+        info = _describe_at(view, stat, f"{name}/{stat.path[skip:]}")
+        # A reader would skip a link that cannot be followed. If it wants that file, it must fail.
+        yield info | {"type": "file"} if enters_links and info["type"] == "link" else info
         if recursive and enters_links and stat.is_symlink and info["type"] == "directory":
             target, way = view.stat(stat.path, follow_symlinks=True).path, (*links, stat.path)
             # One that leads to a directory above itself has no end.

@@ -26,7 +26,12 @@ class PlaitMap(FSMap):
 
     def getitems(self, keys: Any, on_error: str = "raise") -> Any:
         with literally():
-            return super().getitems(keys, on_error)
+            items = super().getitems(keys, "return" if on_error == "omit" else on_error)
+        if on_error == "omit":
+            items = {key: item for key, item in items.items() if not isinstance(item, KeyError)}
+            if errors := [item for item in items.values() if isinstance(item, BaseException)]:
+                raise errors[0]
+        return items
 
     def delitems(self, keys: Any) -> None:
         with literally():

@@ -1,6 +1,7 @@
 """Reading files."""
 
 import contextlib
+import contextlib
 import os
 from collections import defaultdict
 from pathlib import Path
@@ -124,14 +125,22 @@ class Reads(Listings):
         super().get(*pairs, callback=callback, **options)
 
     def get_file(self, rpath: str, lpath: Any = None, *args: Any, **options: Any) -> None:
-        """A new local file is no easier to read than the original."""
+        """A new local file is no easier to read than the original, and goes if the copy fails."""
+        is_new = False
         if lpath is not None and not isfilelike(lpath) and not options.get("outfile"):
             _native.check_local_links(os.fsdecode(lpath))
             stat = self._stat(rpath, follow=True)
-            if not stat.is_dir and not os.path.lexists(lpath):
+            if is_new := not stat.is_dir and not os.path.lexists(lpath):
                 os.makedirs(os.path.dirname(os.path.abspath(lpath)), exist_ok=True)
+        try:
+            if is_new:
                 os.close(os.open(lpath, os.O_CREAT | os.O_WRONLY, stat.mode & 0o777 | 0o200))
-        super().get_file(rpath, lpath, *args, **options)
+            super().get_file(rpath, lpath, *args, **options)
+        except BaseException:
+            if is_new:
+                with contextlib.suppress(OSError):
+                    os.remove(lpath)
+            raise
 
 
 def _span(start: Bound, end: Bound) -> tuple[int, int | None] | None:

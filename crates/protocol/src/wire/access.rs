@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use plait_model::access::{KeyId, Policy, Usage};
-use plait_model::{Container, LaneId, Offset};
+use plait_model::cut::LaneCut;
+use plait_model::{Container, LaneId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,7 +59,7 @@ pub enum Notice {
 pub struct Count {
     pub usage: Usage,
     /// How far it takes the receiver's lanes.
-    pub lanes: Vec<(LaneId, Offset)>,
+    pub lanes: Vec<(LaneId, LaneCut)>,
     /// It took too long for writes to wait for the next.
     pub slow: bool,
 }

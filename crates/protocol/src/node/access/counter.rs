@@ -78,7 +78,7 @@ fn all_acknowledged(cx: &Context) -> Arc<Cut> {
 
 fn count_for(to: NodeId, cut: &Cut, usage: Usage, slow: bool) -> Count {
     let theirs = cut.lanes.iter().filter(|(lane, _)| lane.author() == to);
-    Count { usage, slow, lanes: theirs.map(|(&lane, cut)| (lane, cut.upto)).collect() }
+    Count { usage, slow, lanes: theirs.map(|(&lane, cut)| (lane, cut.clone())).collect() }
 }
 
 fn report(

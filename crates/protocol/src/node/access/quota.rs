@@ -82,8 +82,10 @@ impl Account {
 
     fn drop_charges_in(&mut self, count: &Count) {
         self.charges.retain(|&(position, usage)| {
-            let included =
-                count.lanes.iter().any(|&(lane, upto)| lane == position.lane && position.end <= upto);
+            let included = count
+                .lanes
+                .iter()
+                .any(|(lane, cut)| *lane == position.lane && position.end <= cut.reach(position.log));
             self.uncounted = self.uncounted - if included { usage } else { Usage::default() };
             !included
         });
@@ -197,7 +199,7 @@ impl Accounts {
         while let Some((_, usage)) = spender.unacknowledged.pop_front_if(|(waiting, _)| *waiting <= seq) {
             account.unacknowledged -= 1;
             let crowded = account.charges.len() >= MOST_CHARGES;
-            let fits = |at: &Position| at.lane == position.lane && (crowded || at.end == position.end);
+            let fits = |at: &Position| at.same_log(&position) && (crowded || at.end == position.end);
             match account
                 .charges
                 .iter_mut()
@@ -241,12 +243,13 @@ impl Accounts {
     /// Asks for the counts that are wanted or due.
     pub fn advance(&mut self, cx: &mut Context, voter: &Voter) {
         self.0.retain(|_, account| {
-            let is_owed = !account.charges.is_empty() && voter.site_is_waiting(cx);
-            account.unacknowledged > 0 || is_owed || cx.now < account.used + FORGET
+            account.unacknowledged > 0 || !account.charges.is_empty() || cx.now < account.used + FORGET
         });
         for (container, account) in &mut self.0 {
             let waited = cx.now - account.sent.1;
-            let active = account.used > account.answered.1 || !account.charges.is_empty();
+            // A held-back log may never show.
+            let is_owed = !account.charges.is_empty() && (cx.now < account.used + FORGET || waited > FORGET);
+            let active = account.used > account.answered.1 || is_owed;
             if (account.sent.0 > account.answered.0 && waited > RECOUNT / 4) || (active && waited > RECOUNT) {
                 account.draw(cx);
             }

@@ -1,0 +1,13 @@
+# pyarrow's `copy_files` succeeded at a quota, and saved nothing
+
+**Found by.** An independent test of the clients.
+
+**How it showed.** The call returned, and the process exited with 0.
+
+**Cause.** A small file is sent by its `close`. Arrow calls that on a thread of its own, and appears to drop the error.
+
+**Fix.** A `close` that fails with no Python code to raise to warns, and fails the process. The call still returns: only Arrow can
+change that. A program that catches such an error from another of Arrow's writers now exits with 1, unless it saves that file
+later.
+
+**Test.** The case of this name.
