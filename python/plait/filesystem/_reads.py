@@ -1,7 +1,6 @@
 """Reading files."""
 
 import contextlib
-import contextlib
 import os
 from collections import defaultdict
 from pathlib import Path
