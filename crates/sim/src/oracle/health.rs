@@ -45,7 +45,7 @@ pub enum Excuse {
     Blind(SiteId),
     /// It lacks more than one machine, or it needs another site and has none.
     Reads(SiteId),
-    /// A node has started or been damaged, and not all have been sound since. Or a gap may hide writes.
+    /// A node has started or been damaged, not all have been sound since, and a second machine is affected. Or a gap may hide writes.
     Witnesses(SiteId),
     /// Anything at all is wrong inside the site.
     Unsound(SiteId),
@@ -76,7 +76,7 @@ struct Site {
     was_vouched_for: bool,
     was_ever_vouched_for: bool,
     /// See [`Excuse::Witnesses`].
-    lacks_witnesses: bool,
+    unproven: BTreeSet<NodeId>,
     /// It is new or has lost a disk, was in doubt, and has not heard every disk since.
     may_be_behind: bool,
     /// See [`Excuse::Blind`]. That bar may lie on any disk that it has not heard since.
@@ -97,7 +97,7 @@ impl Oracle {
     pub fn struck(&mut self, node: NodeId) {
         let site = self.health.sites.entry(node.site).or_default();
         site.ailing.insert(node, self.now);
-        site.lacks_witnesses = true;
+        site.unproven.insert(node);
         site.reindexing.extend((!self.now.is_zero()).then_some(node));
     }
 
@@ -227,8 +227,10 @@ impl Oracle {
             excuses.extend((!self.can_do_without(id, &ailing)).then_some(Excuse::Leases(id)));
             excuses.extend((is_in_doubt || lacks_bytes()).then_some(Excuse::Reads(id)));
             excuses.extend((!unsound.is_empty()).then_some(Excuse::Unsound(id)));
-            site.lacks_witnesses &= !(unsound.is_empty() && full.is_empty());
-            let may_hide = site.lacks_witnesses || (self.disks.damaged.is_some() && self.has_lost_data());
+            site.unproven.retain(|_| !(unsound.is_empty() && full.is_empty()));
+            let lacks_witnesses =
+                !site.unproven.is_empty() && self.machines(&(&site.unproven | &(&unsound | &full))) > 1;
+            let may_hide = lacks_witnesses || (self.disks.damaged.is_some() && self.has_lost_data());
             excuses.extend(may_hide.then_some(Excuse::Witnesses(id)));
             is_quiet &= unsound.is_empty() && full.is_empty();
             if ailing.is_empty() {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use plait_model::NodeId;
+use plait_protocol::Now;
 
 use super::history::OpId;
 use super::{Contents, Oracle, SessionNumber};
@@ -13,7 +14,8 @@ impl Oracle {
     }
 
     /// Whether injected faults have taken both of its site's first copies, or one while an operator vouched for the disks.
-    pub fn may_have_lost(&self, op: OpId) -> bool {
+    /// The site must also have lost a disk, and have lacked more than one machine at once since the write `began`.
+    pub fn may_have_lost(&self, op: OpId, began: Now) -> bool {
         let op = &self.history.ops[op];
         let site = self.sessions[op.session].site;
         let places =
@@ -25,6 +27,7 @@ impl Oracle {
         let taken = self.disks.former.iter().filter(|(_, disk, _)| had(disk)).map(|(node, ..)| node);
         let rotten = self.disks.present.iter().filter(|(_, disk)| has_rotted(disk)).map(|(node, _)| node);
         let struck: BTreeSet<&NodeId> = taken.chain(rotten).filter(|node| node.site == site).collect();
-        op.is_lost() || struck.len() > usize::from(!self.was_ever_vouched_for(site))
+        (op.is_lost() || struck.len() > usize::from(!self.was_ever_vouched_for(site)))
+            && self.may_have_forgotten(site, began)
     }
 }

@@ -15,11 +15,14 @@ use crate::{Client, Effect, Sim, ms};
 
 const JOURNAL: &str = "locked/journal";
 
+/// An operation, and when it began.
+type Write = (usize, Now);
+
 /// A hold of the lock whose write was acknowledged, whatever became of its holder then.
 struct Turn {
     read: Bytes,
     appended: Bytes,
-    op: usize,
+    op: Write,
     acknowledged: Now,
 }
 
@@ -34,7 +37,7 @@ pub struct Lockers {
     site: SiteId,
     turns: RefCell<Vec<Turn>>,
     /// The files that were created exclusively, and by which operation.
-    created: RefCell<Vec<(String, usize)>>,
+    created: RefCell<Vec<(String, Write)>>,
 }
 
 fn key() -> LockKey {
@@ -92,8 +95,8 @@ impl Lockers {
         sim.insist("a lock whose holders are gone", is_free).await;
     }
 
-    fn may_have_lost(&self, op: usize) -> bool {
-        self.sim.world().oracle.may_have_lost(op)
+    fn may_have_lost(&self, (op, began): Write) -> bool {
+        self.sim.world().oracle.may_have_lost(op, began)
     }
 
     /// Reads under a shared lock, if it gets that.
@@ -131,8 +134,9 @@ impl Lockers {
         }
         sim.sleep(sim.a_while(ms(300))).await;
         stage.begins_write(client);
+        let began = sim.now();
         client.write(JOURNAL, Effect::Append(appended.clone())).await?;
-        let op = sim.world().oracle.last_write(client.number);
+        let op = (sim.world().oracle.last_write(client.number), began);
         let turn = Turn { read, appended, op, acknowledged: sim.now() };
         for other in self.turns.borrow().iter().filter(|it| !it.is_in(&turn.read) && !turn.is_in(&it.read)) {
             let is_excused = self.may_have_lost(other.op) || self.may_have_lost(op);
@@ -155,8 +159,9 @@ impl Lockers {
             claim => claim?,
         };
         stage.begins_write(client);
+        let began = sim.now();
         client.put(&name, stage.data(1)).await?;
-        let op = sim.world().oracle.last_write(client.number);
+        let op = (sim.world().oracle.last_write(client.number), began);
         claim.release().await?;
         for &(_, other) in self.created.borrow().iter().filter(|(other, _)| *other == name) {
             assert!(self.may_have_lost(other) || self.may_have_lost(op), "locks: {name} was created twice");
