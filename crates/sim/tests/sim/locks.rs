@@ -557,6 +557,29 @@ fn locks_stay_held_when_their_panels_change() {
 }
 
 #[test]
+fn a_lock_that_a_bare_majority_granted_outlasts_the_removal_of_one_of_them() {
+    for size in [3, 4, 5, 6] {
+        case(&[Shape::of(size)], async move |sim| {
+            let (holder, rival) = (open(sim, node(0, 1)).await, open(sim, node(0, 1)).await);
+            assert!(sim.drain(node(0, 0)).await);
+            let (first, deaf) = (std::cell::Cell::new(None), 2..2 + (size.min(5) - 1) / 2);
+            sim.world().lose(move |_, to, it| match it {
+                Message::Locks(LockMessage::Asks(asks)) if deaf.contains(&to.number) => {
+                    first.set(first.get().or(Some(asks[0].panels)));
+                    first.get() == Some(asks[0].panels)
+                }
+                _ => false,
+            });
+            let names: Vec<_> = (0..12).map(|number| format!("lock{number}")).collect();
+            join_all(names.iter().map(|name| lock(&holder, name))).await;
+            sim.set_state(node(0, 0), plait_model::topology::MemberState::Removed).await;
+            holder.put("f", "still mine").await.unwrap();
+            assert!(join_all(names.iter().map(|name| is_busy(&rival, name))).await.iter().all(|&busy| busy));
+        });
+    }
+}
+
+#[test]
 fn a_name_stays_taken_when_its_panel_changes_while_both_disks_of_its_write_are_cut_off() {
     case(&[Shape::of(12)], async |sim| {
         let (home, names) = (node(0, 11), [0, 1, 2, 3, 4, 5].map(|number| format!("name{number}")));

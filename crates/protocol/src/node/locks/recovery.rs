@@ -75,7 +75,15 @@ impl Recovery {
         panel.iter().filter(|node| self.heard.get(node).is_some_and(|&it| test(it))).count()
     }
 
-    pub fn is_sure(&self, panels: &Panels, hold: &(LockId, SessionId)) -> bool {
+    /// Whether each majority of the lock's former and present panels has a node that it has heard, and that has forgotten
+    /// nothing since it voted under the former. One of them would know if the hold had ended.
+    fn has_heard_both_panels(&self, panels: &Panels, former: &Panels, lock: LockId) -> bool {
+        let was_there = |it: Memory| it.former == Some(former.as_former());
+        let is_met = |panel: &[NodeId]| panel.len() - self.count(panel, was_there) < panels::majority(panel);
+        is_met(former.of(lock)) && is_met(panels.of(lock))
+    }
+
+    pub fn is_sure(&self, panels: &Panels, left: Option<&Panels>, hold: &(LockId, SessionId)) -> bool {
         let panel = panels.of(hold.0);
         let voters = self.count(panel, |it| it.experience == Experience::Present);
         // While panels grow, a hold has only the witnesses that it had before. They do, unless the silent nodes and
@@ -84,8 +92,11 @@ impl Recovery {
         let former = self.heard.values().filter_map(|it| it.former_size).max().filter(|_| is_heard);
         self.witnesses.get(hold).is_some_and(|witnesses| {
             let were_enough = former.is_some_and(|size| witnesses.vouching >= size.div_ceil(2));
+            // A node that was removed may have been one of a bare majority.
+            let is_unended = left.is_some_and(|left| self.has_heard_both_panels(panels, left, hold.0));
             witnesses.vouching >= witnesses.needed
-                || ((were_enough || voters >= panels.size().div_ceil(2)) && !witnesses.is_doubted)
+                || ((were_enough || is_unended || voters >= panels.size().div_ceil(2))
+                    && !witnesses.is_doubted)
         })
     }
 

@@ -168,7 +168,9 @@ impl LockVoter {
             && recovery.advance(cx, panels, self.former.as_deref(), self.table.clock)
         {
             // It has heard nothing of those that now fall to others, who may yet ask for them.
-            self.table.doubt(|hold| !panels.of(hold.0).contains(&cx.me) || recovery.is_sure(panels, hold));
+            let former = self.former.as_deref();
+            self.table
+                .doubt(|hold| !panels.of(hold.0).contains(&cx.me) || recovery.is_sure(panels, former, hold));
             self.recovered = self.table.clock;
             self.table.needed_roundup = self.table.next_roundup;
             (self.table.has_lapse, self.proof) =
@@ -213,9 +215,9 @@ impl LockVoter {
         if self.is_voting() && self.sweeping.due(cx.now, ms(1000)) {
             let next = std::mem::replace(&mut self.next_floor, cx.cuts.published.clone());
             self.floor = next.or(self.floor.take());
-            self.floor
-                .iter()
-                .for_each(|(_, cut)| self.table.sweep(cut, |lock| panels.of(lock).contains(&cx.me)));
+            // Others may yet ask which holds have ended under the former panels.
+            let is_ours = |lock| self.former_size.is_some() || panels.of(lock).contains(&cx.me);
+            self.floor.iter().for_each(|(_, cut)| self.table.sweep(cut, is_ours));
             self.table.settle(|passage| cx.topology.member(passage.home).is_none());
             for (home, process) in self.table.awaited() {
                 cx.send(home, Message::Locks(LockMessage::Settle { process }));
