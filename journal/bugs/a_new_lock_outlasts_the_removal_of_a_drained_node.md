@@ -12,4 +12,5 @@ vouch for it under the new panels.
 every majority of the lock's old and new panels. One of those would have known of its end. If a majority of a panel is removed at
 once, its holders still lose their locks.
 
-**Test.** The case of this name, and `a_lock_that_a_bare_majority_granted_outlasts_the_removal_of_one_of_them` in the simulation.
+**Test.** `a_lock_that_a_bare_majority_granted_outlasts_the_removal_of_one_of_them` in the simulation. The case that first showed it passes, and is
+not kept, since it takes two minutes.
