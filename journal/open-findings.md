@@ -14,7 +14,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python or `plait mv` get no answer from the panel for 2 s.
 - After most of a site restarts with nodes absent, a look-up in a mount can miss a closed, unpublished write whose two disks are both absent.
 - A site of two that grows while cut off from the others can [serve a stale view](bugs/a_grown_site_does_not_trust_an_emptied_newcomer.md) after three more faults.
-- A newly added site reports files "on no disk" for about 10 s, and nodes log "a record names bytes that no holder has" after restarts, with no file unreadable.
+- Nodes of a new or restarted site log "a record names bytes that no holder has", with no file unreadable.
 
 ## Progress
 
@@ -22,7 +22,6 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.
 - A restart waits for the backlog of an early session that began to write in its last half second.
 - Deleting many very deep paths can delay other sessions' deep puts in that container past their time-out. One rename of many such paths is not paced at all.
-- A limited reader can wait for good behind a revoked user's log in another container, if its node's cut lacked its dependencies.
 - On a local file system that records no time of birth, a download can refuse a link that `ln -sfn` made.
 
 ## The simulation

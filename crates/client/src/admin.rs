@@ -83,6 +83,11 @@ impl Session {
         self.call(Call::Vouch(revocations)).await.map(drop)
     }
 
+    /// Like [`Self::vouch_with`], for another site than the session's.
+    pub async fn vouch_for(&self, site: SiteId, revocations: Policy) -> Result<()> {
+        self.call(Call::VouchFor(site, revocations)).await.map(drop)
+    }
+
     /// What the nodes of any site say that they hold. It takes administrative credentials.
     pub async fn inventory(&self, site: SiteId) -> Result<Inventory> {
         match self.call(Call::Inventory { site }).await?.value {

@@ -1,4 +1,4 @@
-# xfail sometimes
+# xfail
 """A job reads a file that it has open in a mount, at a site of two nodes. One node dies. The other has all bytes and every
 shard, and release 0.4.0 reads on. In the control no node dies."""
 

@@ -249,6 +249,8 @@ pub enum Call {
     },
     /// The site's disks are current. Answered once it gives views, with these revocations in force.
     Vouch(Policy),
+    /// The same for another site, which the operator does not reach.
+    VouchFor(SiteId, Policy),
     Status,
     Topology,
     /// Replaces the topology with its next version.

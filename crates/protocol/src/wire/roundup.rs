@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use plait_model::access::Policy;
 use plait_model::status::Holdings;
 use plait_model::{Container, Cut, LaneId, LogId, Offset, Ranges};
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,17 @@ pub enum Roundup {
         asker: u64,
         author: u64,
         lanes: [(LaneId, Offset); 2],
+    },
+    /// An operator vouches for the receiver's site through the sender. That counts only with the receiver's `token`.
+    Vouch {
+        id: RequestId,
+        token: Option<u64>,
+        policy: Arc<Policy>,
+    },
+    /// Without a token, the site gives views.
+    Vouching {
+        id: RequestId,
+        token: Option<u64>,
     },
     /// For an inventory, from any site. See [`super::client::Call::Inventory`].
     Count {

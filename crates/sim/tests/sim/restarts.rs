@@ -1,10 +1,15 @@
 //! Nodes and sites that have started give no view until they know what was published, however long that takes.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use plait_client::Error;
 use plait_model::SiteId;
+use plait_model::access::Policy;
 use plait_model::status::Waiting;
 use plait_protocol::wire::lasting::Lasting;
 use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::roundup::Roundup;
 use plait_sim::{Crash, node, noise};
 
 use crate::*;
@@ -297,5 +302,31 @@ fn but_not_at_a_node_that_has_started_since_its_blocks_were_staged() {
         sim.world().isolate(SiteId(0));
         let put = put_across_nodes(sim, node(0, 0), || restart_site(sim, SiteId(0))).await;
         assert!(matches!(put, Err(Error::Unavailable(_))), "{put:?}");
+    });
+}
+
+#[test]
+fn an_operator_vouches_through_another_site_and_only_for_that_moment() {
+    case(&[THREE, THREE], async |sim| {
+        let words = Rc::new(RefCell::new(Vec::new()));
+        let seen = words.clone();
+        let untold = sim.world().lose(move |from, to, message| {
+            if matches!(message, Message::Roundup(Roundup::Vouch { .. })) {
+                seen.borrow_mut().push((from, to, message.clone()));
+            }
+            matches!(message, Message::Lasting(Lasting::Tell(..)))
+        });
+        restart_site(sim, HERE);
+        waits(sim, node(0, 0)).await;
+        open(sim, node(1, 0)).await.session.vouch_for(HERE, Policy::default()).await.unwrap();
+        assert_eq!(read(sim, node(0, 0), "f").await, None);
+        let (_, taker, _) = words.borrow().last().cloned().unwrap();
+        let mut others = sim.world().nodes_of(HERE);
+        others.retain(|&it| it != taker);
+        restart(sim, &others);
+        sim.sleep(AGES * 2).await;
+        words.take().into_iter().for_each(|(from, to, word)| sim.world().deliver_late(from, to, word));
+        waits(sim, others[0]).await;
+        sim.world().heal([untold]);
     });
 }

@@ -5,6 +5,7 @@ use plait_model::access::Policy;
 use plait_model::{Deps, SiteId};
 use plait_protocol::wire::lasting::Lasting;
 use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::round::ToVoter;
 use plait_sim::{Crash, node, users};
 
 use crate::access::revocation;
@@ -165,33 +166,48 @@ fn a_flush_outlasts_its_site_its_users_revocation_and_a_power_cut_where_it_was_c
     });
 }
 
+/// If it `moves`, it writes at a node that lacks the cut which it was shown.
+async fn derive_at_a_site_that_is_then_lost(sim: &Sim, moves: bool) {
+    // The sites exchange data, but no word of revocations or of what is published.
+    sim.world().lose(|from, to, message| match message {
+        Message::Errand { errand: Errand::Digest(digest), .. } => from.site == HERE && digest.is_published,
+        Message::Lasting(_) | Message::Access(_) => from.site != to.site,
+        _ => false,
+    });
+    restart_site(sim, HERE);
+    assert!(sim.amend(node(1, 0), &revocation()).await);
+    let kim = open_kim(sim).await;
+    kim.put("f", "in time").await.unwrap();
+    sim.sleep(ms(1000)).await;
+    if moves {
+        sim.world()
+            .lose(|_, to, it| to == node(0, 0) && matches!(it, Message::ToVoter(ToVoter::Propose { .. })));
+    }
+    sim.insist("a vouch", async || sim.vouch(HERE).await.then_some(()).ok_or(String::new())).await;
+    let mut reader = open_in_another_container(sim).await;
+    reader.wait_for(&kim.token().await.unwrap(), SOON).await.unwrap();
+    if moves {
+        let ada = users::limited_to("ada".into(), "another".try_into().unwrap());
+        reader = sim.open_as(node(0, 0), ada, Some(&reader), false).await.unwrap();
+    }
+    reader.put("g", "derived").await.unwrap();
+    let derived = reader.token().await.unwrap();
+    sim.sleep(ms(500)).await;
+    sim.world().destroy_site(HERE);
+    let there = open(sim, node(1, 1)).await;
+    assert!(there.wait_for(&derived, SOON).await.is_ok(), "the reader's write is held back");
+    assert_eq!(text(&there, "f").await.unwrap(), "in time");
+}
+
 #[test]
 fn a_reader_in_another_container_lets_in_what_it_was_shown_at_a_site_that_is_lost() {
-    unsettled_case(&[THREE, THREE], async |sim| {
-        // The sites exchange data, but no word of revocations or of what is published.
-        sim.world().lose(|from, to, message| match message {
-            Message::Errand { errand: Errand::Digest(digest), .. } => {
-                from.site == HERE && digest.is_published
-            }
-            Message::Lasting(_) | Message::Access(_) => from.site != to.site,
-            _ => false,
-        });
-        restart_site(sim, HERE);
-        assert!(sim.amend(node(1, 0), &revocation()).await);
-        let kim = open_kim(sim).await;
-        kim.put("f", "in time").await.unwrap();
-        sim.sleep(ms(1000)).await;
-        assert!(sim.vouch(HERE).await);
-        let reader = open_in_another_container(sim).await;
-        reader.wait_for(&kim.token().await.unwrap(), SOON).await.unwrap();
-        reader.put("g", "derived").await.unwrap();
-        let derived = reader.token().await.unwrap();
-        sim.sleep(ms(500)).await;
-        sim.world().destroy_site(HERE);
-        let there = open(sim, node(1, 1)).await;
-        there.wait_for(&derived, SOON).await.unwrap();
-        assert_eq!(text(&there, "f").await.unwrap(), "in time");
-    });
+    unsettled_case(&[THREE, THREE], async |sim| derive_at_a_site_that_is_then_lost(sim, false).await);
+}
+
+#[test]
+#[should_panic(expected = "the reader's write is held back")]
+fn a_limited_reader_that_moves_waits_behind_no_revoked_log() {
+    unsettled_case(&[THREE, THREE], async |sim| derive_at_a_site_that_is_then_lost(sim, true).await);
 }
 
 #[test]

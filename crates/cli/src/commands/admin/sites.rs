@@ -32,11 +32,15 @@ pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
     let deployment = Deployment::open(dir)?;
     let (mut topology, revocations) = (deployment.topology().clone(), deployment.register()?.policy()?);
     drop(deployment);
-    let session = cluster::connect(dir, find(&mut topology, name)?).await?;
-    session
-        .vouch_with(revocations)
-        .await
-        .with_context(|| format!("{name} needs a majority of its nodes to give views"))?;
+    let site = find(&mut topology, name)?.clone();
+    let vouched = match cluster::connect(dir, &site).await {
+        Ok(session) => session.vouch_with(revocations).await,
+        Err(error) => match async { Cluster::open(dir).await?.way_to(&site).await }.await {
+            Ok(session) => session.vouch_for(site.id, revocations).await,
+            Err(_) => return Err(error),
+        },
+    };
+    vouched.with_context(|| format!("{name} needs a majority of its nodes to give views"))?;
     show::line(format_args!("{name} gives views"))
 }
 

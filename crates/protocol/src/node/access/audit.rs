@@ -12,6 +12,9 @@ pub fn act_of(call: &Call, policy: &Policy) -> Option<String> {
         Call::Vouch(news) => {
             Some(format!("{}; vouch for the site's disks", amendment_in_words(news, policy)))
         }
+        Call::VouchFor(site, news) => {
+            Some(format!("{}; vouch for the disks of site {}", amendment_in_words(news, policy), site.0))
+        }
         Call::Amend(amendment) => Some(amendment_in_words(amendment, policy)),
         _ => None,
     }

@@ -99,6 +99,10 @@ impl Calls {
                 Ok(()) => return Some(Call::Vouch(Policy::default())),
                 Err(error) => cx.finish(caller, Err(error)),
             },
+            Call::VouchFor(site, revocations) => match amend(cx, voter, gossip, revocations, who.bearer()) {
+                Ok(()) => return Some(Call::VouchFor(site, Policy::default())),
+                Err(error) => cx.finish(caller, Err(error)),
+            },
             Call::Reconfigure(topology) => {
                 if cx.topology.check_successor(&topology).is_ok() && !gossip.can_check(cx) {
                     let setters = Setters::one(context::stamp(&topology), who.bearer());

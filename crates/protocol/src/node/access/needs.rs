@@ -46,6 +46,7 @@ pub fn of_call(call: &Call) -> Need {
         | Call::StatusOf(_)
         | Call::Canvass { .. }
         | Call::Vouch(_)
+        | Call::VouchFor(..)
         | Call::Policy
         | Call::Amend(_) => Need::Admin,
     }

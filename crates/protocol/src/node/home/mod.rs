@@ -19,6 +19,7 @@ mod thrift;
 mod uploads;
 mod writer;
 
+mod proxies;
 mod reading;
 mod reads;
 mod referrals;
@@ -36,6 +37,7 @@ use self::errands::Errands;
 use self::gathering::Gatherings;
 use self::newcomers::Newcomers;
 use self::opening::Openings;
+use self::proxies::Proxies;
 use self::reading::Reading;
 pub use self::reading::cost_of_sending;
 use self::reads::Reads;
@@ -76,6 +78,7 @@ pub struct Home {
     gatherings: Gatherings,
     doubts: Doubts,
     stocktaking: Stocktaking,
+    proxies: Proxies,
     pub locks: Locks,
     bereaved: Bereaved,
     referrals: Referrals,
@@ -97,6 +100,7 @@ impl Home {
             gatherings: Gatherings::default(),
             doubts: Doubts::new(cx),
             stocktaking: Stocktaking::default(),
+            proxies: Proxies::default(),
             locks: Locks::new(cx),
             bereaved,
             referrals: Referrals::default(),
@@ -152,6 +156,7 @@ impl Home {
         self.reads.cancel(callers.clone());
         self.locks.cancel(callers.clone());
         self.gatherings.cancel(callers.clone());
+        self.proxies.cancel(callers.clone());
         self.stocktaking.cancel(callers.clone());
         self.errands.cancel(callers);
     }
@@ -241,6 +246,7 @@ impl Home {
                 doubt::vouch(cx);
                 self.errands.vouch(cx, voter, caller)
             }
+            Call::VouchFor(site, _) => self.proxies.begin(cx, caller, site),
             Call::Inventory { site } => self.stocktaking.begin(cx, caller, site),
             Call::Status => self.errands.status(cx, voter, caller, cx.me.site),
             Call::StatusOf(site) => self.errands.status(cx, voter, caller, site),
@@ -260,6 +266,7 @@ impl Home {
             Message::Roundup(answer) => {
                 self.doubts.receive(cx, from, &answer);
                 self.writes.receive(cx, from, &answer);
+                self.proxies.receive(cx, from, &answer);
                 self.stocktaking.receive(cx, &self.writes, from, &answer);
                 self.gatherings.receive(cx, from, &answer);
                 self.locks.rounded_up(cx, from, &answer);
@@ -321,6 +328,8 @@ impl Home {
             self.leases.cover_read(cx, &client.principal.name, cut);
         }
         self.errands.tick(cx, voter);
+        let is_vouched = self.proxies.tick(cx, voter);
+        voter.is_vouched |= is_vouched;
         self.doubts.tick(cx, voter);
         self.stocktaking.tick(cx);
         let joined = self.newcomers.arrived(cx);

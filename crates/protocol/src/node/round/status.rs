@@ -168,12 +168,21 @@ pub fn describe(
             .sum(),
         missing: if has_looked { missing } else { Vec::new() },
         gaps: if has_looked { gaps } else { Vec::new() },
-        gone_bytes: gone_bytes(roster),
+        gone_bytes: if lacks_only_the_dead(cx, roster, &late) { 0 } else { gone_bytes(roster) },
         index_complete: ShardId::all(cx.site().shards).all(|shard| cx.is_safe(shard)),
         links,
         held_back,
         floor: FloorStatus::default(),
     }
+}
+
+/// Whether the cut and its snapshots show none of the bytes that are gone, and no loss or late record names any. A site
+/// that is catching up seeks what the others have rightly freed, until its own floor has risen as far.
+fn lacks_only_the_dead(cx: &Context, roster: &Roster, late: &LaneRanges) -> bool {
+    let mut cards = roster.attendees.keys().filter_map(|&node| Some(&roster.listing(node)?.card));
+    late.is_empty()
+        && cx.topology.lost.is_empty()
+        && cards.all(|card| card.gone.clone().without(&card.excused).is_empty())
 }
 
 fn gone_bytes(roster: &Roster) -> u64 {
