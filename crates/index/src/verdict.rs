@@ -200,6 +200,7 @@ impl Snapshots<'_> {
 
 /// Judges records against what a cluster retains.
 pub struct Judge<'a> {
+    retained: &'a Retained,
     floor: &'a Cut,
     snapshots: Snapshots<'a>,
     absent: Absent<'a>,
@@ -213,6 +214,8 @@ pub struct Judge<'a> {
     applying: (bool, Vec<usize>),
     /// That record is above the floor, so views to come may show any of it.
     is_open: bool,
+    /// It, or the rename that put it in a late file, is abandoned.
+    is_abandoned: bool,
     open_renames: OpenRenames,
     /// One of those may carry off what covers that record, and leave the record.
     may_uncover: bool,
@@ -226,6 +229,7 @@ impl<'a> Judge<'a> {
         let (floor, snapshots) =
             (&*retained.floor, Snapshots { kept: &retained.kept, reaches: FxHashMap::default() });
         Self {
+            retained,
             floor,
             snapshots,
             absent,
@@ -235,6 +239,7 @@ impl<'a> Judge<'a> {
             put_off,
             applying,
             is_open: true,
+            is_abandoned: false,
             open_renames: OpenRenames::default(),
             may_uncover: false,
             ends: None,
@@ -252,7 +257,8 @@ impl<'a> Judge<'a> {
         let is_lost = needed().any(|position| record::is_lost(self.absent.lost, position));
         self.is_open = is_lost || !needed().all(|position| self.floor.contains(position));
         self.applying.0 = !self.is_open && self.at_floor.applies(record);
-        if self.is_open {
+        self.is_abandoned = needed().any(|position| self.retained.is_abandoned(position));
+        if self.is_open && !self.is_abandoned {
             self.open_renames.pass_open(record);
         }
         self.may_uncover = self.applying.0 && self.open_renames.may_uncover(record);
@@ -293,10 +299,12 @@ impl<'a> Judge<'a> {
         self.put_off.clear();
     }
 
-    /// Whether the record that was judged last wrote through an open file, and is void in every view that has it.
-    /// It comes before [`Self::shows`].
+    /// Whether the record that was judged last is abandoned, or wrote through an open file and is void in every view
+    /// that has it. It comes before [`Self::shows`].
     pub fn is_void(&mut self, table: &dyn Table, record: &Record) -> Result<bool> {
-        if matches!(record.change, Change::Append { .. }) {
+        if self.is_abandoned {
+            return Ok(true);
+        } else if matches!(record.change, Change::Append { .. }) {
             self.check_clearings(table)?;
         }
         let Some(born) = record.to_file.filter(|_| !self.is_open && record.size() > 0) else {
@@ -320,7 +328,8 @@ impl<'a> Judge<'a> {
         let kept = self.at_kept.iter_mut().flatten().map(|(_, descent)| descent);
         for descent in kept.chain([&mut self.at_floor]).filter(|descent| !descent.is_cleared) {
             if let Some((born, key)) = descent.clearing.take() {
-                descent.is_cleared = voided::keeps_its_file(table, &self.name, self.absent, born, key)?;
+                descent.is_cleared =
+                    voided::keeps_its_file(table, &self.name, (self.absent, self.retained), born, key)?;
             }
         }
         Ok(())

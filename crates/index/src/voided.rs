@@ -8,7 +8,7 @@ use plait_model::change::Verb;
 use plait_model::codec::Damaged;
 use plait_model::ids::DAY;
 use plait_model::query::Voided;
-use plait_model::{Change, OrderKey, Position, Time};
+use plait_model::{Change, OrderKey, Position, Retained, Time};
 use rustc_hash::FxHashMap;
 
 use crate::absent::Absent;
@@ -133,7 +133,7 @@ pub fn final_ends(table: &dyn Table, name: &[u8], absent: Absent) -> Result<Vec<
 pub fn keeps_its_file(
     table: &dyn Table,
     name: &[u8],
-    absent: Absent,
+    (absent, retained): (Absent, &Retained),
     born: OrderKey,
     write: OrderKey,
 ) -> Result<bool> {
@@ -143,7 +143,9 @@ pub fn keeps_its_file(
             let (key, position) = key::parse_record(row)?;
             if key < born {
                 break;
-            } else if End::of(key, position, value).is_some_and(|end| end.voids(born, false, write)) {
+            } else if End::of(key, position, value).is_some_and(|end| end.voids(born, false, write))
+                && !retained.is_abandoned(position)
+            {
                 return Ok(false);
             }
         }

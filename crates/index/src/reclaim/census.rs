@@ -200,9 +200,7 @@ impl Census {
             if let Some((record, position)) = Record::in_row(key, value)? {
                 let record = inquiry.examine(name, record)?;
                 let matters = judge.matters(name, &record, position);
-                let counts = matters
-                    && !inquiry.retained.is_abandoned(position)
-                    && !judge.is_void(inquiry.table, &record)?;
+                let counts = matters && !judge.is_void(inquiry.table, &record)?;
                 record.blocks(inquiry.table, name, |bytes, block| {
                     if !(counts && judge.shows(&record.change, bytes.clone(), block)) {
                         self.ledger.note(Word::Dead, key, bytes.start, block);

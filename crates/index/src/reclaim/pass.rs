@@ -37,7 +37,7 @@ impl Pass {
         let mut pass = Self { regions: listed.collect(), room, dead_in_parts: FxHashSet::default() };
         census.fill(inquiry, &mut |key, record, position, enter| {
             let matters = judge.matters(key::name_of(key), record, position);
-            if matters && !inquiry.retained.is_abandoned(position) && !judge.is_void(inquiry.table, record)? {
+            if matters && !judge.is_void(inquiry.table, record)? {
                 record.blocks(inquiry.table, key::name_of(key), |bytes, block| {
                     if judge.shows(&record.change, bytes.clone(), block) {
                         pass.count(block);

@@ -515,7 +515,7 @@ impl Cutter {
         self.late.review(
             cx,
             (&self.roster, &mut self.checks),
-            (&base, self.surveyor.floor()),
+            (&base, self.surveyor.floor(), self.surveyor.promised()),
             &offers,
             had_shown,
         );

@@ -9,7 +9,7 @@ use std::{
 use plait_model::ranges::LaneRanges;
 use plait_model::retained::Claim;
 use plait_model::status::FloorHold;
-use plait_model::{Cut, LaneId, NodeId, Offset, Retained};
+use plait_model::{Cut, LaneId, NodeId, Offset, Retained, Time};
 use serde::{Deserialize, Serialize};
 
 use super::TopologyStamp;
@@ -123,7 +123,7 @@ pub enum Checked {
     Whole(u64),
 }
 
-/// The stored data that some chunks name.
+/// The stored data that some chunks name, or may uncover.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Borrowed {
     pub claim: Claim,
@@ -131,4 +131,6 @@ pub struct Borrowed {
     pub ranges: LaneRanges,
     /// No later batch has [cleared](plait_model::batch::BatchIndex::cleared) them, so they are not acknowledged.
     pub is_uncleared: bool,
+    /// Their earliest stamp, if they take something from a path. That uncovers the writes there which they had not seen.
+    pub departs: Option<Time>,
 }

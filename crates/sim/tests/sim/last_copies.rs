@@ -355,8 +355,9 @@ fn bytes_that_a_silent_site_freed_by_a_floor_that_no_other_remembers_hold_up_no_
 }
 
 /// An old disk brings back a record that borrows "f", which is freed. The third site, which for all that the others
-/// know may have those bytes, is destroyed. Flushes must work both ways all the same.
-fn flushes_pass_a_late_record(borrow: impl AsyncFn(&Client) + Copy + 'static) {
+/// know may have those bytes, is destroyed. Flushes must work both ways all the same. The status lists
+/// the record unless it is given up.
+fn flushes_pass_a_late_record(is_given_up: bool, borrow: impl AsyncFn(&Client) + Copy + 'static) {
     unsettled_case(&[BRIEF, BRIEF, BRIEF], async move |sim| {
         publish(sim, node(0, 1), "f", "bytes").await;
         publish(sim, node(0, 1), "g", "good").await;
@@ -369,7 +370,7 @@ fn flushes_pass_a_late_record(borrow: impl AsyncFn(&Client) + Copy + 'static) {
         sim.sleep(AGES).await;
         for home in [node(0, 1), node(1, 0)] {
             let writer = open(sim, home).await;
-            assert_eq!(writer.status().await.unwrap().held_back.len(), 1);
+            assert_eq!(writer.status().await.unwrap().held_back.len(), usize::from(!is_given_up));
             writer.put("later", "data").await.unwrap();
             writer.flush(AGES).await.unwrap();
             assert_eq!(text(&writer, "g").await.unwrap(), "good");
@@ -379,12 +380,17 @@ fn flushes_pass_a_late_record(borrow: impl AsyncFn(&Client) + Copy + 'static) {
 
 #[test]
 fn bytes_that_only_a_late_rename_names_hold_up_no_flush_while_a_site_is_silent() {
-    flushes_pass_a_late_record(async |client| _ = client.rename("f", "g").await);
+    flushes_pass_a_late_record(true, async |client| _ = client.rename("f", "g").await);
+}
+
+#[test]
+fn nor_do_those_of_a_late_copy() {
+    flushes_pass_a_late_record(false, async |client| _ = client.copy("f", "g").await);
 }
 
 #[test]
 fn nor_do_those_of_a_late_snapshot() {
-    flushes_pass_a_late_record(async |client| _ = client.session.create_snapshot("late").await);
+    flushes_pass_a_late_record(false, async |client| _ = client.session.create_snapshot("late").await);
 }
 
 #[test]

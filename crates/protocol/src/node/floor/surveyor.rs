@@ -72,6 +72,11 @@ impl Surveyor {
         &self.reviser.heard
     }
 
+    /// The last bar that the site has promised.
+    pub fn promised(&self) -> Option<&Cut> {
+        self.site.promise.as_ref().map(|(promise, _)| &*promise.bar)
+    }
+
     pub fn revision(&self) -> Option<&Arc<Revision>> {
         self.reviser.current.as_ref()
     }

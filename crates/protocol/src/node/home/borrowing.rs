@@ -11,7 +11,7 @@ use crate::wire::client::Op;
 const WHOLE_LANE: LogId = 0;
 
 /// What must not have been reclaimed for `op` to be taken. A cut is long, so its batch states that only if the
-/// places of its blocks would not pass `bar`.
+/// places of its blocks would not pass `bar`, or if it takes something from a path and has no blocks.
 pub fn claims_of(op: &Op, bar: &Cut) -> Claims {
     let mut by_place = Claim::default();
     for block in op.edits.iter().flat_map(|edit| edit.change.pieces()).filter_map(Piece::block) {
@@ -19,7 +19,8 @@ pub fn claims_of(op: &Op, bar: &Cut) -> Claims {
     }
     let Some(source) = &op.source else { return Claims { exact: by_place.clone(), stated: by_place } };
     let by_view = |cut| Claim { cut: Some(cut), ..Claim::default() };
-    let stated = match op.snapshot || !by_place.allows(bar) {
+    let only_departs = by_place.is_empty() && op.edits.iter().any(|edit| edit.change.moved().is_some());
+    let stated = match op.snapshot || only_departs || !by_place.allows(bar) {
         true => by_view(Cut { lanes: source.lanes.clone(), ..Cut::default() }.into()),
         false => by_place,
     };

@@ -1,9 +1,9 @@
-//! What a chunk names of the data that was stored before its batch.
+//! What a chunk names or may uncover of the data that was stored before its batch.
 
 use plait_model::batch::{BatchIndex, Chunk};
 use plait_model::retained::Claim;
 use plait_model::snapshot::Snapshot;
-use plait_model::{Change, Container, LaneId, Offset, Piece, codec};
+use plait_model::{Change, Container, Cut, LaneId, Offset, Piece, codec};
 
 use crate::wire::floor::Borrowed;
 
@@ -22,7 +22,11 @@ pub fn borrowed_by(
     };
     // Earlier releases cleared nothing.
     let mut borrowed = Borrowed { is_uncleared: index.sealed.is_some(), ..Borrowed::default() };
-    for change in chunk.records.iter().filter_map(|record| codec::decode(record.change, "change").ok()) {
+    for record in &chunk.records {
+        let Ok(change) = codec::decode::<Change>(record.change, "change") else { continue };
+        if change.moved().is_some() && stated.is_some() {
+            borrowed.departs.get_or_insert(record.time);
+        }
         match change {
             Change::Put { attrs, .. } if chunk.container == Container::snapshots().as_str() => {
                 let cut = Snapshot::cut_in(&attrs.meta);
@@ -42,13 +46,20 @@ pub fn borrowed_by(
         }
     }
     stated.inspect(|&claim| borrowed.claim.clone_from(claim));
-    (!borrowed.ranges.is_empty()).then(|| borrowed.into())
+    (!borrowed.ranges.is_empty() || borrowed.departs.is_some()).then(|| borrowed.into())
 }
 
 impl Borrowed {
+    /// Whether `floor` may have passed what they need. A claim that states only the places of their own blocks says
+    /// nothing of the writes that they missed, so the stamp counts too.
+    pub(crate) fn is_passed_by(&self, floor: &Cut) -> bool {
+        !self.claim.allows(floor) || self.departs.is_some_and(|time| time <= floor.time)
+    }
+
     pub(crate) fn merge(&mut self, other: &Borrowed) {
         self.claim.merge(&other.claim);
         self.is_uncleared |= other.is_uncleared;
+        self.departs = self.departs.or(other.departs);
         self.ranges.extend(other.ranges.iter());
         self.ranges.coarsen(MOST_RANGES);
     }

@@ -258,7 +258,7 @@ impl Tracker {
             });
             let unfinished = queue.needs.back().filter(|need| need.kind == NeedKind::Unfinished);
             let is_overtaken = |need: &&Need| {
-                need.borrowed.as_ref().is_some_and(|it| !it.claim.allows(bar)) && queue.is_uncleared(need)
+                need.borrowed.as_ref().is_some_and(|it| it.is_passed_by(bar)) && queue.is_uncleared(need)
             };
             let unsaved = queue.needs.iter().find(is_overtaken).or(unfinished);
             let from = if is_foreign || never_shows { 0 } else { unsaved?.from };

@@ -9,6 +9,8 @@
 //!
 //! A late record that no batch has cleared was never acknowledged, as when its node stood still or died before it had a
 //! second copy. If its bytes are nowhere and it has not been shown, it is given up, and nobody waits for it.
+//! One that takes a file from its path is given up wherever its bytes are: it would uncover the writes that it missed,
+//! which some replicas have pruned and others have not.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,11 +36,12 @@ pub struct Late {
 
 impl Late {
     /// Finds the needs among `offers` that `base` must not take yet. What some site `had_shown` is not held back.
+    /// Other sites may already have taken the bar that this one has `promised` for their floor.
     pub fn review(
         &mut self,
         cx: &mut Context,
         (roster, checks): (&Roster, &mut Checks),
-        (base, floor): (&Cut, &Cut),
+        (base, floor, promised): (&Cut, &Cut, Option<&Cut>),
         offers: &[(&Offer, Offset)],
         had_shown: impl Fn(Position) -> bool,
     ) {
@@ -49,9 +52,15 @@ impl Late {
             offers.iter().flat_map(|(it, _)| it.needs.iter().map(|need| (it.lane, need)))
         {
             let position = Position { lane, log: *log, end: need.end };
-            let borrowed =
-                need.borrowed.as_ref().filter(|it| !it.claim.allows(floor) && !base.contains(position));
-            let Some(borrowed) = borrowed else { continue };
+            let Some(borrowed) = need.borrowed.as_ref().filter(|_| !base.contains(position)) else {
+                continue;
+            };
+            let is_overtaken = borrowed.departs.is_some()
+                && borrowed.is_uncleared
+                && promised.into_iter().chain([floor]).any(|floor| borrowed.is_passed_by(floor));
+            if !is_overtaken && borrowed.claim.allows(floor) {
+                continue;
+            }
             let is_published = |cx: &Context| {
                 let mut cuts = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
                 cuts.any(|cut| cut.contains(position)) || was_read(offers, position, need.session)
@@ -60,12 +69,15 @@ impl Late {
                 cx.topology.lost.iter().any(|lost| lost.lane == lane && lost.range.end > need.end);
             let is_unwanted =
                 borrowed.is_uncleared && !may_have_been_cleared && !had_shown(position) && !is_published(cx);
-            // Sweeps no longer seek its bytes, so they say nothing of them.
-            if is_unwanted
-                && (given_up.contains(&position) || cx.floor.pledge.retained.is_abandoned(position))
-            {
+            // Sweeps no longer seek the bytes of one that was given up, so they say nothing of them.
+            let was_given_up =
+                given_up.contains(&position) || cx.floor.pledge.retained.is_abandoned(position);
+            if is_unwanted && (is_overtaken || was_given_up) {
                 self.waiting.insert(position);
                 self.given_up.insert(position);
+                continue;
+            }
+            if borrowed.claim.allows(floor) {
                 continue;
             }
             let passed = || (base.upto(lane) >= need.end).then(|| cx.next_id());

@@ -5,6 +5,7 @@ mod failover;
 mod leases;
 mod lost_sites;
 mod new_sites;
+mod overtaken;
 mod snapshots;
 mod stragglers;
 

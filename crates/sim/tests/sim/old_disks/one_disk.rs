@@ -14,12 +14,18 @@ pub async fn stored_once<T>(sim: &Sim, client: &Client, write: impl Future<Outpu
     disk
 }
 
-/// A disk with the only copy of a rename of "f" over "g". Then "f" is deleted.
 async fn disk_with_a_rename(sim: &Sim) -> Disk {
+    disk_with_a_relocation(sim, true).await
+}
+
+/// A disk that alone has a rename or a copy of "f" over "g". Then "f" is deleted.
+async fn disk_with_a_relocation(sim: &Sim, renames: bool) -> Disk {
     publish(sim, node(0, 1), "f", "bytes").await;
     publish(sim, node(0, 1), "g", "good").await;
     let client = open(sim, HOME).await;
-    let disk = stored_once(sim, &client, client.rename("f", "g")).await;
+    let relocation =
+        async { if renames { client.rename("f", "g").await } else { client.copy("f", "g").await } };
+    let disk = stored_once(sim, &client, relocation).await;
     delete(sim, node(0, 1), "f").await;
     disk
 }
@@ -50,11 +56,20 @@ fn an_old_disks_rename_does_not_show_after_its_source_is_freed() {
 }
 
 #[test]
-fn an_old_disks_rename_that_races_with_the_sweep_shows_whole_or_not_at_all() {
+fn an_old_disks_copy_that_races_with_the_sweep_shows_whole_or_not_at_all() {
+    assert_eq!(outcomes_of_a_race_with_the_sweep(false), ["bytes", "good"]);
+}
+
+#[test]
+fn an_old_disks_rename_that_races_with_the_sweep_never_shows() {
+    assert_eq!(outcomes_of_a_race_with_the_sweep(true), ["good"]);
+}
+
+fn outcomes_of_a_race_with_the_sweep(renames: bool) -> Vec<String> {
     thread_local!(static OUTCOMES: RefCell<BTreeSet<String>> = RefCell::default());
     for delay in [0, 10, 30, 60, 100, 150, 220, 300, 450, 700, 1200, 3000] {
         case(&[BRIEF, BRIEF], async move |sim| {
-            let disk = disk_with_a_rename(sim).await;
+            let disk = disk_with_a_relocation(sim, renames).await;
             floor_passes(sim, node(0, 1)).await;
             sim.sleep(ms(delay)).await;
             restart_with(sim, HOME, Some(disk));
@@ -65,7 +80,7 @@ fn an_old_disks_rename_that_races_with_the_sweep_shows_whole_or_not_at_all() {
             OUTCOMES.with_borrow_mut(|seen| seen.insert(g));
         });
     }
-    assert_eq!(Vec::from_iter(OUTCOMES.take()), ["bytes", "good"]);
+    Vec::from_iter(OUTCOMES.take())
 }
 
 #[test]
@@ -84,8 +99,18 @@ fn a_hopeless_one_stays_unshown_whenever_the_node_loses_power_again() {
 }
 
 #[test]
-fn it_shows_with_its_bytes_when_the_site_has_promised_a_bar_that_is_not_yet_the_floor() {
-    case(&[BRIEF, BRIEF], async |sim| {
+fn a_copy_shows_with_its_bytes_when_the_site_has_promised_a_bar_that_is_not_yet_the_floor() {
+    comes_after_a_promise(false);
+}
+
+/// The other site may prune by that promise before it has the rename.
+#[test]
+fn a_rename_does_not_show_when_the_site_has_promised_a_bar_that_is_not_yet_the_floor() {
+    comes_after_a_promise(true);
+}
+
+fn comes_after_a_promise(renames: bool) {
+    case(&[BRIEF, BRIEF], async move |sim| {
         // The accounts that the first site gets are stripped of their promises, and it sends none of its own.
         floor_passes(sim, HOME).await;
         let mut lost = Vec::new();
@@ -103,7 +128,7 @@ fn it_shows_with_its_bytes_when_the_site_has_promised_a_bar_that_is_not_yet_the_
             passed_on.set(all);
             true
         }));
-        let disk = disk_with_a_rename(sim).await;
+        let disk = disk_with_a_relocation(sim, renames).await;
         let view = published(sim, node(0, 1)).await;
         let (from, to, promise) = loop {
             sim.sleep(ms(20)).await;
@@ -117,7 +142,7 @@ fn it_shows_with_its_bytes_when_the_site_has_promised_a_bar_that_is_not_yet_the_
         sim.world().deliver_late(from, to, promise);
         sim.sleep(SOON).await;
         sim.world().heal(lost);
-        the_rename_is_back(sim).await;
+        if renames { g_stays_good(sim).await } else { the_rename_is_back(sim).await }
     });
 }
 

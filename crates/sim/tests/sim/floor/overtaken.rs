@@ -1,0 +1,87 @@
+//! Renames that were never acknowledged, and come after the floor has passed a write that they missed.
+
+use super::*;
+
+/// Leaves a rename of "f" with the first node, which stands still: in its socket, or on its disk alone if it `dies`.
+async fn strand_a_rename(sim: &Sim, dies: bool) {
+    let home = node(0, 0);
+    let client = open(sim, home).await;
+    let uncopied = sim.world().lose(move |from, _, it| from == home && matches!(it, Message::Copy { .. }));
+    client.stop_before_writing(ms(if dies { 0 } else { 100 }));
+    assert!(sim.within(ms(50), client.rename("f", "g")).await.is_none());
+    sim.world().set_paused(home, true);
+    sim.sleep(ms(100)).await;
+    client.kill();
+    if dies {
+        sim.world().end_process(home, Crash::Kill);
+    }
+    sim.world().heal([uncopied]);
+}
+
+/// `meanwhile` runs once another session has opened "f". That one later appends, and deletes the file.
+async fn brings_nothing_back(sim: &Sim, dies: bool, meanwhile: impl AsyncFnOnce()) {
+    let writer = open(sim, node(0, 1)).await;
+    let born = writer.session.latest().stat("f").await.unwrap().lineage.born.unwrap();
+    meanwhile().await;
+    strand_a_rename(sim, dies).await;
+    writer.write("f", Effect::ToFile(born, Effect::Append(noise(0, 100_000).into()).into())).await.unwrap();
+    writer.write("f", Effect::Delete).await.unwrap();
+    writer.session.close().await.unwrap();
+    sim.sleep(AGES * 2).await;
+    for _ in 0..2 {
+        sim.heal_everything();
+        sim.sleep(AGES).await;
+        for site in [SiteId(0), SiteId(1)] {
+            let status = sim.status_of(site).await.unwrap();
+            assert!(status.caught_up && status.gone_bytes == 0, "{status:?}");
+        }
+        for home in [node(0, 2), node(1, 0)] {
+            let client = open(sim, home).await;
+            let files = client.list(&client.session.latest(), "", true).await.unwrap();
+            assert!(files.iter().all(|file| file.path.as_bytes() == b"copy"), "{files:?}");
+            client.site_token(SOON).await.unwrap();
+            client.flush(AGES).await.unwrap();
+        }
+        sim.world().end_process(node(0, 0), Crash::Kill);
+    }
+}
+
+#[test]
+fn a_late_rename_of_an_empty_file_brings_back_no_freed_write() {
+    for dies in [false, true] {
+        case(&[BRIEF, BRIEF], async move |sim| {
+            publish(sim, node(0, 1), "f", "").await;
+            brings_nothing_back(sim, dies, async || ()).await;
+        });
+    }
+}
+
+#[test]
+fn a_late_rename_whose_own_bytes_are_kept_brings_back_no_freed_write() {
+    for dies in [false, true] {
+        case(&[BRIEF, BRIEF], async move |sim| {
+            publish(sim, node(0, 1), "f", "bytes").await;
+            let copier = open(sim, node(0, 1)).await;
+            copier.copy("f", "copy").await.unwrap();
+            copier.session.close().await.unwrap();
+            brings_nothing_back(sim, dies, async || ()).await;
+        });
+    }
+}
+
+/// The other site lacks those bytes, so the floor passes only what came after them.
+#[test]
+fn a_late_rename_whose_own_bytes_are_above_the_floor_brings_back_no_freed_write() {
+    for dies in [false, true] {
+        case(&[BRIEF, BRIEF], async move |sim| {
+            publish(sim, node(0, 1), "f", "").await;
+            let append_unshipped = async || {
+                stop_shipping(sim, |lane| lane.author() == node(0, 2));
+                let appender = open(sim, node(0, 2)).await;
+                appender.write("f", append("bytes")).await.unwrap();
+                appender.session.close().await.unwrap();
+            };
+            brings_nothing_back(sim, dies, append_unshipped).await;
+        });
+    }
+}
