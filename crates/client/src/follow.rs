@@ -24,6 +24,15 @@ pub enum Followed {
     Data(Bytes),
 }
 
+/// The last appends to a file that has ended between two answers.
+struct Remainder {
+    since: Reached,
+    until: Seen,
+    from: GrowthCursor,
+    /// At `since`. Only that keeps their bytes.
+    lease: Option<Reader>,
+}
+
 /// A file from its start, then each append exactly once, also one that lands before bytes already given.
 ///
 /// After an error, or a dropped call, the next call carries on from the same place.
@@ -40,7 +49,9 @@ pub struct Follow {
     /// While the file is being read from its start: at which view, and how far.
     replay: Option<(Reader, u64)>,
     download: Option<Download>,
+    remainder: Option<Remainder>,
     has_given: bool,
+    was_replaced: bool,
 }
 
 impl Follow {
@@ -48,6 +59,17 @@ impl Follow {
     pub async fn next(&mut self, quiet: Option<Duration>) -> Result<Option<Followed>> {
         let deadline = self.session.quiet_until(quiet);
         loop {
+            if self.remainder.is_some() {
+                match self.next_remaining().await? {
+                    data if data.is_empty() => continue,
+                    data => {
+                        self.has_given = true;
+                        return Ok(Some(Followed::Data(data)));
+                    }
+                }
+            } else if std::mem::take(&mut self.was_replaced) && std::mem::take(&mut self.has_given) {
+                return Ok(Some(Followed::Restart));
+            }
             let is_due = self.session.port().now() >= self.look_at;
             if is_due
                 && self.partway.is_none()
@@ -73,13 +95,16 @@ impl Follow {
                         (Value::Replaced, view) => {
                             let (fixed, early) = view.clone();
                             self.replay = Some((Reader::pinned_early(&self.session, fixed, early), 0));
+                            let (from, until) =
+                                (GrowthCursor { has_ended: true, ..GrowthCursor::default() }, view.clone());
+                            // An early view has no cut to lease.
+                            let since = self.since.take().filter(|it| it.early.is_none());
+                            self.remainder = since.map(|since| Remainder { since, until, from, lease: None });
                             self.advance(view, None);
                             if self.name.is_some() {
                                 self.look_at = Now::ZERO;
                             }
-                            if std::mem::take(&mut self.has_given) {
-                                return Ok(Some(Followed::Restart));
-                            }
+                            self.was_replaced = true;
                             continue;
                         }
                         _ => return Err(unexpected()),
@@ -119,6 +144,27 @@ impl Follow {
         Ok(has_moved)
     }
 
+    /// What has been freed or declared lost is left out.
+    async fn next_remaining(&mut self) -> Result<Bytes> {
+        let Self { session, path, remainder: Some(rest), .. } = self else { return Ok(Bytes::new()) };
+        let asking = async {
+            if rest.lease.is_none() {
+                let cut = rest.since.bookmark.cut().clone();
+                rest.lease = Some(session.view_at(cut.into(), session.0.timeout).await?);
+            }
+            let read = |since, wait| Read::Growth { path: path.clone(), since, from: Some(rest.from), wait };
+            finish(session.step(Some(&rest.since), Some(rest.until.clone()), Now::MAX, read)).await
+        };
+        let (data, next) = match asking.await {
+            Ok((Value::Grew { data, next }, _)) => (data, next),
+            Ok(_) => return Err(unexpected()),
+            Err(Error::Expired(_) | Error::Lost(_)) => Default::default(),
+            Err(error) => return Err(error),
+        };
+        self.remainder = self.remainder.take().zip(next).map(|(rest, from)| Remainder { from, ..rest });
+        Ok(data)
+    }
+
     async fn next_replayed(&mut self) -> Result<Option<Bytes>> {
         let Some((reader, offset)) = &mut self.replay else { return Ok(None) };
         let mut download = match self.download.take() {
@@ -154,7 +200,9 @@ impl Session {
             look_at: Now::MAX,
             replay: None,
             download: None,
+            remainder: None,
             has_given: false,
+            was_replaced: false,
         })
     }
 

@@ -1,14 +1,15 @@
 //! What a file gained between two cuts, for followers.
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow::{Break, Continue};
 
 use plait_model::query::{Growth, GrowthCursor};
 use plait_model::{Change, Piece, Position};
 
 use crate::error::Result;
-use crate::fold::{self, Edit};
+use crate::fold;
 use crate::history::Reader;
-use crate::record::Record;
+use crate::record::{Record, Records};
 use crate::table::Cursor;
 use crate::version::{Version, Wanted};
 
@@ -21,6 +22,9 @@ pub fn growth(
     decided_by: &mut Vec<Position>,
 ) -> Result<Growth> {
     let version = now.version(name)?;
+    if let Some((from, before)) = from.filter(|from| from.has_ended).zip(before) {
+        return last_gains(now, before, name, &version, from, decided_by);
+    }
     let exists = version.state.inode.is_some();
     let start = match before {
         // The first page has shown that the file only grew.
@@ -87,7 +91,7 @@ fn first_gain(now: Reader, before: Reader, name: &[u8], version: &Version) -> Re
     })?;
     // The counts differ if a new delete or rename took away a write that the follower was shown.
     let intact = only_grew && new.writes == old.writes + gained;
-    Ok(intact.then_some(GrowthCursor { key: first.unwrap_or(new.last), skip: 0 }))
+    Ok(intact.then_some(GrowthCursor { key: first.unwrap_or(new.last), ..GrowthCursor::default() }))
 }
 
 fn gains(
@@ -104,18 +108,60 @@ fn gains(
         let is_new = record.key >= start.key && !record.is_in(&before.sight.view.cut);
         let Some(edit) = edit.filter(|_| is_new) else { return Ok(Continue(())) };
         let skip = if record.key == start.key { start.skip } else { 0 };
-        let reached = page.add(name, record, &edit, skip)?;
+        let (hole, gain) = (edit.written.start.saturating_sub(edit.was), edit.size.saturating_sub(edit.was));
+        let reached = page.add(name, record, (hole, gain), skip)?;
         // A write of no bytes may begin the file earlier, without which a later one would be void.
         if reached > skip || edit.size == edit.was {
             decided_by.extend(record.positions());
         }
-        if reached < edit.size.saturating_sub(edit.was) {
-            next = Some(GrowthCursor { key: record.key, skip: reached });
+        if reached < gain {
+            next = Some(GrowthCursor { key: record.key, skip: reached, ..start });
             return Ok(Break(()));
         }
         Ok(Continue(()))
     })?;
     Ok(Growth::Grew { pieces: page.pieces, next })
+}
+
+/// The new appends that a put, a delete or a rename has taken, up to the first new record that does more than append.
+fn last_gains(
+    now: Reader,
+    before: Reader,
+    name: &[u8],
+    version: &Version,
+    start: GrowthCursor,
+    decided_by: &mut Vec<Position>,
+) -> Result<Growth> {
+    let (old, mut appends) = (before.version(name)?, VecDeque::new());
+    let mut cursor = Cursor::name(now.table, name)?;
+    let mut records = Records::new(&mut cursor, name, now.sight)?;
+    while let Some(record) = records.next()?.filter(|it| it.key >= start.key && Some(it.key) > old.floor) {
+        now.spend(1)?;
+        let is_taken = version.floor > Some(record.key) || version.mask.hides(record.key);
+        match record.change {
+            _ if record.is_in(&before.sight.view.cut) || old.mask.hides(record.key) => {}
+            Change::SetAttrs { .. } | Change::EnsureDir { .. } => {}
+            Change::Append { .. } if !is_taken || old.is_void(&record, &old.state.shape) => {}
+            Change::Append { .. } if record.size() == 0 => {}
+            Change::Append { .. } => {
+                appends.truncate(now.tuning.answer_pieces);
+                appends.push_front(record);
+            }
+            _ => appends.clear(),
+        }
+    }
+    decided_by.extend(&version.positions);
+    let mut page = Gains { reader: now, pieces: Vec::new(), room: now.tuning.growth_bytes };
+    for record in appends {
+        let skip = if record.key == start.key { start.skip } else { 0 };
+        let reached = page.add(name, &record, (0, record.size()), skip)?;
+        decided_by.extend(record.positions());
+        if reached < record.size() {
+            let next = Some(GrowthCursor { key: record.key, skip: reached, ..start });
+            return Ok(Growth::Grew { pieces: page.pieces, next });
+        }
+    }
+    Ok(Growth::Grew { pieces: page.pieces, next: None })
 }
 
 struct Gains<'a> {
@@ -126,9 +172,9 @@ struct Gains<'a> {
 }
 
 impl Gains<'_> {
-    /// Adds what fits of the bytes that a record added, from `skip`, and returns where that ends.
-    fn add(&mut self, name: &[u8], record: &Record, edit: &Edit, skip: u64) -> Result<u64> {
-        let (hole, gain) = (edit.written.start.saturating_sub(edit.was), edit.size.saturating_sub(edit.was));
+    /// Adds what fits of the bytes that a record added, from `skip`, and returns where that ends. The first `hole`
+    /// of the `gain` are zeros.
+    fn add(&mut self, name: &[u8], record: &Record, (hole, gain): (u64, u64), skip: u64) -> Result<u64> {
         let mut reached = skip;
         if reached < hole && self.room > 0 {
             reached += self.push(Piece::Zeros((hole - reached).min(self.room)));

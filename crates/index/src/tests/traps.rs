@@ -177,7 +177,11 @@ fn sizes_stop_at_the_limit() {
             assert_eq!(s.now().file(name, far).0.unwrap().pieces, []);
         }
         for skip in [0, limits::FILE - 5, u64::MAX] {
-            let from = Some(plait_model::query::GrowthCursor { key: OrderKey { time: 2, session: 0 }, skip });
+            let from = Some(plait_model::query::GrowthCursor {
+                key: OrderKey { time: 2, session: 0 },
+                skip,
+                has_ended: false,
+            });
             assert!(matches!(
                 s.since(&before).ask(Query::Growth { path: path("f"), from }).found,
                 Found::Growth(_)
