@@ -49,7 +49,7 @@ pub struct Follow {
     /// While the file is being read from its start: at which view, and how far.
     replay: Option<(Reader, u64)>,
     download: Option<Download>,
-    remainder: Option<Remainder>,
+    remainder: Option<Box<Remainder>>,
     has_given: bool,
     was_replaced: bool,
 }
@@ -99,7 +99,8 @@ impl Follow {
                                 (GrowthCursor { has_ended: true, ..GrowthCursor::default() }, view.clone());
                             // An early view has no cut to lease.
                             let since = self.since.take().filter(|it| it.early.is_none());
-                            self.remainder = since.map(|since| Remainder { since, until, from, lease: None });
+                            self.remainder =
+                                since.map(|since| Box::new(Remainder { since, until, from, lease: None }));
                             self.advance(view, None);
                             if self.name.is_some() {
                                 self.look_at = Now::ZERO;
@@ -161,7 +162,8 @@ impl Follow {
             Err(Error::Expired(_) | Error::Lost(_)) => Default::default(),
             Err(error) => return Err(error),
         };
-        self.remainder = self.remainder.take().zip(next).map(|(rest, from)| Remainder { from, ..rest });
+        self.remainder =
+            self.remainder.take().zip(next).map(|(rest, from)| Box::new(Remainder { from, ..*rest }));
         Ok(data)
     }
 
