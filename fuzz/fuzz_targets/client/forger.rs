@@ -245,7 +245,9 @@ impl<'a> Forger<'a> {
             _ => Read::Growth {
                 path: self.path()?,
                 since: self.maybe(Self::cut)?,
-                from: self.maybe(|it| Ok(GrowthCursor { key: it.key()?, skip: it.number()? }))?,
+                from: self.maybe(|it| {
+                    Ok(GrowthCursor { key: it.key()?, skip: it.number()?, has_ended: it.flag()? })
+                })?,
                 wait: self.wait()?,
             },
         })
