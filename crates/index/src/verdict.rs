@@ -275,7 +275,8 @@ impl<'a> Judge<'a> {
             || (self.applying.0
                 && self.at_floor.decided.is_empty()
                 && self.at_floor.decided_in.is_empty()
-                && self.at_floor.patched.is_empty());
+                && self.at_floor.patched.is_empty()
+                && self.at_floor.lacked.is_empty());
         if is_shown && self.at_kept.is_none() && self.put_off.len() < MOST_PUT_OFF {
             return self.put_off.push((record.clone(), position));
         }

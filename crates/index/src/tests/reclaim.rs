@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use plait_model::change::Amendment;
+use plait_model::change::{Amendment, Freight};
+use plait_model::late::Departure;
 use plait_model::query::{Ask, Detail, Query};
 use plait_model::retained::Kept;
 use plait_model::stencil::Stencil;
@@ -351,4 +352,20 @@ proptest! {
         let open = || Replica::open_tuned(dir.path(), Tuning { buffer_bytes: 1000, ..rig::tiny() }).unwrap();
         compare_with_a_pass(seed, if on_disk { open() } else { Replica::in_memory_tuned(rig::tiny()) });
     }
+}
+
+#[test]
+fn a_snapshot_keeps_a_block_that_a_rename_took_while_the_site_lacks_it() {
+    let mut script = Script::new(Replica::in_memory());
+    script.write(0, 1, "f", put(vec![data(100, 4)]));
+    let (snapshot, file) = (script.cut.clone(), script.now().file("f", Detail::Layout).0.unwrap());
+    let began = OrderKey { time: 1, session: 0 };
+    let departure = Departure { moved: file.moved, began, opening: began, is_last: true }.into();
+    // The new path is another shard's, and may have been deleted.
+    script.write(0, 2, "f", Change::DepartedWith { departure, freight: Freight::of(&file.pieces, 0).into() });
+    let (retained, lacked) =
+        (retained(&script.cut, &[&snapshot]), Arc::new([(LaneId(1), 100..104)].into_iter().collect()));
+    let survey =
+        script.replica.survey_twice((&retained, None), &retained.horizon, (&[], &lacked), &BTreeSet::new());
+    assert_eq!(survey.unwrap().unwrap().0.values().map(|usage| usage.bytes).sum::<u64>(), 4);
 }
