@@ -9,7 +9,7 @@ The write was kept, and never showed.
 
 **Fix.** None exists without giving up another promise. In a second run the user is revoked at the other site first, and then writes at the waiting one. The other
 site is destroyed, and the operator repeats the revocation. The remaining disks and messages are the same as in the first run, and there the write must never show.
-No mark can tell them apart, since the restore takes back whatever was stored after the write.
+No mark can tell them apart, since the restore takes back whatever was stored after the write. Nor can a time on the revocation: in both runs the one that is left is later than the write.
 
 So Plait keeps the write, lists it under `unshown`, and does not show it. That takes the loss of disks at two sites together, where the promise of a flush ends.
 

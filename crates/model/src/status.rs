@@ -45,6 +45,8 @@ pub struct Status {
     pub gaps: Vec<Missing>,
     /// Bytes that this site's records name, and that it has sought at every holder in vain.
     pub gone_bytes: u64,
+    /// Those of them that have been declared lost.
+    pub declared_bytes: u64,
     /// Whether every shard of the topology's layout has two ready replicas on active nodes.
     pub index_complete: bool,
     pub floor: FloorStatus,

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use plait_model::usage::{Listed, Region, Survey, Usage};
-use plait_model::{Block, Offset, Ranges, codec};
+use plait_model::{Block, Offset, Ranges};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::pruned::PRUNED_BY;
+use super::pruned::{PRUNED_BY, Pruned};
 use super::{Census, Inquiry};
 use crate::error::Result;
 use crate::key;
@@ -83,7 +83,7 @@ impl Pass {
             Ok(stays)
         };
         inquiry.table.prune(Sieve {
-            first: (PRUNED_BY, &codec::encode(&(inquiry.retained, inquiry.lost.len()))),
+            first: (PRUNED_BY, &Pruned::row(inquiry.retained, inquiry.lost)),
             keeps: &mut keeps,
         })?;
         Ok(removed)

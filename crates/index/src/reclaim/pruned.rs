@@ -15,6 +15,9 @@ use crate::table::Table;
 /// The key of the row that says by what the table has been pruned. It sorts before all others.
 pub const PRUNED_BY: &[u8] = &[0, 0];
 
+/// Ends that row. Releases before 0.6.0 lack it, and some of them pruned what a put with lost bytes had replaced.
+const RULES: u8 = 1;
+
 /// By what a table has been pruned, and so which views it can no longer answer at; and how many ranges had been
 /// declared lost by then.
 #[derive(Default)]
@@ -24,12 +27,20 @@ impl Pruned {
     pub fn of(table: &dyn Table) -> Result<Self> {
         let scan = table.scan(PRUNED_BY, &key::past(PRUNED_BY), None)?;
         let decode = |(_, value)| {
-            // Tables of 0.3.0 lack the count.
-            codec::decode(value, "floor of the index")
-                .or_else(|_| codec::decode(value, "floor of the index").map(|retained| (retained, 0)))
+            // Tables of 0.3.0 lack the count too. By earlier rules, no loss counts as known.
+            let what = "floor of the index";
+            let earlier = || codec::decode(value, what).map(|(retained, _): (_, usize)| retained);
+            codec::decode(value, what)
+                .map(|(retained, losses, _): (_, _, u8)| (retained, losses))
+                .or_else(|_| earlier().or_else(|_| codec::decode(value, what)).map(|retained| (retained, 0)))
         };
         let (retained, losses) = scan.row().map(decode).transpose()?.unwrap_or_default();
         Ok(Self(RwLock::new((retained, Weak::new())), AtomicUsize::new(losses)))
+    }
+
+    /// The value for [`PRUNED_BY`].
+    pub fn row(retained: &Retained, lost: &[Lost]) -> Vec<u8> {
+        codec::encode(&(retained, lost.len(), RULES))
     }
 
     pub fn by(&self) -> Arc<Retained> {
@@ -73,5 +84,30 @@ impl Pruned {
     /// still tell what may have changed. Must come after the rows are read.
     pub fn has_passed(&self, since: &Cut) -> bool {
         !since.covers(&self.by().floor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use plait_model::{LaneCut, LaneId};
+
+    use super::*;
+    use crate::table::{MemoryTable, Rows};
+
+    #[test]
+    fn a_table_that_an_earlier_release_pruned_after_a_loss_is_rebuilt() {
+        let floor = Cut { lanes: [(LaneId(1), LaneCut::at(9))].into_iter().collect(), ..Cut::default() };
+        let retained = Retained { floor: floor.into(), ..Retained::default() };
+        let lost = [Lost { lane: LaneId(1), range: 3..5, time: 0 }];
+        let opened = |value: &[u8]| {
+            let mut rows = Rows::default();
+            rows.push(PRUNED_BY, &[value]);
+            Pruned::of(&MemoryTable::holding(rows)).unwrap()
+        };
+        assert!(opened(&Pruned::row(&retained, &lost)).check_losses(&lost).is_ok());
+        for earlier in [codec::encode(&(&retained, lost.len())), codec::encode(&retained)] {
+            assert!(opened(&earlier).check_losses(&[]).is_ok());
+            assert!(matches!(opened(&earlier).check_losses(&lost).unwrap_err(), Error::Revived));
+        }
     }
 }

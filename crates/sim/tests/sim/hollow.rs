@@ -50,6 +50,8 @@ fn a_flushed_file_outlasts_replacements_whose_bytes_never_came() {
         lose_the_large_site(sim, client).await;
         let reader = open(sim, node(1, 0)).await;
         assert_eq!(text(&reader, "f").await.unwrap(), "flushed");
+        let status = sim.status_of(SMALL).await.unwrap();
+        assert!(status.gone_bytes > 0 && status.declared_bytes == status.gone_bytes, "{status:?}");
 
         fill(sim, SMALL.0, Fullness::Roomy);
         sim.sleep(SOON).await;

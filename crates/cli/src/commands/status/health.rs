@@ -133,7 +133,8 @@ fn warnings(status: &Status, topology: &Topology) -> Vec<String> {
     let down = status.nodes.iter().filter(|node| !node.up).map(|node| &node.name);
     let full = status.nodes.iter().filter(|node| node.up && !node.has_room).map(|node| &node.name);
     let silent = status.links.iter().filter(|link| !link.reachable).map(|link| &link.site);
-    let short = status.short_of_copies_bytes;
+    let (short, gone) =
+        (status.short_of_copies_bytes, status.gone_bytes.saturating_sub(status.declared_bytes));
     let warnings = [
         listed("down", down.collect()),
         listed("may hold the only copy of a write", status.hiding.iter().collect()),
@@ -147,7 +148,7 @@ fn warnings(status: &Status, topology: &Topology) -> Vec<String> {
         (short > 0).then(|| format!("{} short of copies", ByteSize(short))),
         (!status.index_complete).then(|| "the index is short of replicas".into()),
         (!status.missing.is_empty()).then(|| "no node in reach holds some of the data".into()),
-        (status.gone_bytes > 0).then(|| format!("{} of files are on no disk", ByteSize(status.gone_bytes))),
+        (gone > 0).then(|| format!("{} of files are on no disk", ByteSize(gone))),
     ];
     warnings.into_iter().flatten().collect()
 }
@@ -190,6 +191,15 @@ mod tests {
             failures(&status, &on_machines(["a", "a", "c"])),
             ["fewer than two machines can take writes"]
         );
+    }
+
+    #[test]
+    fn bytes_that_are_declared_lost_raise_no_warning() {
+        let warns = |declared_bytes| {
+            let status = Status { gone_bytes: 9, declared_bytes, ..healthy(3) };
+            warnings(&status, &on_machines(["a", "b", "c"])).iter().any(|it| it.contains("on no disk"))
+        };
+        assert!(warns(8) && !warns(9));
     }
 
     #[test]

@@ -43,9 +43,11 @@ impl Context {
         self.save_pledge();
     }
 
-    /// A loss beyond those `known` can uncover records whose bytes were freed.
+    /// A loss beyond those `known` can uncover records whose bytes were freed. So can one that was declared before
+    /// 0.6.0, since it may have hidden more then.
     pub fn doubt_copies_after_losses(&mut self, known: usize, new: &Topology) {
-        if new.lost.len() > known && self.disk.thinning.is_thinned {
+        let is_old = new.lost.first().is_some_and(|lost| lost.time == 0);
+        if (new.lost.len() > known || is_old) && self.disk.thinning.is_thinned {
             self.doubt_thinned_copies(&self.floor.pledge.retained.floor.clone());
             self.save_pledge();
         }

@@ -141,6 +141,8 @@ pub fn describe(
     let before_strays =
         strays.map(|(_, lane, end)| (lane, due.get(&lane).map_or(0, |&due| due.min(end))..end));
     let gaps = absent(cx, sites, &written, before_strays.collect());
+    let (gone_bytes, declared_bytes) =
+        if lacks_only_the_dead(cx, roster, &late) { (0, 0) } else { gone_bytes(cx, roster) };
     Status {
         voided: None,
         site: cx.site().name.clone(),
@@ -168,7 +170,8 @@ pub fn describe(
             .sum(),
         missing: if has_looked { missing } else { Vec::new() },
         gaps: if has_looked { gaps } else { Vec::new() },
-        gone_bytes: if lacks_only_the_dead(cx, roster, &late) { 0 } else { gone_bytes(roster) },
+        gone_bytes,
+        declared_bytes,
         index_complete: ShardId::all(cx.site().shards).all(|shard| cx.is_safe(shard)),
         links,
         held_back,
@@ -185,10 +188,13 @@ fn lacks_only_the_dead(cx: &Context, roster: &Roster, late: &LaneRanges) -> bool
         && cards.all(|card| card.gone.clone().without(&card.excused).is_empty())
 }
 
-fn gone_bytes(roster: &Roster) -> u64 {
+/// All of them, and those that are declared lost.
+fn gone_bytes(cx: &Context, roster: &Roster) -> (u64, u64) {
     let cards = roster.attendees.keys().filter_map(|&node| Some(&roster.listing(node)?.card));
     let gone: LaneRanges = cards.flat_map(|card| card.gone.iter()).collect();
-    gone.iter().map(|(_, range)| range.end - range.start).sum()
+    let lost: LaneRanges = cx.topology.lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect();
+    let declared = lost.iter().map(|(lane, range)| gone.of(lane).bytes_within(range)).sum();
+    (gone.iter().map(|(_, range)| range.end - range.start).sum(), declared)
 }
 
 fn nodes(cx: &Context, roster: &Roster) -> Vec<NodeStatus> {
