@@ -2,6 +2,7 @@
 
 mod deep_paths;
 mod disk;
+mod lacking;
 mod late;
 mod long_files;
 mod lost;
