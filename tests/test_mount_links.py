@@ -5,6 +5,7 @@ import errno
 import os
 import subprocess
 import threading
+from unittest import mock
 
 import pytest
 from harness import eventually
@@ -80,6 +81,25 @@ def test_a_write_that_a_renamed_name_of_a_hard_link_lacks_is_refused(
         (kept,) = {"a", "b"} - {renamed}
         (top / kept).write_bytes(b"again")
         assert [(other / name).read_bytes() for name in (kept, "c")] == [b"again", b"old"]
+
+
+@pytest.mark.parametrize("changed, other", ["ab", "ba"])
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_write_through_a_hard_link_covers_no_other_mounts(
+    cluster, container, mount, tmp_path, changed, other, moves
+):
+    there = mount()
+    with mounted(cluster, "arden", container, tmp_path / "mine", code=mock.ANY) as top:
+        (folder := top / "d").mkdir()
+        (folder / "a").touch()
+        os.link(folder / "a", folder / "b")
+        with contextlib.suppress(OSError), opened(folder / "a", os.O_WRONLY | os.O_APPEND) as file:
+            with open(there / "d" / changed, "ab") as log:
+                log.write(b"theirs ")
+            os.write(file, b"mine")
+        if moves:
+            folder = folder.rename(top / "e")
+        assert [(folder / name).read_bytes() for name in (other, changed)] == [b"mine", b"theirs mine"]
 
 
 @pytest.mark.parametrize("raced", ["source", "target"])

@@ -153,6 +153,8 @@ pub struct Inode {
     mode: u16,
     pub meta: Meta,
     pub last: OrderKey,
+    /// The last operation of any other session than that one's.
+    other: Option<OrderKey>,
     /// The put that made it, if one did.
     pub put: Option<OrderKey>,
     pub born: OrderKey,
@@ -176,6 +178,7 @@ impl Inode {
             mode,
             meta: Meta::new(),
             last,
+            other: None,
             put: None,
             born: last,
             rewritten: None,
@@ -206,6 +209,22 @@ impl Inode {
     /// Counts an operation that may have changed the bytes.
     pub fn note(&mut self, key: OrderKey) {
         self.digest = digest(self.digest, key);
+    }
+
+    fn set_last(&mut self, key: OrderKey) {
+        if key.session != self.last.session {
+            self.other = Some(self.last);
+        }
+        self.last = key;
+    }
+
+    /// Without what is no part of the file's state.
+    pub fn into_shown(self) -> Self {
+        Self { other: None, ..self }
+    }
+
+    pub fn last_but_for(&self, session: SessionId) -> Option<OrderKey> {
+        if self.last.session == session { self.other } else { Some(self.last) }
     }
 
     fn date(&mut self, key: OrderKey) {
@@ -259,7 +278,7 @@ impl State {
                 inode.date(key);
                 mtime = given.unwrap_or(mtime);
             }
-            Change::EnsureDir { .. } => self.inode.iter_mut().for_each(|inode| inode.last = key),
+            Change::EnsureDir { .. } => self.inode.iter_mut().for_each(|inode| inode.set_last(key)),
             Change::Append { .. } | Change::WriteAt { .. } | Change::Truncate { .. } | Change::Rewrite
                 if !continues =>
             {
@@ -268,7 +287,7 @@ impl State {
             Change::SetAttrs { mode, mtime, meta } => {
                 let meta = std::mem::take(meta);
                 if let Some(inode) = &mut self.inode {
-                    inode.last = key;
+                    inode.set_last(key);
                     inode.mode = mode.unwrap_or(inode.mode);
                     if let Some(mtime) = *mtime {
                         inode.mtime = mtime;
@@ -280,7 +299,8 @@ impl State {
             _ => {}
         }
         if let (Some(inode), Some(edit)) = (&mut self.inode, &edit) {
-            (inode.size, inode.mtime, inode.last) = (edit.size, mtime, key);
+            (inode.size, inode.mtime) = (edit.size, mtime);
+            inode.set_last(key);
             inode.rewritten = inode.rewritten.max(self.shape.rewritten);
             inode.writes += 1;
             inode.note(key);

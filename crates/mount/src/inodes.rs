@@ -53,6 +53,8 @@ pub struct Inode {
     pub twins: Vec<Stat>,
     /// When it last got a twin. The kernel may have found it under another name than the one that is left.
     pub linked_at: Option<Time>,
+    /// The last operation on it when it got the first of its twins, and the mount's last by then.
+    shared_since: (Option<OrderKey>, u64),
     /// The names that someone else has taken from it while it was open for writing, if it has had twins. Each is with
     /// where it began. A renamed one lives on, and gets no more of its writes.
     pub taken: Vec<(Path, OrderKey)>,
@@ -108,6 +110,7 @@ impl Inode {
             stat,
             twins: Vec::new(),
             linked_at: None,
+            shared_since: (None, 0),
             taken: Vec::new(),
             former: None,
             link: Link::Named,
@@ -164,6 +167,17 @@ impl Inode {
 
     fn name_mut(&mut self, path: &Path) -> Option<&mut Stat> {
         [&mut self.stat].into_iter().chain(&mut self.twins).find(|name| name.path == *path)
+    }
+
+    /// Whether the mount has written to several of its names, and so may have covered another writer's change to one.
+    pub fn has_shared_writes(&self) -> bool {
+        !self.twins.is_empty() && self.written > self.shared_since.1
+    }
+
+    /// If `now` is news of one of several names, the key above which another writer's change makes that a file of its own.
+    pub fn parts_above(&self, now: &Stat) -> Option<Option<OrderKey>> {
+        let name = self.names().find(|name| name.path == now.path)?;
+        (!self.twins.is_empty() && name != now).then(|| name.lineage.born.max(self.shared_since.0))
     }
 
     pub fn is_named(&self) -> bool {
@@ -231,7 +245,7 @@ fn update(name: &mut Stat, now: &Stat, is_being_written: bool) {
     }
 }
 
-/// Whether only this mount has changed a name since it was `old`.
+/// Whether only this mount has changed a name since it was `old`, as far as its last change tells.
 fn is_untouched(old: &Stat, now: &Stat, own: SessionId) -> bool {
     // An operation that is still queued has no session.
     let is_own = |key: Option<OrderKey>| key.is_some_and(|key| [own, 0].contains(&key.session));
@@ -331,6 +345,9 @@ impl Inodes {
         if let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) {
             self.by_path.insert(copy.path.clone(), ino);
             inode.linked_at = Some(copy.last.unwrap_or_default().time);
+            if inode.twins.is_empty() {
+                inode.shared_since = (inode.stat.last, inode.written);
+            }
             inode.twins.push(copy);
         }
     }
@@ -370,6 +387,11 @@ impl Inodes {
 
     /// Takes in what is now at `path`, from a question that was asked in the path's turn, while `ino` stood for it.
     pub fn observe(&mut self, ino: u64, path: &Path, now: Option<&Stat>) {
+        self.observe_with(ino, path, now, false);
+    }
+
+    /// `is_touched` if another writer is known to have changed that one of several names.
+    pub fn observe_with(&mut self, ino: u64, path: &Path, now: Option<&Stat>, is_touched: bool) {
         let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) else { return };
         let (is_linked, is_first) = (!inode.twins.is_empty(), inode.stat.path == *path);
         let is_being_written = inode.writers > 0;
@@ -378,7 +400,9 @@ impl Inodes {
         let is_changed = is_first && now != Some(old);
         let is_same = now.is_some_and(|now| is_same_file(born, now));
         match now {
-            Some(now) if is_linked && is_untouched(old, now, self.own) => update(old, now, is_being_written),
+            Some(now) if is_linked && !is_touched && is_untouched(old, now, self.own) => {
+                update(old, now, is_being_written)
+            }
             // The names are now two files, and nothing tells by which a writer has opened it.
             Some(_) if is_linked && is_same && is_being_written => return self.detach_all(ino),
             Some(now)

@@ -59,6 +59,7 @@ fn path_of(request: &Request) -> Option<&Path> {
             | Read::Fate { path, .. }
             | Read::SizeAfter { path, .. }
             | Read::Tenure { path, .. }
+            | Read::LastChange { path, .. }
             | Read::Growth { path, .. } => Some(path),
             Read::List { dir, .. } | Read::Changes { dir, .. } => Some(dir),
             Read::View | Read::Nothing | Read::Snapshots { .. } | Read::Written | Read::Voided => None,

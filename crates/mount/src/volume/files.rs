@@ -220,16 +220,6 @@ impl Volume {
         Ok(file)
     }
 
-    /// Lets go of the inode's other names that someone else has changed, since a write goes to all that it has.
-    pub(super) async fn check_twins(&self, ino: u64) -> Result<()> {
-        let twins = self.twins_of(ino)?;
-        let check = async |path: &Path| {
-            self.catch_up(path, async {}).await?;
-            self.look(path, |_, _| ()).await
-        };
-        try_join_all(twins.iter().map(check).collect::<Vec<_>>()).await.map(drop)
-    }
-
     /// Looks a name up and, if it has bytes, keeps them readable whatever becomes of the name.
     pub async fn lookup_and_keep(
         self: &Arc<Self>,
@@ -297,13 +287,15 @@ impl Volume {
             };
             let asked = self.ask_after(written).await;
             let taken = Version::take(&self.session, &path, size).await?.map(Arc::new);
+            let now = taken.as_ref().map(|version| &version.stat);
+            let is_touched = self.is_touched(ino, now).await?;
 
             let state = &mut *self.state.lock();
             match &taken {
                 Some(version) => state.cache.learn(&path, Some(version.stat.clone()), asked),
                 None => state.cache.doubt(&path),
             }
-            state.inodes.observe(ino, &path, taken.as_ref().map(|version| &version.stat));
+            state.inodes.observe_with(ino, &path, now, is_touched);
             let inode = state.inodes.get(ino)?;
             // Otherwise it has lost that name, and may have another.
             if inode.is_named() && inode.stat.path == path {
@@ -339,24 +331,6 @@ impl Volume {
             state.note_stale(path);
         }
         Ok(())
-    }
-
-    /// Whether someone else has renamed one of the names of a linked file, without its last write.
-    async fn has_left_twin(&self, ino: u64) -> Result<bool> {
-        let (names, write) = {
-            let inodes = &mut self.state.lock().inodes;
-            let inode = inodes.get(ino)?;
-            let Some((.., write)) = inode.last_write else { return Ok(false) };
-            let twins = inode.twins.iter().filter_map(|twin| Some((twin.path.clone(), twin.lineage.born?)));
-            (twins.chain(inode.taken.clone()).collect::<Vec<_>>(), write)
-        };
-        let asks: Vec<_> =
-            names.iter().map(|(path, born)| self.session.was_left(path, *born, write)).collect();
-        Ok(try_join_all(asks).await.map_err(errno)?.contains(&true))
-    }
-
-    fn twins_of(&self, ino: u64) -> Result<Vec<Path>> {
-        Ok(self.state.lock().inodes.get(ino)?.twins.iter().map(|twin| twin.path.clone()).collect())
     }
 
     /// Makes the next look at the file show the renames that its announced writes came too late for. Any other

@@ -18,6 +18,7 @@ mod space;
 mod successors;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod xattrs;
 
 use std::ffi::OsStr;
@@ -211,13 +212,15 @@ impl Volume {
         }
         let (asked, known) = (Instant::now(), self.state.lock().inodes.at(path));
         let found = self.stat(path).await?;
+        let mut is_touched = false;
         if let Some((ino, found)) = known.zip(found.as_ref()) {
             self.yield_to_successor(ino, found).await?;
+            is_touched = self.is_touched(ino, Some(found)).await?;
         }
         turn.share(asked, found.clone());
         let inodes = &mut self.state.lock().inodes;
         if let Some(ino) = known {
-            inodes.observe(ino, path, found.as_ref());
+            inodes.observe_with(ino, path, found.as_ref(), is_touched);
         }
         Ok(then(inodes, found))
     }

@@ -23,8 +23,9 @@ pub(super) fn is_implicit(inode: &Inode) -> bool {
 
 impl Volume {
     /// Notes from when the inode stands for an implicit directory that has just been found. True if that is from now.
+    /// Nothing in a snapshot has a successor.
     pub(super) fn anchor(&self, inode: &mut Inode) -> bool {
-        let is_new = is_implicit(inode) && inode.anchor.is_none();
+        let is_new = is_implicit(inode) && inode.anchor.is_none() && !self.session.is_snapshot();
         if is_new {
             inode.anchor =
                 Some(Anchor { since: self.session.highest_key(), checked: Some(self.now()), tenant: None });
@@ -144,10 +145,12 @@ impl Volume {
         }
     }
 
-    /// Comes before a rename of `top`, after which the site cannot tell what had become of the directories and open
-    /// files below it.
+    /// Comes before a rename of `top`, after which the site cannot tell what had become of the directories and the
+    /// open or linked files below it.
     pub(super) async fn check_dirs_below(&self, top: &Path) -> Result<()> {
-        let in_use = |(path, it): (&Path, &Inode)| (it.stat.is_dir() || it.handles > 0).then(|| path.clone());
+        let in_use = |(path, it): (&Path, &Inode)| {
+            (it.stat.is_dir() || it.handles > 0 || it.has_shared_writes()).then(|| path.clone())
+        };
         let paths = self.state.lock().inodes.below(top).filter_map(in_use).collect();
         self.check_paths(paths).await
     }

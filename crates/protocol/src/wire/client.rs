@@ -211,6 +211,11 @@ pub enum Read {
         from: Path,
         to: Path,
     },
+    /// The last operation on the file that is not this session's.
+    LastChange {
+        path: Path,
+        but_for: plait_model::SessionId,
+    },
     /// A key up to which there has been something at the path or, with `below`, strictly below it, ever since `since`.
     /// If it is above `since`, that may have lasted longer.
     Tenure {
@@ -414,6 +419,7 @@ pub enum Value {
     Fate(Fate),
     Size(u64),
     Tenure(plait_model::OrderKey),
+    LastChange(Option<plait_model::OrderKey>),
     /// The files have too much metadata for one reply. About so many would fit.
     AskFewer(u32),
     /// The members that were canvassed, each with its key if it has the policy on disk.

@@ -76,6 +76,7 @@ fn of_read(read: &Read) -> Need {
         | Read::Fate { .. }
         | Read::SizeAfter { .. }
         | Read::Tenure { .. }
+        | Read::LastChange { .. }
         | Read::EntryTimes(_) => Need::Read,
     }
 }
