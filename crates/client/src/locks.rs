@@ -155,6 +155,11 @@ impl Session {
         self.ask_announced(path, Tellers::NotEarly)
     }
 
+    /// Like [`Self::await_announced`], but also waits for the absent nodes that [`Self::claim`] would.
+    pub fn await_creators(&self, path: &Path) -> impl Future<Output = Result<bool>> + use<> {
+        self.ask_announced(path, Tellers::Proven)
+    }
+
     fn ask_announced(&self, path: &Path, tellers: Tellers) -> impl Future<Output = Result<bool>> + use<> {
         let (session, marks) = (self.clone(), self.port().inspect(Machine::marks));
         let key = LockKey::new(LockKind::Name, path);

@@ -49,8 +49,10 @@ impl Volume {
         F: Future<Output = plait_client::Result<T>> + Send + 'static,
     {
         let Some(Closes { patience }) = self.closes else { return Ok(T::default()) };
-        let Ok(answer) = tokio::time::timeout(patience, call()).await else {
-            warn("a call fails, since the site's nodes do not answer about closed files".into());
+        let mut call = std::pin::pin!(call());
+        let Ok(answer) = tokio::time::timeout(patience, &mut call).await else {
+            let excuse = self.session.excuse().map_or(String::new(), |excuse| format!(" ({excuse})"));
+            warn(format!("a call fails, since the site's nodes do not answer about closed files{excuse}"));
             return Err(Errno::EIO);
         };
         answer.map_err(errno)
@@ -119,9 +121,35 @@ impl Volume {
     /// Comes before a call takes the paths in order to claim this name. A claim waits for what an early session has
     /// written there, and with the paths held the whole mount would.
     pub(super) async fn outwait_early(&self, parent: u64, name: &OsStr) -> Result<()> {
+        self.outwait(parent, name, |path| self.session.await_announced(path)).await
+    }
+
+    /// Likewise before an exclusive creation, which can also wait for an absent node.
+    pub(super) async fn outwait_creators(&self, parent: u64, name: &OsStr) -> Result<()> {
+        self.outwait(parent, name, |path| self.session.await_creators(path)).await
+    }
+
+    /// Likewise for a look-up that expects one. False if the wait is long, and the name turns out to be taken.
+    pub(super) async fn outwait_creators_if_free(&self, parent: u64, name: &OsStr) -> Result<bool> {
+        const LONG: Duration = Duration::from_millis(100);
+        let is_taken = async {
+            tokio::time::sleep(LONG).await;
+            let found = self.session.latest().stat_many(self.path_in(parent, name)).await;
+            found.is_ok_and(|found| matches!(found[..], [Some(_)]))
+        };
+        tokio::select! {
+            outcome = self.outwait_creators(parent, name) => outcome.map(|()| true),
+            true = is_taken => Ok(false),
+        }
+    }
+
+    async fn outwait<F>(&self, parent: u64, name: &OsStr, ask: impl FnOnce(&Path) -> F + Send) -> Result<()>
+    where
+        F: Future<Output = plait_client::Result<bool>> + Send + 'static,
+    {
         let Some(path) = self.path_in(parent, name) else { return Ok(()) };
         let is_claimed = self.locks.ahead.lock().contains_key(&path);
-        if !is_claimed && self.ask_panel(|| self.session.await_announced(&path)).await? {
+        if !is_claimed && self.ask_panel(|| ask(&path)).await? {
             self.state.lock().cache.doubt(&path);
         }
         Ok(())

@@ -125,7 +125,7 @@ impl Volume {
         flags: OFlags,
     ) -> Result<(Node, OpenFile)> {
         if flags.contains(OFlags::EXCL) {
-            self.outwait_early(parent, name).await?;
+            self.outwait_creators(parent, name).await?;
         }
         let _paths = self.paths.read().await;
         let path = self.vacancy(parent, name).await?;

@@ -35,10 +35,7 @@ impl Volume {
     ) -> Result<(Node, bool)> {
         let may_be_free =
             self.path_in(parent, name).is_some_and(|path| self.cached(&path).flatten().is_none());
-        let creates = may_be_free && creates();
-        if creates {
-            self.outwait_early(parent, name).await?;
-        }
+        let creates = may_be_free && creates() && self.outwait_creators_if_free(parent, name).await?;
         let _paths = self.paths.read().await;
         let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
         // The site may yet refuse what is queued.
@@ -125,7 +122,7 @@ impl Volume {
         mode: u16,
         data: Vec<u8>,
     ) -> Result<Node> {
-        self.outwait_early(parent, name).await?;
+        self.outwait_creators(parent, name).await?;
         let _paths = self.paths.read().await;
         let path = self.vacancy(parent, name).await?;
         let claim = self.claim(&path).await?;
@@ -241,7 +238,13 @@ impl Volume {
     ) -> Result<()> {
         ensure(RenameFlags::RENAME_NOREPLACE.contains(flags), Errno::EINVAL)?;
         ensure(to.1.len() <= NAME, Errno::ENAMETOOLONG)?;
-        futures::try_join!(self.outwait_early(from.0, from.1), self.outwait_early(to.0, to.1))?;
+        let is_exclusive = flags.contains(RenameFlags::RENAME_NOREPLACE);
+        match is_exclusive {
+            true => {
+                futures::try_join!(self.outwait_early(from.0, from.1), self.outwait_creators(to.0, to.1))?
+            }
+            false => futures::try_join!(self.outwait_early(from.0, from.1), self.outwait_early(to.0, to.1))?,
+        };
         let alone = self.paths.clone().write_owned().await;
         let ends = async move |volume: &Self| {
             let (dir, from) = volume.child(from.0, from.1, AccessFlags::W_OK).await?;
@@ -250,7 +253,6 @@ impl Volume {
         let (_, from, to) = ends(&self).await?;
         futures::try_join!(self.catch_up(&from, async {}), self.catch_up(&to, async {}))?;
         let is_dir = self.stat(&from).await?.ok_or(Errno::ENOENT)?.is_dir();
-        let is_exclusive = flags.contains(RenameFlags::RENAME_NOREPLACE);
         // Of two that move one name, the second must find it gone, and of two directories that move to one name, the
         // second must find the first there. All take their claims in one order.
         let (mut claims, mut is_taken) = (Vec::new(), false);
@@ -358,7 +360,7 @@ impl Volume {
 
     /// The new name shares the stored bytes.
     pub async fn link(self: Arc<Self>, ino: u64, parent: u64, name: &OsStr) -> Result<Node> {
-        self.outwait_early(parent, name).await?;
+        self.outwait_creators(parent, name).await?;
         let alone = self.paths.clone().write_owned().await;
         self.catch_up_inode(ino).await?;
         self.name_of(ino).await?;

@@ -249,6 +249,8 @@ pub enum Tellers {
     All,
     /// An early session's may stay hidden until its inputs have come from another site.
     NotEarly,
+    /// Also those that only a [`Proof`] finds, as the claim of the name will.
+    Proven,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -84,9 +84,14 @@ impl Table {
             Question::Check { .. } => Verdict::Unknown,
             Question::Look(tellers) => {
                 let holds = self.others(lock, session).map(|(_, entry)| &entry.hold);
-                let holds = holds.filter(|hold| tellers == Tellers::All || !hold.is_early);
+                let holds = holds.filter(|hold| tellers != Tellers::NotEarly || !hold.is_early);
                 let wrote = holds.filter_map(|hold| hold.wrote).collect();
-                Verdict::Yes(Legacy { wrote, ..Legacy::default() })
+                let proof = if tellers == Tellers::Proven {
+                    self.proof_for(self.others(lock, session).map(|(_, entry)| entry))
+                } else {
+                    Proof::None
+                };
+                Verdict::Yes(Legacy { wrote, proof, ..Legacy::default() })
             }
             Question::Test(span) => {
                 let conflicts = self.conflicts(lock, session, span);
