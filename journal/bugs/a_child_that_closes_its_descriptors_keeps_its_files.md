@@ -9,6 +9,8 @@ foreign bytes in files that it had opened since. Commands started with a `preexe
 closed under it, and their numbers went to the child's files.
 
 **Fix.** Only `multiprocessing` workers start that thread. Any other child leases at its first read, which can raise `ExpiredError`. A worker
-that closes descriptors which it does not own is still at risk.
+that closes descriptors which it does not own is still at risk. Left to try: lease on a thread with a table of descriptors
+of its own (`close_range` with `CLOSE_RANGE_UNSHARE`) and a runtime that no other thread wakes. An idle large file's temporary copy would be in that
+table too, so it needs another way to give up its lease.
 
-**Test.** The case of this name.
+**Test.** The case of this name, whose variant `worker` fails.

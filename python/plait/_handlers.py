@@ -5,6 +5,7 @@ import dis
 import functools
 import inspect
 import sys
+import threading
 from collections.abc import Iterator
 from types import CodeType, FrameType
 from typing import NamedTuple
@@ -56,6 +57,7 @@ class Failure(NamedTuple):
     """It is on its way through a `with` or a `finally`, and not caught by an `except`."""
     will_raise: bool
     """The `except` block that has caught it ends in a `raise`, whichever way it goes."""
+    thread: int
 
 
 def at_hand() -> Failure | None:
@@ -68,13 +70,13 @@ def at_hand() -> Failure | None:
         if frame.f_code in _STACK_EXITS:
             names = frame.f_locals
             if (pending := names["exc"] if "exc" in names else names["exc_details"][1]) is not None:
-                return Failure(pending, is_passing=True, will_raise=False)
+                return Failure(pending, is_passing=True, will_raise=False, thread=threading.get_ident())
             if names["received_exc"]:
                 return None
     if error is None:
         return None
     ends = _ends(error)
-    return Failure(error, "RERAISE" in ends, ends == {"RAISE_VARARGS"})
+    return Failure(error, "RERAISE" in ends, ends == {"RAISE_VARARGS"}, threading.get_ident())
 
 
 def may_end_dropped_generator(error: BaseException) -> bool:

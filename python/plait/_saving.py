@@ -5,6 +5,7 @@ on its way, and so do finalisers.
 """
 
 import contextlib
+import functools
 import os
 import sys
 import threading
@@ -26,31 +27,30 @@ _dropped: dict[str, list[int]] = defaultdict(list)
 """The debts of each name that was not saved, with nobody to raise to."""
 
 _handed_on: ContextVar[Failure | None] = ContextVar("handed_on", default=None)
-"""What the thread that asked for this close was handling."""
+"""What the thread that asked for this call was handling."""
 
 
-class _Close:
-    def __init__(self, close: Any) -> None:
-        self._close = close
+def _call_for(failure: Failure | None, method: Any, /, *args: Any, **options: Any) -> Any:
+    context = copy_context()
+    if failure and failure.thread != threading.get_ident():
+        context.run(_handed_on.set, failure)
+    return context.run(method, *args, **options)
 
-    def __get__(self, file: object, kind: type | None = None) -> Any:
-        bound = self._close.__get__(file, kind)
-        if file is None or sys.exception() is None:
+
+class _AcrossThreads:
+    def __init__(self, method: Any) -> None:
+        self._method = method
+
+    def __get__(self, owner: object, kind: type | None = None) -> Any:
+        bound = self._method.__get__(owner, kind)
+        if owner is None or sys.exception() is None:
             return bound
-        failure, asker = at_hand(), threading.get_ident()
-
-        def close() -> None:
-            context = copy_context()
-            if threading.get_ident() != asker:
-                context.run(_handed_on.set, failure)
-            context.run(bound)
-
-        return close
+        return functools.partial(_call_for, at_hand(), bound)
 
 
-def across_threads(close: Method) -> Method:
-    """For `close`. With `await to_thread(file.close)` in a `finally`, only its look-up sees the exception."""
-    return cast(Method, _Close(close))
+def across_threads(method: Method) -> Method:
+    """For what opens or closes a file. In `to_thread(file.close)` only the look-up sees an exception."""
+    return cast(Method, _AcrossThreads(method))
 
 
 def watched(method: Method) -> Method:
@@ -116,10 +116,11 @@ class Attempt:
     def __init__(self, name: str) -> None:
         self._name, self._pid = name, os.getpid()
         # Clean-up code may make a whole write of its own.
-        failure, self._finaliser = at_hand(), _finaliser()
+        failure, self._finaliser = at_hand() or _handed_on.get(), _finaliser()
         self._failure = failure.error if failure and failure.is_passing else None
         self._trace = self._failure.__traceback__ if self._failure else None
-        self._written_during = sys.exception()
+        self._written_during = sys.exception() or (failure.error if failure else None)
+        self._thread = threading.get_ident()
         self.dropped = self.is_handed_over = False
         # Not every file that is left open is finalised.
         self._debt = _native.owe(repr(name))
@@ -185,6 +186,9 @@ class Attempt:
                     f"the write to {self._name!r} was not saved, since {type(error).__name__} cut it short; "
                     "if it is whole, close the file after the except block"
                 )
+        if failure is _handed_on.get() and failure.thread != self._thread:
+            # That thread may have opened it for this very exception, and written all of it.
+            warn_unsaved(self._name, f"it was closed for {type(error).__name__}")
         self.fail(error)
         return False
 

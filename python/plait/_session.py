@@ -14,7 +14,7 @@ from ._link import Link
 from ._native import Follower
 from ._reading import Reading, View
 from ._records import Event, Occupant, Place, Purpose, Snapshot, decode
-from ._saving import check_metadata
+from ._saving import across_threads, check_metadata
 from ._streams import Writer
 from .errors import ConfigError, Error, InvalidError, IsDirectoryError, _from_errno
 
@@ -130,6 +130,7 @@ class Session(Reading):
         """Overwrites a range of a file, which is created if missing. Holes read as zeros."""
         self._link.connection().write(_args.path(path), _args.integer("offset", offset), _args.data(data))
 
+    @across_threads
     def writer(self, path: Path, meta: Mapping[str, str] | None = None, *, mode: int | None = None) -> Writer:
         """Like `put`, through a file object, for data of any size."""
         attrs, place = _args.attrs("file", meta, mode), self._place(path, "file")

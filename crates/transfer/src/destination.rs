@@ -39,6 +39,8 @@ struct Directories {
     checked: HashMap<PathBuf, Option<u16>>,
     /// Those whose attributes are set at the end, when nothing more is written into them.
     unfinished: BTreeMap<PathBuf, Stat>,
+    /// Links that would destroy their files, unless the download replaces another link on their way.
+    postponed: Vec<(Stat, Vec<u8>)>,
 }
 
 fn mode_of(status: &Metadata) -> u16 {
@@ -54,14 +56,12 @@ fn set_mtime(path: &Path, mtime: i64) -> io::Result<()> {
     Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
 }
 
-/// Refuses a link with this `text` that would replace the file that it leads to.
-fn check_link(path: &Path, text: &OsStr) -> io::Result<()> {
-    let is_file = fs::symlink_metadata(path).is_ok_and(|old| old.is_file());
+/// Whether a link with this `text` would replace the file that it leads to.
+fn leads_to_itself(path: &Path, text: &[u8]) -> bool {
     // Not by inodes: a link may take the place of one of a file's hard links.
-    if is_file && path.with_file_name(text).canonicalize().ok() == Some(path.canonicalize()?) {
-        return Err(io::Error::other("it would be replaced by a link to itself"));
-    }
-    Ok(())
+    let end = || path.with_file_name(OsStr::from_bytes(text)).canonicalize();
+    fs::symlink_metadata(path).is_ok_and(|old| old.is_file())
+        && end().is_ok_and(|end| path.canonicalize().is_ok_and(|own| own == end))
 }
 
 impl Destination {
@@ -117,8 +117,11 @@ impl Destination {
                 file.write_all(data)?;
                 self.complete(file, stat, &path)
             }),
-            Kind::Symlink => check_link(&path, OsStr::from_bytes(data))
-                .and_then(|()| self.make_special(&path, stat, |at| symlink(OsStr::from_bytes(data), at))),
+            Kind::Symlink if leads_to_itself(&path, data) => {
+                self.directories().postponed.push((stat.clone(), data.into()));
+                Ok(())
+            }
+            Kind::Symlink => self.make_special(&path, stat, |at| symlink(OsStr::from_bytes(data), at)),
             Kind::Fifo => self.make_special(&path, stat, |at| Ok(rustix::fs::mkfifoat(CWD, at, Mode::RUSR)?)),
             Kind::Directory => self.make_directory(&path),
         }
@@ -138,7 +141,16 @@ impl Destination {
     }
 
     pub fn finish(&self) -> Result<()> {
-        let Directories { checked, unfinished } = std::mem::take(&mut *self.directories());
+        let postponed = std::mem::take(&mut self.directories().postponed);
+        for (stat, text) in postponed {
+            let path = self.locate(&stat);
+            let outcome = match leads_to_itself(&path, &text) {
+                true => Err(Error::at(&path)(io::Error::other("it would be replaced by a link to itself"))),
+                false => self.store(&stat, &text),
+            };
+            outcome.or_else(|error| self.progress.settle(Err(error)))?;
+        }
+        let Directories { checked, unfinished, .. } = std::mem::take(&mut *self.directories());
         for (path, stat) in unfinished.iter().rev() {
             match checked.get(path) {
                 // A destination that was there before, such as `/tmp` or a home, keeps its own attributes.
@@ -184,7 +196,7 @@ impl Destination {
     }
 
     fn make_directory(&self, path: &Path) -> io::Result<()> {
-        let Directories { checked, unfinished } = &mut *self.directories();
+        let Directories { checked, unfinished, .. } = &mut *self.directories();
         let unchecked: Vec<_> = path.ancestors().take_while(|above| !checked.contains_key(*above)).collect();
         for path in unchecked.into_iter().rev() {
             let mode = unfinished.get(path).map_or(0o777, |stat| u32::from(stat.mode) | 0o700);

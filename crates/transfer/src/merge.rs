@@ -5,11 +5,11 @@
 use std::sync::Mutex;
 
 use futures::Stream;
-use plait_client::{Attrs, Bytes, Error, Kind, Last, Path, Place, Purpose, Session, Stat};
+use plait_client::{Attrs, Bytes, Error, Kind, Last, Path, Place, Purpose, Session, Stat, Write};
 use plait_model::{Change, limits};
 
 use crate::extras::{self, Source};
-use crate::{Compare, Options, Result, compare};
+use crate::{Compare, Options, Progress, Result, compare};
 
 /// A file that may have its path.
 pub struct Admitted {
@@ -26,6 +26,7 @@ pub struct Merge<'a> {
     compare: Compare,
     /// The mtime of each directory, which filling it moves.
     dir_times: Mutex<Vec<(Path, Option<i64>)>>,
+    postponed: Mutex<Vec<(Path, Attrs, Bytes)>>,
 }
 
 impl<'a> Merge<'a> {
@@ -56,7 +57,14 @@ impl<'a> Merge<'a> {
             }
             _ => None,
         };
-        Ok(Self { session, top, source, compare: options.compare, dir_times: Mutex::default() })
+        Ok(Self {
+            session,
+            top,
+            source,
+            compare: options.compare,
+            dir_times: Mutex::default(),
+            postponed: Mutex::default(),
+        })
     }
 
     /// Where the copy's top goes.
@@ -78,20 +86,28 @@ impl<'a> Merge<'a> {
         Ok(admitted)
     }
 
-    /// Refuses a link that would replace the file that it leads to: from its old place or its new one.
-    pub async fn check_link(&self, file: Admitted, text: &Bytes) -> Result<Admitted> {
+    /// Keeps a link for the end if it would destroy its file, since the copy may yet replace another link on its way.
+    pub async fn postpones(&self, file: &Admitted, text: &Bytes) -> Result<bool> {
         let old = file.old.as_ref().filter(|old| old.kind == Kind::File && file.attrs.kind == Kind::Symlink);
-        if let Some(Stat { path, .. }) = old {
-            let source = self.source.as_ref().and_then(|top| top.join(path.below(self.top())?).ok());
-            for link in source.iter().chain([path]) {
-                if self.session.latest().link_leads_to(link, text, path).await? {
-                    return Err(
-                        Error::Invalid(format!("{path:?} would be replaced by a link to itself")).into()
-                    );
-                }
+        match old {
+            Some(Stat { path, .. }) if self.leads_to_itself(path, text).await? => {
+                let link = (path.clone(), file.attrs.clone(), text.clone());
+                self.postponed.lock().expect("no holder panics").push(link);
+                Ok(true)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Whether the link for `path` leads to the file there, from its old place or its new one.
+    async fn leads_to_itself(&self, path: &Path, text: &Bytes) -> Result<bool> {
+        let source = self.source.as_ref().and_then(|top| top.join(path.below(self.top())?).ok());
+        for link in source.iter().chain([path]) {
+            if self.session.latest().link_leads_to(link, text, path).await? {
+                return Ok(true);
             }
         }
-        Ok(file)
+        Ok(false)
     }
 
     /// The path of a file that needs no copy if it has the right bytes.
@@ -121,8 +137,16 @@ impl<'a> Merge<'a> {
         paths.into_iter().zip(files).map(has).collect()
     }
 
-    /// Gives the directories their mtimes again.
-    pub async fn finish(&self) -> Result<()> {
+    /// Makes or refuses the postponed links, and gives the directories their mtimes again.
+    pub async fn finish(&self, progress: &Progress) -> Result<()> {
+        let postponed = std::mem::take(&mut *self.postponed.lock().expect("no holder panics"));
+        for (path, attrs, text) in postponed {
+            let outcome = match self.leads_to_itself(&path, &text).await? {
+                true => Err(Error::Invalid(format!("{path:?} would be replaced by a link to itself"))),
+                false => self.session.start(path, Write::Put(attrs), text).await?.await,
+            };
+            progress.settle(outcome.map_err(Into::into))?;
+        }
         let dir_times = std::mem::take(&mut *self.dir_times.lock().expect("no holder panics"));
         for page in dir_times.chunks(limits::PAGE) {
             let mut queued = Vec::with_capacity(page.len());

@@ -56,7 +56,7 @@ pub async fn copy_between(
     batch::divide_pages(batch::list_tree(view, top, progress)?)
         .try_for_each_concurrent(AT_ONCE, copy)
         .await?;
-    merge.finish().await?;
+    merge.finish(progress).await?;
     progress.finish()
 }
 
@@ -78,15 +78,13 @@ pub(crate) async fn put_batch(
             Err(error) => progress.settle(Err(error))?,
         }
     }
-    let mut admitted = Vec::with_capacity(files.len());
-    for (file, (_, data, _)) in merge.admit(wanted).await?.into_iter().zip(&files) {
-        admitted.push(async { merge.check_link(file?, data).await }.await);
-    }
+    let admitted = merge.admit(wanted).await?;
     let are_there =
         merge.has_each(admitted.iter().zip(files.iter().map(|(_, data, _)| data)).collect()).await;
     let mut queued = Vec::with_capacity(files.len());
     for (((path, data, prepared), file), is_there) in files.into_iter().zip(admitted).zip(are_there) {
         match file {
+            Ok(file) if merge.postpones(&file, &data).await? => {}
             Ok(Admitted { attrs, .. }) if !is_there => queued
                 .push((data.len(), merge.session.start_prepared(path, Write::Put(attrs), prepared).await?)),
             outcome => progress.settle(outcome.map(drop))?,

@@ -75,7 +75,7 @@ pub async fn upload(
         }
     })
     .await?;
-    merge.finish().await?;
+    merge.finish(progress).await?;
     progress.finish()
 }
 

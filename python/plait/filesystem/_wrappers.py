@@ -33,6 +33,7 @@ def write_text_through() -> None:
 def close_across_threads() -> None:
     for wrapper in OpenFile, PickleableTextIOWrapper:
         wrapper.close = across_threads(wrapper.close)
+    OpenFile.open = across_threads(OpenFile.open)
 
 
 def close_below_archives() -> None:

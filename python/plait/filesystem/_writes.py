@@ -36,6 +36,7 @@ class Writes(Reads):
             raise refuse_nesting()
         return super().start_transaction()
 
+    @across_threads
     def open(
         self,
         path: str,

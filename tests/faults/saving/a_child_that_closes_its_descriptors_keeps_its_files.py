@@ -1,6 +1,8 @@
+# also: worker; xfail sometimes
 """A program has a large file open. It forks children that never use Plait: each closes the descriptors that it
 has inherited, as a daemon does, and opens files of its own. It also runs commands with a `preexec_fn`. No
-child may crash, or find bytes that it never wrote. In the control the file is closed first."""
+child may crash, or find bytes that it never wrote. In the control the file is closed first. With
+`worker` the children are those of `multiprocessing`."""
 
 import os
 import sys
@@ -8,7 +10,7 @@ import time
 from collections import Counter
 
 import fsspec
-from rig import TMP, check, run, up, verdict
+from rig import TMP, check, forks, run, up, verdict
 
 up()
 fs = fsspec.filesystem("plait")
@@ -18,11 +20,7 @@ if "control" in sys.argv:
     file.close()
 
 
-def daemon(delay):
-    if pid := os.fork():
-        code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
-        has_bytes = any(path.stat().st_size for path in TMP.glob("own-*"))
-        return "foreign bytes in its files" if has_bytes else f"exit code {code}"
+def open_own_files(delay):
     try:
         time.sleep(delay)
         os.closerange(3, 256)
@@ -32,6 +30,17 @@ def daemon(delay):
         os._exit(0)
     finally:
         os._exit(1)
+
+
+def daemon(delay):
+    if "worker" in sys.argv:
+        (worker := forks.Process(target=open_own_files, args=[delay])).start()
+        worker.join()
+        code = worker.exitcode
+    else:
+        code = os.waitstatus_to_exitcode(os.waitpid(os.fork() or open_own_files(delay), 0)[1])
+    has_bytes = any(path.stat().st_size for path in TMP.glob("own-*"))
+    return "foreign bytes in its files" if has_bytes else f"exit code {code}"
 
 
 ends = Counter(daemon(number / 1000) for number in range(30))
