@@ -4,7 +4,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 
 ## Data
 
-- `voided::final_ends` ignores that a put's bytes are absent, so a flushed append may be freed under a put that is later declared lost.
+- `plait run ... 2> DIR/err` leaves that file on the local disk below the mount.
 - With two machines or the majority unheard, a write whose cause a restore took is acknowledged and stays hidden.
 - A batch is not mended if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
 - An added node's first disk can go unnoticed. See [witnesses](witnesses.md).
@@ -20,6 +20,9 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 
 - While a site is silent, flushes fail if no holder in reach has bytes that the cut shows, until it returns, or is retired and they are declared lost.
 - A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.
+- A mount's call that waits for a dead client's claim, for 10 s at most, holds up a rename, and that holds up all other calls.
+- Two processes in one mount can keep a `flock` from another mount for seconds.
+- Dask cannot read a data set that is a whole container.
 - A restart waits for the backlog of an early session that began to write in its last half second.
 - Deleting many very deep paths can delay other sessions' deep puts in that container past their time-out. One rename of many such paths is not paced at all.
 - On a local file system that records no time of birth, a download can refuse a link that `ln -sfn` made.
