@@ -124,3 +124,30 @@ fn bytes_that_a_withheld_record_names_are_freed() {
         assert!(freed(sim, HERE.0).await >= 4 * SIZE as u64, "bytes that no file has are kept");
     });
 }
+
+/// Only the disk of a crashed node has the delete, which was never acknowledged.
+#[test]
+#[should_panic(expected = "a flushed append is in no file")]
+fn a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since() {
+    unsettled_case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, node(0, 1), "log", "first").await;
+        let deleter = open(sim, HOME).await;
+        let disk =
+            crate::old_disks::one_disk::stored_once(sim, &deleter, deleter.write("log", Effect::Delete))
+                .await;
+        sim.world().end_process(HOME, Crash::Kill);
+        sim.sleep(AGES).await;
+        let writer = open(sim, node(0, 1)).await;
+        let born = writer.session.latest().stat("log").await.unwrap().lineage.born.unwrap();
+        writer.write("log", Effect::ToFile(born, append(" flushed").into())).await.unwrap();
+        writer.flush(AGES).await.unwrap();
+        sim.sleep(AGES * 2).await;
+        restart_with(sim, HOME, Some(disk));
+        sim.sleep(AGES).await;
+        let log = read(sim, node(1, 0), "log").await;
+        assert!(
+            log.as_ref().is_some_and(|it| it.ends_with("flushed")),
+            "a flushed append is in no file: {log:?}"
+        );
+    });
+}

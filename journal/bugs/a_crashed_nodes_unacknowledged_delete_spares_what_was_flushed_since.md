@@ -1,0 +1,14 @@
+# A crashed node's unacknowledged delete voids what was flushed since
+
+**Open.** **Found by** a tester's reading, and shown in the simulator.
+
+**How it shows.** A node crashes with the only copy of a delete. Others go on appending to that file through open files, and flush. When the node returns, long after the retention window,
+the delete shows, and the appends are void. By reading, a put does the same.
+
+**Cause.** The delete sorts below the appends, like one from across a partition. That it was never acknowledged is recorded nowhere.
+
+**Why it is open.** A rename can be [given up](a_hung_machines_rename_brings_back_no_freed_write.md) because a later batch clears each one that is acknowledged. A put or delete has no such batch, and one copy looks
+the same when the partner's disk has been lost. So giving it up could drop an acknowledged write. Clearing every put and delete would double their syncs.
+Keeping such appends in a [late file](../late-files.md) would lose nothing, but changes what stored deletes mean. Neither was tried.
+
+**Test.** `known_issues::a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since` in the simulator.
