@@ -69,6 +69,11 @@ struct Flight {
     writes: Vec<(u32, Result<Option<Pending>, Error>)>,
 }
 
+/// For the writes behind a failed one. Each would wait out a time-out of its own, and keep the process from ending.
+fn given_up() -> Error {
+    Error::Timeout(String::new())
+}
+
 impl Actor {
     /// Mostly small. Only the first two registers and the first log get writes of several blocks or replies.
     fn len_for(&mut self, op: &Op) -> usize {
@@ -92,7 +97,11 @@ impl Actor {
         for (seq, op) in ops {
             let (stamp, len) = (Stamp { writer: self.writer, seq }, self.len_for(&op));
             let name = if op.relocates() { "rename" } else { "write" };
-            flight.writes.push((seq, self.call(name, send(&session, self.round, stamp, &op, len)).await?));
+            let sent = match flight.writes.last() {
+                Some((_, Err(_))) if self.process.is_stopping() => Err(given_up()),
+                _ => self.call(name, send(&session, self.round, stamp, &op, len)).await?,
+            };
+            flight.writes.push((seq, sent));
         }
         Ok(flight)
     }
@@ -102,8 +111,7 @@ impl Actor {
         let (mut done, mut all_acked) = (Vec::new(), true);
         for (seq, sent) in flight.writes {
             let result = match sent {
-                // Each would wait out a time-out of its own, and keep the process from ending.
-                Ok(Some(_)) if !all_acked && self.process.is_stopping() => Err(Error::Timeout(String::new())),
+                Ok(Some(_)) if !all_acked && self.process.is_stopping() => Err(given_up()),
                 Ok(Some(pending)) => self.call("write", pending).await?,
                 other => other.map(drop),
             };
