@@ -10,7 +10,7 @@ lower it.
 
 **Fix.** Before an appender gets a lock on a file that has shrunk, the mount calls `stat` on it through its own directory. The
 thread that does so first gives up its descriptors, or `SIGKILL` could leave it waiting for its own process. The cost is a look-up
-for each lock on a file that is open for appending. A mount behind `/dev/fd/N` does not know its directory, so there the program
+for each lock on a file that is open for writing. A mount behind `/dev/fd/N` does not know its directory, so there the program
 must still call `stat`.
 
 **Test.** The test of this name in `tests/test_mount_calls.py`.

@@ -130,7 +130,8 @@ pub fn fate(
     if all.iter().any(|rename| rename.took(born) && rename.mask.hides(write)) {
         return Ok(Fate::Carried);
     }
-    Ok(if all.is_empty() { Fate::Stays } else { Fate::Renamed })
+    // The others have moved later files.
+    Ok(if all.iter().any(|rename| rename.began <= born) { Fate::Renamed } else { Fate::Stays })
 }
 
 fn removal(reader: Reader, name: &[u8], born: OrderKey, decided_by: &mut Vec<Position>) -> Result<Fate> {

@@ -26,6 +26,8 @@ use crate::version::Version;
 pub const ROOT: u64 = 1;
 /// How often a file that is being written is checked for having been replaced, removed or renamed by someone else.
 pub const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// A program that has found a directory may take this long to list it, or to make another in it.
+const RELIED_ON_FOR: Duration = Duration::from_secs(5);
 
 pub enum Link {
     Named,
@@ -44,6 +46,8 @@ pub struct Anchor {
     pub checked: Option<Asked>,
     /// Something that was in it then, and where that began. While that stays, the directory has never been empty.
     pub tenant: Option<(Path, OrderKey)>,
+    /// Where the youngest thing began that a program has found in it. Deletes below that which arrive late end nothing.
+    pub shown: Option<OrderKey>,
 }
 
 pub struct Inode {
@@ -70,7 +74,6 @@ pub struct Inode {
     lookups: u64,
     pub handles: u32,
     pub writers: u32,
-    pub appenders: u32,
     /// Each handle of a directory has a clone.
     pub listers: Arc<()>,
     /// How often someone else has been seen to start it over.
@@ -96,6 +99,8 @@ pub struct Inode {
     pub anchor: Option<Anchor>,
     /// It is a directory that was missing at the last look.
     pub was_missing: bool,
+    /// It is an implicit directory that has ended with its last file.
+    pub was_emptied: bool,
     /// This mount has created it, and others' listings do not wait for that yet.
     pub is_new: bool,
     /// When a look-up last found it.
@@ -119,7 +124,6 @@ impl Inode {
             handles: 0,
             listers: Arc::default(),
             writers: 0,
-            appenders: 0,
             takeovers: 0,
             version: None,
             written: 0,
@@ -132,6 +136,7 @@ impl Inode {
             last_write: None,
             anchor: None,
             was_missing: false,
+            was_emptied: false,
             is_new: false,
             found_at: None,
         }
@@ -178,6 +183,16 @@ impl Inode {
     pub fn parts_above(&self, now: &Stat) -> Option<Option<OrderKey>> {
         let name = self.names().find(|name| name.path == now.path)?;
         (!self.twins.is_empty() && name != now).then(|| name.lineage.born.max(self.shared_since.0))
+    }
+
+    /// Whether a program that came by its path may be listing it, and it has been emptied since. The kernel tries no
+    /// listing again, so that goes on by the path.
+    pub fn is_listed_by_path(&self) -> bool {
+        self.was_emptied && self.is_just_found() && Arc::strong_count(&self.listers) > 1
+    }
+
+    pub fn is_just_found(&self) -> bool {
+        self.found_at.is_some_and(|at| Instant::now() < at + RELIED_ON_FOR)
     }
 
     pub fn is_named(&self) -> bool {
@@ -492,7 +507,8 @@ impl Inodes {
             // The rename's own record has all that was written.
             inode.is_amended &= !inode.twins.is_empty();
             let tenant = inode.anchor.take().and_then(|anchor| Some((target(&anchor.tenant?.0)?, key)));
-            inode.anchor = inode.stat.is_dir().then_some(Anchor { since: key, checked: None, tenant });
+            inode.anchor =
+                inode.stat.is_dir().then_some(Anchor { since: key, checked: None, tenant, shown: None });
             let Some(name) = inode.name_mut(&old) else { continue };
             self.by_path.remove(&old);
             self.by_path.insert(path.clone(), ino);

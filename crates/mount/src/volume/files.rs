@@ -55,7 +55,6 @@ impl Drop for OpenFile {
         let Ok(inode) = inodes.get(self.ino) else { return };
         inode.handles -= 1;
         inode.writers -= u32::from(self.writes);
-        inode.appenders -= u32::from(self.appends);
         if inode.handles == 0 {
             inode.paged = pages.remove(&self.ino).and_then(|pages| pages.only_state());
             let is_named = inode.is_named();
@@ -99,7 +98,6 @@ impl Volume {
         }
         inode.handles += 1;
         inode.writers += u32::from(writes);
-        inode.appenders += u32::from(flags.contains(OFlags::APPEND));
         let (truncates, takeovers) = (flags.contains(OFlags::TRUNC), inode.takeovers);
         OpenFile {
             volume: self.clone(),

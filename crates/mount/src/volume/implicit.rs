@@ -1,7 +1,6 @@
 //! An implicit directory goes with its last file. One that `mkdir` relies on must stay, as on a local disk.
 
 use std::ffi::OsStr;
-use std::time::{Duration, Instant};
 
 use fuser::{AccessFlags, Errno};
 use plait_client::{Path, Stat};
@@ -10,9 +9,6 @@ use plait_model::late::Fate;
 use super::Volume;
 use super::successors::is_implicit;
 use crate::errors::{Result, errno};
-
-/// A program that has found a directory may take this long to make another in it.
-const RELIED_ON_FOR: Duration = Duration::from_secs(5);
 
 impl Volume {
     /// Whether `name` is an implicit directory, or was one a moment ago.
@@ -24,8 +20,7 @@ impl Volume {
         let inodes = &mut self.state.lock().inodes;
         let ino = inodes.at(path)?;
         let inode = inodes.get(ino).ok()?;
-        let is_recent = inode.found_at.is_some_and(|at| Instant::now() < at + RELIED_ON_FOR);
-        (is_implicit(inode) && is_recent).then(|| (ino, inode.stat.clone()))
+        (is_implicit(inode) && inode.is_just_found()).then(|| (ino, inode.stat.clone()))
     }
 
     /// Makes it explicit for a `mkdir` of it or, with `is_above`, below it. For that it may have emptied just now.

@@ -134,13 +134,19 @@ impl Volume {
 
     /// libc takes `ENOENT` for the end of a listing, which is right only for a directory that was removed.
     fn path_to_list(&self, ino: u64) -> Result<Path> {
-        let is_stale = matches!(self.state.lock().inodes.get(ino)?.link, Link::Stale);
-        self.path_of(ino)?.ok_or(if is_stale { Errno::ESTALE } else { Errno::ENOENT })
+        let inodes = &mut self.state.lock().inodes;
+        let inode = inodes.get(ino)?;
+        match inode.link {
+            Link::Stale if !inode.is_listed_by_path() => Err(Errno::ESTALE),
+            Link::Unlinked(_) => Err(Errno::ENOENT),
+            _ => Ok(inode.stat.path.clone()),
+        }
     }
 
     /// Follows a listing by path, which may have been of the directory's successor or of nothing.
     async fn check_in_place(&self, ino: u64) -> Result<()> {
         match self.node(ino).await {
+            Err(Errno::ESTALE) if self.state.lock().inodes.get(ino)?.is_listed_by_path() => Ok(()),
             Err(Errno::ESTALE) => Err(self.missing_from(ino).await),
             found => found.map(drop),
         }

@@ -233,8 +233,11 @@ impl Volume {
                 // That name has gone, and it has another.
                 return Ok(None);
             }
-            let is_missing =
-                if inode.is_named() { !is_found } else { inode.is_gone() && inode.stat.is_dir() };
+            let is_missing = if inode.is_named() {
+                !is_found
+            } else {
+                inode.is_gone() && inode.stat.is_dir() && !inode.is_listed_by_path()
+            };
             ensure(!is_missing, Errno::ESTALE)?;
             Ok(Some(Node::of(ino, inode)))
         };

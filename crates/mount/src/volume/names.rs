@@ -58,6 +58,8 @@ impl Volume {
         }
         self.check_first_name(&path).await?;
         let node = self.node_at(&path).await?.ok_or(missing)?;
+        let noted = self.note_shown(parent, node.ino).await;
+        noted.inspect_err(|_| self.state.lock().inodes.forget(node.ino, 1))?;
         let state = &mut *self.state.lock();
         let inode = state.inodes.get(node.ino)?;
         (inode.kernel_size, inode.found_at) = (node.stat.size, Some(Instant::now()));

@@ -136,8 +136,7 @@ impl Volume {
 
     /// No notice lowers the kernel's size, so it is made to ask.
     async fn show_shortening(&self, ino: u64) -> Result<()> {
-        let told =
-            self.state.lock().inodes.get(ino).map(|it| (it.appenders > 0).then_some(it.kernel_size))?;
+        let told = self.state.lock().inodes.get(ino).map(|it| (it.writers > 0).then_some(it.kernel_size))?;
         let Some((told, root)) = told.zip(self.root.get()) else { return Ok(()) };
         let node = {
             let _paths = self.paths.read().await;

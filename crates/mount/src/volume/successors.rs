@@ -27,8 +27,12 @@ impl Volume {
     pub(super) fn anchor(&self, inode: &mut Inode) -> bool {
         let is_new = is_implicit(inode) && inode.anchor.is_none() && !self.session.is_snapshot();
         if is_new {
-            inode.anchor =
-                Some(Anchor { since: self.session.highest_key(), checked: Some(self.now()), tenant: None });
+            inode.anchor = Some(Anchor {
+                since: self.session.highest_key(),
+                checked: Some(self.now()),
+                tenant: None,
+                shown: None,
+            });
         }
         is_new
     }
@@ -38,6 +42,27 @@ impl Volume {
         let tenant = self.session.tenant_of(dir).await.map_err(errno)?;
         if let Some(anchor) = &mut self.state.lock().inodes.get(ino)?.anchor {
             anchor.tenant = anchor.tenant.take().or(tenant);
+        }
+        Ok(())
+    }
+
+    /// Follows a look-up that has found `child` in `dir`.
+    pub(super) async fn note_shown(&self, dir: u64, child: u64) -> Result<()> {
+        let born = {
+            let inodes = &mut self.state.lock().inodes;
+            let child = inodes.get(child)?;
+            let born = child.stat.lineage.born.or_else(|| Some(child.anchor.as_ref()?.tenant.as_ref()?.1));
+            let dir = inodes.get(dir)?;
+            let is_news =
+                |anchor: &Anchor| born > anchor.shown && born > anchor.tenant.as_ref().map(|it| it.1);
+            born.filter(|_| born != UNSTAMPED && is_implicit(dir) && dir.anchor.as_ref().is_some_and(is_news))
+        };
+        // It may have been found in a successor.
+        if born.is_some() {
+            self.node(dir).await?;
+            if let Some(anchor) = &mut self.state.lock().inodes.get(dir)?.anchor {
+                anchor.shown = anchor.shown.max(born);
+            }
         }
         Ok(())
     }
@@ -82,11 +107,16 @@ impl Volume {
         };
         let inodes = &mut self.state.lock().inodes;
         if has_gone && inodes.at(&found.path) == Some(ino) {
-            inodes.detach(&found.path, |_| Link::Stale);
+            inodes.detach(&found.path, |inode| {
+                inode.was_emptied = anchor.is_some() && fate == Fate::Stays;
+                Link::Stale
+            });
         } else if let Ok(inode) = inodes.get(ino) {
             // What it has outlasted must not end it later.
             let since = if anchor.is_some() && stays { since } else { self.session.highest_key() };
-            inode.anchor = found.last.is_none().then_some(Anchor { since, checked: Some(asked), tenant });
+            let shown = inode.anchor.as_ref().and_then(|anchor| anchor.shown);
+            inode.anchor =
+                found.last.is_none().then_some(Anchor { since, checked: Some(asked), tenant, shown });
         }
         Ok(())
     }
@@ -117,6 +147,7 @@ impl Volume {
                 Some((path, born)) => session.occupied_until(path, *born).await?,
                 None => anchor.since,
             };
+            let since = since.max(anchor.shown.unwrap_or(since));
             // A record of its own keeps it as well.
             let record = match found.last {
                 Some(_) => session.latest().stat_many([dir]).await?.pop().flatten(),
