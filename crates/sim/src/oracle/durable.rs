@@ -212,7 +212,9 @@ impl Oracle {
             let is_shown = !record.lost && cut.is_some_and(|cut| cut.contains(record.at));
             assert!(!is_shown || !is_live, "freed: {what}, which its cut shows from {key:?}");
             for (name, cut) in snapshots.iter().filter(|(_, cut)| !record.lost && cut.contains(record.at)) {
-                assert!(!needs(&self.passed(cut)), "freed: {what}, which the snapshot {name:?} shows");
+                // A rename that is declared lost keeps no write in a late file.
+                let is_kept = [self.passed(cut), self.within(&cut.clone().into())].iter().all(needs);
+                assert!(!is_kept, "freed: {what}, which the snapshot {name:?} shows");
             }
             if !is_live && needs(&shown) {
                 is_undone = true;
