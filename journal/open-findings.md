@@ -48,3 +48,11 @@ The last fixes left most traces as they were, so that zero says little about oth
 Both are mended, and **new seeds should be expected to fail about as often**.
 
 Many failures were the oracle's, and docs/testing.md lists what it now lets pass. Faults are so dense that 74% of calls may time out. No rule of the history checker holds close-to-open.
+
+Since the fixes of 0.6.0, about one new seed in 400 fails. At `fce8047` these did:
+
+| Seed | What fails |
+| --- | --- |
+| 1000020630, 1000020248 | A destroyed site's unflushed rename does not show. In the first, the batch that clears it had not shipped, so it [passes for unacknowledged](bugs/a_hung_machines_rename_brings_back_no_freed_write.md). No promise covers it, but a copy is left. |
+| 1000020548 | A restarted site goes on waiting. Not traced. |
+| 1000020194 | By its trace the oracle counts a resent copy that no cut has. |

@@ -174,6 +174,9 @@ impl Sim {
         let Ok(inventories) = try_join_all(sites.iter().map(take_stock)).await else { return };
         let topology = self.world().topology.clone();
         let mut lost = inventory::held_nowhere(listed, &inventories);
+        for holdings in inventories.iter().flat_map(|site| site.nodes.values()) {
+            lost = lost.clone().without(&holdings.may_have(&lost));
+        }
         if inventories.iter().any(|site| !site.silent(&topology).is_empty()) {
             let gone = |(lane, range)| {
                 self.world().nowhere(lane, range).iter().map(move |it| (lane, it)).collect::<Vec<_>>()

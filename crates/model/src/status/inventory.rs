@@ -24,6 +24,8 @@ pub struct Holdings {
     pub batches: LaneRanges,
     /// The batches that may lack bytes which records name and another node has.
     pub hollow: LaneRanges,
+    /// Those of them at which it has yet to look.
+    pub unchecked: LaneRanges,
     /// Named bytes that it lacks, and has sought everywhere.
     pub gone: LaneRanges,
     /// What a damaged file of its may still serve: batches that it does not hold, and bytes that it has saved from such.
@@ -34,6 +36,11 @@ impl Holdings {
     /// Where it has anything at all.
     pub fn traces(&self) -> impl Iterator<Item = (LaneId, std::ops::Range<Offset>)> {
         self.batches.iter().chain(self.scraps.iter())
+    }
+
+    /// The parts of `lost` of which it cannot say yet that it lacks them.
+    pub fn may_have(&self, lost: &LaneRanges) -> LaneRanges {
+        lost.clone().without(&lost.clone().without(&self.unchecked)).without(&self.gone)
     }
 
     /// What it is sure to have with its bytes.
@@ -132,4 +139,19 @@ pub fn held_nowhere(listed: LaneRanges, sites: &[Inventory]) -> LaneRanges {
         let records = holdings.batches.clone().without(&gone);
         left.without(&holdings.copies()).without(&records)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_that_is_unchecked_may_have_what_others_call_gone() {
+        let of = |range| LaneRanges::from_iter([(LaneId(7), range)]);
+        let sought = Holdings { batches: of(0..100), hollow: of(0..100), ..Holdings::default() };
+        let unchecked = Holdings { unchecked: of(0..100), ..sought.clone() };
+        assert!(sought.may_have(&of(40..60)).is_empty());
+        assert_eq!(unchecked.may_have(&of(40..60)), of(40..60));
+        assert_eq!(Holdings { gone: of(40..50), ..unchecked }.may_have(&of(40..60)), of(50..60));
+    }
 }

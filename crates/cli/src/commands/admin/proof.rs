@@ -14,6 +14,8 @@ use super::cluster::Cluster;
 
 /// How long copies that are on their way may take.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a node may take to check its thinned copies, as it does after each declared loss.
+const CHECKING: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(200);
 
 pub fn size(ranges: &LaneRanges) -> ByteSize {
@@ -32,6 +34,10 @@ pub async fn inventories(cluster: &Cluster, leaving: Option<SiteId>) -> Result<V
 
 fn silent(topology: &Topology, sites: &[Inventory]) -> Vec<NodeId> {
     sites.iter().flat_map(|site| site.silent(topology)).collect()
+}
+
+fn those(sites: &[Inventory], is_meant: impl Fn(&Holdings) -> bool) -> Vec<NodeId> {
+    sites.iter().flat_map(|site| &site.nodes).filter(|(_, it)| is_meant(it)).map(|(&node, _)| node).collect()
 }
 
 /// The node's site must have all that the node has, or may have, without it.
@@ -124,13 +130,15 @@ pub async fn closed_inventory(cluster: &Cluster, site: SiteId) -> Result<Invento
 
 /// The parts of `listed` that no node has. Unless `force`, every node of every site must say so.
 pub async fn loss(cluster: &Cluster, listed: LaneRanges, force: bool) -> Result<Vec<Lost>> {
-    let (topology, deadline) = (cluster.written(), Instant::now() + PATIENCE);
+    let (topology, began) = (cluster.written(), Instant::now());
     // A node knows that it lacks bytes only once it has sought them, which may be after the status has listed them.
-    let (sites, lost) = loop {
+    let (sites, lost, unsure) = loop {
         let sites = inventories(cluster, None).await?;
         let lost = inventory::held_nowhere(listed.clone(), &sites);
-        if listed.clone().without(&lost).is_empty() || Instant::now() > deadline {
-            break (sites, lost);
+        let unsure = those(&sites, |holdings| !holdings.may_have(&lost).is_empty());
+        let is_known = listed.clone().without(&lost).is_empty() || began.elapsed() > PATIENCE;
+        if (is_known && unsure.is_empty()) || began.elapsed() > CHECKING {
+            break (sites, lost, unsure);
         }
         tokio::time::sleep(POLL).await;
     };
@@ -141,9 +149,12 @@ pub async fn loss(cluster: &Cluster, listed: LaneRanges, force: bool) -> Result<
         "{} did not answer, and may hold a copy: bring that back, remove or retire it, or pass --force",
         names(topology, &silent)
     );
-    let has_scraps = |holdings: &Holdings| lost.clone().without(&holdings.scraps) != lost;
-    let nodes = sites.iter().flat_map(|site| &site.nodes);
-    let damaged: Vec<_> = nodes.filter(|(_, it)| has_scraps(it)).map(|(&node, _)| node).collect();
+    ensure!(
+        force || unsure.is_empty(),
+        "{} has yet to check its copy, and may hold those bytes: try again, or pass --force",
+        names(topology, &unsure)
+    );
+    let damaged = those(&sites, |holdings| lost.clone().without(&holdings.scraps) != lost);
     ensure!(
         force || damaged.is_empty(),
         "{} may still serve files from a damaged copy: save what can be read, and pass --force",
