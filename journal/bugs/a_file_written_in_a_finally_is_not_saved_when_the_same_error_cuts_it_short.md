@@ -6,6 +6,6 @@
 
 **Cause.** An exception that was passing when the file was opened was never taken for its failure.
 
-**Fix.** It is, once its traceback has changed.
+**Fix.** It is, once its traceback has changed and it leaves a `with` block. A `close` in an inner `finally` still saves the half.
 
 **Test.** The case of this name.

@@ -79,6 +79,12 @@ def at_hand() -> Failure | None:
     return Failure(error, "RERAISE" in ends, ends == {"RAISE_VARARGS"}, threading.get_ident())
 
 
+def leaves_with(error: BaseException) -> bool:
+    """Whether the frame that has last met `error` is calling an `__exit__` for it."""
+    frame = error.__traceback__.tb_frame if error.__traceback__ else None
+    return frame is not None and dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START"
+
+
 def may_end_dropped_generator(error: BaseException) -> bool:
     """Nobody then sees what it raises. `asyncio.run` cancels the task that closes an asynchronous one."""
     code = error.__traceback__.tb_frame.f_code if error.__traceback__ else None

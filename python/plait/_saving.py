@@ -173,8 +173,10 @@ class Attempt:
                 f"the write to {self._name!r} was not saved, since on this Python Plait cannot tell whether "
                 f"{type(error).__name__} cut it short; if it is whole, close the file outside any handler"
             )
-        # `Future.result` raises the same one anew.
-        if error is self._failure and (error.__traceback__ is self._trace or not failure.is_passing):
+        # `Future.result` raises the same one anew, and the block may catch that.
+        if error is self._failure and (
+            error.__traceback__ is self._trace or not _handlers.leaves_with(error)
+        ):
             return True
         if not failure.is_passing:
             if error is self._written_during:
