@@ -219,7 +219,7 @@ pub struct Judge<'a> {
     open_renames: OpenRenames,
     /// One of those may carry off what covers that record, and leave the record.
     may_uncover: bool,
-    /// Those of the path that are in the floor, once a write through an open file has needed them.
+    /// Those of the path, once a write through an open file has needed them.
     ends: Option<Vec<(End, Position)>>,
 }
 
@@ -312,16 +312,20 @@ impl<'a> Judge<'a> {
             return Ok(false);
         };
         if self.ends.is_none() {
-            let ends = self.ends.insert(voided::final_ends(table, &self.name, self.absent)?);
-            ends.retain(|&(_, at)| self.floor.contains(at));
+            self.ends = Some(voided::final_ends(table, &self.name, self.absent)?);
         }
-        let container = key::container_of(&self.name);
-        let kept =
-            || self.snapshots.kept.iter().filter(|kept| kept.container.as_str().as_bytes() == container);
-        Ok(self.ends.iter().flatten().any(|(end, at)| {
-            end.voids(born, record.change.has_offset(), record.key)
-                && kept().all(|kept| kept.cut.contains(*at) || !record.is_in(&kept.cut))
-        }))
+        // Each cut is asked by itself, and only if the record applies there. An end that all have may get pruned.
+        let is_void_in = |cut: &Cut| {
+            let mut ends = self.ends.iter().flatten();
+            ends.any(|(end, at)| cut.contains(*at) && end.voids(born, record.change.has_offset(), record.key))
+        };
+        let (kept, container) = (self.snapshots.kept, key::container_of(&self.name));
+        let is_void_in_snapshots = match &self.at_kept {
+            Some(descents) => self.applying.1.iter().all(|&place| is_void_in(&kept[descents[place].0].cut)),
+            None => (kept.iter().filter(|kept| kept.container.as_str().as_bytes() == container))
+                .all(|kept| !record.is_in(&kept.cut) || is_void_in(&kept.cut)),
+        };
+        Ok(is_void_in_snapshots && (!self.applying.0 || is_void_in(self.floor)))
     }
 
     /// What makes a clearing void may lie below the appends, and above the floor.

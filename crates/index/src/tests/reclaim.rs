@@ -369,3 +369,23 @@ fn a_snapshot_keeps_a_block_that_a_rename_took_while_the_site_lacks_it() {
         script.replica.survey_twice((&retained, None), &retained.horizon, (&[], &lacked), &BTreeSet::new());
     assert_eq!(survey.unwrap().unwrap().0.values().map(|usage| usage.bytes).sum::<u64>(), 4);
 }
+
+#[test]
+fn a_void_write_stays_unnamed_once_what_first_voided_it_is_pruned() {
+    let mut script = Script::new(Replica::in_memory());
+    script.write(0, 1, "f", put(vec![data(100, 4)]));
+    script.write(1, 2, "f", put(vec![data(200, 4)]));
+    let rename = script.rename_away(2, 3, "f");
+    let amendment = Amendment::WriteAt { offset: 4, pieces: vec![data(300, 4)] };
+    script.write(0, 4, "f", Change::ToFile { born: OrderKey { time: 1, session: 0 }, amendment });
+    let renamed = script.cut.clone();
+    script.write(0, 5, "f", Change::Delete);
+    // Each snapshot has something else in the second put's place.
+    let lanes = script.cut.lanes.iter().filter(|(lane, _)| **lane != rename.lane);
+    let deleted = Cut { lanes: lanes.map(|(&lane, it)| (lane, it.clone())).collect(), ..Cut::default() };
+    for time in 6..9 {
+        assert_eq!(ids(&script, &retained(&script.cut, &[&renamed, &deleted])), [0; 0]);
+        script.write(0, time, "f", Change::SetAttrs { mode: None, mtime: None, meta: Default::default() });
+        script.replica = script.replica.checkpoint_copy();
+    }
+}
