@@ -24,6 +24,8 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.
 - A mount's call that waits for a dead client's claim, for 10 s at most, holds up a rename, and that holds up all other calls.
 - Two processes in one mount can keep a `flock` from another mount for seconds.
+- `cp -r --delete` that replaces all files of an implicit directory gives `ESTALE` to programs inside it.
+- Surplus copies are given up only below the floor, so a site that an outage has filled stays full for the retention window.
 - Dask cannot read a data set that is a whole container.
 - A restart waits for the backlog of an early session that began to write in its last half second.
 - Deleting many very deep paths can delay other sessions' deep puts in that container past their time-out. One rename of many such paths is not paced at all.
@@ -55,4 +57,6 @@ Since the fixes of 0.6.0, about one new seed in 400 fails. At `fce8047` these di
 | --- | --- |
 | 1000020630, 1000020248 | A destroyed site's unflushed rename does not show. In the first, the batch that clears it had not shipped, so it [passes for unacknowledged](bugs/a_hung_machines_rename_brings_back_no_freed_write.md). No promise covers it, but a copy is left. |
 | 1000020548 | A restarted site goes on waiting. Not traced. |
+| 1000031030, 1000031454 | A read and a lock time out. Not traced. These are from just after that commit. |
+| 1056 | The status lists nothing, yet a write does not show. Not traced. From the same later commits. |
 | 1000020194 | By its trace the oracle counts a resent copy that no cut has. |

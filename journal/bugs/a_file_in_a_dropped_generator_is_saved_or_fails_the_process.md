@@ -7,6 +7,6 @@
 **Cause.** The error that made the loss known was raised into the generator's finaliser, which drops it.
 
 **Fix.** A write that ends with its generator counts as dropped: it warns, and fails the process. So does one in an asynchronous
-generator that is cancelled.
+generator that is cancelled with no coroutine waiting for it.
 
 **Test.** The case of this name.

@@ -18,6 +18,7 @@ _ALWAYS_JUMPS = {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT"}
 _CLEAN_UP = {"close", "flush", "detach", "tell", "__exit__", "__del__"}
 _WRITES = {"write", "writelines", "writerow", "writerows", "print"}
 _STACK_EXITS = (contextlib.ExitStack.__exit__.__code__, contextlib.AsyncExitStack.__aexit__.__code__)
+_AWAITS = inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _ONLY_DROPS = ("POP_EXCEPT", "POP_TOP", "RERAISE", "RAISE_VARARGS", "STORE_FAST", "STORE_NAME", "DELETE_")
 
 
@@ -87,9 +88,11 @@ def leaves_with(error: BaseException) -> bool:
 
 def may_end_dropped_generator(error: BaseException) -> bool:
     """Nobody then sees what it raises. `asyncio.run` cancels the task that closes an asynchronous one."""
-    code = error.__traceback__.tb_frame.f_code if error.__traceback__ else None
-    is_asynchronous = code is not None and bool(code.co_flags & inspect.CO_ASYNC_GENERATOR)
-    return isinstance(error, GeneratorExit) or (is_asynchronous and type(error).__name__ == "CancelledError")
+    if type(error).__name__ == "CancelledError" and error.__traceback__:
+        frame = error.__traceback__.tb_frame
+        is_awaited = frame.f_back is not None and frame.f_back.f_code.co_flags & _AWAITS
+        return bool(frame.f_code.co_flags & inspect.CO_ASYNC_GENERATOR) and not is_awaited
+    return isinstance(error, GeneratorExit)
 
 
 @functools.lru_cache(maxsize=256)

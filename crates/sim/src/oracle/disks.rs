@@ -89,9 +89,14 @@ impl Oracle {
         for range in ranges.iter() {
             self.checks.count("surplus copies");
             for end in self.copies.ends_before(lane, range.end).filter(|&end| end > range.start) {
-                let former = self.disks.former.iter().map(|(node, disk, _)| (node, disk));
-                let disks = self.disks.present.iter().chain(former).filter(|(it, _)| it.site == node.site);
-                let holders = disks.filter(|(_, disk)| disk.seems_to_have(lane, &(end - 1..end)));
+                let (since, last) = (self.now.saturating_sub(super::durable::LATELY), end - 1..end);
+                let former = self.disks.former.iter().filter(|it| it.0 != node && it.2 >= since);
+                let disks = self.disks.present.iter().chain(former.map(|(node, disk, _)| (node, disk)));
+                let holders = disks.filter(|(it, disk)| {
+                    it.site == node.site
+                        && disk.seems_to_have(lane, &last)
+                        && !disk.knew_of_damage(lane, &last, since)
+                });
                 let machines: BTreeSet<_> = holders.map(|(&it, _)| self.copies.machine(it)).collect();
                 assert!(
                     machines.len() >= self.copies_due(node.site, lane),

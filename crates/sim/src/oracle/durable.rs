@@ -16,7 +16,7 @@ use super::history::{OpId, OpSet, Record};
 use crate::ms;
 
 /// A site may go by what a disk had this long ago.
-const LATELY: Duration = ms(3000);
+pub(super) const LATELY: Duration = ms(3000);
 
 /// The confirmations that no injected fault has undone.
 #[derive(Default)]

@@ -183,7 +183,11 @@ async fn derive_at_a_site_that_is_then_lost(sim: &Sim, moves: bool) {
         sim.world()
             .lose(|_, to, it| to == node(0, 0) && matches!(it, Message::ToVoter(ToVoter::Propose { .. })));
     }
-    sim.insist("a vouch", async || sim.vouch(HERE).await.then_some(()).ok_or(String::new())).await;
+    if moves {
+        sim.insist("a vouch", async || sim.vouch(HERE).await.then_some(()).ok_or(String::new())).await;
+    } else {
+        assert!(sim.vouch(HERE).await);
+    }
     let mut reader = open_in_another_container(sim).await;
     reader.wait_for(&kim.token().await.unwrap(), SOON).await.unwrap();
     if moves {
