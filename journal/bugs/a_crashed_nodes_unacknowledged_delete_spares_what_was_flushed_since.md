@@ -1,6 +1,6 @@
 # A crashed node's unacknowledged delete voids what was flushed since
 
-**Open.** **Found by** a tester's reading, and shown in the simulator.
+**Open.** **Found by** an independent test's reading of the code, and shown in the simulator.
 
 **How it shows.** A node crashes with the only copy of a delete. Others go on appending to that file through open files, and flush. When the node returns, long after the retention window,
 the delete shows, and the appends are void. By reading, a put does the same.

@@ -1,6 +1,6 @@
 # A new site reported freed files as on no disk
 
-**Found by.** A tester, as a lead.
+**Found by.** An independent test, as a lead.
 
 **How it showed.** A site was added beside a job that overwrote files. For 15 s its status had megabytes of `gone_bytes`, for
 which `health` warns, though every file was readable.

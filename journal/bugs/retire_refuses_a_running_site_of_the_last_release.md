@@ -9,4 +9,4 @@ gone.
 
 **Fix.** That of [a node that runs alone](retire_refuses_a_site_whose_node_runs_alone.md).
 
-**Test.** That bug's case. The tester's script, which needs the program of 0.4.0, passed too.
+**Test.** That bug's case. The script that first showed it, which needs the program of 0.4.0, passed too.
