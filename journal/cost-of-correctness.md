@@ -1,4 +1,6 @@
-# What the fixes of 0.5.0 cost
+# What the fixes cost
+
+## 0.5.0
 
 `39526aa` (0.4.0) and `6f9dade` ran in turn, three times each, on an idle 32-core machine, each time on a new `plait dev up` cluster. A cell has
 the median of the three runs and their range.
@@ -18,3 +20,20 @@ The first four rows are the median of 500 calls, one at a time. The hand-off is
 
 Puts and the hand-off are within the old range. Renames and closes now [go through the panel](close-to-open.md), and a rename waits for one more sync.
 No run separates those two costs.
+
+## 0.6.0
+
+`c0e956d` (0.5.0) and `9c13530` ran in the same way. Each row is in ms, and the median of 500 calls. The hand-off was not run.
+
+| | 0.5.0 | 0.6.0 |
+| --- | ---: | ---: |
+| Python `put` of 4 KiB | 0.68 (0.64 to 0.89) | 0.65 (0.54 to 0.68) |
+| Python `rename` | 3.31 (3.18 to 3.48) | 2.99 (1.98 to 3.06) |
+| Open, append and close in a mount | 4.20 (4.15 to 5.10) | 3.99 (3.63 to 4.07) |
+| Rename in a mount | 5.83 (5.82 to 7.10) | 6.18 (6.12 to 6.28) |
+| `mkdir` in a mount | 2.58 (2.57 to 2.79) | 2.75 (2.66 to 2.76) |
+| `flock` and unlock in a mount | 0.85 (0.84 to 0.89) | 1.19 (1.15 to 1.20) |
+| `unlink` in a mount | 3.09 (2.87 to 3.31) | 3.59 (3.48 to 3.75) |
+
+A lock [asks two panels](bugs/a_lock_follows_a_rename_in_another_mount.md), and a change of a name takes one more round trip. The other rows are within
+or below the old range.

@@ -24,6 +24,8 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.
 - A mount's call that waits for a dead client's claim, for 10 s at most, holds up a rename, and that holds up all other calls.
 - Two processes in one mount can keep a `flock` from another mount for seconds.
+- `declare-lost` may take one round for each large write that a lost site had not shipped.
+- A revoked administrator's unchecked acts count as in force until they are undone. Revoking another site's node keys may block the link that would undo that, and `admin quota` may copy one of her limits.
 - `cp -r --delete` that replaces all files of an implicit directory gives `ESTALE` to programs inside it.
 - Surplus copies are given up only below the floor, so a site that an outage has filled stays full for the retention window.
 - Dask cannot read a data set that is a whole container.
