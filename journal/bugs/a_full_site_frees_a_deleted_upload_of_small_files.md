@@ -8,4 +8,4 @@
 
 **Fix.** None yet. The site needs room for every record before the deletes, and records are never freed. Left to try: fetch those records by giving up the bytes of unflushed files that the writer's site still has. No node records which flushes its copies have confirmed, so it cannot yet tell those from flushed ones. A larger reserve for records would only move the size at which the site sticks.
 
-**Test.** `tests/faults/stalls/a_full_site_frees_a_deleted_upload_of_small_files.py`, which is expected to fail.
+**Test.** `tests/faults/stalls/a_full_site_frees_a_deleted_upload_of_small_files.py`, which is expected to fail. It has once passed on a busy machine, for a reason that was not traced.

@@ -8,6 +8,6 @@
 between `opendir` and `readdir`, and the kernel repeats neither that nor `fstat`.
 
 **Fix.** If it was looked up within 5 s and has only been emptied, its open handles list what has its path. No name can be opened
-through them.
+through them. That is only part of a fix: on a busy machine 9 of 754 polls still failed, which is over the case's limit.
 
-**Test.** The case of this name.
+**Test.** The case of this name, which sometimes fails.

@@ -1,4 +1,4 @@
-# xfail
+# xfail sometimes
 """Brisk's disks are smaller than Arden's. A user at Arden uploads more files of 4 KiB than fit at Brisk, sees the mistake, and deletes
 them all. After the retention window Brisk must show that, and take writes again. Control: the same bytes in one file.
 With `rescue`, a user at Brisk also deletes what Brisk shows, again and again, as the manual advises."""
