@@ -9,9 +9,9 @@ use plait_model::{NodeId, codec};
 use crate::directory;
 use crate::error::{Error, is_shortage};
 
-const FORMAT: &str = "6";
+const FORMAT: &str = "7";
 /// The earlier ones have only what the present one can read too.
-const KNOWN_FORMATS: [&str; 6] = ["1", "2", "3", "4", "5", FORMAT];
+const KNOWN_FORMATS: [&str; 7] = ["1", "2", "3", "4", "5", "6", FORMAT];
 const IDENTITY: &str = "identity";
 const COPY: &str = "identity.copy";
 const DRAFT: &str = "identity.new";
