@@ -4,7 +4,6 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 
 ## Data
 
-- `plait run ... 2> DIR/err` leaves that file on the local disk below the mount.
 - With two machines or the majority unheard, a write whose cause a restore took is acknowledged and stays hidden.
 - A batch is not mended if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
 - Just after a declared loss, a second `declare-lost` can take bytes that one node had sought in vain, and that another has in a copy which no sweep has checked since.

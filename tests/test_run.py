@@ -208,6 +208,17 @@ def test_a_command_started_in_the_directory_writes_to_the_container(cluster, con
     assert cluster.run("arden", "cat", f"{container}/out").stdout == b""
 
 
+@pytest.mark.parametrize(("opening", "code"), [("2>", 125), ("2>>", 125), ("7>", 125), ("7<", 0), ("<", 0)])
+def test_no_output_goes_to_a_file_that_the_mount_hides(cluster, container, tmp_path, opening, code):
+    (tmp_path / "log").touch()
+    command = [BINARY, "--config", cluster.config("arden"), "run", container, tmp_path, "--", "true"]
+    done = subprocess.run(
+        ["sh", "-c", f'"$@" {opening} log', "sh", *command], cwd=tmp_path, capture_output=True
+    )
+    assert done.returncode == code
+    assert (b"the mount would hide" in done.stderr + (tmp_path / "log").read_bytes()) == bool(code)
+
+
 def test_a_directory_takes_one_mount(cluster, container, mount):
     assert b"already" in cluster.run("arden", "run", container, mount(), "--", "true", code=125).stderr
 

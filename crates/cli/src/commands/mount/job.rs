@@ -121,9 +121,13 @@ impl Job {
 
 /// The shell opens `> DIR/out` before there is a mount, so those bytes would stay on the local disk.
 pub fn check_output(dir: &Path) -> anyhow::Result<()> {
-    if let (Ok(output), Ok(dir)) = (std::fs::read_link("/proc/self/fd/1"), dir.canonicalize()) {
+    let Ok(dir) = dir.canonicalize() else { return Ok(()) };
+    for descriptor in std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten() {
+        // The mode of such a link says how the file was opened.
+        let writes = descriptor.metadata().is_ok_and(|link| !link.permissions().readonly());
+        let Ok(output) = std::fs::read_link(descriptor.path()) else { continue };
         anyhow::ensure!(
-            !(output.starts_with(dir) && output.is_file()),
+            !(writes && output.starts_with(&dir) && output.is_file()),
             "the output goes to {output:?}, a local file that the mount would hide; \
              redirect it within the command, as in sh -c 'COMMAND > FILE', or to another directory"
         );
