@@ -18,29 +18,50 @@ check() {
     step "$@" || failed+=("$*")
 }
 
-rust() {
+report() {
+    [ ${#failed[@]} -eq 0 ] || { printf 'FAILED: %s\n' "${failed[@]}" >&2; exit 1; }
+}
+
+# The first function gets the cores that the second leaves idle.
+beside() {
+    (failed=(); renice --priority 19 --pid $BASHPID >/dev/null; "$1"; report) &
+    local first=$!
+    "$2"
+    wait $first || failed+=("$1")
+}
+
+lint_rust() {
     check cargo fmt --all --check
     check cargo clippy --workspace --all-targets --locked -- -D warnings
     check cargo fmt --manifest-path fuzz/Cargo.toml --check
     # The fuzzers have no lock file of their own: they take the workspace's versions.
     cp Cargo.lock fuzz/
     check cargo clippy --manifest-path fuzz/Cargo.toml --target-dir target --no-default-features -- -D warnings
+}
+
+test_rust() {
     check cargo test --workspace --locked --no-fail-fast
 }
 
 planted_bugs() {
-    nice -n 19 crates/sim/plant.py --sample
+    check crates/sim/plant.py --sample
 }
 
-python_and_end_to_end() {
+install_python_tools() {
     [ -x .venv/bin/python ] || step python3 -m venv .venv
+    step .venv/bin/pip install --quiet --disable-pip-version-check --requirement tests/requirements.txt
+}
+
+lint_python_and_build() {
     export VIRTUAL_ENV="$PWD/.venv" PATH="$PWD/.venv/bin:$PATH"
-    step pip install --quiet --disable-pip-version-check --requirement tests/requirements.txt
     check ruff format --check
     check ruff check
     check mypy
     step cargo build --workspace --locked
     step maturin develop
+}
+
+end_to_end() {
     # Each worker runs clusters of nine nodes.
     local workers=$(($(nproc) / 4))
     workers=$((workers < 2 ? 2 : workers > 8 ? 8 : workers))
@@ -70,20 +91,20 @@ other_python() {
 
 case "${1:-all}" in
     all)
-        rust
-        python_and_end_to_end
-        planted_bugs &
-        planting=$!
-        fault_cases
-        wait $planting || failed+=(planted_bugs)
+        beside install_python_tools test_rust
+        lint_python_and_build
+        beside lint_rust end_to_end
+        beside planted_bugs fault_cases
         ;;
-    rust) rust; check planted_bugs ;;
-    python) python_and_end_to_end "${@:2}"; [ $# -gt 1 ] || fault_cases ;;
+    rust) lint_rust; test_rust; planted_bugs ;;
+    python)
+        install_python_tools
+        lint_python_and_build
+        end_to_end "${@:2}"
+        [ $# -gt 1 ] || fault_cases
+        ;;
     *) sed -n '2,6s/^# //p' "$0" >&2; exit 2 ;;
 esac
 
-if [ ${#failed[@]} -gt 0 ]; then
-    printf 'FAILED: %s\n' "${failed[@]}" >&2
-    exit 1
-fi
+report
 echo "All checks passed."
