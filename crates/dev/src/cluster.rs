@@ -275,6 +275,8 @@ impl Cluster {
         };
         plan.check_room(place, present + usize::from(count))?;
         let added = deployment.add(&self.hosts(vec![site; count.into()])?, settings)?;
+        // No `apply` follows here, since the new nodes start with the others.
+        deployment.set_topology(deployment.topology().clone())?;
         self.equip(&deployment, &plan, &added)?;
         Ok(added.into_iter().map(|node| deployment.topology().node_name(node)).collect())
     }

@@ -133,6 +133,11 @@ impl Topology {
             .filter(move |&node| address(new, node).is_some_and(|it| Some(it) != address(self, node)))
     }
 
+    /// The nodes that `new` adds to the sites that this one lists.
+    pub fn joined_in(&self, new: &Topology) -> impl Iterator<Item = NodeId> {
+        new.member_ids().filter(|&node| self.site(node.site).is_some() && self.member(node).is_none())
+    }
+
     /// Refuses a topology that cannot be the next version.
     pub fn check_successor(&self, new: &Topology) -> Result<(), String> {
         new.check()?;

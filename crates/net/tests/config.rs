@@ -113,14 +113,17 @@ fn a_topology_survives_saving() {
 }
 
 #[test]
-fn growing_raises_the_version_everywhere() {
+fn old_nodes_get_a_new_site_at_once_and_a_larger_one_when_that_is_applied() {
     let dir = deployment();
     let mut deployment = Deployment::open(dir.path()).unwrap();
-    deployment.add(&hosts(&["arden=a2.invalid", "corvel=::1,c1.invalid"]), &Settings::default()).unwrap();
-    for name in ["brisk-0", "arden-2", "corvel-1"] {
-        let topology = NodeConfig::load(&deploy::node_file(dir.path(), name)).unwrap().topology;
-        assert_eq!((topology.version, &topology), (2, deployment.topology()));
+    let file = |name| NodeConfig::load(&deploy::node_file(dir.path(), name)).unwrap().topology;
+    let names = ["arden-0", "brisk-0", "corvel-1", "arden-2", "dunmore-0"];
+    for site in ["corvel=::1,c1.invalid", "arden=a2.invalid", "dunmore=d0.invalid,d1.invalid"] {
+        deployment.add(&hosts(&[site]), &Settings::default()).unwrap();
     }
+    assert_eq!(names.map(|name| file(name).version), [2, 2, 2, 4, 4]);
+    deployment.set_topology(deployment.topology().clone()).unwrap();
+    names.iter().for_each(|name| assert_eq!(file(name), *deployment.topology()));
     let path = dir.path().join("kim.toml");
     deployment.issue("corvel", "kim@lab", false, Terms::default(), &path).unwrap();
     let client = ClientConfig::load(&path).unwrap();

@@ -1,8 +1,8 @@
-# xfail
+# also: own
 """`plait grow` gives Arden five more machines, of which none runs yet. Before any `apply`, a node at Brisk
 restarts from its folder in the deployment directory, as with a shared file system or a re-installed
 machine. Arden, where nothing has failed, must go on serving. In the control that node restarts before
-`grow`."""
+`grow`. With `own` it is one of Arden's."""
 
 import socket
 import sys
@@ -27,8 +27,9 @@ def grow():
 
 
 def restart():
-    kill("brisk-1")
-    attempt(lambda: start("brisk-1"))
+    node = "arden-1" if "own" in sys.argv else "brisk-1"
+    kill(node)
+    attempt(lambda: start(node))
 
 
 for step in (restart, grow) if "control" in sys.argv else (grow, restart):

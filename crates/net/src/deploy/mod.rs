@@ -139,6 +139,9 @@ impl Deployment {
     }
 
     /// Adds nodes, and any sites that are new, as the next version of the topology.
+    ///
+    /// A node's folder gets that version only if no site which the folder lists has grown. Nodes count the members in
+    /// their file at once, so a restart would set machines that are not installed yet against a site's majority.
     pub fn add(&mut self, hosts: &[Host], settings: &Settings) -> Result<Vec<NodeId>, ConfigError> {
         let (topology, added) = grown(&self.topology, hosts, settings).map_err(|cause| self.error(cause))?;
         let new_sites = &topology.sites[self.topology.sites.len()..];
@@ -162,7 +165,10 @@ impl Deployment {
             let admin = admin_file(&self.dir, &site.name);
             self.write_client(site, "admin", true, Terms::default(), &admin)?;
         }
-        self.set_topology(topology)?;
+        let stays = |file: &Path, new: &Topology| {
+            config::load_topology(file).is_ok_and(|old| old.joined_in(new).next().is_some())
+        };
+        self.store(topology, stays)?;
         Ok(added)
     }
 
@@ -173,13 +179,25 @@ impl Deployment {
 
     /// Stores `topology` here and in the folder of every node that is still here.
     pub fn set_topology(&mut self, topology: Topology) -> Result<(), ConfigError> {
+        self.store(topology, |_, _| false)
+    }
+
+    /// Like [`Self::set_topology`], but for each node's file that `stays`.
+    fn store(
+        &mut self,
+        topology: Topology,
+        stays: impl Fn(&Path, &Topology) -> bool + Sync,
+    ) -> Result<(), ConfigError> {
         topology.check().map_err(|cause| self.error(cause))?;
         let path = self.dir.join(NodeFile::TOPOLOGY);
         config::save_topology(&path, &topology)?;
         let text = Source::read(&path)?.text;
         self.topology = topology;
         let folders = self.topology.member_ids().map(|node| self.dir.join(self.topology.node_name(node)));
-        let copy = |folder: &PathBuf| config::save(&folder.join(NodeFile::TOPOLOGY), &text);
+        let copy = |folder: &PathBuf| match folder.join(NodeFile::TOPOLOGY) {
+            file if stays(&file, &self.topology) => Ok(()),
+            file => config::save(&file, &text),
+        };
         in_parallel(&folders.filter(|folder| folder.is_dir()).collect::<Vec<_>>(), copy)
     }
 

@@ -46,9 +46,7 @@ fn check(cx: &Context, from: NodeId, tidings: &Tidings, is_introduction: bool) -
         Err("only `plait admin` can remove, retire or give up anything".into())
     } else if let Some(heard) =
         tidings.heard.as_ref().filter(|_| is_introduction && old.member(from).is_none())
-        && new
-            .member_ids()
-            .any(|it| old.site(it.site).is_some() && old.member(it).is_none() && !heard.contains(&it))
+        && old.joined_in(new).any(|it| !heard.contains(&it))
     {
         // Members that are not installed yet would count against every majority.
         Err("it waits for all of the nodes that it adds, or for `plait admin apply`".into())
