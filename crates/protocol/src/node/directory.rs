@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 use plait_model::{LaneId, NodeId, Offset, Ranges, ShardId, SiteId, Topology};
 
 use crate::wire::peer::RequestId;
-use crate::wire::round::{Contact, Duty, Listing, Presence, Standing};
+use crate::wire::round::{Contact, Duty, Listing, Presence, Room, Standing};
 
 pub struct Directory {
     site: SiteId,
@@ -138,6 +138,10 @@ impl Directory {
 
     pub fn standing(&self, node: NodeId) -> Standing {
         self.listings.get(&node).map_or(Standing::Fit, |listing| listing.card.standing)
+    }
+
+    pub fn room(&self, node: NodeId) -> Room {
+        self.listings.get(&node).map_or(Room::Enough, |listing| listing.card.room)
     }
 
     pub fn is_shunned(&self, node: NodeId) -> bool {

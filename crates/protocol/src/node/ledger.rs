@@ -8,7 +8,7 @@ use plait_model::{LaneId, Offset, Ranges};
 
 use super::delays::Delays;
 use super::thinning::Thinning;
-use crate::wire::round::{Space, Standing};
+use crate::wire::round::{Room, Space, Standing};
 use crate::{Now, ms};
 
 /// The disk counts as full with this much left, or an eighth if that is less. The rest is for writes
@@ -50,6 +50,14 @@ impl Ledger {
 
     pub fn set_space(&mut self, free: u64, total: u64) {
         self.space = Some(Space { free, total, ..self.space() });
+    }
+
+    pub fn room(&self) -> Room {
+        match self.space() {
+            Space { free, total, .. } if free < total / 3 => Room::Scarce,
+            Space { free, total, .. } if free > total / 2 => Room::Ample,
+            _ => Room::Enough,
+        }
     }
 
     pub fn is_full(&self) -> bool {

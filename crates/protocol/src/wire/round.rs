@@ -272,6 +272,7 @@ pub struct Card {
     /// The lanes that it is the author of.
     pub lanes: Vec<LaneId>,
     pub standing: Standing,
+    pub room: Room,
     /// Its retention window.
     pub retention: Option<Duration>,
     /// It may be on an empty or older disk.
@@ -314,6 +315,17 @@ pub enum Standing {
     /// Its disk, or its way to its partners, takes seconds, or it has only just ended a pause.
     Slow,
     Full,
+}
+
+/// How much of a disk is free.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Room {
+    /// Over half.
+    Ample,
+    #[default]
+    Enough,
+    /// Under a third.
+    Scarce,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ pub mod holder;
 mod intake;
 pub mod keeper;
 pub mod puller;
+mod relief;
 pub mod repair;
 pub mod room;
 pub mod scanner;

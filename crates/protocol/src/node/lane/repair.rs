@@ -1,4 +1,4 @@
-//! Copies ranges to this node's disk when the cutter finds the site short of them.
+//! Copies ranges to this node's disk when the cutter finds the site short of them, or to relieve a scarce disk.
 //!
 //! A copy asks for only as much at a time as keeps its queues short, at the source and here, since requests
 //! wait in the same ones.
@@ -13,7 +13,7 @@ use plait_model::{Cut, LaneId, NodeId, Offset};
 
 use super::puller::{MOST_WINDOW, Progress, Puller};
 use super::transit::{Transit, gain};
-use super::{range_of, room};
+use super::{range_of, relief, room};
 use crate::node::context::Context;
 use crate::node::pace::Every;
 use crate::wire::peer::{Message, RequestId};
@@ -29,6 +29,7 @@ const LATELY: Duration = ms(1000);
 const LEAST_AHEAD: u64 = 128 << 10;
 /// The queues are emptied this often, and for each new copy. Otherwise their waits would come to count as the least.
 const DRAIN_EVERY: Duration = ms(10_000);
+const RELIEVE_EVERY: Duration = ms(1000);
 
 struct Copying {
     puller: Puller,
@@ -97,6 +98,9 @@ pub struct Repairer {
     orders: Vec<(LaneId, Range<Offset>)>,
     copying: BTreeMap<LaneId, Copying>,
     draining: Every,
+    relieving: Every,
+    /// The lane of the last copy that was to relieve another node.
+    relieved: Option<LaneId>,
     /// The site's cut. A change during a repair shows that there are writers.
     cut: Arc<Cut>,
     quiet_from: Now,
@@ -140,6 +144,10 @@ impl Repairer {
         let is_quiet = cx.now >= self.quiet_from;
         self.copying.retain(|&lane, copying| copying.advance(cx, lane, is_quiet));
         let going = self.copying.len();
+        if going == 0 && self.orders.is_empty() && self.relieving.due(cx.now, RELIEVE_EVERY) {
+            self.orders.extend(relief::next(cx, self.relieved));
+            self.relieved = self.orders.first().map(|&(lane, _)| lane);
+        }
         self.orders.retain(|(lane, range)| {
             if self.copying.len() >= AT_ONCE || self.copying.contains_key(lane) {
                 return true;

@@ -23,6 +23,7 @@ use self::sweeper::Sweeper;
 use super::context::Context;
 use crate::ms;
 use crate::wire::floor::Revision;
+use crate::wire::round::Room;
 use crate::wire::sweep::Sweep;
 
 /// The time from one sweep to the next.
@@ -32,7 +33,7 @@ fn interval(cx: &Context) -> Duration {
 
 /// Whether room is urgent.
 fn is_scarce(cx: &Context) -> bool {
-    cx.disk.space().free < cx.disk.space().total / 3
+    cx.disk.room() == Room::Scarce
 }
 
 /// Whether more can be dead by one than by the other.

@@ -19,7 +19,7 @@ use crate::node::lane::RUN_BYTES;
 use crate::node::pace::Every;
 use crate::wire::TopologyStamp;
 use crate::wire::peer::Message;
-use crate::wire::round::Standing;
+use crate::wire::round::{Room, Standing};
 use crate::wire::sweep::{Holding, Sweep};
 use crate::{Now, ms};
 
@@ -95,7 +95,9 @@ fn read(cx: &mut Context, lane: LaneId, from: Offset) -> JobId {
 fn better_holders(cx: &Context, lane: LaneId) -> Vec<(NodeId, &Ranges)> {
     let holders: BTreeMap<_, _> = cx.directory.holders(lane).collect();
     let mut nodes: Vec<_> = cx.ring_of(lane.author()).map(|(node, _)| node).collect();
-    nodes.sort_by_key(|&node| cx.directory.standing(node) == Standing::Full);
+    nodes.sort_by_key(|&node| {
+        (cx.directory.standing(node) == Standing::Full, cx.directory.room(node) == Room::Scarce)
+    });
     let better = nodes.into_iter().take_while(|&node| node != cx.me).filter(|&node| cx.directory.is_up(node));
     better.filter_map(|node| Some((node, *holders.get(&node)?))).collect()
 }
