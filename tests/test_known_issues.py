@@ -4,19 +4,22 @@ import asyncio
 import contextlib
 import errno
 import os
+import signal
+import subprocess
+import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import running
-from harness import PATIENCE, eventually, noise, paths
-from mounts import mounted
+from harness import BINARY, PATIENCE, eventually, noise, paths
+from mounts import mounted, opened
 
 MIB = 1 << 20
 # Only an assertion with this message is expected to fail, so a broken set-up fails its test.
 PROMISE = "the promise is broken"
-pytestmark = pytest.mark.xfail(
-    raises=pytest.RaisesExc(AssertionError, match=PROMISE), strict=True, reason="a known issue"
-)
+BROKEN = pytest.RaisesExc(AssertionError, match=PROMISE)
+pytestmark = pytest.mark.xfail(raises=BROKEN, strict=True, reason="a known issue")
 
 
 @pytest.fixture(scope="module")
@@ -32,6 +35,21 @@ def partitioned(cluster):
         yield
     finally:
         cluster.dev("heal")
+
+
+@pytest.fixture
+def blind_mount(cluster, container, tmp_path):
+    """A mount that can trace no caller, since it has process ids of its own."""
+    if os.geteuid() != 0:
+        pytest.skip("needs root")
+    (top := tmp_path / "blind").mkdir()
+    command = [BINARY, "--config", cluster.config("arden"), "mount", container, top]
+    with subprocess.Popen(["unshare", "--pid", "--fork", *command]):
+        try:
+            eventually(lambda: os.path.ismount(top), "the mount")
+            yield top
+        finally:
+            subprocess.run(["fusermount3", "-quz", top])
 
 
 def token(top):
@@ -116,3 +134,47 @@ def test_a_close_in_another_threads_own_code_saves_nothing(arden):
     with pytest.raises(KeyError):
         asyncio.run(fail())
     assert arden.get("f") == b"old", PROMISE
+
+
+@pytest.mark.xfail(raises=BROKEN, strict=False, reason="a known issue, in a race")
+def test_an_untraced_append_by_writev_stays_whole(blind_mount, mount):
+    def append(top, letter):
+        with opened(top / "log", os.O_WRONLY | os.O_APPEND) as log:
+            for _ in range(500):
+                assert os.writev(log, [letter] * 300 + [b"\n"]) == 301
+
+    (blind_mount / "log").touch()
+    other = mount()
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(append, (blind_mount, other), (b"a", b"b")))
+    assert set((other / "log").read_bytes().split()) == {b"a" * 300, b"b" * 300}, PROMISE
+
+
+def test_an_untraced_mkdir_p_works_beside_a_delete(blind_mount, arden):
+    arden.put("d/file", b"")
+    catch_up(blind_mount, arden.token())
+    with pytest.raises(FileExistsError):
+        (blind_mount / "d").mkdir()
+    arden.delete("d/file")
+    catch_up(blind_mount, arden.token())
+    assert (blind_mount / "d").is_dir(), PROMISE
+
+
+def test_ctrl_c_ends_a_programs_wait_for_a_silent_site(own_cluster, container, tmp_path):
+    script = "import os, sys; print(flush=True); sys.stdin.read(); os.listdir()"
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with (
+        mounted(own_cluster, "arden", container, tmp_path, "--timeout", "1h") as top,
+        subprocess.Popen([sys.executable, "-I", "-c", script], cwd=top, **pipes) as job,
+        contextlib.ExitStack() as paused,
+    ):
+        job.stdout.readline()
+        for pid in map(own_cluster.pid, own_cluster.nodes("arden")):
+            os.kill(pid, signal.SIGSTOP)
+            paused.callback(os.kill, pid, signal.SIGCONT)
+        job.stdin.close()
+        time.sleep(3)
+        job.send_signal(signal.SIGINT)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            job.wait(3)
+        assert job.poll() is not None, PROMISE
