@@ -3,52 +3,11 @@ after each, for 60 s. Limited credentials cannot stamp over 10 minutes ahead, so
 writes in another container must be dated at most 10 minutes ahead. The reader may be refused at any step.
 With `control` the reader stops at 10 minutes."""
 
-import base64
 import sys
 import time
 
+from edited_cuts import with_time
 from rig import CLUSTER, at, attempt, check, config, now, plait, run, threads, up, verdict
-
-
-def varint(number):
-    out = bytearray()
-    while number > 127:
-        out.append(number & 127 | 128)
-        number >>= 7
-    return bytes(out) + bytes([number])
-
-
-def crc32c(data):
-    crc = 0xFFFFFFFF
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
-    return crc ^ 0xFFFFFFFF
-
-
-def with_time(cut, change):
-    """The string of `cut`, with `change` applied to its time and its checksum made right."""
-    body, place = base64.urlsafe_b64decode(cut[4:] + "===")[:-4], 1
-
-    def number():
-        nonlocal place
-        value = shift = 0
-        while True:
-            byte, place = body[place], place + 1
-            value, shift = value | (byte & 127) << shift, shift + 7
-            if byte < 128:
-                return value
-
-    for _ in range(number()):  # Lanes: an id, an offset and the logs that are held back.
-        place += 8
-        number()
-        [number() for _ in range(2 * number())]
-    [number() for _ in range(2 * number())]  # Terms.
-    begins, old = place, number()
-    body = body[:begins] + varint(change(old)) + body[place:]
-    return "cut_" + base64.urlsafe_b64encode(body + crc32c(body).to_bytes(4, "little")).decode().rstrip("=")
-
 
 up()
 run("plait", "credential", CLUSTER, "arden", "kim", "--read", "c", check=True)

@@ -2,25 +2,12 @@
 empty, and the other is silent. If `plait flush` then succeeds, or `plait token` gives a token, the other site
 must show the write. In the control the second machine answers."""
 
-import re
 import shutil
 import sys
 import time
-from pathlib import Path
 
-from rig import CLUSTER, at, attempt, check, config, dev, kill, now, plait, run, start, up, verdict
-
-
-def at_node(node):
-    """A session whose client file lists only this node."""
-    address = re.search(r'bind = "(.*)"', (CLUSTER / node / "node.toml").read_text())[1]
-    path = CLUSTER / f"only-{node}.toml"
-    path.write_text(
-        re.sub(r"nodes = \[.*?\]", f'nodes = ["{address}"]', Path(config()).read_text(), count=1, flags=re.S)
-    )
-    path.chmod(0o600)
-    return plait.connect(path, "c", timeout=15)
-
+from rig import CLUSTER, at, attempt, check, dev, kill, now, run, start, up, verdict
+from routes import at_node
 
 up("--node-links", "--threads", "1", sites="arden,brisk", nodes=5)
 nodes = [f"arden-{number}" for number in range(5)]

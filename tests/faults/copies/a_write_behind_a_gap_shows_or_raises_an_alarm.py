@@ -4,26 +4,13 @@ only one of its disks. It must show, or at the least `plait health --strict` mus
 looks. In the control machine 1 keeps its disk."""
 
 import os
-import re
 import shutil
 import signal
 import sys
 import time
-from pathlib import Path
 
-from rig import CLUSTER, at, attempt, check, config, dev, kill, now, pid_of, plait, run, up, verdict
-
-
-def at_node(node):
-    """A session whose client file lists only this node."""
-    address = re.search(r'bind = "(.*)"', (CLUSTER / node / "node.toml").read_text())[1]
-    path = CLUSTER / f"only-{node}.toml"
-    path.write_text(
-        re.sub(r"nodes = \[.*?\]", f'nodes = ["{address}"]', Path(config()).read_text(), count=1, flags=re.S)
-    )
-    path.chmod(0o600)
-    return plait.connect(path, "c", timeout=15)
-
+from rig import CLUSTER, at, attempt, check, dev, kill, now, pid_of, run, up, verdict
+from routes import at_node
 
 up("--node-links", "--threads", "1", nodes=5)
 nodes = [f"arden-{number}" for number in range(5)]

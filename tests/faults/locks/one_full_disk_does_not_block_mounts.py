@@ -6,11 +6,9 @@ full disk."""
 
 import contextlib
 import os
-import re
 import shutil
 import sys
 import time
-from pathlib import Path
 
 from rig import (
     CLUSTER,
@@ -20,14 +18,12 @@ from rig import (
     at,
     attempt,
     check,
-    config,
     dev,
     in_namespaces,
     inside,
     leave,
     now,
     pid_of,
-    plait,
     refused,
     run,
     spawn,
@@ -35,21 +31,11 @@ from rig import (
     up,
     verdict,
 )
+from routes import at_node
 
 if not inside():
     leave(in_namespaces("-m", "control" if "control" in sys.argv else "trigger"))
 CONTROL = inside() == "control"
-
-
-def at_node(node):
-    """A session whose client file lists only this node."""
-    address = re.search(r'bind = "(.*)"', (CLUSTER / node / "node.toml").read_text())[1]
-    path = CLUSTER / f"only-{node}.toml"
-    path.write_text(
-        re.sub(r"nodes = \[.*?\]", f'nodes = ["{address}"]', Path(config()).read_text(), count=1, flags=re.S)
-    )
-    path.chmod(0o600)
-    return plait.connect(path, "c", timeout=15)
 
 
 up("--threads", "1", nodes=7)

@@ -6,12 +6,10 @@ afterwards, unless a call failed. Control: the disk fills while nobody writes.""
 
 import contextlib
 import os
-import re
 import shutil
 import sys
 import threading
 import time
-from pathlib import Path
 
 from rig import (
     CLUSTER,
@@ -20,32 +18,20 @@ from rig import (
     at,
     attempt,
     check,
-    config,
     dev,
     leave,
     mount,
     now,
-    plait,
     refused,
     run,
     threads,
     up,
     verdict,
 )
+from routes import at_node
 
 threading.Timer(230, leave, (2, "expected the experiment to end; got a call that hangs")).start()
 CONTROL, FILES = "control" in sys.argv, 200
-
-
-def at_node(node):
-    """A session whose client file lists only this node."""
-    address = re.search(r'bind = "(.*)"', (CLUSTER / node / "node.toml").read_text())[1]
-    path = CLUSTER / f"only-{node}.toml"
-    path.write_text(
-        re.sub(r"nodes = \[.*?\]", f'nodes = ["{address}"]', Path(config()).read_text(), count=1, flags=re.S)
-    )
-    path.chmod(0o600)
-    return plait.connect(path, "c", timeout=15)
 
 
 def work(number):

@@ -8,21 +8,9 @@ import os
 import signal
 import sys
 import time
-from pathlib import Path
 
-from rig import CLUSTER, A, at, attempt, check, now, pid_of, run, spawn, up, verdict
-
-
-def hang(pid, *options):
-    """Makes strace hold some of a process's calls, and waits until it has attached to every thread."""
-    tracer, began = spawn(["strace", "-qf", "-o", os.devnull, *options, "-p", str(pid)]), now()
-    while True:
-        states = [attempt(path.read_text) for path in Path(f"/proc/{pid}/task").glob("*/status")]
-        if states and all(f"TracerPid:\t{tracer.pid}\n" in str(state) for state in states):
-            return tracer
-        assert tracer.poll() is None and now() < began + 10, "strace did not attach"
-        time.sleep(0.02)
-
+from rig import CLUSTER, A, at, attempt, check, now, pid_of, run, up, verdict
+from tracing import hang
 
 up("--retention", "2s", nodes=3)
 sessions = [at(timeout=20) for _ in range(24)]

@@ -5,11 +5,9 @@ stored data never return. The partition heals. The other copy is sound, so the j
 strace, which holds the reads."""
 
 import os
-import re
 import signal
 import sys
 import time
-from pathlib import Path
 
 from rig import (
     CLUSTER,
@@ -17,41 +15,16 @@ from rig import (
     at,
     attempt,
     check,
-    config,
     dev,
-    now,
     pid_of,
-    plait,
     refused,
     run,
-    spawn,
     timed,
     up,
     verdict,
 )
-
-
-def hang(pid, *options):
-    """Makes strace hold some of a process's calls, and waits until it has attached to every thread."""
-    tracer, began = spawn(["strace", "-qf", "-o", os.devnull, *options, "-p", str(pid)]), now()
-    while True:
-        states = [attempt(path.read_text) for path in Path(f"/proc/{pid}/task").glob("*/status")]
-        if states and all(f"TracerPid:\t{tracer.pid}\n" in str(state) for state in states):
-            return tracer
-        assert tracer.poll() is None and now() < began + 10, "strace did not attach"
-        time.sleep(0.02)
-
-
-def at_node(node):
-    """A session whose client file lists only this node."""
-    address = re.search(r'bind = "(.*)"', (CLUSTER / node / "node.toml").read_text())[1]
-    path = CLUSTER / f"only-{node}.toml"
-    path.write_text(
-        re.sub(r"nodes = \[.*?\]", f'nodes = ["{address}"]', Path(config()).read_text(), count=1, flags=re.S)
-    )
-    path.chmod(0o600)
-    return plait.connect(path, "c", timeout=15)
-
+from routes import at_node
+from tracing import hang
 
 up(sites="arden,brisk", nodes=3)
 session, data = at_node(A[0]), os.urandom(50_000)

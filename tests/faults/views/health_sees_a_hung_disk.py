@@ -5,23 +5,12 @@ node may stop. If it passes and that node stops, writes must go on. And whenever
 a job must be able to write. The control has no hung disk. The node whose disk hangs may exit. Needs strace,
 which holds the syncs."""
 
-import os
 import sys
 import time
 from pathlib import Path
 
-from rig import A, at, attempt, check, dev, now, pid_of, refused, run, spawn, up, verdict
-
-
-def hang(pid, *options):
-    """Makes strace hold some of a process's calls, and waits until it has attached to every thread."""
-    tracer, began = spawn(["strace", "-qf", "-o", os.devnull, *options, "-p", str(pid)]), now()
-    while True:
-        states = [attempt(path.read_text) for path in Path(f"/proc/{pid}/task").glob("*/status")]
-        if states and all(f"TracerPid:\t{tracer.pid}\n" in str(state) for state in states):
-            return tracer
-        assert tracer.poll() is None and now() < began + 10, "strace did not attach"
-        time.sleep(0.02)
+from rig import A, at, attempt, check, dev, now, pid_of, refused, run, up, verdict
+from tracing import hang
 
 
 def has_exited(pid):
