@@ -6,7 +6,6 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 
 - With two machines or the majority unheard, a write whose cause a restore took is acknowledged and stays hidden.
 - A batch is not mended if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
-- Just after a declared loss, a second `declare-lost` can take bytes that one node had sought in vain, and that another has in a copy which no sweep has checked since.
 - After a declared loss, the status can list writes to a restored file as void, though they count.
 - An added node's first disk can go unnoticed. See [witnesses](witnesses.md).
 
@@ -24,7 +23,6 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A mount's call that waits for a dead client's claim, for 10 s at most, holds up a rename, and that holds up all other calls.
 - Two processes in one mount can keep a `flock` from another mount for seconds.
 - `declare-lost` may take one round for each large write that a lost site had not shipped.
-- A revoked administrator's unchecked acts count as in force until they are undone. Revoking another site's node keys may block the link that would undo that, and `admin quota` may copy one of her limits.
 - `cp -r --delete` that replaces all files of an implicit directory gives `ESTALE` to programs inside it.
 - Surplus copies are given up only below the floor, so a site that an outage has filled stays full for the retention window.
 - Dask cannot read a data set that is a whole container.

@@ -59,7 +59,8 @@ impl Remote {
         remote.check().map(|()| remote)
     }
 
-    /// A client's revocation is left to the protocol, which can tell it why.
+    /// A client's revocation is left to the protocol, which can tell it why. A node's counts only once it is for good:
+    /// it could otherwise cut the links that would bring word that its author is revoked.
     pub fn check(&mut self) -> io::Result<()> {
         let changes = self.trust.changes.load(Ordering::Acquire);
         if changes == self.judged {
@@ -71,7 +72,7 @@ impl Remote {
         let trusted = if is_node { &keys.authorities } else { &keys.of_clients };
         let flaw = if !trusted.contains(issuer) {
             CertificateError::UnknownIssuer
-        } else if is_node && policy.revokes(&peer.subject(), credential) {
+        } else if is_node && policy.revokes_for_good(&peer.subject(), credential) {
             CertificateError::Revoked
         } else {
             self.judged = changes;

@@ -80,12 +80,17 @@ impl Command {
             }
             Self::Quota { place, container, bytes, files } => {
                 let everyone = Everyone::open(&place.dir)?;
-                let (policy, silent) = everyone.policy().await?;
+                let (heard, silent) = everyone.policy().await?;
+                let (policy, has_both) = (heard.in_force(), bytes.is_some() && files.is_some());
                 let Some(container) = container else { return list_quotas(&policy) };
                 ensure!(
-                    silent.is_empty() || (bytes.is_some() && files.is_some()),
+                    silent.is_empty() || has_both,
                     "{} did not answer, and may have another limit that this would lift: give both --bytes and --files",
                     silent.join(", ")
+                );
+                ensure!(
+                    heard.quotas.get(&container) == policy.quotas.get(&container) || has_both,
+                    "the present limits were set at a site that has restarted, and may yet be undone: give both --bytes and --files"
                 );
                 let QuotaSetting { set, mut quota } =
                     policy.quotas.get(&container).copied().unwrap_or_default();

@@ -104,7 +104,7 @@ impl Everyone {
         self.ask(&relays, &read).await?.into_iter().try_for_each(|(_, outcome)| outcome)?;
         let heard: BTreeSet<_> = answers.iter().filter(|(_, it)| it.is_ok()).map(|(it, _)| it.site).collect();
         let silent = self.deployment.topology().live_sites().filter(|site| !heard.contains(&site.id));
-        Ok((policy.into_inner().in_force(), silent.map(|site| site.name.as_str()).collect()))
+        Ok((policy.into_inner(), silent.map(|site| site.name.as_str()).collect()))
     }
 
     /// Sends the amendment to every node, with all of the directory's revocations, and says who confirmed it.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plait_model::access::{Bearer, Policy, Quota, Setters};
+use plait_model::access::{Bearer, Policy, Quota, Setters, Subject};
 use plait_model::{Container, LaneId, Offset, codec, limits};
 
 use super::canvass::Canvasses;
@@ -24,8 +24,8 @@ const GIVE_UP_AFTER: Duration = ms(9000);
 const MOST_EACH: usize = 256;
 
 enum Awaited {
-    /// The policy, on this node's disk.
-    Saved,
+    /// The policy, on this node's disk, with these revocations for good.
+    Saved(Box<Policy>),
     Count(Container, Quota, u64),
 }
 
@@ -44,6 +44,13 @@ fn waiting_lanes(cx: &Context, voter: &Voter) -> BTreeMap<LaneId, Offset> {
     let is_beyond =
         |&(lane, end): &(LaneId, Offset)| lane.author().site == cx.me.site && end > known.upto(lane);
     holding.chain(stored.filter(is_beyond).filter(|_| has_no_views(cx, voter))).collect()
+}
+
+/// Its revocations of nodes' keys. Those are enforced only once their author has been checked.
+fn of_nodes(acts: &Policy) -> Box<Policy> {
+    let mut revoked_before = acts.revoked_before.clone();
+    revoked_before.retain(|subject, _| matches!(subject, Subject::Node(_)));
+    Box::new(Policy { revoked_before, ..Policy::default() })
 }
 
 /// Adds an operator's revocations and quotas to the node's.
@@ -91,10 +98,13 @@ impl Calls {
                 let policy = Policy { secrets: Default::default(), ..Policy::clone(&cx.policy) };
                 cx.finish(caller, Ok(Value::Policy(Box::new(policy)).into()));
             }
-            Call::Amend(amendment) => match amend(cx, voter, gossip, amendment, who.bearer()) {
-                Ok(()) => _ = self.waiting.insert(caller, (Awaited::Saved, cx.now)),
-                Err(error) => cx.finish(caller, Err(error)),
-            },
+            Call::Amend(amendment) => {
+                let awaited = Awaited::Saved(of_nodes(&amendment));
+                match amend(cx, voter, gossip, amendment, who.bearer()) {
+                    Ok(()) => _ = self.waiting.insert(caller, (awaited, cx.now)),
+                    Err(error) => cx.finish(caller, Err(error)),
+                }
+            }
             Call::Vouch(revocations) => match amend(cx, voter, gossip, revocations, who.bearer()) {
                 Ok(()) => return Some(Call::Vouch(Policy::default())),
                 Err(error) => cx.finish(caller, Err(error)),
@@ -128,7 +138,10 @@ impl Calls {
     pub fn advance(&mut self, cx: &mut Context, gossip: &Gossip, accounts: &Accounts) {
         self.waiting.retain(|&caller, (awaited, since)| {
             let (value, trouble) = match awaited {
-                Awaited::Saved => {
+                Awaited::Saved(of_nodes) if !cx.policy.includes(of_nodes) => {
+                    (None, "its site has restarted, and shuts out no node's key until it has heard another")
+                }
+                Awaited::Saved(_) => {
                     (gossip.is_saved().then_some(Value::Nothing), "the node could not save the policy")
                 }
                 Awaited::Count(container, quota, ticket) => {
