@@ -134,8 +134,12 @@ pub fn describe(
     let shortages = Census::of_active(cx, roster, Presence::Up).shortages(cx, roster, cut);
     let due = due(cx, roster, sites, (&written, &catch_up.goal), &held_back, &needs);
     let mut missing = absent(cx, sites, &written, due.iter().map(|(&lane, &end)| (lane, 0..end)).collect());
-    // The bytes that only a held-back log names are listed with that log.
-    let late: LaneRanges = late.hopeless.values().flat_map(LaneRanges::iter).collect();
+    // The bytes that a held-back log names are listed with that log, if it is listed.
+    let is_listed = |&(lane, log): &(LaneId, LogId)| {
+        held_back.iter().any(|it| it.log == log && it.lane == lane.to_string())
+    };
+    let late = late.hopeless.iter().filter(|(log, _)| is_listed(log));
+    let late: LaneRanges = late.flat_map(|(_, lacks)| lacks.iter()).collect();
     missing.extend(listed(census::gone(cx, roster).without(&late).iter()));
     let strays = held_beyond(roster, &written).into_iter().filter(|it| it.1.author().site == cx.me.site);
     let before_strays =
@@ -325,7 +329,9 @@ fn due(
     let mut ends = written.clone();
     // The bar may come from a site that is gone, and reads wait for it.
     let cuts = sites.others.values().map(|other| &other.cut).chain([&cx.floor.pledge.bar]);
-    let cuts = cuts.map(|cut| &**cut).chain([goal]);
+    // A site that has forgotten what it published would wait for that at its next restart.
+    let recalled = cx.cuts.elsewhere.0.iter().filter(|(site, _)| sites.is_reachable(cx.now, **site));
+    let cuts = cuts.chain(recalled.map(|(_, cut)| cut)).map(|cut| &**cut).chain([goal]);
     let elsewhere = cuts.flat_map(|cut| &cut.lanes).map(|(&lane, cut)| (lane, cut.upto));
     let awaited =
         held.iter().flat_map(|log| &log.waits_for).filter_map(|it| Some((it.lane.parse().ok()?, it.offset)));
