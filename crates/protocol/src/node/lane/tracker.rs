@@ -215,6 +215,16 @@ impl Tracker {
         self.upto = offset;
     }
 
+    /// Has the needs read again of each log that has one in `lost`. They may come from records that no longer count.
+    pub fn forget(&mut self, lost: &Range<Offset>) {
+        self.logs.append(&mut self.resting);
+        for Queue { needs, .. } in self.logs.values_mut() {
+            if needs.iter().any(|need| need.from < lost.end && lost.start < need.end) {
+                *needs = [unknown(needs[0].from..self.upto)].into();
+            }
+        }
+    }
+
     /// The lowest range whose needs should be read again.
     pub fn wanted_scan(&self) -> Option<Range<Offset>> {
         let unknown = self.logs.values().filter_map(Queue::next_unknown);
