@@ -27,6 +27,7 @@ mod stalls;
 mod stranded;
 mod surplus;
 mod timeouts;
+mod traces_of_loss;
 mod traps;
 mod unshown;
 mod wan;

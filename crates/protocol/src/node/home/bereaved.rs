@@ -44,12 +44,14 @@ pub struct Bereaved {
 
 const LOST_WRITES: &str = "its site has lost every copy of writes that it had not flushed";
 
-/// Whether neither `cut` nor any disk has the lane up to `end`.
-fn is_gone(cx: &Context, cut: &Cut, (lane, end): (LaneId, Offset)) -> bool {
-    let last = end.saturating_sub(1);
-    cut.upto(lane) < end
-        && !cx.directory.is_authored(lane)
-        && cx.directory.holders(lane).all(|(_, ranges)| ranges.run_from(last) <= last)
+impl Context {
+    /// Whether neither `cut` nor any disk has the lane up to `end`.
+    pub fn is_gone(&self, cut: &Cut, (lane, end): (LaneId, Offset)) -> bool {
+        let last = end.saturating_sub(1);
+        cut.upto(lane) < end
+            && !self.directory.is_authored(lane)
+            && self.directory.holders(lane).all(|(_, ranges)| ranges.run_from(last) <= last)
+    }
 }
 
 /// The parts of the site's own lanes that `deps` name, and that its cut lacks and none of its nodes is known to hold.
@@ -96,7 +98,7 @@ fn must_wait(cx: &Context, turn: &Turn, directory: Knowledge) -> bool {
 
 /// What the session's views must cover, and neither `cut` nor any disk has.
 fn loss(cx: &Context, cut: &Cut, basis: &Basis) -> Option<&'static str> {
-    if basis.own.iter().any(|&Position { lane, end, .. }| is_gone(cx, cut, (lane, end))) {
+    if basis.own.iter().any(|&Position { lane, end, .. }| cx.is_gone(cut, (lane, end))) {
         Some(LOST_WRITES)
     } else if basis.marks.iter().any(|&mark| !cut.covers_name(mark)) {
         Some("its site has lost its disks, and no other site is known to have all that it had read")
@@ -146,7 +148,7 @@ impl Bereaved {
         }
         let Some((_, cut)) = &cx.cuts.published else { return Vec::new() };
         let is_doomed = |turn: &Turn| match turn {
-            Turn::Write(op) => unfounded(cx, &op.deps).any(|cause| is_gone(cx, cut, cause)),
+            Turn::Write(op) => unfounded(cx, &op.deps).any(|cause| cx.is_gone(cut, cause)),
             _ => false,
         };
         let doomed = self.detained.iter().filter(|(_, turns)| is_doomed(&turns[0]));

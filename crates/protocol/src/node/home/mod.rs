@@ -320,7 +320,7 @@ impl Home {
         }
         self.openings.clock.tick(cx, voter);
         self.writes.tick(cx, voter);
-        self.locks.tick(cx);
+        self.locks.tick(cx, voter);
         self.reads.tick(cx, voter);
         if let Some((conn, cut)) = self.reads.slow_view(cx)
             && let Some(client) = self.clients.get(&conn)

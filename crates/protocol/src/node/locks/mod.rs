@@ -315,10 +315,10 @@ impl Locks {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         if self.panels.is_some() || cx.doubt.is_none() {
             let panels = self.panels(cx);
-            self.voter.tick(cx, &panels);
+            self.voter.tick(cx, &panels, voter);
             self.polls.tick(cx, &panels);
         }
     }

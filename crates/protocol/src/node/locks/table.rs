@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use plait_model::{Cut, NodeId, SessionId};
+use plait_model::{Cut, NodeId, Position, SessionId};
 
 use crate::wire::locks::*;
 use crate::{Now, ms};
@@ -327,7 +327,12 @@ impl Table {
     }
 
     /// Forgets the ended holds whose writes are in `floor`, and expires the abandoned ones.
-    pub fn sweep(&mut self, floor: &Cut, is_ours: impl Fn(LockId) -> bool) {
+    pub fn sweep(
+        &mut self,
+        floor: &Cut,
+        is_ours: impl Fn(LockId) -> bool,
+        is_gone: impl Fn(Position) -> bool,
+    ) {
         let mut expired = self.entries.values().filter(|entry| entry.hold.expired.is_some()).count();
         let mut abandoned = Vec::new();
         self.entries.retain(|&(lock, session), entry| {
@@ -340,7 +345,8 @@ impl Table {
                 return true;
             }
             entry.hold.wrote.take_if(|wrote| floor.contains(*wrote));
-            if entry.hold.wrote.take_if(|_| silence > ABANDONED).is_some() {
+            let is_hopeless = |wrote: &mut _| silence > ABANDONED || (silence > LINGER && is_gone(*wrote));
+            if entry.hold.wrote.take_if(is_hopeless).is_some() {
                 // It may never be published. A roundup can tell that from a long backlog.
                 entry.need(Proof::All, self.next_proof);
             }

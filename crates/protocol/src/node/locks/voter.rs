@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use plait_model::{Cut, CutName, NodeId, SessionId};
+use plait_model::{Cut, CutName, NodeId, Position, SessionId};
 
 use super::panels::Panels;
 use super::recovery::Recovery;
@@ -206,7 +206,7 @@ impl LockVoter {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, panels: &Panels) {
+    pub fn tick(&mut self, cx: &mut Context, panels: &Panels, voter: &Voter) {
         self.table.clock += (cx.now - std::mem::replace(&mut self.ticked, cx.now)).min(ms(250));
         if matches!(self.phase, Phase::Unasked) && cx.doubt.is_none() && cx.is_caught_up() {
             // The next node may stop before any holder asks.
@@ -217,7 +217,10 @@ impl LockVoter {
             self.floor = next.or(self.floor.take());
             // Others may yet ask which holds have ended under the former panels.
             let is_ours = |lock| self.former_size.is_some() || panels.of(lock).contains(&cx.me);
-            self.floor.iter().for_each(|(_, cut)| self.table.sweep(cut, is_ours));
+            let knows_all = voter.is_quorate(cx) && voter.has_recalled_all();
+            let published = cx.cuts.published.as_ref().filter(|_| knows_all);
+            let is_gone = |at: Position| published.is_some_and(|(_, cut)| cx.is_gone(cut, (at.lane, at.end)));
+            self.floor.iter().for_each(|(_, cut)| self.table.sweep(cut, is_ours, is_gone));
             self.table.settle(|passage| cx.topology.member(passage.home).is_none());
             for (home, process) in self.table.awaited() {
                 cx.send(home, Message::Locks(LockMessage::Settle { process }));

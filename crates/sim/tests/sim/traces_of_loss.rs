@@ -1,0 +1,116 @@
+//! Word of a write can outlast its every copy. Nothing may then wait for it in silence.
+
+use plait_client::{Error, LockKey, LockKind, Path, Span};
+use plait_model::SiteId;
+use plait_protocol::wire::peer::Message;
+use plait_sim::{Crash, Fullness, node};
+
+use crate::restarts::restart_site;
+use crate::*;
+
+const HERE: SiteId = SiteId(0);
+
+#[test]
+fn a_loss_that_only_another_sites_disks_know_of_is_listed() {
+    case(&[THREE, THREE, THREE], async |sim| {
+        let (witness, other) = (SiteId(1), SiteId(2));
+        let (disks, witnesses) = (back_up(sim, 0), sim.world().nodes_of(witness));
+        let apart = sim.world().lose(move |from, to, _| (from.site == other) != (to.site == other));
+        let unshipped = stop_shipping(sim, |_| true);
+        publish(sim, node(0, 0), "f", "lost").await;
+        sim.sleep(SOON).await;
+        witnesses.iter().for_each(|&node| sim.world().end_process(node, Crash::PowerLoss));
+        restore(sim, disks);
+        sim.world().heal([apart, unshipped]);
+        sim.sleep(SOON).await;
+        assert_eq!(read(sim, node(0, 0), "f").await, None);
+        witnesses.iter().for_each(|&node| sim.world().start(node));
+        sim.sleep(AGES).await;
+        let status = sim.status_of(witness).await.unwrap();
+        assert!(!status.caught_up && !status.missing.is_empty(), "{status:?}");
+
+        sim.declare_lost(&status).await;
+        sim.world().isolate(other);
+        restart_site(sim, HERE);
+        sim.sleep(SOON).await;
+        assert_eq!(read(sim, node(0, 0), "f").await, None);
+    });
+}
+
+async fn ship_the_start_of_a_rename(sim: &Sim) {
+    let client = open(sim, node(0, 0)).await;
+    fill_large_dir(&client, "from").await;
+    sim.sleep(SOON).await;
+    let mut runs = 0;
+    sim.world().lose(move |_, _, message| {
+        let is_rename = matches!(message, Message::Shipped { run, .. } if run.lane.is_bulk());
+        runs += u32::from(is_rename);
+        is_rename && runs > 1
+    });
+    client.rename("from", "to").await.unwrap();
+    client.session.close().await.unwrap();
+}
+
+#[test]
+fn lost_bytes_are_listed_though_an_unfinished_rename_names_them() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let there = SiteId(1);
+        fill(sim, there.0, Fullness::Small);
+        sim.sleep(SOON).await;
+        ship_the_start_of_a_rename(sim).await;
+        sim.sleep(SOON).await;
+        sim.world().destroy_site(HERE);
+        fill(sim, there.0, Fullness::Roomy);
+        sim.sleep(AGES).await;
+        sim.declare_lost(&sim.status_of(there).await.unwrap()).await;
+        sim.retire(HERE).await;
+        sim.sleep(AGES * 2).await;
+        sim.declare_lost(&sim.status_of(there).await.unwrap()).await;
+        sim.sleep(AGES).await;
+        let read = open(sim, node(1, 0)).await.get("from/0").await;
+        assert!(matches!(read, Err(Error::Lost(_))), "{read:?}");
+    });
+}
+
+#[test]
+fn a_keeper_holds_no_log_back_for_records_that_are_declared_lost() {
+    for order in [[0, 1, 2], [2, 1, 0]] {
+        case(&[THREE, THREE], async move |sim| {
+            ship_the_start_of_a_rename(sim).await;
+            let dependent = open(sim, node(0, 1)).await;
+            dependent.session.create_snapshot("renamed").await.unwrap();
+            dependent.put("effect", "data").await.unwrap();
+            sim.sleep(SOON).await;
+            sim.world().destroy_site(HERE);
+            // The keeper reads what the log needs from the last holder, which then loses its disk too.
+            for number in order {
+                restart_with(sim, node(1, number), None);
+                sim.sleep(AGES).await;
+            }
+            sim.settle().await;
+            assert_eq!(read(sim, node(1, 0), "effect").await.unwrap(), "data");
+        });
+    }
+}
+
+#[test]
+fn a_lock_does_not_wait_for_a_write_that_no_disk_has() {
+    case(&[Shape::of(5)], async |sim| {
+        let key = LockKey::new(LockKind::File, &Path::file("f").unwrap());
+        let holder = open(sim, node(0, 0)).await;
+        assert!(holder.session.try_lock(key, Span::whole(true)).await.unwrap().is_none());
+        let unpublished = sim.world().lose(|_, _, message| {
+            !matches!(message, Message::Copy { .. } | Message::Copied { .. } | Message::Locks(_))
+        });
+        holder.put("f", "lost").await.unwrap();
+        holder.session.unlock(key, Vec::new()).await.unwrap();
+        holder.kill();
+        for (node, _) in back_up(sim, 0).into_iter().filter(|(_, disk)| disk.sound().next().is_some()) {
+            restart_with(sim, node, None);
+        }
+        sim.world().heal([unpublished]);
+        sim.sleep(AGES * 2).await;
+        let next = open(sim, node(0, 0)).await;
+        assert!(next.session.try_lock(key, Span::whole(true)).await.unwrap().is_none());
+    });
+}
