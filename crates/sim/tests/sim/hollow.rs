@@ -272,3 +272,19 @@ fn a_search_for_bytes_passes_over_holders_that_have_fallen_silent() {
         assert!(sought[0].get() > 0 && sought[1].get() == 0, "{sought:?}");
     });
 }
+
+#[test]
+#[should_panic(expected = "a site with room shows a file that it cannot read")]
+fn a_site_with_room_reads_what_a_full_one_has_relayed() {
+    unsettled_case(&[THREE, THREE, THREE], async |sim| {
+        let [here, there] = [LARGE, SiteId(2)].map(|site| sim.world().nodes_of(site));
+        publish(sim, node(0, 0), "f", "old").await;
+        fill(sim, SMALL.0, Fullness::Small);
+        sim.sleep(SOON).await;
+        sim.world().cut(&here, &there);
+        publish(sim, node(0, 0), "f", "new").await;
+        sim.sleep(AGES).await;
+        let read = open(sim, node(2, 0)).await.get("f").await;
+        assert!(read.is_ok(), "a site with room shows a file that it cannot read: {read:?}");
+    });
+}
