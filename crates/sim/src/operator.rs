@@ -98,7 +98,8 @@ impl Sim {
             status if status.waiting.is_some() && self.world().sites().len() == 1 => Ok(false),
             status if status.short_of_copies_bytes > 0 || !status.index_complete => {
                 // Bytes that only a destroyed site had are listed as missing once it is retired.
-                if self.now() > began + PATIENCE / 2 && self.world().oracle.has_lost_data() {
+                if self.now() > began + PATIENCE / 2 && self.world().oracle.needs_a_destroyed_site(node.site)
+                {
                     self.retire_destroyed().await;
                 }
                 Err(format!("{status:?}"))

@@ -5,10 +5,11 @@ use std::ops::Range;
 
 use plait_model::batch::Batch;
 use plait_model::ranges::LaneRanges;
-use plait_model::{LaneId, NodeId, Offset, Ranges, SiteId};
+use plait_model::{Block, Cut, LaneId, NodeId, Offset, Ranges, SiteId};
 use plait_protocol::Now;
 
 use super::Oracle;
+use super::durable::LATELY;
 
 /// What one disk has synced.
 #[derive(Clone, Default)]
@@ -35,6 +36,18 @@ impl Contents {
             rotten.remove(whole);
         }
         dropped
+    }
+
+    /// Takes whole batches away, and gives the sound bytes that it had of them.
+    fn release(&mut self, lane: LaneId, ranges: &Ranges) -> Ranges {
+        let (bytes, rotten) = (self.bytes.entry(lane).or_default(), self.rotten.entry(lane).or_default());
+        let had: Ranges = ranges.iter().flat_map(|range| bytes.within(range)).collect();
+        let sound = had.without(rotten);
+        for range in ranges.iter() {
+            bytes.remove(range.clone());
+            rotten.remove(range);
+        }
+        sound
     }
 
     pub fn rot(&mut self, lane: LaneId, range: Range<Offset>) {
@@ -79,31 +92,34 @@ pub struct Disks {
 }
 
 impl Oracle {
-    /// The node has given up these batches. Enough other machines must have them, unless injected faults took those.
-    pub fn released(&mut self, node: NodeId, lane: LaneId, ranges: &Ranges) {
+    /// The node, whose disk has `cut`, has given up these batches. Enough other machines must have them, with the live
+    /// bytes that it had, unless injected faults took those.
+    pub fn released(&mut self, node: NodeId, lane: LaneId, ranges: &Ranges, cut: Option<&Cut>) {
         let Some(disk) = self.disks.present.get_mut(&node) else { return };
+        let dropped = disk.release(lane, ranges);
+        let since = self.now.saturating_sub(LATELY);
+        let is_kept = |range: Range<Offset>| {
+            let holders = self.disks.seeming_holders(node.site, lane, &range, since).filter(|&it| it != node);
+            let machines: BTreeSet<_> = holders.map(|it| self.copies.machine(it)).collect();
+            let is_kept = machines.len() >= self.copies_due(node.site, lane);
+            assert!(is_kept, "kept: {node} gave up {range:?} of lane {lane}, which only {machines:?} have");
+        };
         for range in ranges.iter() {
-            disk.bytes.entry(lane).or_default().remove(range.clone());
-            disk.rotten.entry(lane).or_default().remove(range);
+            let ends = self.copies.ends_before(lane, range.end).filter(|&end| end > range.start);
+            ends.for_each(|end| is_kept(end - 1..end));
         }
-        for range in ranges.iter() {
-            self.checks.count("surplus copies");
-            for end in self.copies.ends_before(lane, range.end).filter(|&end| end > range.start) {
-                let (since, last) = (self.now.saturating_sub(super::durable::LATELY), end - 1..end);
-                let former = self.disks.former.iter().filter(|it| it.0 != node && it.2 >= since);
-                let disks = self.disks.present.iter().chain(former.map(|(node, disk, _)| (node, disk)));
-                let holders = disks.filter(|(it, disk)| {
-                    it.site == node.site
-                        && disk.seems_to_have(lane, &last)
-                        && !disk.knew_of_damage(lane, &last, since)
-                });
-                let machines: BTreeSet<_> = holders.map(|(&it, _)| self.copies.machine(it)).collect();
-                assert!(
-                    machines.len() >= self.copies_due(node.site, lane),
-                    "kept: {node} gave up lane {lane} at {end}, which only {machines:?} have"
-                );
+        let was_here = |block: &Block| block.lane == lane && dropped.covers(&block.range());
+        let shown = self.reached(|site| site == node.site);
+        for (op, record) in self.history.records().filter(|(_, it)| it.blocks().any(|it| was_here(&it))) {
+            if shown.has(op) && !record.lost {
+                self.live_blocks(op, record, &shown)
+                    .into_iter()
+                    .filter(was_here)
+                    .for_each(|it| is_kept(it.range()));
             }
         }
+        self.checks.count("surplus copies");
+        self.check_freeing(node, lane, &dropped, cut);
     }
 
     /// The node is being told that this batch is damaged.
@@ -118,17 +134,41 @@ impl Disks {
         self.present.iter().filter(move |(_, disk)| disk.has(lane, range)).map(|(&node, _)| node)
     }
 
+    /// Those that have had it from `since` on, whichever disks they were given.
+    pub fn holders_since(
+        &self,
+        lane: LaneId,
+        range: &Range<Offset>,
+        since: Now,
+    ) -> impl Iterator<Item = NodeId> {
+        self.holders(lane, range).filter(move |&node| {
+            let mut former = self.former.iter().filter(|it| it.0 == node && it.2 >= since);
+            former.all(|(_, disk, _)| disk.has(lane, range))
+        })
+    }
+
     pub fn has_lost_one(&self, site: SiteId) -> bool {
         self.former.iter().any(|(node, ..)| node.site == site)
     }
 
-    /// Whether the site has had the bytes, or on a disk that was taken away or found damaged from `since` on.
+    /// The site's nodes that have the bytes, or had them on a disk that was taken away or found damaged from `since` on.
+    fn seeming_holders(
+        &self,
+        site: SiteId,
+        lane: LaneId,
+        range: &Range<Offset>,
+        since: Now,
+    ) -> impl Iterator<Item = NodeId> {
+        let former = self.former.iter().filter(move |it| it.2 >= since).map(|(node, disk, _)| (node, disk));
+        let disks = self.present.iter().chain(former).filter(move |(node, _)| node.site == site);
+        disks
+            .filter(move |(_, disk)| {
+                disk.seems_to_have(lane, range) && !disk.knew_of_damage(lane, range, since)
+            })
+            .map(|(&node, _)| node)
+    }
+
     pub fn seemed_to_have(&self, site: SiteId, lane: LaneId, range: &Range<Offset>, since: Now) -> bool {
-        let former = self.former.iter().filter(|it| it.2 >= since).map(|(node, disk, _)| (node, disk));
-        self.present
-            .iter()
-            .chain(former)
-            .filter(|(node, disk)| node.site == site && disk.seems_to_have(lane, range))
-            .any(|(_, disk)| !disk.knew_of_damage(lane, range, since))
+        self.seeming_holders(site, lane, range, since).next().is_some()
     }
 }

@@ -97,7 +97,7 @@ impl Oracle {
     }
 
     /// All that any of these sites has ever taken into a cut.
-    fn reached(&self, is_asked: impl Fn(SiteId) -> bool) -> OpSet {
+    pub(super) fn reached(&self, is_asked: impl Fn(SiteId) -> bool) -> OpSet {
         let mut cut = Cut::default();
         self.newest.iter().filter(|(site, _)| is_asked(**site)).for_each(|(_, newest)| cut.join(newest));
         self.passed(&cut)
@@ -188,7 +188,7 @@ impl Oracle {
         }
     }
 
-    fn check_freeing(&mut self, node: NodeId, lane: LaneId, dropped: &Ranges, cut: Option<&Cut>) {
+    pub(super) fn check_freeing(&mut self, node: NodeId, lane: LaneId, dropped: &Ranges, cut: Option<&Cut>) {
         let is_hit = |block: &Block| {
             block.lane == lane
                 && dropped.bytes_within(block.range()) > 0
@@ -202,19 +202,19 @@ impl Oracle {
         let (is_safe, is_flushed) = (self.safe_ones(), self.flushed_ones());
         let (shown, snapshots) = (self.reached(|site| site == node.site), self.snapshots_in(cut));
         let (own, mut is_undone) = (Arc::new(cut.cloned().unwrap_or_default()), false);
-        let on_disk = [self.passed(&own), self.within(&own.clone().into())];
         for (op, record) in hit {
             let needs = |shown: &OpSet| self.live_blocks(op, record, shown).iter().any(is_hit);
             let what = format_args!("{node} has freed {dropped:?} of {lane}, of {:?}", record.path);
             let key = self.history.ops[op].key;
+            // A lost record may have superseded it, and a lost rename keeps no write in a late file.
+            let shows =
+                |cut: &Arc<Cut>| needs(&self.passed(cut)) && needs(&self.within_at(cut, &record.path));
             // All that a site has ever shown is no view once disks have gone back or ranges are declared lost.
-            let is_live = needs(&shown) && (self.disks.damaged.is_none() || on_disk.iter().all(needs));
+            let is_live = needs(&shown) && (self.disks.damaged.is_none() || shows(&own));
             let is_shown = !record.lost && cut.is_some_and(|cut| cut.contains(record.at));
             assert!(!is_shown || !is_live, "freed: {what}, which its cut shows from {key:?}");
             for (name, cut) in snapshots.iter().filter(|(_, cut)| !record.lost && cut.contains(record.at)) {
-                // A rename that is declared lost keeps no write in a late file.
-                let is_kept = [self.passed(cut), self.within(&cut.clone().into())].iter().all(needs);
-                assert!(!is_kept, "freed: {what}, which the snapshot {name:?} shows");
+                assert!(!shows(cut), "freed: {what}, which the snapshot {name:?} shows");
             }
             if !is_live && needs(&shown) {
                 is_undone = true;
@@ -300,14 +300,16 @@ impl Oracle {
             paths
         };
         let mut hollow = paths(&|record| record.blocks().any(is_lost));
-        // Another attempt may still have them.
-        for (op, sound) in paths(&|record| !record.blocks().any(is_lost)) {
+        // Another attempt may still have them, once a cut has taken it.
+        let is_taken = |at| self.sites.iter().any(|&site| self.newest_cut(site).contains(at));
+        for (op, sound) in paths(&|record| is_taken(record.at) && !record.blocks().any(is_lost)) {
             hollow.entry(op).and_modify(|paths| paths.retain(|path| !sound.contains(path)));
         }
         hollow.retain(|_, paths| !paths.is_empty());
         let sparse = paths(&|record| record.pieces.iter().any(|it| it.size() > 0 && it.block().is_none()));
         (self.files.hollow, self.files.sparse) = (hollow, sparse);
-        (self.files.lost_freight, self.files.has_losses) = (freight, !self.lost.is_empty());
+        let orphans = self.history.orphans.iter().map(|op| self.history.ops[op].key).collect();
+        (self.files.lost_freight, self.files.orphans) = (freight, orphans);
     }
 
     /// An operator has declared ranges lost, which excuses nothing that a flush still covers.
@@ -367,6 +369,17 @@ impl Oracle {
             self.batches_beyond(site, |_| true).next().is_some() || self.is_beyond(site, |_| true)
         };
         self.disks.damaged.is_some() && self.sites.iter().any(has_lost)
+    }
+
+    /// Whether the site shows bytes that no disk has, and that a destroyed site had.
+    pub fn needs_a_destroyed_site(&self, site: SiteId) -> bool {
+        let shown = self.reached(|it| it == site);
+        let went_with_one = |block: &Block| {
+            let had = |&site: &SiteId| self.disks.seemed_to_have(site, block.lane, &block.range(), Now::ZERO);
+            !self.exists(block.lane, &block.range()) && self.destroyed.iter().any(had)
+        };
+        let mut records = self.history.records().filter(|(op, it)| shown.has(*op) && !it.lost);
+        records.any(|(op, it)| self.live_blocks(op, it, &shown).iter().any(went_with_one))
     }
 
     /// Whether that was more than a batch that was never sealed.

@@ -1,6 +1,6 @@
 //! What files hold at a view, worked out the slow and obvious way from the calls that were made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use plait_model::late::{self, Writes};
@@ -201,7 +201,8 @@ pub struct Files {
     pub sparse: BTreeMap<OpId, Vec<Path>>,
     /// The paths from which each rename took bytes that were declared lost afterwards, and when.
     pub lost_freight: BTreeMap<(OpId, Path), Time>,
-    pub has_losses: bool,
+    /// The keys of what is declared lost, and of its causal past. Only those may be absent under their effects.
+    pub orphans: BTreeSet<OrderKey>,
 }
 
 /// A rename or a copy, of a file or a directory.
@@ -351,11 +352,10 @@ impl Files {
         let is_moved = |key| entries.iter().any(|(.., entry)| entry.moves(key));
         let is_lost = |born| {
             let is_hollow = |op| self.hollow.get(&op).is_some_and(|paths| paths.contains(path));
-            let beginning = entries.iter().find(|&&(key, ..)| key == born);
-            self.has_losses
-                && beginning.is_none_or(|&(_, op, it)| {
-                    matches!(it, Entry::Effect(Effect::Put(_), _)) && is_hollow(op)
-                })
+            match entries.iter().find(|&&(key, ..)| key == born) {
+                Some(&(_, op, it)) => matches!(it, Entry::Effect(Effect::Put(_), _)) && is_hollow(op),
+                None => self.orphans.contains(&born),
+            }
         };
         let mut state = State::default();
         for &(key, op, entry) in entries.iter().filter(|&&(key, ..)| !is_moved(key)) {
@@ -407,5 +407,25 @@ impl Files {
         };
         let renames = self.entries(path).filter(matters).map(|(_, op, _)| op);
         renames.chain(state.writers()).chain(state.delete).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_loss_of_its_own_beginning_voids_a_write_to_an_open_file() {
+        let (mut files, path) = (Files::default(), Path::file("f").unwrap());
+        let key = |time| OrderKey { time, session: 1 };
+        let append = Effect::ToFile(key(2), Effect::Append("c".into()).into());
+        for (op, effect) in [Effect::Put("a".into()), Effect::Put("b".into()), append].into_iter().enumerate()
+        {
+            files.add(path.clone(), key(op as Time + 1), op, effect, Attrs::default());
+        }
+        for (orphan, bytes) in [(9, "ac"), (2, "a")] {
+            files.orphans = [key(orphan)].into();
+            assert_eq!(files.state(&path, |op| op != 1).bytes(), bytes.as_bytes());
+        }
     }
 }

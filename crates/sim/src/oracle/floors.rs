@@ -43,6 +43,14 @@ impl Oracle {
         ops
     }
 
+    /// Those, and the partly lost ones that have a record left at `path`.
+    pub(super) fn within_at(&self, cut: &Arc<Cut>, path: &Path) -> OpSet {
+        let mut ops = self.within(&cut.clone().into());
+        let is_left = |record: &Record| record.path == *path && !record.lost && cut.contains(record.at);
+        ops.extend(self.history.records().filter(|(_, record)| is_left(record)).map(|(op, _)| op));
+        ops
+    }
+
     fn is_writer(&self, path: &Path, op: OpId, among: impl Fn(OpId) -> bool) -> bool {
         self.files
             .places(path, op)

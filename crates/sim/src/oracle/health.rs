@@ -68,6 +68,8 @@ struct Site {
     started: BTreeSet<NodeId>,
     /// Nodes whose index has gone back, and that need not have rebuilt it.
     reindexing: BTreeSet<NodeId>,
+    /// Those started ones that were given a disk which has never caught up. They speak for nothing.
+    blank: BTreeSet<NodeId>,
     has_ever_caught_up: bool,
     was_added: bool,
     /// So it may show records whose bytes only other sites have.
@@ -104,6 +106,11 @@ impl Oracle {
     pub fn started(&mut self, node: NodeId) {
         self.struck(node);
         self.health.sites.entry(node.site).or_default().started.insert(node);
+    }
+
+    pub(super) fn note_disk(&mut self, node: NodeId, is_blank: bool) {
+        let blank = &mut self.health.sites.entry(node.site).or_default().blank;
+        _ = if is_blank { blank.insert(node) } else { blank.remove(&node) };
     }
 
     pub(super) fn note_vouched(&mut self, site: SiteId) {
@@ -181,14 +188,19 @@ impl Oracle {
                         && (site.was_added || self.disks.has_lost_one(id) || self.has_written_on_a_loss(id))
                         && self.has_lost_data()
                 };
+                let (members, absent) = (&self.members[&id], &ailing | &active);
+                let speak = (&(members - &absent) - &site.blank).len();
+                let awaits_a_node = !absent.is_empty() && 2 * speak < members.len();
 
                 let is_done = !site.started.is_empty()
+                    && !awaits_a_node
                     && !are_orphans
                     && (is_helped || helps_itself)
                     && has_its_data()
                     && !lacks_the_past();
                 if is_done {
                     site.started.clear();
+                    site.blank.clear();
                     site.was_vouched_for &= heard.is_empty();
                     site.has_ever_caught_up = true;
                     self.caught_up(id);

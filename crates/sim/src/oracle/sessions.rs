@@ -335,13 +335,14 @@ impl Oracle {
         })
     }
 
-    /// Those, and the ones that faults have left a single copy of at their own site, unless an operator has vouched for it.
+    /// Those, and the ones that faults have left a single copy of at their own site since then, unless an operator has vouched for it.
     fn accountable(&self, time: Now) -> Vec<OpId> {
         let (survives, withheld) = (self.survivors(), self.may_be_withheld());
         let is_left = |&id: &OpId| {
             let (op, session) = (&self.history.ops[id], &self.sessions[self.history.ops[id].session]);
             let is_there = |at: Position| {
-                self.disks.holders(at.lane, &(at.end - 1..at.end)).any(|node| node.site == session.site)
+                let last = at.end - 1..at.end;
+                self.disks.holders_since(at.lane, &last, time).any(|node| node.site == session.site)
             };
             session.own.has(id)
                 && op.returned.is_some_and(|at| at < time)

@@ -48,3 +48,19 @@ fn a_copy_stays_while_one_witness_is_silent() {
         assert_eq!(stored(sim)[2], size);
     });
 }
+
+#[test]
+fn a_whole_copy_stays_beside_two_without_their_bytes() {
+    for roomy in 0..3 {
+        case(&[BRIEF, BRIEF], async move |sim| {
+            fill(sim, 0, Fullness::Small);
+            sim.sleep(SOON).await;
+            put_all(&open(sim, node(1, 0)).await, &["a", "b", "c"]).await;
+            sim.sleep(SOON).await;
+            sim.world().change(node(0, roomy), |it| it.fullness = Fullness::Roomy);
+            sim.sleep(AGES).await;
+            fill(sim, 0, Fullness::Small);
+            sim.sleep(AGES).await;
+        });
+    }
+}
