@@ -26,6 +26,7 @@ pub enum Followed {
 
 /// The last appends to a file that has ended between two answers.
 struct Remainder {
+    path: Path,
     since: Reached,
     until: Seen,
     from: GrowthCursor,
@@ -44,7 +45,7 @@ pub struct Follow {
     path: Path,
     /// The name that leads to the path, if links count.
     name: Option<Path>,
-    /// When to look where that leads. A file that has the very name cannot change places unnoticed.
+    /// When to look where that leads; zero at first. A file that has the very name cannot change places unnoticed.
     look_at: Now,
     /// While the file is being read from its start: at which view, and how far.
     replay: Option<(Reader, u64)>,
@@ -52,6 +53,12 @@ pub struct Follow {
     remainder: Option<Box<Remainder>>,
     has_given: bool,
     was_replaced: bool,
+}
+
+/// Where a name leads.
+struct Target {
+    path: Path,
+    exists: bool,
 }
 
 impl Follow {
@@ -70,47 +77,16 @@ impl Follow {
             } else if std::mem::take(&mut self.was_replaced) && std::mem::take(&mut self.has_given) {
                 return Ok(Some(Followed::Restart));
             }
-            let is_due = self.session.port().now() >= self.look_at;
-            if is_due
-                && self.partway.is_none()
-                && self.download.is_none()
-                && self.look().await?
-                && std::mem::take(&mut self.has_given)
-            {
-                return Ok(Some(Followed::Restart));
+            if self.look_at == Now::ZERO {
+                let target = Self::look(self.name.as_ref(), self.session.latest()).await?;
+                self.turn_to(target);
             }
             let data = match self.next_replayed().await? {
                 Some(data) => data,
-                None => {
-                    let (pinned, from) =
-                        self.partway.as_ref().map(|(seen, from, _)| (seen.clone(), *from)).unzip();
-                    let read = |since, wait| Read::Growth { path: self.path.clone(), since, from, wait };
-                    let calling =
-                        self.session.step(self.since.as_ref(), pinned, deadline.min(self.look_at), read);
-                    match finish(calling).await? {
-                        (Value::Grew { data, next }, view) => {
-                            self.advance(view, next);
-                            data
-                        }
-                        (Value::Replaced, view) => {
-                            let (fixed, early) = view.clone();
-                            self.replay = Some((Reader::pinned_early(&self.session, fixed, early), 0));
-                            let (from, until) =
-                                (GrowthCursor { has_ended: true, ..GrowthCursor::default() }, view.clone());
-                            // An early view has no cut to lease.
-                            let since = self.since.take().filter(|it| it.early.is_none());
-                            self.remainder =
-                                since.map(|since| Box::new(Remainder { since, until, from, lease: None }));
-                            self.advance(view, None);
-                            if self.name.is_some() {
-                                self.look_at = Now::ZERO;
-                            }
-                            self.was_replaced = true;
-                            continue;
-                        }
-                        _ => return Err(unexpected()),
-                    }
-                }
+                None => match self.step(deadline).await? {
+                    data if data.is_empty() && self.was_replaced => continue,
+                    data => data,
+                },
             };
             if !data.is_empty() {
                 self.has_given = true;
@@ -121,6 +97,45 @@ impl Follow {
         }
     }
 
+    /// Moves on to a later view, and gives what the file has gained.
+    ///
+    /// A link is looked at in that very view, so nothing that came before it moved is left behind.
+    async fn step(&mut self, deadline: Now) -> Result<Bytes> {
+        let (pinned, from) = self.partway.as_ref().map(|(seen, from, _)| (seen.clone(), *from)).unzip();
+        let read = |since, wait| Read::Growth { path: self.path.clone(), since, from, wait };
+        let calling = self.session.step(self.since.as_ref(), pinned, deadline.min(self.look_at), read);
+        let (value, seen) = finish(calling).await?;
+        let session = &self.session;
+        let reader = || Reader::pinned_early(session, seen.0.clone(), seen.1.clone());
+        match value {
+            Value::Grew { data, next } => {
+                let is_due = next.is_none() && self.session.port().now() >= self.look_at;
+                let target = if is_due { Self::look(self.name.as_ref(), reader()).await? } else { None };
+                self.advance(seen, next);
+                self.turn_to(target);
+                Ok(data)
+            }
+            Value::Replaced => {
+                let reader = reader();
+                // A link that has just been looked at may be the session's own, and not yet published.
+                let is_due = self.since.is_some() || self.look_at == Now::MAX;
+                let target =
+                    if is_due { Self::look(self.name.as_ref(), reader.clone()).await? } else { None };
+                let (path, until) = (self.path.clone(), seen.clone());
+                let from = GrowthCursor { has_ended: true, ..GrowthCursor::default() };
+                // An early view has no cut to lease.
+                let since = self.since.take().filter(|it| it.early.is_none());
+                self.remainder =
+                    since.map(|since| Box::new(Remainder { path, since, until, from, lease: None }));
+                (self.replay, self.was_replaced) = (Some((reader, 0)), true);
+                self.advance(seen, None);
+                self.turn_to(target);
+                Ok(Bytes::new())
+            }
+            _ => Err(unexpected()),
+        }
+    }
+
     fn advance(&mut self, seen: Seen, next: Option<GrowthCursor>) {
         self.partway = next.map(|next| (seen.clone(), next, self.session.lease(Some(seen.0.cut.clone()))));
         if next.is_none() {
@@ -128,32 +143,35 @@ impl Follow {
         }
     }
 
-    /// Whether the name leads to another path than before.
-    async fn look(&mut self) -> Result<bool> {
-        let (Some(name), session) = (&self.name, self.session.clone()) else { return Ok(false) };
-        let (path, exists) = match session.latest().locate(name, Last::Follow).await {
-            Ok(place) => (place.path, place.stat.is_some()),
-            Err(Error::NotFound(_) | Error::NotDirectory(_)) => (name.clone(), false),
+    /// `None` if links do not count.
+    async fn look(name: Option<&Path>, reader: Reader) -> Result<Option<Target>> {
+        let Some(name) = name else { return Ok(None) };
+        Ok(Some(match reader.locate(name, Last::Follow).await {
+            Ok(place) => Target { path: place.path, exists: place.stat.is_some() },
+            Err(Error::NotFound(_) | Error::NotDirectory(_)) => Target { path: name.clone(), exists: false },
             Err(error) => return Err(error),
-        };
-        self.look_at =
-            if exists && path == *name { Now::MAX } else { self.session.quiet_until(Some(LOOK_EVERY)) };
-        let has_moved = path != self.path;
-        if has_moved {
-            (self.path, self.since, self.partway, self.replay) = (path, None, None, None);
+        }))
+    }
+
+    fn turn_to(&mut self, target: Option<Target>) {
+        let Some(Target { path, exists }) = target else { return };
+        let is_direct = exists && self.name.as_ref() == Some(&path);
+        self.look_at = if is_direct { Now::MAX } else { self.session.quiet_until(Some(LOOK_EVERY)) };
+        if path != self.path {
+            (self.path, self.since, self.replay, self.was_replaced) = (path, None, None, true);
         }
-        Ok(has_moved)
     }
 
     /// What has been freed or declared lost is left out.
     async fn next_remaining(&mut self) -> Result<Bytes> {
-        let Self { session, path, remainder: Some(rest), .. } = self else { return Ok(Bytes::new()) };
+        let Self { session, remainder: Some(rest), .. } = self else { return Ok(Bytes::new()) };
         let asking = async {
             if rest.lease.is_none() {
                 let cut = rest.since.bookmark.cut().clone();
                 rest.lease = Some(session.view_at(cut.into(), session.0.timeout).await?);
             }
-            let read = |since, wait| Read::Growth { path: path.clone(), since, from: Some(rest.from), wait };
+            let read =
+                |since, wait| Read::Growth { path: rest.path.clone(), since, from: Some(rest.from), wait };
             finish(session.step(Some(&rest.since), Some(rest.until.clone()), Now::MAX, read)).await
         };
         let (data, next) = match asking.await {

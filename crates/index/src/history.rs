@@ -142,7 +142,7 @@ impl Reader<'_> {
 
     pub fn version(&self, name: &[u8]) -> Result<Arc<Version>> {
         match self.summaries.get(name) {
-            Some(hot) => self.hot_version(name, &hot, None),
+            Some(hot) => self.hot_version(name, &hot, None, None),
             None => self.cold_version(name, &mut Cursor::name(self.table, name)?),
         }
     }
@@ -151,13 +151,26 @@ impl Reader<'_> {
     pub fn version_at(&self, name: &[u8], cursor: &mut Cursor) -> Result<Arc<Version>> {
         let Some(hot) = self.summaries.get(name) else { return self.cold_version(name, cursor) };
         let highest = Records::new(cursor, name, self.sight)?.peek()?.map(|(key, _)| key);
-        self.hot_version(name, &hot, highest)
+        self.hot_version(name, &hot, highest, None)
+    }
+
+    /// The version of a view that lacks the records above `last`.
+    pub fn version_through(&self, name: &[u8], last: OrderKey) -> Result<Arc<Version>> {
+        self.hot_version(name, &self.summaries.register(name), None, Some(last))
+    }
+
+    /// At the highest row of `name`, or the highest up to `last`.
+    fn cursor(&self, name: &[u8], last: Option<OrderKey>) -> Result<Cursor<'_>> {
+        let Some(last) = last else { return Cursor::name(self.table, name) };
+        let mut from = name.to_vec();
+        key::push_order(&mut from, last);
+        Cursor::name_from(self.table, name, &from)
     }
 
     fn cold_version(&self, name: &[u8], cursor: &mut Cursor) -> Result<Arc<Version>> {
         let mut records = Records::new(cursor, name, self.sight)?;
         let Some(descent) = Descent::run(&mut records, None, self.tuning.hot_rows, self.tuning)? else {
-            return self.hot_version(name, &self.summaries.register(name), None);
+            return self.hot_version(name, &self.summaries.register(name), None, None);
         };
         if let [delete @ Record { change: Change::Delete, .. }] = &descent.held[..]
             && descent.last_rename.is_none()
@@ -171,14 +184,20 @@ impl Reader<'_> {
     }
 
     /// `highest` is the key of the path's first row, if the caller has seen it.
-    fn hot_version(&self, name: &[u8], hot: &HotPath, highest: Option<OrderKey>) -> Result<Arc<Version>> {
+    fn hot_version(
+        &self,
+        name: &[u8],
+        hot: &HotPath,
+        highest: Option<OrderKey>,
+        last: Option<OrderKey>,
+    ) -> Result<Arc<Version>> {
         let mut ladder = hot.bring_up_to_date(self.lock(&hot.ladder)?, self.sight.lost);
-        let summary = ladder.best(&[self.sight.view]);
+        let summary = ladder.best(&[self.sight.view], last);
         if let Some(summary) = summary.filter(|summary| highest.is_some_and(|key| key <= summary.top)) {
             return Ok(summary.version.clone());
         }
         // A cursor opened before the ladder was locked could miss a record that it has already heard of.
-        let mut cursor = Cursor::name(self.table, name)?;
+        let mut cursor = self.cursor(name, last)?;
         let mut records = Records::new(&mut cursor, name, self.sight)?;
         let highest = records.peek()?.map(|(key, _)| key);
         let most_rows = self.allowance.map_or(usize::MAX, Cell::get);
@@ -241,9 +260,7 @@ impl Reader<'_> {
 
     /// The records in `keys` that apply, newest first.
     fn stretch(&self, name: &[u8], keys: &RangeInclusive<OrderKey>, mask: &Mask) -> Result<Vec<Record>> {
-        let mut from = name.to_vec();
-        key::push_order(&mut from, *keys.end());
-        let mut cursor = Cursor::name_from(self.table, name, &from)?;
+        let mut cursor = self.cursor(name, Some(*keys.end()))?;
         let mut records = Records::new(&mut cursor, name, self.sight)?;
         let mut found = Vec::new();
         while let Some(row) = records.peek()?.filter(|(key, _)| keys.contains(key)) {
@@ -348,6 +365,6 @@ impl Reader<'_> {
     pub fn agrees_through(&self, name: &[u8], other: &View) -> Option<OrderKey> {
         let hot = self.summaries.get(name)?;
         let mut ladder = hot.bring_up_to_date(hot.ladder.lock(), self.sight.lost);
-        ladder.best(&[self.sight.view, other]).map(|summary| summary.top)
+        ladder.best(&[self.sight.view, other], None).map(|summary| summary.top)
     }
 }

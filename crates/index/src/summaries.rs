@@ -67,9 +67,10 @@ pub struct Ladder {
 }
 
 impl Ladder {
-    /// The highest summary that holds for all of `views`.
-    pub fn best(&mut self, views: &[&View]) -> Option<&Summary> {
-        let mut order: Vec<usize> = (0..self.rungs.len()).collect();
+    /// The highest summary that holds for all of `views`, and has no record above `last`.
+    pub fn best(&mut self, views: &[&View], last: Option<OrderKey>) -> Option<&Summary> {
+        let mut order: Vec<usize> =
+            (0..self.rungs.len()).filter(|&at| last.is_none_or(|last| self.rungs[at].top <= last)).collect();
         order.sort_unstable_by_key(|&at| std::cmp::Reverse((self.rungs[at].top, at)));
         let best = order.into_iter().find(|&at| views.iter().all(|view| self.rungs[at].holds_for(view)))?;
         self.rungs[best..].rotate_left(1);

@@ -7,7 +7,7 @@ use arbitrary::{Result, Unstructured};
 use plait_model::access::SessionKey;
 use plait_model::change::Payload;
 use plait_model::compression::Codec;
-use plait_model::query::{Detail, GrowthCursor, Share};
+use plait_model::query::{Detail, FileEnd, GrowthCursor, Share};
 use plait_model::*;
 use plait_protocol::wire::client::*;
 use plait_protocol::wire::locks::*;
@@ -246,7 +246,8 @@ impl<'a> Forger<'a> {
                 path: self.path()?,
                 since: self.maybe(Self::cut)?,
                 from: self.maybe(|it| {
-                    Ok(GrowthCursor { key: it.key()?, skip: it.number()?, has_ended: it.flag()? })
+                    let end = it.maybe(|it| Ok(FileEnd { last: it.key()?, is_rename: it.flag()? }))?;
+                    Ok(GrowthCursor { key: it.key()?, skip: it.number()?, has_ended: it.flag()?, end })
                 })?,
                 wait: self.wait()?,
             },

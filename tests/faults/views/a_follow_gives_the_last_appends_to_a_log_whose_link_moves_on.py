@@ -1,4 +1,3 @@
-# xfail
 """`current` is a link to the day's log, as with cronolog or rotatelogs. The writer appends a last line,
 and points the link at a new file. The old file stays. A follower whose consumer was busy for a second must
 still get that line. In the control it has the line before the link moves."""

@@ -1,4 +1,3 @@
-# xfail
 """A job in a mount writes its log as `job > log` does, in order and without O_APPEND. The log is then
 renamed, or the job runs again and `>` empties it. A follower that has had the first line must get the last
 one too, as it does with `>>` and `mv`. In the control the follower has the last line before the log

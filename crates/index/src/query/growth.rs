@@ -1,10 +1,9 @@
 //! What a file gained between two cuts, for followers.
 
-use std::collections::VecDeque;
 use std::ops::ControlFlow::{Break, Continue};
 
-use plait_model::query::{Growth, GrowthCursor};
-use plait_model::{Change, Piece, Position};
+use plait_model::query::{FileEnd, Growth, GrowthCursor};
+use plait_model::{Change, OrderKey, Piece, Position};
 
 use crate::error::Result;
 use crate::fold;
@@ -40,7 +39,7 @@ pub fn growth(
         replaced |= was_ended(now, before, name)?;
     }
     if let (Some(start), Some(before), false) = (start, before, replaced) {
-        return gains(now, before, name, &version, start, decided_by);
+        return gains(now, before, name, &version, start, |_| true, decided_by);
     }
     decided_by.extend(&version.positions);
     Ok(if replaced { Growth::Replaced } else { Growth::Grew { pieces: Vec::new(), next: None } })
@@ -100,13 +99,14 @@ fn gains(
     name: &[u8],
     version: &Version,
     start: GrowthCursor,
+    counts: impl Fn(OrderKey) -> bool,
     decided_by: &mut Vec<Position>,
 ) -> Result<Growth> {
     let mut page = Gains { reader: now, pieces: Vec::new(), room: now.tuning.growth_bytes };
     let mut next = None;
     now.replay(name, version, Wanted::KeysFrom(start.key), |record, edit, _| {
         let is_new = record.key >= start.key && !record.is_in(&before.sight.view.cut);
-        let Some(edit) = edit.filter(|_| is_new) else { return Ok(Continue(())) };
+        let Some(edit) = edit.filter(|_| is_new && counts(record.key)) else { return Ok(Continue(())) };
         let skip = if record.key == start.key { start.skip } else { 0 };
         let (hole, gain) = (edit.written.start.saturating_sub(edit.was), edit.size.saturating_sub(edit.was));
         let reached = page.add(name, record, (hole, gain), skip)?;
@@ -123,45 +123,57 @@ fn gains(
     Ok(Growth::Grew { pieces: page.pieces, next })
 }
 
-/// The new appends that a put, a delete or a rename has taken, up to the first new record that does more than append.
+/// What the earlier cut's file gained before it ended.
 fn last_gains(
     now: Reader,
     before: Reader,
     name: &[u8],
     version: &Version,
-    start: GrowthCursor,
+    from: GrowthCursor,
     decided_by: &mut Vec<Position>,
 ) -> Result<Growth> {
-    let (old, mut appends) = (before.version(name)?, VecDeque::new());
+    decided_by.extend(&version.positions);
+    let start = if from.end.is_some() { from } else { first_of_last_gains(now, before, name, from)? };
+    let Some(end) = start.end else { return Ok(Growth::Grew { pieces: Vec::new(), next: None }) };
+    let is_taken = |key| !end.is_rename || version.floor > Some(key) || version.mask.hides(key);
+    gains(now, before, name, &*now.version_through(name, end.last)?, start, is_taken, decided_by)
+}
+
+/// They end before the first new record that does more than extend the file. There are none unless a put, a delete,
+/// a rename or a truncation has followed, since a follower that starts over then finds them in the file.
+fn first_of_last_gains(now: Reader, before: Reader, name: &[u8], from: GrowthCursor) -> Result<GrowthCursor> {
+    let (old, agreed) = (before.version(name)?, now.agrees_through(name, before.sight.view));
+    let is_new = |record: &Record| !record.is_in(&before.sight.view.cut);
+    // The highest and the lowest new record below the lowest that ends the file.
+    let (mut span, mut is_ended, mut is_rename) = (None, false, false);
     let mut cursor = Cursor::name(now.table, name)?;
     let mut records = Records::new(&mut cursor, name, now.sight)?;
-    while let Some(record) = records.next()?.filter(|it| it.key >= start.key && Some(it.key) > old.floor) {
+    while let Some(record) = records.next()?.filter(|it| Some(it.key) > old.floor.max(agreed)) {
         now.spend(1)?;
-        let is_taken = version.floor > Some(record.key) || version.mask.hides(record.key);
-        match record.change {
-            _ if record.is_in(&before.sight.view.cut) || old.mask.hides(record.key) => {}
-            Change::SetAttrs { .. } | Change::EnsureDir { .. } => {}
-            Change::Append { .. } if !is_taken || old.is_void(&record, &old.state.shape) => {}
-            Change::Append { .. } if record.size() == 0 => {}
-            Change::Append { .. } => {
-                appends.truncate(now.tuning.answer_pieces);
-                appends.push_front(record);
-            }
-            _ => appends.clear(),
+        let moves = matches!(record.change, Change::MovedAway(_));
+        if !is_new(&record) || (!moves && old.mask.hides(record.key)) {
+        } else if moves || (fold::resets(&record.change) && !record.is_hollow) {
+            (span, is_ended, is_rename) = (None, true, moves);
+        } else {
+            span = Some((span.map_or(record.key, |(highest, _)| highest), record.key));
         }
     }
-    decided_by.extend(&version.positions);
-    let mut page = Gains { reader: now, pieces: Vec::new(), room: now.tuning.growth_bytes };
-    for record in appends {
-        let skip = if record.key == start.key { start.skip } else { 0 };
-        let reached = page.add(name, &record, (0, record.size()), skip)?;
-        decided_by.extend(record.positions());
-        if reached < record.size() {
-            let next = Some(GrowthCursor { key: record.key, skip: reached, ..start });
-            return Ok(Growth::Grew { pieces: page.pieces, next });
+    let Some((highest, lowest)) = span else { return Ok(from) };
+    let (mut last, mut only_grew) = (None, true);
+    now.replay(name, &*now.version_through(name, highest)?, Wanted::KeysFrom(lowest), |record, edit, _| {
+        let Some(edit) = edit.filter(|_| is_new(record)) else { return Ok(Continue(())) };
+        if edit.size < edit.was {
+            (is_ended, is_rename) = (true, false);
+            return Ok(Break(()));
         }
-    }
-    Ok(Growth::Grew { pieces: page.pieces, next: None })
+        only_grew &= edit.only_extends() && record.stencil.is_none();
+        if only_grew {
+            last = Some(record.key);
+        }
+        Ok(Continue(()))
+    })?;
+    let end = last.filter(|_| is_ended).map(|last| FileEnd { last, is_rename });
+    Ok(GrowthCursor { key: lowest, end, ..from })
 }
 
 struct Gains<'a> {

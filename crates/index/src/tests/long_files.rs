@@ -87,6 +87,19 @@ fn a_prompt_call_leaves_a_long_history_to_a_patient_one() {
 }
 
 #[test]
+fn a_follower_catches_up_with_a_rotated_log_in_proportion_to_its_appends() {
+    let (mut s, rows) = counted(Tuning { answer_pieces: 256, ..Tuning::default() });
+    s.write(0, 1, "f", append(1, 4));
+    let before = s.cut.clone();
+    (2..20_000).for_each(|id| _ = s.write(id % 3, id, "f", append(id, 4)));
+    s.rename_away(0, 20_000, "f");
+    rows();
+    assert_eq!(blocks(&s.since(&before).last_gains("f")), Vec::from_iter(2..20_000));
+    let read = rows();
+    assert!(read < 10 * 20_000, "{read} rows");
+}
+
+#[test]
 fn a_held_back_append_costs_nothing_while_it_is_held() {
     let (mut s, rows) = counted(Tuning::default());
     let held = s.write(3, 1, "f", append(0, 4));

@@ -240,6 +240,10 @@ impl World {
         let check = Check { world: self, old, new, asker: Asker { replica, view, since, lost: &self.lost } };
         for path in PATHS {
             check.growth(path);
+            // The summaries that this leaves must mislead no other query.
+            if check.asker.since.is_some() {
+                check.asker.last_gains(path);
+            }
             check.file(path, offset);
         }
         for dir in DIRS {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use plait_model::entry::{Entry, Stamped};
 use plait_model::page::Page;
-use plait_model::query::{Answer, Ask, Detail, Event, File, Found, Growth, Query, Share};
+use plait_model::query::{Answer, Ask, Detail, Event, File, Found, Growth, GrowthCursor, Query, Share};
 use plait_model::topology::Lost;
 use plait_model::{Attrs, Block, Change, Cut, LaneId, OrderKey, Path, Piece, Position, View, codec};
 
@@ -223,7 +223,16 @@ impl Asker<'_> {
 
     /// The bytes that the file gained, or `None` if it was replaced.
     pub fn growth(&self, name: &str) -> (Option<Vec<Byte>>, Vec<Position>) {
-        let (mut gained, mut positions, mut from) = (Vec::new(), Vec::new(), None);
+        self.growth_from(name, None)
+    }
+
+    /// The bytes that the file gained before it was replaced.
+    pub fn last_gains(&self, name: &str) -> Vec<Byte> {
+        self.growth_from(name, Some(GrowthCursor { has_ended: true, ..Default::default() })).0.unwrap()
+    }
+
+    fn growth_from(&self, name: &str, mut from: Option<GrowthCursor>) -> (Option<Vec<Byte>>, Vec<Position>) {
+        let (mut gained, mut positions) = (Vec::new(), Vec::new());
         loop {
             let answer = self.ask(Query::Growth { path: path(name), from });
             positions.extend(answer.decided_by);

@@ -157,6 +157,48 @@ fn a_hint_shows_in_every_view_at_its_own_path_only() {
 }
 
 #[test]
+fn a_follower_gets_what_a_file_gained_before_it_ended() {
+    let at = |offset, id| Change::WriteAt { offset, pieces: vec![data(id, 4)] };
+    let ends = [
+        Some(put(90)),
+        Some(Change::Delete),
+        Some(Change::Rewrite),
+        Some(Change::Truncate { size: 0 }),
+        None,
+    ];
+    for end in ends {
+        let mut s = Script::new(Replica::in_memory_tuned(rig::tiny()));
+        s.write(0, 1, "f", put(1));
+        let before = s.cut.clone();
+        for id in 2..60 {
+            s.write(0, id, "f", if id % 2 == 0 { at(4 * (id - 1), id) } else { append(id, 4) });
+        }
+        s.write(0, 60, "f", at(0, 60));
+        assert_eq!(s.since(&before).last_gains("f"), [], "they are still in the file");
+        match end {
+            Some(end) => s.write(0, 61, "f", end),
+            None => s.rename_away(0, 61, "f"),
+        };
+        s.write(0, 62, "f", append(62, 4));
+        let whole = s.now().blocks("f");
+        assert_eq!(blocks(&s.since(&before).last_gains("f")), Vec::from_iter(2..60));
+        assert_eq!(s.now().blocks("f"), whole);
+    }
+}
+
+#[test]
+fn an_append_that_a_rename_left_is_not_among_the_last_gains() {
+    let mut s = script();
+    s.write(0, 1, "f", put(1));
+    let before = s.cut.clone();
+    s.write(0, 3, "f", append(3, 4));
+    s.rename_away(0, 4, "f");
+    s.write(1, 2, "f", append(2, 4));
+    assert_eq!(blocks(&s.since(&before).last_gains("f")), [3]);
+    assert_eq!(s.now().blocks("f"), Some(vec![2]));
+}
+
+#[test]
 fn sizes_stop_at_the_limit() {
     for tuning in [rig::tiny(), Default::default()] {
         let mut s = Script::new(Replica::in_memory_tuned(tuning));
@@ -180,7 +222,7 @@ fn sizes_stop_at_the_limit() {
             let from = Some(plait_model::query::GrowthCursor {
                 key: OrderKey { time: 2, session: 0 },
                 skip,
-                has_ended: false,
+                ..Default::default()
             });
             assert!(matches!(
                 s.since(&before).ask(Query::Growth { path: path("f"), from }).found,
