@@ -1,6 +1,5 @@
 """Bugs that are open. Each test asserts what should hold, and has a file of its name in journal/bugs."""
 
-import asyncio
 import contextlib
 import errno
 import os
@@ -119,21 +118,6 @@ def test_a_new_mount_dates_a_directory_after_its_late_change(own_cluster, contai
     with mounted(own_cluster, "arden", container, tmp_path, "--after", here.token()) as top:
         assert sorted(os.listdir(top / "d")) == ["first", "late"]
         assert (top / "d").stat().st_mtime_ns > (top / "target").stat().st_mtime_ns, PROMISE
-
-
-def test_a_close_in_another_threads_own_code_saves_nothing(arden):
-    async def fail():
-        file = arden.writer("f")
-        try:
-            file.write(b"half")
-            raise KeyError
-        finally:
-            await asyncio.to_thread(lambda: file.close())
-
-    arden.put("f", b"old")
-    with pytest.raises(KeyError):
-        asyncio.run(fail())
-    assert arden.get("f") == b"old", PROMISE
 
 
 @pytest.mark.xfail(raises=BROKEN, strict=False, reason="a known issue, in a race")

@@ -5,6 +5,7 @@ import contextlib
 import gc
 import gzip
 import io
+import queue
 import subprocess
 import sys
 import zipfile
@@ -90,6 +91,59 @@ def test_a_close_that_is_handed_to_a_thread_saves_only_a_good_write(fs, name, mo
     asyncio.run(save("whole", {1}))
     with fs.open(name, compression=compression) as file:
         assert file.read() == b"whole"
+
+
+def in_thread(call):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(call).result()
+
+
+def test_a_close_in_another_threads_own_code_saves_nothing(arden):
+    async def fail():
+        file = arden.writer("f")
+        try:
+            file.write(b"half")
+            raise KeyError
+        finally:
+            await asyncio.to_thread(lambda: file.close())
+
+    arden.put("f", b"old")
+    with pytest.raises(KeyError):
+        asyncio.run(fail())
+    assert arden.get("f") == b"old"
+
+
+@every_opener
+def test_an_except_block_means_the_same_in_a_pool(fs, name, how):
+    file = plain(OPENERS[how](fs, name))
+    write(file, "half")
+    try:
+        raise KeyError
+    except KeyError:
+        with pytest.raises(plait.Error, match="not saved"):
+            in_thread(lambda: file.close())
+    assert fs.cat(name) == OLD
+    file = plain(OPENERS[how](fs, name))
+    try:
+        raise KeyError
+    except KeyError:
+        in_thread(lambda: write(file, "whole"))
+        in_thread(lambda: file.close())
+    assert read(fs, name, how) == b"whole"
+
+
+def test_a_job_that_a_handler_starts_saves_the_files_that_are_opened_later(arden):
+    files = queue.Queue()
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            raise KeyError
+        except KeyError:
+            job = pool.submit(lambda: files.get().close())
+        file = arden.writer("f")
+        file.write(b"whole")
+        files.put(file)
+        job.result()
+    assert arden.get("f") == b"whole"
 
 
 @every_opener

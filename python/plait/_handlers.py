@@ -15,7 +15,7 @@ IS_KNOWN = sys.implementation.name == "cpython" and sys.version_info < (3, 16)
 
 _ENDS_HANDLER = {"POP_EXCEPT", "RAISE_VARARGS", "RERAISE"}
 _ALWAYS_JUMPS = {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT"}
-_CLEAN_UP = {"close", "flush", "detach", "tell", "__exit__", "__del__"}
+_CLEAN_UP = {"close", "flush", "detach", "tell", "__exit__", "__del__", "_open_or_close"}
 _WRITES = {"write", "writelines", "writerow", "writerows", "print"}
 _STACK_EXITS = (contextlib.ExitStack.__exit__.__code__, contextlib.AsyncExitStack.__aexit__.__code__)
 _AWAITS = inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR

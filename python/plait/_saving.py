@@ -5,52 +5,23 @@ on its way, and so do finalisers.
 """
 
 import contextlib
-import functools
 import os
 import sys
 import threading
 import warnings
 from collections import defaultdict
-from collections.abc import Callable, Iterator
-from contextvars import ContextVar, copy_context
+from collections.abc import Iterator
 from types import FrameType
-from typing import Any, TypeVar, cast
+from typing import Any, cast
 
-from . import _handlers, _native
+from . import _handlers, _native, _threads
 from ._forks import Lock
-from ._handlers import Failure, at_hand, brings_data
+from ._handlers import at_hand, brings_data
+from ._threads import Method, across_threads, handed_on
 from .errors import ClosedError, Error, LocalError
-
-Method = TypeVar("Method", bound=Callable[..., object])
 
 _dropped: dict[str, list[int]] = defaultdict(list)
 """The debts of each name that was not saved, with nobody to raise to."""
-
-_handed_on: ContextVar[Failure | None] = ContextVar("handed_on", default=None)
-"""What the thread that asked for this call was handling."""
-
-
-def _call_for(failure: Failure | None, method: Any, /, *args: Any, **options: Any) -> Any:
-    context = copy_context()
-    if failure and failure.thread != threading.get_ident():
-        context.run(_handed_on.set, failure)
-    return context.run(method, *args, **options)
-
-
-class _AcrossThreads:
-    def __init__(self, method: Any) -> None:
-        self._method = method
-
-    def __get__(self, owner: object, kind: type | None = None) -> Any:
-        bound = self._method.__get__(owner, kind)
-        if owner is None or sys.exception() is None:
-            return bound
-        return functools.partial(_call_for, at_hand(), bound)
-
-
-def across_threads(method: Method) -> Method:
-    """For what opens or closes a file. In `to_thread(file.close)` only the look-up sees an exception."""
-    return cast(Method, _AcrossThreads(method))
 
 
 def watched(method: Method) -> Method:
@@ -84,7 +55,7 @@ def _finaliser() -> int | None:
 def _closer() -> FrameType | None:
     """The code that has called into this module. A thread of Arrow's has none."""
     frame: FrameType | None = sys._getframe()
-    while frame and frame.f_globals is globals():
+    while frame and (frame.f_globals is globals() or frame.f_globals is vars(_threads)):
         frame = frame.f_back
     return frame
 
@@ -116,18 +87,22 @@ class Attempt:
     def __init__(self, name: str) -> None:
         self._name, self._pid = name, os.getpid()
         # Clean-up code may make a whole write of its own.
-        failure, self._finaliser = at_hand() or _handed_on.get(), _finaliser()
+        failure, self._finaliser = at_hand() or handed_on(), _finaliser()
         self._failure = failure.error if failure and failure.is_passing else None
         self._trace = self._failure.__traceback__ if self._failure else None
         self._written_during = sys.exception() or (failure.error if failure else None)
-        self._thread = threading.get_ident()
+        self._thread, self._opened_at = threading.get_ident(), _threads.moment()
         self.dropped = self.is_handed_over = False
         # Not every file that is left open is finalised.
         self._debt = _native.owe(repr(name))
 
+    def _handled(self) -> BaseException | None:
+        handed = handed_on(self._opened_at)
+        return sys.exception() or (handed.error if handed else None)
+
     def note_write(self) -> None:
         """For `write`."""
-        error = sys.exception()
+        error = self._handled()
         if error and error is not self._written_during and brings_data(sys._getframe(2), error):
             self._written_during = error
 
@@ -138,7 +113,7 @@ class Attempt:
 
     def note_look(self) -> None:
         """For `closed`, which the wrappers of `io` read at each write that they buffer."""
-        error = sys.exception()
+        error = self._handled()
         if error and error is not self._written_during and _handlers.writes(sys._getframe(2), error):
             self._written_during = error
 
@@ -165,7 +140,8 @@ class Attempt:
             if self._pid == os.getpid():  # Or it is the parent's to save.
                 warn_unsaved(self._name, "the file was dropped without close()")
             return False
-        if not (failure := at_hand() or _handed_on.get()):
+        handed = handed_on(self._opened_at)
+        if not (failure := at_hand() or handed):
             return True
         error = failure.error
         if not _handlers.IS_KNOWN:
@@ -188,7 +164,7 @@ class Attempt:
                     f"the write to {self._name!r} was not saved, since {type(error).__name__} cut it short; "
                     "if it is whole, close the file after the except block"
                 )
-        if failure is _handed_on.get() and failure.thread != self._thread:
+        if failure is handed and failure.thread != self._thread:
             # That thread may have opened it for this very exception, and written all of it.
             warn_unsaved(self._name, f"it was closed for {type(error).__name__}")
         self.fail(error)

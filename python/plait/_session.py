@@ -14,8 +14,9 @@ from ._link import Link
 from ._native import Follower
 from ._reading import Reading, View
 from ._records import Event, Occupant, Place, Purpose, Snapshot, decode
-from ._saving import across_threads, check_metadata
+from ._saving import check_metadata
 from ._streams import Writer
+from ._threads import across_threads
 from .errors import ConfigError, Error, InvalidError, IsDirectoryError, _from_errno
 
 

@@ -12,7 +12,8 @@ from fsspec.compression import compr, register_compression
 
 from .. import _args
 from .._forks import Lock
-from .._saving import SavedOnClose, across_threads, closed_on_failure, watched
+from .._saving import SavedOnClose, closed_on_failure, watched
+from .._threads import across_threads
 from ._files import AppendFile, ReadFile
 
 

@@ -7,7 +7,8 @@ from fsspec.core import OpenFile, PickleableTextIOWrapper
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.zip import ZipFileSystem
 
-from .._saving import SavedOnClose, across_threads, closed_on_failure
+from .._saving import SavedOnClose, closed_on_failure
+from .._threads import across_threads
 from ._base import is_ours
 from ._compression import CompressedFile
 from ._files import AppendFile

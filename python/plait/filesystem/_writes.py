@@ -13,7 +13,8 @@ from fsspec.implementations.local import LocalFileSystem
 
 from .. import _args
 from .._args import Data
-from .._saving import across_threads, closed_on_failure
+from .._saving import closed_on_failure
+from .._threads import across_threads
 from ..errors import InvalidError, _from_errno
 from ._compression import wrap_compressors
 from ._files import AppendFile, ReadFile, WriteFile

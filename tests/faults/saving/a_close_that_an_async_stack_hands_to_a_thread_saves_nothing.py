@@ -1,4 +1,3 @@
-# xfail
 """`stack.push_async_callback(asyncio.to_thread, file.close)` is the `AsyncExitStack` form of `finally:
 await to_thread(file.close)`. It passes `file.close` itself, as the README advises. A write that fails
 halfway must leave the old file. Control: the `finally` form."""

@@ -1,4 +1,4 @@
-# also: lambda; xfail
+# also: lambda
 """Asyncio code opens, writes and closes a whole file, each with `to_thread`: once in an `except` block (a
 cache miss), and once in a `finally` that an error passes through (a crash report). Nothing cuts either
 write short, so both must be saved, as they are without threads. Control: the same calls without
