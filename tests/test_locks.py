@@ -155,6 +155,24 @@ def test_a_lock_follows_a_rename_in_another_mount(pair, cluster, container, move
             assert takes(rival, fcntl.LOCK_EX)
 
 
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_delete_fails_only_the_writes_to_a_lock_file_that_follow_it(cluster, container, tmp_path, is_late):
+    session = cluster.connect("arden", container)
+    with session, mounted(cluster, "arden", container, tmp_path / "mount", code=int(is_late)) as root:
+        ours = os.open(root / "pid", os.O_RDWR | os.O_CREAT, 0o600)
+        assert takes(ours, fcntl.LOCK_EX)
+        os.write(ours, b"1234")
+        fcntl.flock(ours, fcntl.LOCK_UN)
+        eventually(lambda: session.exists("pid") and session.get("pid") == b"1234")
+        session.delete("pid")
+        eventually(lambda: not (root / "pid").exists())
+        if is_late:
+            with pytest.raises(OSError, match="Stale"):
+                os.write(ours, b"5")
+        with pytest.raises(OSError, match="Stale") if is_late else contextlib.nullcontext():
+            os.close(ours)
+
+
 def test_a_lock_follows_a_file_that_two_mounts_made_side_by_side(mount):
     roots, together = [mount(), mount()], threading.Barrier(2, timeout=PATIENCE)
 

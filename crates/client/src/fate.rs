@@ -85,7 +85,8 @@ impl Session {
         }
     }
 
-    async fn fate(&self, path: &Path, born: OrderKey, write: Option<OrderKey>) -> Result<Fate> {
+    /// What has become of the file that began at `born`, and of this write to it.
+    pub async fn fate(&self, path: &Path, born: OrderKey, write: Option<OrderKey>) -> Result<Fate> {
         let read = Read::Fate { path: path.clone(), born, write };
         match self.call(Call::Read { at: At::Latest, read }).await?.value {
             Value::Fate(fate) => Ok(fate),

@@ -52,6 +52,11 @@ impl Edit {
         }
     }
 
+    /// Whether the file has bytes from it.
+    pub fn fills(&self) -> bool {
+        matches!(self, Edit::Truncate(1..)) || self.len() > 0
+    }
+
     /// Takes in `next` if one operation can have the effect of both, and gives it back if not.
     fn absorb(&mut self, next: Edit) -> Option<Edit> {
         let fits = self.len() + next.len() <= limits::BLOCK;

@@ -83,6 +83,8 @@ pub struct Inode {
     pub written: u64,
     /// Other mounts' opens wait for the operations up to here.
     pub announced: u64,
+    /// Those up to here were followed by an `fsync`, a `close` or an unlock, so others may do with it as they like.
+    pub handed_over: u64,
     /// The last one that a full site would refuse, and so take back what `stat` showed.
     pub filled: u64,
     /// A write was refused. All later ones fail too, until it is closed.
@@ -96,6 +98,8 @@ pub struct Inode {
     /// For its last write that the session has stamped: the path, where the file there began, and the key. It is the
     /// one to the first name, so a twin's comes next.
     pub last_write: Option<(Path, OrderKey, OrderKey)>,
+    /// The key of the last of them that gave it bytes. [`UNSTAMPED`] once one has come after someone else ended it.
+    pub last_fill: Option<OrderKey>,
     pub anchor: Option<Anchor>,
     /// It is a directory that was missing at the last look.
     pub was_missing: bool,
@@ -128,12 +132,14 @@ impl Inode {
             version: None,
             written: 0,
             announced: 0,
+            handed_over: 0,
             filled: 0,
             refused: None,
             begun: 0,
             is_amended: false,
             check_at: Some(Instant::now() + CHECK_EVERY),
             last_write: None,
+            last_fill: None,
             anchor: None,
             was_missing: false,
             was_emptied: false,
@@ -144,6 +150,10 @@ impl Inode {
 
     pub fn announce(&mut self, written: u64) {
         self.announced = written.max(self.announced);
+    }
+
+    pub fn hand_over(&mut self, written: u64) {
+        self.handed_over = written.max(self.handed_over);
     }
 
     /// How many names it has.
@@ -214,6 +224,7 @@ impl Inode {
     /// Changes a file that has no name, which nobody else will see. A new one has none if the site refused it.
     pub fn edit_nameless(&mut self, edit: Edit, dir: Option<&ScratchDir>) -> Result<()> {
         let Link::Unlinked(scratch) = &mut self.link else {
+            self.last_fill = if edit.fills() { UNSTAMPED } else { self.last_fill };
             return Err(self.refused.unwrap_or(Errno::ESTALE));
         };
         match &edit {

@@ -1,4 +1,3 @@
-# xfail sometimes
 """Three jobs take turns by the usual lock file: open with O_CREAT, flock, check that it is still there,
 unlink, close. Nobody writes a byte, and nothing fails. Every close must succeed, and every `plait run`
 exit with 0. In the control the file stays."""

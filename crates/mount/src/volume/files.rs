@@ -12,6 +12,7 @@ use fuser::{AccessFlags, Errno};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use plait_client::{Attrs, Error, Kind, Path};
+use plait_model::late::Fate;
 use plait_model::limits;
 use plait_model::query::Lineage;
 use rustix::fs::OFlags;
@@ -91,7 +92,7 @@ impl Volume {
     fn hold(self: &Arc<Self>, ino: u64, inode: &mut Inode, flags: OFlags) -> OpenFile {
         let writes = access_of(flags).contains(AccessFlags::W_OK);
         if inode.writers == 0 && inode.written <= self.progress.borrow().acknowledged {
-            (inode.refused, inode.is_amended) = (None, false);
+            (inode.refused, inode.is_amended, inode.last_fill) = (None, false, None);
         }
         if inode.writers == 0 {
             inode.taken.clear();
@@ -304,7 +305,7 @@ impl Volume {
         }
     }
 
-    /// Refuses the file's further writes if someone else has ended it, unless that was a rename which took all so far.
+    /// Refuses the file's further writes if someone else has ended it, unless that has cost none of those so far.
     async fn confirm(&self, ino: u64) -> Result<()> {
         let _paths = self.paths.read().await;
         self.node_or_last(ino).await?;
@@ -312,12 +313,8 @@ impl Volume {
         if is_parted {
             self.state.lock().inodes.detach_all(ino);
         }
-        let last_write = match self.state.lock().inodes.get(ino)? {
-            Inode { link: Link::Stale, refused: None, last_write, .. } => last_write.clone(),
-            _ => return Ok(()),
-        };
-        if let Some((path, born, key)) = last_write.filter(|_| !is_parted)
-            && self.session.was_carried(&path, born, key).await.map_err(errno)?
+        if !matches!(self.state.lock().inodes.get(ino)?, Inode { link: Link::Stale, refused: None, .. })
+            || (!is_parted && self.has_ended_whole(ino).await?)
         {
             return Ok(());
         }
@@ -329,6 +326,29 @@ impl Volume {
             state.note_stale(path);
         }
         Ok(())
+    }
+
+    /// Whether a rename took all of the file's writes, or a delete came after its last byte had been handed over. One
+    /// that was given no bytes, as a lock file, loses nothing unless it lives on under another name.
+    async fn has_ended_whole(&self, ino: u64) -> Result<bool> {
+        let (last_write, last_fill, is_linked) = {
+            let inodes = &mut self.state.lock().inodes;
+            let inode = inodes.get(ino)?;
+            let last_fill = if inode.filled > inode.handed_over { UNSTAMPED } else { inode.last_fill };
+            (inode.last_write.clone(), last_fill, inode.linked_at.is_some())
+        };
+        let Some((path, born, key)) = last_write else { return Ok(false) };
+        let fate = self.session.fate(&path, born, Some(key)).await.map_err(errno)?;
+        if fate != Fate::Stays || is_linked {
+            return Ok(fate == Fate::Carried);
+        }
+        let Some(last_fill) = last_fill else { return Ok(true) };
+        let (fate, until) = futures::try_join!(
+            self.session.fate(&path, born, None),
+            self.session.occupied_until(&path, born)
+        )
+        .map_err(errno)?;
+        Ok(fate == Fate::Deleted && until > last_fill)
     }
 
     /// Makes the next look at the file show the renames that its announced writes came too late for. Any other
@@ -486,8 +506,10 @@ impl OpenFile {
             self.volume.settle_claim(self.ino).await;
             self.volume.announce_file(self.ino).await
         };
-        let ((), announced) = futures::join!(self.volume.acknowledged(self.written()?), announcing);
-        self.check_saved().await.and(announced)
+        let written = self.written()?;
+        let ((), announced) = futures::join!(self.volume.acknowledged(written), announcing);
+        self.check_saved().await.and(announced)?;
+        self.volume.state.lock().inodes.get(self.ino).map(|inode| inode.hand_over(written))
     }
 
     pub(super) fn written(&self) -> Result<u64> {

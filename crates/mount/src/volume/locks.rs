@@ -281,7 +281,8 @@ impl Volume {
             let file = turn_of(target);
             let turn = volume.locks.files.take(&file).await;
             volume.write_back_all().await;
-            volume.drain().await;
+            let last = volume.drain().await;
+            _ = volume.state.lock().inodes.get(target.1).map(|inode| inode.hand_over(last));
             let keys = volume.locks.change(target, change);
             let unlocked = volume.give_back(keys).await;
             drop(turn);

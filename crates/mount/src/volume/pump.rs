@@ -52,7 +52,7 @@ impl Volume {
             return Err(refused);
         }
         let changes_bytes = !matches!(edit, Edit::SetAttrs { .. });
-        let fills = matches!(edit, Edit::Truncate(1..)) || edit.len() > 0;
+        let fills = edit.fills();
         let prediction = match born {
             Some(born) => state.cache.predict_in(path, born, &edit),
             None => state.cache.predict(path, &edit),
@@ -179,7 +179,7 @@ impl Volume {
     }
 
     async fn send(&self, series: &Session, op: Op) -> Sent {
-        let (begins_file, changes_names) = (op.begins_file(), op.changes_names());
+        let (begins_file, changes_names, fills) = (op.begins_file(), op.changes_names(), op.edit.fills());
         let stopped = {
             let State { inodes, fence, .. } = &mut *self.state.lock();
             // What was accepted for a file that someone else has ended is void or late, and no loss that stops others.
@@ -214,6 +214,7 @@ impl Volume {
                         && inode.twins.iter().all(|twin| twin.path != path)
                     {
                         inode.last_write = Some((path.clone(), born.unwrap_or(key), key));
+                        inode.last_fill = inode.last_fill.max(fills.then_some(key));
                     }
                     if changes_names {
                         cache.name_changed(&path, key.time);
