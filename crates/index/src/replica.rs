@@ -304,17 +304,18 @@ impl Replica {
         lost: &[Lost],
         listed: &BTreeSet<Region>,
     ) -> Result<Option<(Survey, bool)>> {
-        self.survey_twice((retained, None), horizon, (lost, &Arc::default()), listed)
+        self.survey_twice((retained, None), horizon, (lost, &Arc::default()), listed, true)
     }
 
     /// The same for a site that has `lacked` bytes: no record that names those supersedes another. It gives second
-    /// lists by `shown`, which retains no more.
+    /// lists by `shown`, which retains no more, and removes no record unless it `prunes`.
     pub fn survey_twice(
         &self,
         (retained, shown): (&Arc<Retained>, Option<&Arc<Retained>>),
         horizon: &Arc<Cut>,
         (lost, lacked): (&[Lost], &Arc<LaneRanges>),
         listed: &BTreeSet<Region>,
+        prunes: bool,
     ) -> Result<Option<(Survey, bool)>> {
         let mut census = self.census.lock();
         self.pruned.check_losses(lost)?;
@@ -326,7 +327,7 @@ impl Replica {
         self.recent.forget_below(&retained.floor);
         let (table, dir, tuning) = (&*self.table, self.dir.as_deref(), &self.tuning);
         let inquiry =
-            Inquiry { table, frontier: self.frontier(), retained, lost, lacked, listed, dir, tuning };
+            Inquiry { table, frontier: self.frontier(), retained, lost, lacked, listed, prunes, dir, tuning };
         let census = &mut *census;
         let mut answer = || {
             let (mut survey, had_dead) = inquiry.answer(census, &self.pruned)?;

@@ -214,13 +214,14 @@ fn run(slot: &Slot, job: IndexJob) -> Result<Option<IndexOutcome>, Error> {
                 .filter(|answers| !matches!(answers, Err(Error::Behind | Error::Expired | Error::NoRoom)));
             IndexOutcome::Answered { asker, answers: answers.transpose()? }
         }
-        IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown } => {
+        IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes } => {
             let survey = |replica: &Replica| {
                 replica.survey_twice(
                     (&retained, shown.as_ref()),
                     &horizon,
                     (&topology.lost, &lacked),
                     &listed,
+                    prunes,
                 )
             };
             let found = slot.try_read().and_then(|replica| replica.as_ref().map(survey));

@@ -71,8 +71,8 @@ impl Census {
         }
     }
 
-    pub fn has_many_dead(&self) -> bool {
-        self.dead > 0 && self.dead >= self.records / DEAD_SHARE
+    pub fn is_worth_pruning(&self, inquiry: &Inquiry) -> bool {
+        inquiry.prunes && self.dead > 0 && self.dead >= self.records / DEAD_SHARE
     }
 
     pub fn pruned(&mut self, removed: usize) {
@@ -106,7 +106,7 @@ impl Census {
             return Ok(None);
         }
         let is_cluttered = self.dead > tuning.dead_records + 2 * self.records / DEAD_SHARE;
-        if self.has_many_dead() && (is_cluttered || self.records == before) {
+        if self.is_worth_pruning(inquiry) && (is_cluttered || self.records == before) {
             return Ok(None);
         }
         self.ledger.survey(inquiry.listed, tuning.listed_blocks).map(Some)

@@ -39,6 +39,8 @@ pub struct Inquiry<'a> {
     /// The site may lack the bytes in these.
     pub lacked: &'a Arc<LaneRanges>,
     pub listed: &'a BTreeSet<Region>,
+    /// Dead records may go.
+    pub prunes: bool,
     /// Where a census may keep what does not fit in memory.
     pub dir: Option<&'a Path>,
     pub tuning: &'a Tuning,
@@ -68,13 +70,13 @@ impl Inquiry<'_> {
         Ok(())
     }
 
-    /// Also says whether many records were dead.
+    /// Also says whether many records were dead, and may go.
     pub fn answer(&self, kept: &mut Option<Census>, pruned: &Pruned) -> Result<(Survey, bool)> {
         // A census that was left half way is of no use.
         if let Some(mut census) = kept.take() {
             match census.update(self) {
                 Ok(Some(survey)) => {
-                    return Ok((census.sign(survey), kept.insert(census).has_many_dead()));
+                    return Ok((census.sign(survey), kept.insert(census).is_worth_pruning(self)));
                 }
                 Ok(None) => {}
                 Err(error) => tracing::debug!(%error, "the index takes a new census"),
@@ -82,7 +84,7 @@ impl Inquiry<'_> {
         }
         let mut census = Census::new(self);
         let pass = Pass::over(self, &mut census)?;
-        let had_dead = census.has_many_dead();
+        let had_dead = census.is_worth_pruning(self);
         if had_dead {
             pruned.raise(self.retained, self.lost);
             match pass.prune(self) {

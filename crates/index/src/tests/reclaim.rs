@@ -365,8 +365,13 @@ fn a_snapshot_keeps_a_block_that_a_rename_took_while_the_site_lacks_it() {
     script.write(0, 2, "f", Change::DepartedWith { departure, freight: Freight::of(&file.pieces, 0).into() });
     let (retained, lacked) =
         (retained(&script.cut, &[&snapshot]), Arc::new([(LaneId(1), 100..104)].into_iter().collect()));
-    let survey =
-        script.replica.survey_twice((&retained, None), &retained.horizon, (&[], &lacked), &BTreeSet::new());
+    let survey = script.replica.survey_twice(
+        (&retained, None),
+        &retained.horizon,
+        (&[], &lacked),
+        &BTreeSet::new(),
+        true,
+    );
     assert_eq!(survey.unwrap().unwrap().0.values().map(|usage| usage.bytes).sum::<u64>(), 4);
 }
 

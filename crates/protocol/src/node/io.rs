@@ -154,7 +154,7 @@ pub enum IndexJob {
         topology: Arc<Topology>,
         asks: Vec<Ask>,
     },
-    /// Finds the blocks that are in use by `retained`, if the replica has all of `horizon`, and prunes it.
+    /// Finds the blocks that are in use by `retained`, if the replica has all of `horizon`.
     Survey {
         id: u64,
         retained: Arc<Retained>,
@@ -165,6 +165,8 @@ pub enum IndexJob {
         lacked: Arc<LaneRanges>,
         /// The blocks are listed by this too, which prunes nothing.
         shown: Option<Arc<Retained>>,
+        /// The records that are dead by `retained` may go.
+        prunes: bool,
     },
     /// Fails the replica if these losses bring back records that it has pruned. Otherwise it has no outcome.
     CheckLosses(Arc<Topology>),

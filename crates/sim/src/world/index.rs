@@ -59,13 +59,14 @@ impl Indexes {
                     }
                 }
             }
-            IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown } => {
+            IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes } => {
                 let survey = |replica: &Replica| {
                     replica.survey_twice(
                         (&retained, shown.as_ref()),
                         &horizon,
                         (&topology.lost, &lacked),
                         &listed,
+                        prunes,
                     )
                 };
                 match self.open.get(&shard).map(survey).transpose() {

@@ -288,3 +288,38 @@ fn a_site_with_room_reads_what_a_full_one_has_relayed() {
         assert!(read.is_ok(), "a site with room shows a file that it cannot read: {read:?}");
     });
 }
+
+#[test]
+fn a_silent_sites_rename_keeps_the_write_that_it_missed() {
+    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let silent = node(2, 0);
+        publish(sim, node(1, 0), "f", "").await;
+        let (writer, renamer) = (open(sim, node(1, 0)).await, open(sim, silent).await);
+        sees(sim, &renamer, "f", "").await;
+        let born = writer.session.latest().stat("f").await.unwrap().lineage.born.unwrap();
+        let unshipped = stop_shipping(sim, move |lane| lane.author().site == silent.site);
+        renamer.rename("f", "g").await.unwrap();
+        renamer.session.close().await.unwrap();
+        writer.write("f", Effect::ToFile(born, append("missed").into())).await.unwrap();
+        writer.write("f", Effect::Delete).await.unwrap();
+        writer.session.close().await.unwrap();
+        sim.sleep(AGES).await;
+
+        // A site that lacks bytes while another is silent takes its bar for the floor.
+        let apart = sim.world().isolate(silent.site);
+        fill(sim, SMALL.0, Fullness::Small);
+        sim.sleep(SOON).await;
+        publish(sim, node(0, 0), "hollow", "data").await;
+        sim.sleep(AGES).await;
+        fill(sim, SMALL.0, Fullness::Roomy);
+        sim.world().heal(apart.into_iter().chain([unshipped]));
+        sim.sleep(AGES).await;
+        for site in 0..3 {
+            let reader = open(sim, node(site, 0)).await;
+            let files = reader.list(&reader.session.latest(), "", true).await.unwrap();
+            let mut paths = files.iter().map(|file| str::from_utf8(file.path.as_bytes()).unwrap());
+            let late = paths.find(|path| path.contains(".late-"));
+            assert_eq!(text(&reader, late.expect("a late file shows")).await.unwrap(), "missed");
+        }
+    });
+}

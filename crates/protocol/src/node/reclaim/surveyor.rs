@@ -48,6 +48,11 @@ pub struct Surveyor {
     rested: [Now; 3],
 }
 
+/// Under a floor that was not agreed, a rename may yet arrive that makes a late file of writes which seem dead.
+fn may_prune(revision: &Revision) -> bool {
+    !revision.permit.processes.is_empty()
+}
+
 impl Surveyor {
     pub fn new(now: Now, shard: ShardId) -> Self {
         let (waiting, running, last, recalled) = Default::default();
@@ -82,7 +87,9 @@ impl Surveyor {
         if self.running.is_some() || cx.now < self.rested[haste as usize] {
             return;
         }
-        let has_news = self.last.as_ref().is_none_or(|last| differ(&revision, last));
+        let is_news =
+            |last: &Arc<Revision>| differ(&revision, last) || (may_prune(&revision) && !may_prune(last));
+        let has_news = self.last.as_ref().is_none_or(is_news);
         let is_due = cx.now > self.rested[0] + interval(cx) * UNASKED && (!self.is_pruned || has_news);
         // The others wait for a revision that is on its way here, or for the node to follow their cutter.
         let is_hopeless = |question: &Question| {
@@ -135,8 +142,8 @@ impl Surveyor {
         let (id, retained, topology) = (cx.next_id(), basis.retained.clone(), cx.topology.clone());
         let listed = questions.values().flat_map(|question| question.listed.iter().copied()).collect();
         let shown = basis.shown.clone().filter(|_| questions.values().any(|it| it.asks_what_shows));
-        let job =
-            IndexJob::Survey { id, retained, horizon, topology, listed, lacked: basis.lacked.clone(), shown };
+        let (lacked, prunes) = (basis.lacked.clone(), may_prune(&basis));
+        let job = IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes };
         cx.outputs.push(Output::Index(self.shard, job));
         self.running = Some(Pass { id, began: cx.now, revision: basis.id, questions });
         self.last = Some(basis);
