@@ -57,8 +57,14 @@ pub enum MemberState {
 pub struct Lost {
     pub lane: LaneId,
     pub range: Range<Offset>,
-    /// The latest time in any site's cut when it was declared. Zero if a release before 0.6.0 did that.
+    /// Writers until then may have seen it: the latest time in any site's cut when it was declared. Zero if a release
+    /// before 0.6.0 did that.
     pub time: Time,
+}
+
+impl Lost {
+    /// The time of a range that no cut had at any site that was left.
+    pub const NEVER_SHOWN: Time = 1;
 }
 
 impl Site {

@@ -125,8 +125,12 @@ pub fn short_of_sites(wanted: &LaneRanges, sites: &[Inventory], count: usize) ->
 
 /// What declares `ranges` lost, just after the sites have given these.
 pub fn declaration(ranges: &LaneRanges, sites: &[Inventory]) -> Vec<Lost> {
-    let time = sites.iter().map(|site| site.cut.time).max().unwrap_or(0);
-    ranges.iter().map(|(lane, range)| Lost { lane, range, time }).collect()
+    let now = sites.iter().map(|site| site.cut.time).max().unwrap_or(0);
+    let lose = |(lane, range): (LaneId, std::ops::Range<Offset>)| {
+        let was_shown = sites.iter().any(|site| site.cut.upto(lane) > range.start);
+        Lost { lane, range, time: if was_shown { now } else { Lost::NEVER_SHOWN } }
+    };
+    ranges.iter().map(lose).collect()
 }
 
 /// The parts of `listed` that no node of the sites is known to have. Bytes inside a held batch count as absent only at a
