@@ -4,9 +4,11 @@ import contextlib
 import gc
 import gzip
 import io
+import multiprocessing
 import os
 import pickle
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
@@ -626,6 +628,37 @@ def test_kept_errors_do_not_hold_back_freeing(new_cluster):
             kept.append(error)
     assert len(kept) == 11
     wait_until_expired(session, cut)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_a_worker_that_closes_its_descriptors_keeps_what_it_inherits_and_no_more(new_cluster):
+    cluster = new_cluster("--sites=arden", "--retention=1s")
+    fs = fsspec.filesystem("plait", config=cluster.config("arden"))
+    fs.pipe("c/f", data := noise(1 << 20))
+    session, forks = cluster.connect("arden", "c"), multiprocessing.get_context("fork")
+    has_closed_view, may_read = forks.Event(), forks.Event()
+
+    def work():
+        time.sleep(0.5)
+        os.closerange(3, 4096)
+        time.sleep(8)
+        assert view.get("f") == data
+        view.close()
+        has_closed_view.set()
+        assert may_read.wait(PATIENCE) and file.read() == data
+
+    with session.view() as view, fs.open("c/f", cache_type="none") as file:
+        worker = forks.Process(target=work, daemon=True)
+        worker.start()
+        time.sleep(1)
+    session.delete("f")
+    assert has_closed_view.wait(PATIENCE)
+    session.publish()
+    cut = session.view().cut
+    wait_until_expired(session, cut)
+    may_read.set()
+    eventually(lambda: worker.exitcode is not None, "the worker to end")
+    assert worker.exitcode == 0
 
 
 def test_a_large_file_that_an_error_keeps_open_holds_back_no_freeing_and_keeps_its_version(new_cluster):

@@ -5,8 +5,10 @@ import multiprocessing.util
 import os
 import threading
 import weakref
+from collections import defaultdict
 from typing import Protocol
 
+from . import _native
 from .errors import Error
 
 
@@ -21,8 +23,13 @@ class Lock:
         return self._locks.get(pid) or self._locks.setdefault(pid, threading.RLock())
 
 
+class Holding(Protocol):
+    def hold(self, holds: list[_native.Hold]) -> None: ...
+
+
 class Leasing(Protocol):
-    def _lease_again(self) -> object: ...
+    def _inherit(self) -> tuple[Holding, _native.Hold] | None:
+        """What needs a lease, and who can take it. The holder keeps the `Hold` until it has its own."""
 
 
 _leasing: dict[int, "weakref.ref[Leasing]"] = {}
@@ -38,18 +45,16 @@ def release(holder: Leasing) -> None:
     _leasing.pop(id(holder), None)
 
 
-def _lease_all(holders: list["weakref.ref[Leasing]"]) -> None:
-    for reference in holders:
+def _in_worker(_: object) -> None:
+    wanted = defaultdict(list)
+    for reference in list(_leasing.values()):
         # The first read tries again, and has somebody to raise to.
         with contextlib.suppress(Error):
-            if holder := reference():
-                holder._lease_again()
+            if (holder := reference()) and (inherited := holder._inherit()):
+                wanted[inherited[0]].append(inherited[1])
+    for link, holds in wanted.items():
+        link.hold(holds)
 
 
-def _in_worker(_: object) -> None:
-    if holders := list(_leasing.values()):
-        threading.Thread(target=_lease_all, args=[holders], name="plait", daemon=True).start()
-
-
-# Not after every fork: a daemon or a subprocess closes the thread's descriptors, and reuses their numbers.
+# Not after every fork: most other children run a command at once.
 multiprocessing.util.register_after_fork(_in_worker, _in_worker)

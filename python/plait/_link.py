@@ -71,6 +71,11 @@ class Link:
             finally:
                 self._connection.abort()
 
+    def hold(self, holds: list[_native.Hold]) -> None:
+        """Leases them in a forked child, through a session that shares no descriptors with the program."""
+        if not self.closed:
+            _native.hold(*self._opening[:3], holds)
+
     def bequeath(self) -> None:
         if self._connection.is_ours():
             self._past = self._connection.bequest()

@@ -8,7 +8,7 @@ from typing import Self
 
 from . import _args, _forks, _native
 from ._args import Path
-from ._link import same_snapshot
+from ._link import Link, same_snapshot
 from ._records import Stat, decode
 from ._saving import check_metadata
 from .errors import ClosedError, InvalidError, NotFoundError
@@ -90,15 +90,27 @@ class View(Reading):
     """The container at one fixed cut. Until it is closed, the cluster keeps what it shows."""
 
     def __init__(
-        self, of: Reading, reader: _native.Reader, reopen: Callable[["View"], _native.Reader]
+        self,
+        of: Reading,
+        reader: _native.Reader,
+        reopen: Callable[["View"], _native.Reader],
+        link: Link | None = None,
     ) -> None:
-        """`reopen` is for a forked child."""
+        """`reopen` is for a forked child, and so is `link` if the view needs a lease."""
         self.container, self._is_known = of.container, of._is_known
         self._reopen = reopen
         self._fixed: _native.Reader | None = reader
         self._cut = reader.cut()
         self._lock = _forks.Lock()
+        self._link = link
+        self._hold: _native.Hold | None = None
         _forks.keep_in_children(self)
+
+    def _inherit(self) -> tuple[Link, _native.Hold] | None:
+        if not self._link or not self._cut:
+            return None
+        self._hold = _native.Hold(self._cut, None)
+        return self._link, self._hold
 
     @property
     def cut(self) -> str:
@@ -117,11 +129,12 @@ class View(Reading):
         with self._lock():
             if self._fixed and not self._fixed.is_ours():
                 self._fixed = same_snapshot(lambda: self._reopen(self), _native.Reader.cut, self._cut)
+                self._hold = None
             return self._reader()
 
     def close(self) -> None:
         with self._lock():
-            self._fixed = None
+            self._fixed = self._hold = None
         _forks.release(self)
 
     def __enter__(self) -> Self:

@@ -227,7 +227,8 @@ class Session(Reading):
         """
         wait = _args.seconds(timeout)
         reader = self._link.connection().view(None if cut is None else _args.text("cut", cut), wait)
-        return View(self, reader, lambda view: self._link.connection().view(view.cut, wait))
+        leasing = None if self._link.cut else self._link
+        return View(self, reader, lambda view: self._link.connection().view(view.cut, wait), leasing)
 
     def create_snapshot(self, name: str) -> Snapshot:
         """Names the container as it is now. Raises FileExistsError if the name is taken."""

@@ -25,7 +25,7 @@ use crate::streams::{Appender, Occupant, Upload};
 const YIELD_EVERY: usize = 2 << 20;
 
 #[pyclass(frozen, module = "plait._native")]
-pub struct Config(ClientConfig);
+pub struct Config(pub ClientConfig);
 
 #[pymethods]
 impl Config {

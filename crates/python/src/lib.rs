@@ -4,7 +4,9 @@
 mod blocking;
 mod connection;
 mod errors;
+mod holding;
 mod items;
+mod mapped;
 mod reader;
 mod records;
 mod streams;
@@ -40,6 +42,8 @@ fn check_local_links(py: Python<'_>, path: PathBuf) -> PyResult<()> {
 mod _native {
     #[pymodule_export]
     use super::connection::{Config, Connection, Past};
+    #[pymodule_export]
+    use super::holding::{Hold, hold};
     #[pymodule_export]
     use super::items::{Follower, Items};
     #[pymodule_export]

@@ -3,10 +3,10 @@
 //! A kept exception can keep such a file open for ever, and a lease holds back freeing in every container. So an idle
 //! one moves on to newer views while it has the same bytes there, and gives up its lease once it has not.
 
-use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::FileExt;
+use std::process;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::blocking::{Owned, block, runtime};
-use crate::errors::Raise;
+use crate::mapped::Mapped;
 
 /// A file is idle when its lease has been renewed this often since the last read: after a minute, by default.
 const IDLE_RENEWALS: u32 = 12;
@@ -28,7 +28,7 @@ const COPIED: u64 = 1 << 30;
 #[derive(Clone)]
 enum Source {
     Leased(Reader),
-    Copied(Arc<File>),
+    Copied(Arc<Mapped>),
     /// It lasts as long as the retention window has the view.
     Unleased(View),
 }
@@ -37,7 +37,7 @@ enum Source {
 #[derive(Clone)]
 enum Whereabouts {
     Cut(String),
-    Copied(Arc<File>),
+    Copied(Arc<Mapped>),
 }
 
 impl From<&Source> for Whereabouts {
@@ -67,12 +67,26 @@ fn local(error: std::io::Error) -> Error {
     Error::Local(format!("the temporary copy of an open file failed: {error}"))
 }
 
-fn read_copy(file: &File, size: u64, offset: u64, len: u64) -> Result<Bytes> {
-    let mut data = vec![0; len.min(size.saturating_sub(offset)) as usize];
-    file.read_exact_at(&mut data, offset).map_err(local).map(|()| data.into())
+/// Lets a forked child tend the version that it has inherited.
+#[derive(Clone)]
+pub struct Heir {
+    whereabouts: Arc<std::sync::Mutex<Whereabouts>>,
+    stat: Stat,
+}
+
+impl Heir {
+    /// It never ends.
+    pub async fn tend(self, view: Reader) {
+        Arc::new(Kept::new(self.whereabouts, self.stat, view)).tend().await;
+    }
 }
 
 impl Kept {
+    fn new(whereabouts: Arc<std::sync::Mutex<Whereabouts>>, stat: Stat, view: Reader) -> Self {
+        let session = view.session().clone();
+        Self { whereabouts, session, stat, source: Mutex::new((Source::Leased(view), Instant::now())) }
+    }
+
     fn idle_time(&self) -> Duration {
         self.session.lease_renewal() * IDLE_RENEWALS
     }
@@ -88,19 +102,19 @@ impl Kept {
         };
         match source {
             Source::Leased(view) => Ok(view.read(&self.stat.path, offset, Some(len)).await?.data),
-            Source::Copied(file) => read_copy(&file, self.stat.size, offset, len),
+            Source::Copied(file) => Ok(Bytes::copy_from_slice(file.read(offset, len))),
             Source::Unleased(_) => unreachable!("it has just been leased"),
         }
     }
 
-    async fn copy(&self, view: &Reader) -> Result<File> {
+    async fn copy(&self, view: &Reader) -> Result<Mapped> {
         let mut file = tempfile::tempfile().map_err(local)?;
         let mut chunks = view.download(&self.stat.path, 0, None).await?.chunks;
         while let Some(chunk) = chunks.try_next().await? {
             let write = tokio::task::spawn_blocking(move || file.write_all(&chunk).map(|()| file));
             file = write.await.expect("a write does not panic").map_err(local)?;
         }
-        Ok(file)
+        Mapped::new(file).map_err(local)
     }
 
     /// What takes the place of `view` while nobody reads.
@@ -139,26 +153,38 @@ impl Kept {
 pub struct Version {
     kept: Owned<(Arc<Kept>, JoinSet<()>)>,
     whereabouts: Arc<std::sync::Mutex<Whereabouts>>,
-    size: u64,
+    /// The process whose threads may lock `whereabouts`.
+    tender: AtomicU32,
+    stat: Stat,
 }
 
 impl Version {
     /// `stat` is of the fixed `view`.
     pub fn new(py: Python<'_>, view: Reader, stat: Stat) -> PyResult<Self> {
-        let (session, size, source) = (view.session().clone(), stat.size, Source::Leased(view));
-        let whereabouts = Arc::new(std::sync::Mutex::new(Whereabouts::from(&source)));
-        let source = Mutex::new((source, Instant::now()));
-        let kept = Arc::new(Kept { whereabouts: whereabouts.clone(), session, stat, source });
+        let whereabouts = Arc::new(std::sync::Mutex::new(Whereabouts::from(&Source::Leased(view.clone()))));
+        let kept = Arc::new(Kept::new(whereabouts.clone(), stat.clone(), view));
         let mut tending = JoinSet::new();
         tending.spawn_on(kept.clone().tend(), runtime(py)?.handle());
-        Ok(Self { kept: Owned::new((kept, tending)), whereabouts, size })
+        Ok(Self { kept: Owned::new((kept, tending)), whereabouts, tender: process::id().into(), stat })
+    }
+
+    /// For a child that has just been forked. `None` if a thread that it lacks holds the lock.
+    pub fn heir(&self) -> Option<Heir> {
+        drop(self.whereabouts.try_lock().ok()?);
+        self.tender.store(process::id(), Relaxed);
+        Some(Heir { whereabouts: self.whereabouts.clone(), stat: self.stat.clone() })
     }
 
     fn whereabouts(&self, py: Python<'_>) -> PyResult<Whereabouts> {
         match self.whereabouts.try_lock() {
             Ok(whereabouts) => Ok(whereabouts.clone()),
-            // In a forked child its holder is gone, so that raises.
-            Err(_) => Ok(self.kept.get(py)?.0.whereabouts.lock().expect("no holder panics").clone()),
+            Err(_) => {
+                if self.tender.load(Relaxed) != process::id() {
+                    // Its holder is gone, so this raises.
+                    self.kept.get(py)?;
+                }
+                Ok(self.whereabouts.lock().expect("no holder panics").clone())
+            }
         }
     }
 }
@@ -177,9 +203,7 @@ impl Version {
 
     fn read<'py>(&self, py: Python<'py>, offset: u64, length: u64) -> PyResult<Bound<'py, PyBytes>> {
         let data = match self.whereabouts(py)? {
-            Whereabouts::Copied(file) => {
-                py.detach(|| read_copy(&file, self.size, offset, length)).map_err(|error| error.raise(py))?
-            }
+            Whereabouts::Copied(file) => py.detach(|| Bytes::copy_from_slice(file.read(offset, length))),
             Whereabouts::Cut(_) => block(py, self.kept.get(py)?.0.read(offset, length))?,
         };
         Ok(PyBytes::new(py, &data))

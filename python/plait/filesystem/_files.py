@@ -8,6 +8,7 @@ from fsspec.spec import AbstractBufferedFile
 
 from .. import _args, _forks, _native
 from .._handlers import at_hand
+from .._link import Link
 from .._reading import View
 from .._records import Stat
 from .._saving import Attempt, SavedOnClose, passes_for_seekable, warn_unsaved, watched
@@ -57,6 +58,7 @@ class ReadFile(AbstractBufferedFile):
     """Reads the file as it was when it was opened, also in a process that unpickles it."""
 
     _source: bytes | _native.Version = b""
+    _hold: _native.Hold | None = None
 
     def __init__(
         self, fs: Base, name: str, pin: Pin | None = None, view: View | None = None, **options: Any
@@ -70,14 +72,23 @@ class ReadFile(AbstractBufferedFile):
         except BaseException:
             self._source = b""
             raise
-        if isinstance(self._source, _native.Version):
+        # A snapshot needs no lease.
+        if isinstance(self._source, _native.Version) and "@" not in (container := fs._split(name)[0]):
+            self._link = fs.session(container)._link
             _forks.keep_in_children(self)
+
+    def _inherit(self) -> tuple[Link, _native.Hold] | None:
+        if isinstance(self._source, bytes) or not (cut := self._source.cut()):
+            return None
+        self._hold = _native.Hold(cut, self._source)
+        return self._link, self._hold
 
     def _lease_again(self) -> None:
         with self._lock():
             source = self._source
             if isinstance(source, _native.Version) and not source.is_ours() and (cut := source.cut()):
                 self._source = _take(self.fs, self.path, self._pin._replace(cut=cut))[2]
+                self._hold = None
 
     def read(self, length: int | None = -1) -> bytes:
         with self._lock():
@@ -102,7 +113,7 @@ class ReadFile(AbstractBufferedFile):
     def close(self) -> None:
         with self._lock():
             super().close()
-            self._source = b""
+            self._source, self._hold = b"", None
         _forks.release(self)
 
     def __reduce__(self) -> tuple[Any, ...]:

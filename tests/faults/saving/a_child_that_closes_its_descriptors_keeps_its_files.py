@@ -1,4 +1,4 @@
-# also: worker; xfail sometimes
+# also: worker
 """A program has a large file open. It forks children that never use Plait: each closes the descriptors that it
 has inherited, as a daemon does, and opens files of its own. It also runs commands with a `preexec_fn`. No
 child may crash, or find bytes that it never wrote. In the control the file is closed first. With
