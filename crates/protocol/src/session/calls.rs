@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Event, Link, Outcome, Session};
-use crate::wire::client::{At, Basis, Call, CallId, Read, Request, Response, Value};
+use crate::wire::client::{At, Basis, Call, CallId, GUESS_AFTER, Read, Request, Response, Value};
 use crate::{Error, Now, ms};
 
 pub(super) struct Calling<W> {
@@ -25,10 +25,12 @@ fn wait_of(call: &mut Call) -> Option<&mut Duration> {
 }
 
 impl<W> Calling<W> {
-    /// The next node is to hold the call only for the rest of its wait.
+    /// The next node is to hold the call only for the rest of its wait, also for a majority's time.
     pub fn count_down(&mut self, now: Now) {
         if let Some(wait) = wait_of(&mut self.call) {
             *wait = self.quiet_until.saturating_sub(now);
+        } else if let Call::Time { is_first } = &mut self.call {
+            *is_first &= now < self.since + GUESS_AFTER;
         }
     }
 

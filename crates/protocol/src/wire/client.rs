@@ -321,6 +321,9 @@ pub enum Reply {
     Lost(Vec<Lost>),
 }
 
+/// How long a session that has never heard the time waits for a majority's.
+pub const GUESS_AFTER: Duration = Duration::from_secs(4);
+
 /// How long a lease outlasts its last renewal, given [`Welcome::renewal`].
 pub fn lease_term(renewal: Duration) -> Duration {
     renewal.saturating_mul(16).clamp(Duration::from_secs(2), Duration::from_secs(60))

@@ -1,10 +1,11 @@
 //! One fault, or one message out of turn, stops nothing for good.
 
 use plait_model::SiteId;
+use plait_model::access::{Policy, Quota, QuotaSetting};
 use plait_model::topology::Lost;
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::round::{ToCutter, ToVoter};
-use plait_sim::{Crash, Fullness, Shape, ms, node, noise};
+use plait_sim::{Crash, Fullness, Shape, ms, node, noise, users};
 
 use crate::adoption::position;
 use crate::floor::published;
@@ -344,4 +345,33 @@ fn a_late_rename_that_its_node_did_not_acknowledge_needs_no_operator() {
             }
         });
     }
+}
+
+/// The read fails at each of the two nodes that are left, and takes its session to the other.
+async fn write_beside_a_read_without_a_majority(sim: &Sim, has_written: bool) {
+    (2..5).for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
+    sim.sleep(SOON).await;
+    let client = open(sim, node(0, 0)).await;
+    if has_written {
+        client.write("f", Effect::Delete).await.unwrap();
+    }
+    let (read, written) = futures::join!(client.get("f"), client.put("f", "data"));
+    assert!(read.is_err());
+    written.unwrap();
+}
+
+#[test]
+fn a_first_write_is_acknowledged_while_a_read_seeks_a_majority() {
+    case(&[Shape::of(5)], async |sim| write_beside_a_read_without_a_majority(sim, false).await);
+}
+
+#[test]
+fn a_write_under_a_quota_is_acknowledged_while_a_read_seeks_a_majority() {
+    case(&[Shape::of(5)], async |sim| {
+        let setting = QuotaSetting { set: 1, quota: Quota { bytes: None, files: Some(100) } };
+        let quotas = [(users::container(), setting)].into();
+        assert!(sim.amend(node(0, 0), &Policy { quotas, ..Policy::default() }).await);
+        sim.sleep(SOON).await;
+        write_beside_a_read_without_a_majority(sim, true).await;
+    });
 }

@@ -19,6 +19,8 @@ use crate::{Error, Now, ms};
 
 /// The longest that one write waits for counts.
 const PATIENCE: Duration = ms(2000);
+/// The same at a node that has no majority. Its sessions' reads soon send them to another, where their writes would wait anew.
+const LAST_CHANCE: Duration = ms(300);
 /// A container that is being written is counted this often, and a count holds for twice as long.
 const RECOUNT: Duration = ms(1000);
 const FORGET: Duration = ms(60_000);
@@ -156,7 +158,9 @@ impl Accounts {
             let since = spender.waiting_since.unwrap_or(cx.now);
             // A site that waits answers no ticket.
             let is_final = voter.site_is_waiting(cx) && account.stored.or(account.counted).is_some();
-            if !account.slow && !is_final && cx.now < since + PATIENCE {
+            let is_cut_off = voter.is_stale(cx) && !voter.site_is_waiting(cx);
+            let patience = if is_cut_off { LAST_CHANCE } else { PATIENCE };
+            if !account.slow && !is_final && cx.now < since + patience {
                 let doubtful =
                     spender.waiting_since.is_none() || account.unacknowledged + account.charges.len() > 0;
                 let answered = spender.ticket.is_some_and(|ticket| ticket <= account.answered.0);

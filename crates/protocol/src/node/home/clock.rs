@@ -13,13 +13,11 @@ use crate::node::context::Context;
 use crate::node::io::ConnId;
 use crate::node::round::quorum::meet_every_majority;
 use crate::node::round::voter::Voter;
-use crate::wire::client::CallId;
+use crate::wire::client::{CallId, GUESS_AFTER};
 use crate::wire::peer::{Message, RequestId};
 use crate::wire::round::Ticket;
 use crate::{Now, ms};
 
-/// How long a session that has never heard the time waits for a majority's.
-const GUESS_AFTER: Duration = ms(4000);
 /// With the half second for which a session relies on an answer, this makes the second of the guarantees.
 pub const RECENT: Duration = ms(500);
 
