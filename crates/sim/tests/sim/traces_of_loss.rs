@@ -2,7 +2,8 @@
 
 use plait_client::{Error, LockKey, LockKind, Path, Span};
 use plait_model::SiteId;
-use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::lasting::Lasting;
+use plait_protocol::wire::peer::{Errand, Message};
 use plait_sim::{Crash, Fullness, node};
 
 use crate::restarts::restart_site;
@@ -34,6 +35,27 @@ fn a_loss_that_only_another_sites_disks_know_of_is_listed() {
         restart_site(sim, HERE);
         sim.sleep(SOON).await;
         assert_eq!(read(sim, node(0, 0), "f").await, None);
+    });
+}
+
+#[test]
+fn a_wiped_site_lists_what_it_waits_for_and_the_other_has_lost() {
+    case(&[THREE, THREE], async |sim| {
+        let (there, disks) = (SiteId(1), back_up(sim, 0));
+        // Only the answer to its question tells it of the write.
+        let untold = sim.world().lose(|from, to, message| match message {
+            Message::Lasting(Lasting::Ask(_) | Lasting::Tell(..))
+            | Message::Errand { errand: Errand::Tell(..), .. } => false,
+            _ => from.site == HERE && to.site != HERE,
+        });
+        publish(sim, node(0, 0), "f", "lost").await;
+        wipe(sim, there.0);
+        sim.sleep(SOON).await;
+        restore(sim, disks);
+        sim.world().heal([untold]);
+        sim.sleep(AGES).await;
+        let status = sim.status_of(there).await.unwrap();
+        assert!(status.waiting.is_some() && !status.missing.is_empty(), "{status:?}");
     });
 }
 

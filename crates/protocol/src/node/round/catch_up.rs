@@ -36,6 +36,8 @@ pub struct CatchUp {
     question: Option<Question>,
     /// What the site is known to have published or flushed. It need not be closed.
     pub goal: Cut,
+    /// What a new or wiped site waits for beyond that: the cuts that the others showed.
+    pub wanted: Cut,
     /// An answering site is as old as this one, or knew of something that it has published.
     is_known: bool,
     /// An answering site knew of something that this one has published.
@@ -116,6 +118,8 @@ impl CatchUp {
         let is_heard = |site| cx.directory.contacts().get(site).is_some_and(|it| it.reachable);
         let hears_any = answers.clone().any(|(site, _)| is_heard(site));
         let shown = answers.filter(|(site, _)| !hears_any || is_heard(site));
+        self.wanted = Cut::default();
+        shown.clone().for_each(|(_, cut)| self.wanted.join(cut));
         let wanted = shown.map(|(_, cut)| &**cut).chain([&self.goal]);
         if cx.topology.version < self.topology_version {
             Some(Waiting::ForTopology { version: self.topology_version })

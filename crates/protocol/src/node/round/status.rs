@@ -132,7 +132,7 @@ pub fn describe(
         |site: &Site| site.hiding(|node| roster.listing(node).map_or(Testimony::Silent, Listing::testimony));
     let has_looked = has_looked(cx, sites);
     let shortages = Census::of_active(cx, roster, Presence::Up).shortages(cx, roster, cut);
-    let due = due(cx, roster, sites, (&written, &catch_up.goal), &held_back, &needs);
+    let due = due(cx, roster, sites, (&written, [&catch_up.goal, &catch_up.wanted]), &held_back, &needs);
     let mut missing = absent(cx, sites, &written, due.iter().map(|(&lane, &end)| (lane, 0..end)).collect());
     // The bytes that a held-back log names are listed with that log, if it is listed.
     let is_listed = |&(lane, log): &(LaneId, LogId)| {
@@ -316,13 +316,13 @@ fn held_back(
     held.into_iter().take(MOST_LISTED).map(describe).collect()
 }
 
-/// How far each lane is known to go. `written` says how far the site's disks have it, and `goal` is what the site
+/// How far each lane is known to go. `written` says how far the site's disks have it, and `goals` are what the site
 /// waits to catch up with.
 fn due(
     cx: &Context,
     roster: &Roster,
     sites: &Sites,
-    (written, goal): (&BTreeMap<LaneId, Offset>, &Cut),
+    (written, goals): (&BTreeMap<LaneId, Offset>, [&Cut; 2]),
     held: &[HeldBack],
     needs: &Needs<'_>,
 ) -> BTreeMap<LaneId, Offset> {
@@ -331,7 +331,7 @@ fn due(
     let cuts = sites.others.values().map(|other| &other.cut).chain([&cx.floor.pledge.bar]);
     // A site that has forgotten what it published would wait for that at its next restart.
     let recalled = cx.cuts.elsewhere.0.iter().filter(|(site, _)| sites.is_reachable(cx.now, **site));
-    let cuts = cuts.chain(recalled.map(|(_, cut)| cut)).map(|cut| &**cut).chain([goal]);
+    let cuts = cuts.chain(recalled.map(|(_, cut)| cut)).map(|cut| &**cut).chain(goals);
     let elsewhere = cuts.flat_map(|cut| &cut.lanes).map(|(&lane, cut)| (lane, cut.upto));
     let awaited =
         held.iter().flat_map(|log| &log.waits_for).filter_map(|it| Some((it.lane.parse().ok()?, it.offset)));
