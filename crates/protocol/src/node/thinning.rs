@@ -54,10 +54,6 @@ impl Thinning {
         !self.checking.is_empty()
     }
 
-    pub fn has_unchecked(&self) -> bool {
-        !self.unchecked.is_empty() || !self.checking.is_empty()
-    }
-
     /// The disk no longer holds the range.
     pub fn forget(&mut self, lane: LaneId, range: Range<Offset>) {
         let Self { unchecked, checking, sought, gone, excused, hollow, .. } = self;

@@ -34,7 +34,7 @@ pub struct Question {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Haste {
     None,
-    /// The holder is running out of room.
+    /// The holder is running out of room, or may lack bytes.
     Scarce,
     /// A flush or a log waits for the sweep.
     Awaited,

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use plait_model::SiteId;
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::sweep::Sweep;
-use plait_sim::{Crash, Fullness, node, noise};
+use plait_sim::{Conditions, Crash, Fullness, node, noise};
 
 use crate::freeing::{SIZE, freed, frees, put_all};
 use crate::*;
@@ -321,5 +321,24 @@ fn a_silent_sites_rename_keeps_the_write_that_it_missed() {
             let late = paths.find(|path| path.contains(".late-"));
             assert_eq!(text(&reader, late.expect("a late file shows")).await.unwrap(), "missed");
         }
+    });
+}
+
+#[test]
+fn a_refill_does_not_wait_out_the_rest_after_a_slow_survey() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let (client, nodes) = (flush_and_fill(sim).await, sim.world().nodes_of(SMALL));
+        client.put("f", "hollow").await.unwrap();
+        sim.sleep(SOON).await;
+        nodes.iter().for_each(|&node| sim.world().change(node, |it| it.index = ms(1500)));
+        sim.sleep(ms(500)).await;
+        // No question that was asked while the disks were full is left over.
+        let unasked = sim.world().lose(|_, _, it| matches!(it, Message::Sweep(_)));
+        sim.sleep(AGES).await;
+        nodes.iter().for_each(|&node| sim.world().change(node, |it| *it = Conditions::default()));
+        sim.sleep(SOON).await;
+        sim.world().heal([unasked]);
+        sim.sleep(AGES * 2).await;
+        assert_eq!(sim.status_of(SMALL).await.unwrap().short_of_copies_bytes, 0);
     });
 }

@@ -175,7 +175,7 @@ impl Sweeper {
         self.asked = Some(cx.now);
         let haste = match () {
             () if is_hurried => Haste::Awaited,
-            () if is_scarce(cx) || cx.disk.thinning.has_unchecked() => Haste::Scarce,
+            () if is_scarce(cx) || !cx.disk.thinning.in_doubt().is_empty() => Haste::Scarce,
             () => Haste::None,
         };
         self.asking.take_if(|asking| {
