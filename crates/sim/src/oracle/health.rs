@@ -27,6 +27,8 @@ pub struct Faults {
     pub full: BTreeSet<NodeId>,
     /// Those that ail only by being below their reserve. They refuse data, and must do all else.
     pub cramped: BTreeSet<NodeId>,
+    /// Nodes whose disks say that they have never caught up.
+    pub blank: BTreeSet<NodeId>,
     /// Sites with a fault between them, in both orders.
     pub apart: BTreeSet<(SiteId, SiteId)>,
     /// Data is held up between sites, and other messages pass.
@@ -68,7 +70,7 @@ struct Site {
     started: BTreeSet<NodeId>,
     /// Nodes whose index has gone back, and that need not have rebuilt it.
     reindexing: BTreeSet<NodeId>,
-    /// Those started ones that were given a disk which has never caught up. They speak for nothing.
+    /// Nodes whose disks were new or put in by a fault, and have yet to catch up. They speak for nothing.
     blank: BTreeSet<NodeId>,
     has_ever_caught_up: bool,
     was_added: bool,
@@ -108,9 +110,8 @@ impl Oracle {
         self.health.sites.entry(node.site).or_default().started.insert(node);
     }
 
-    pub(super) fn note_disk(&mut self, node: NodeId, is_blank: bool) {
-        let blank = &mut self.health.sites.entry(node.site).or_default().blank;
-        _ = if is_blank { blank.insert(node) } else { blank.remove(&node) };
+    pub(super) fn note_other_disk(&mut self, node: NodeId) {
+        self.health.sites.entry(node.site).or_default().blank.insert(node);
     }
 
     pub(super) fn note_vouched(&mut self, site: SiteId) {
@@ -153,6 +154,10 @@ impl Oracle {
             let new = || Site { was_added: !now.is_zero(), ..Site::default() };
             let mut site = self.health.sites.remove(&id).unwrap_or_else(new);
 
+            if !site.has_ever_caught_up {
+                site.blank.extend(&self.members[&id]);
+            }
+            site.blank.retain(|node| faults.blank.contains(node));
             let active = at(id, &faults.ailing);
             let ailing = lately(&mut site.ailing, &(&active - &faults.cramped), now);
             let full = lately(&mut site.full, &at(id, &faults.full), now);
@@ -200,7 +205,7 @@ impl Oracle {
                     && !lacks_the_past();
                 if is_done {
                     site.started.clear();
-                    site.blank.clear();
+                    site.blank.retain(|node| absent.contains(node));
                     site.was_vouched_for &= heard.is_empty();
                     site.has_ever_caught_up = true;
                     self.caught_up(id);

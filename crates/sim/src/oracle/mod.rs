@@ -103,9 +103,9 @@ impl Oracle {
         self.configured(topology);
     }
 
-    /// The node's disk, which had `cut`, is replaced by `other`. That `is_blank` if it has never caught up.
-    pub fn disk_replaced(&mut self, node: NodeId, cut: Option<Arc<Cut>>, other: Contents, is_blank: bool) {
-        self.note_disk(node, is_blank);
+    /// The node's disk, which had `cut`, is replaced by `other`.
+    pub fn disk_replaced(&mut self, node: NodeId, cut: Option<Arc<Cut>>, other: Contents) {
+        self.note_other_disk(node);
         self.cut_went_back(node.site, cut);
         self.started(node);
         self.swap_disk(node, Some(other));

@@ -8,6 +8,7 @@ use plait_model::{Attrs, OrderKey, Path, Piece, Position, SessionId, SiteId, Tim
 use plait_protocol::wire::client::{self as wire, Call, CallId, Reply, Request};
 use plait_protocol::{Error, Now};
 
+use super::durable::LATELY;
 use super::history::{Op, OpId, OpSet};
 use super::{Effect, Excuse, Oracle, Relocation, Sight};
 use crate::ms;
@@ -127,6 +128,17 @@ impl Oracle {
 
     pub fn predates_a_restore(&self, session: SessionNumber) -> bool {
         self.sessions[session].restored_at.is_some()
+    }
+
+    /// Whether its site has lately lacked a second copy of a write of its own that the session has made or seen.
+    pub fn follows_a_loss(&self, session: SessionNumber) -> bool {
+        let Session { site, own, viewed, end, .. } = &self.sessions[session];
+        let attempts = own.iter().chain(viewed.iter()).flat_map(|op| &self.history.ops[op].attempts);
+        let since = self.now.saturating_sub(LATELY);
+        attempts.map(|it| it.last).chain(*end).filter(|at| at.lane.author().site == *site).any(|at| {
+            let last = at.end - 1..at.end;
+            self.disks.holders_since(at.lane, &last, since).filter(|it| it.site == *site).count() < 2
+        })
     }
 
     pub fn opened(&mut self, session: SessionNumber) {

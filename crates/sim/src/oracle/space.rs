@@ -64,7 +64,7 @@ impl Oracle {
     }
 
     /// Any view from the node's floor on can be read. So each copy stays of what a record names that is not
-    /// superseded there, unless that borrows and is late.
+    /// superseded there, unless that borrows and is late, or lies unacknowledged behind such a one.
     pub(super) fn check_superseded(&self, node: NodeId, lane: LaneId, dropped: &Ranges) {
         let is_hit = |block: &Block| block.lane == lane && dropped.bytes_within(block.range()) > 0;
         let floor = self.passed(self.floor_of(node));
@@ -75,12 +75,23 @@ impl Oracle {
         for (id, record) in self.history.records().filter(|(_, it)| it.blocks().any(|it| is_hit(&it))) {
             let op = &self.history.ops[id];
             let is_timely = self.disks.damaged.is_none() && op.returned.is_some() && op.attempts.len() == 1;
-            if !record.lost && (!op.leans || is_timely) {
+            let is_stuck = || op.returned.is_none() && self.is_behind_an_unshown_borrower(id, record);
+            if !record.lost && (is_timely || !(op.leans || is_stuck())) {
                 let [live, still] = [&floor, &unlost].map(|shown| self.live_blocks(id, record, shown));
                 let needed = live.into_iter().find(|it| is_hit(it) && still.contains(it));
                 assert_eq!(needed, None, "freed: {node} has freed what its floor leaves of {:?}", op.key);
             }
         }
+    }
+
+    /// Whether an earlier record of its log borrows, and is in no site's cut.
+    fn is_behind_an_unshown_borrower(&self, op: OpId, record: &Record) -> bool {
+        self.history.records().any(|(other, it)| {
+            other < op
+                && self.history.ops[other].leans
+                && it.at.same_log(&record.at)
+                && !self.newest.values().any(|cut| cut.contains(it.at))
+        })
     }
 
     /// Whether a declared loss may have left it in no file, so that nobody has deleted its path since.

@@ -17,7 +17,7 @@ pub async fn call(stage: &Stage, client: &Client, file: &str, other: &str) -> Re
         },
         3..6 => match by_name(&name, async |name| session.snapshot(name).await).await {
             Err(Error::Unavailable(_)) if client.awaits_a_backlog() => Ok(()),
-            snapshot => may_expire(client.get_many(&snapshot?, &[file, other]).await.map(drop)),
+            snapshot => may_expire(client.get_in_reach(&snapshot?, &[file, other]).await),
         },
         6 => match by_name(&name, async |name| session.delete_snapshot(name).await).await {
             Err(Error::Unavailable(_)) if client.awaits_a_backlog() => Ok(()),
@@ -26,7 +26,7 @@ pub async fn call(stage: &Stage, client: &Client, file: &str, other: &str) -> Re
         7..9 => {
             let view = session.view().await?;
             sim.sleep(long).await;
-            client.get_many(&view, &[file, other]).await.map(drop)
+            client.get_in_reach(&view, &[file, other]).await
         }
         9 if stage.heavy => client.put_slowly(file, stage.data(limits::BLOCK / 2), sim.sleep(long)).await,
         _ if file != other => {

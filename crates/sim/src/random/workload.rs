@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::{join, join_all, pending, select};
-use plait_client::{Attrs, Error, Reader, Result};
+use plait_client::{Attrs, Error, Result};
 use plait_model::limits;
 
 use super::retention;
@@ -247,13 +247,6 @@ impl Actor {
         self.client.rename(&from, &format!("{from}-moved")).await
     }
 
-    async fn get(&self, reader: &Reader, files: &[String]) -> Result<()> {
-        self.client
-            .unless_stranded(reader, files, 0, None, self.client.get_many(reader, files))
-            .await
-            .map(drop)
-    }
-
     async fn call(&self) -> Result<()> {
         let Self { stage, client } = self;
         let (sim, reader) = (&stage.sim, client.session.latest());
@@ -269,8 +262,8 @@ impl Actor {
             0..30 => self.pipeline(1).await,
             30..38 => self.pipeline(sim.random(2..6)).await,
             38..44 => self.amend().await,
-            44..58 => self.get(&reader, &[self.file()]).await,
-            58..62 => self.get(&reader, &[self.file(), self.file(), LOG.into()]).await,
+            44..58 => client.get_in_reach(&reader, &[self.file()]).await,
+            58..62 => client.get_in_reach(&reader, &[self.file(), self.file(), LOG.into()]).await,
             62..65 => {
                 let (file, offset, len) = (self.file(), sim.random(0..9), Some(sim.random(0..9)));
                 client
@@ -305,7 +298,7 @@ impl Actor {
                 let Some(view) = stage.views.borrow().last().cloned() else { return Ok(()) };
                 let read = async {
                     let pinned = client.session.view_at(view, patience).await?;
-                    self.get(&pinned, &[self.file(), self.file()]).await
+                    client.get_in_reach(&pinned, &[self.file(), self.file()]).await
                 };
                 retention::may_expire(read.await)
             }

@@ -9,9 +9,6 @@ use rand::seq::IteratorRandom;
 use super::index::Indexes;
 use super::{Conditions, Disk, World};
 
-/// The term that marks the stored cut of a disk which has yet to catch up.
-const STILL_FILLING: u64 = 0;
-
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Crash {
     /// The process ends: its connections close, and most unsynced writes survive.
@@ -118,11 +115,10 @@ impl World {
         self.note(format_args!("{node} gets another disk, an older one: {}", older.is_some()));
         self.faults.count(if older.is_some() { "disks rolled back" } else { "disks emptied" });
         let (host, other) = (self.host(node), older.unwrap_or_default());
-        let (contents, is_blank) =
-            (other.contents(), other.cut().is_none_or(|cut| cut.terms.contains_key(&STILL_FILLING)));
+        let contents = other.contents();
         let former = std::mem::replace(&mut host.disk, other);
         host.indexes = Indexes::default();
-        self.oracle.disk_replaced(node, former.cut(), contents, is_blank);
+        self.oracle.disk_replaced(node, former.cut(), contents);
         self.oracle.policy_goes(node, &former.policy);
         self.review_policies();
         self.review_faults();

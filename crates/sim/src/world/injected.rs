@@ -10,6 +10,9 @@ use super::net::{Scope, WAN_BYTES_PER_S};
 use super::{Fullness, World};
 use crate::oracle::Faults;
 
+/// The term that marks the stored cut of a disk which has yet to catch up.
+const STILL_FILLING: u64 = 0;
+
 fn blame(faults: &mut Faults, from: &BTreeSet<NodeId>, to: &BTreeSet<NodeId>) {
     let sites = |nodes: &BTreeSet<NodeId>| nodes.iter().map(|node| node.site).collect::<BTreeSet<_>>();
     let at = |site: SiteId, nodes: &BTreeSet<NodeId>| -> Vec<_> {
@@ -60,6 +63,9 @@ impl World {
             if host.conditions.fullness != Fullness::Roomy {
                 faults.full.insert(node);
             }
+            faults.blank.extend(
+                host.disk.cut().is_none_or(|cut| cut.terms.contains_key(&STILL_FILLING)).then_some(node),
+            );
             let is_hindered = faults.ailing.contains(&node) || faults.severed.contains(&node);
             let is_cramped = matches!(host.conditions.fullness, Fullness::Small | Fullness::Nearly);
             faults.cramped.extend((is_cramped && !is_hindered).then_some(node));
