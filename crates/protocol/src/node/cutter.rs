@@ -10,6 +10,7 @@ use std::time::Duration;
 use plait_model::status::{FloorStatus, Status};
 use plait_model::{Cut, CutName, LaneId, NodeId, Position};
 
+use super::access::MOST_AHEAD;
 use super::context::Context;
 use super::cuts::descends;
 use super::floor::{Scene, Surveyor};
@@ -530,7 +531,10 @@ impl Cutter {
             self.catch_up.lets_pass(cx, bearer, position) || had_shown(position) || is_shown_elsewhere()
         });
         let is_barred = |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
-        let cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, is_barred);
+        let mut cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, is_barred);
+        // What follows a declaration sorts after it, also if its time is another site's. No typo uses up the clock.
+        let declared = cx.topology.lost.iter().map(|lost| lost.time).max().unwrap_or(0);
+        cut.time = cut.time.max(declared.min(cx.wall.saturating_add(MOST_AHEAD)));
         self.late.note_taken(cx, &mut self.checks, &cut);
         self.base = Arc::new(cut);
     }

@@ -22,6 +22,8 @@ pub struct Ledger {
     pub held: BTreeMap<LaneId, Ranges>,
     pub thinning: Thinning,
     pub scraps: LaneRanges,
+    /// The surplus copy that the disk has been told to delete.
+    pub giving_up: Option<(LaneId, Range<Offset>)>,
     pub freed: u64,
     /// `None` until the disk has reported.
     space: Option<Space>,
@@ -33,7 +35,17 @@ pub struct Ledger {
 impl Ledger {
     pub fn new(held: BTreeMap<LaneId, Ranges>, thinning: Thinning) -> Self {
         let (scraps, writing, stalled_until, delays) = Default::default();
-        Self { held, thinning, scraps, freed: 0, space: None, writing, stalled_until, delays }
+        Self {
+            held,
+            thinning,
+            scraps,
+            giving_up: None,
+            freed: 0,
+            space: None,
+            writing,
+            stalled_until,
+            delays,
+        }
     }
 
     pub fn run_from(&self, lane: LaneId, offset: Offset) -> Offset {
@@ -42,6 +54,11 @@ impl Ledger {
 
     pub fn holds(&self, lane: LaneId, range: &Range<Offset>) -> bool {
         self.run_from(lane, range.start) >= range.end
+    }
+
+    /// The batches that are held, but that nobody may count on as a copy.
+    pub fn uncounted(&self) -> LaneRanges {
+        self.thinning.in_doubt().iter().chain(self.giving_up.clone()).collect()
     }
 
     pub fn space(&self) -> Space {

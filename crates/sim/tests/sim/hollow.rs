@@ -104,6 +104,39 @@ fn a_flushed_file_outlasts_renames_of_a_replacement_whose_bytes_never_came() {
 }
 
 #[test]
+fn an_append_after_a_declaration_keeps_the_restored_file() {
+    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let fast = SiteId(2);
+        let client = open(sim, node(0, 0)).await;
+        client.put("f", "flushed").await.unwrap();
+        client.flush(SOON).await.unwrap();
+        [SMALL, fast].iter().for_each(|site| fill(sim, site.0, Fullness::Small));
+        sim.sleep(SOON).await;
+        client.write("f", append(" and lost")).await.unwrap();
+        client.rename("f", "g").await.unwrap();
+        sim.sleep(AGES * 2).await;
+        client.kill();
+        sim.world().destroy_site(LARGE);
+        sim.retire(LARGE).await;
+        [SMALL, fast].iter().for_each(|site| fill(sim, site.0, Fullness::Roomy));
+        sim.sleep(AGES).await;
+
+        let apart = sim.world().isolate(fast);
+        let nodes = sim.world().nodes_of(fast);
+        nodes.iter().for_each(|&node| sim.world().change(node, |it| it.skew = 3_600_000_000_000));
+        sim.sleep(SOON).await;
+        publish(sim, node(2, 0), "other", "").await;
+        sim.declare_lost(&sim.status_of(SMALL).await.unwrap()).await;
+        sim.sleep(AGES).await;
+        let client = open(sim, node(1, 0)).await;
+        assert_eq!(text(&client, "f").await.unwrap(), "flushed");
+        client.write("f", append(" and more")).await.unwrap();
+        sim.world().heal(apart);
+        assert_eq!(text(&client, "f").await.unwrap(), "flushed and more");
+    });
+}
+
+#[test]
 fn a_small_site_frees_what_was_replaced_renamed_and_deleted_without_its_bytes() {
     case(&[BRIEF, BRIEF], async |sim| {
         let client = open(sim, node(0, 0)).await;

@@ -14,7 +14,7 @@ use crate::node::context::Context;
 
 /// For limited credentials, and for the others.
 const BEYOND_CLOCK: Time = 600 * SECOND;
-const MOST_AHEAD: Time = 366 * DAY;
+pub const MOST_AHEAD: Time = 366 * DAY;
 /// No stamp comes near the end of the range, where two would be equal.
 const LAST: Time = i64::MAX as Time;
 /// A session gets a new allowance when the clock has used up this much of its last.

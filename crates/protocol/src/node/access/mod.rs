@@ -26,6 +26,7 @@ use rustc_hash::FxHashMap;
 
 use self::calls::Calls;
 use self::ceiling::Ceiling;
+pub use self::ceiling::MOST_AHEAD;
 use self::client::Client;
 use self::counter::Counter;
 use self::depth::Depths;

@@ -42,7 +42,7 @@ fn answer(cx: &mut Context, writes: &Writes, to: NodeId, id: RequestId, with_cut
         sealed,
         authored: writes.lanes().into_iter().zip(writes.sealed()).collect(),
         batches: batches.collect(),
-        hollow: cx.disk.thinning.in_doubt(),
+        hollow: cx.disk.uncounted(),
         unchecked: cx.disk.thinning.unchecked.iter().chain(cx.disk.thinning.checking.iter()).collect(),
         scraps: cx.disk.scraps.clone(),
         gone: cx.disk.thinning.gone.clone(),

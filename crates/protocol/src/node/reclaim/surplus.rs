@@ -200,6 +200,7 @@ impl Surplus {
         run.proved.end = *end;
         if is_whole && has_copy(cx, run.lane, &run.proved) {
             run.step = Step::Releasing;
+            cx.disk.giving_up = Some((run.lane, run.proved.clone()));
             cx.submit(Job::Release { lane: run.lane, range: run.proved.clone() });
         } else {
             run.proved.start = run.proved.end;
@@ -208,6 +209,7 @@ impl Surplus {
     }
 
     pub fn released(&mut self, cx: &mut Context, ranges: &Ranges) {
+        cx.disk.giving_up = None;
         if let Some(run) = self.run.as_mut().filter(|_| !ranges.is_empty()) {
             (run.proved.start, run.since) = (ranges.end(), cx.now);
         }
