@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import pickle
 import signal
 import subprocess
 import sys
@@ -109,6 +110,28 @@ with s:
     print(s.get("f"))
 """
     assert python(cluster, container, script) == "b'12'\n"
+
+
+def test_a_worker_that_leaves_a_file_open_fails(arden):
+    def leave_open(then):
+        kept.append(file := arden.writer("f"))
+        file.write(b"whole")
+        then(file)
+
+    kept, parents = [], arden.writer("the parent's")
+    for then, code in [
+        (lambda _: None, 1),
+        (lambda _: os._exit(0), 1),
+        (lambda _: os._exit(7), 7),
+        (plait.Writer.discard, 0),
+        (plait.Writer.close, 0),
+    ]:
+        worker = FORK.Process(target=leave_open, args=[then], daemon=True)
+        worker.start()
+        worker.join(PATIENCE)
+        assert worker.exitcode == code
+    parents.discard()
+    assert pickle.loads(pickle.dumps(os._exit)) is os._exit
 
 
 def test_the_interpreter_exits_while_a_daemon_thread_waits(cluster, container):

@@ -6,7 +6,7 @@ import os
 import threading
 import weakref
 from collections import defaultdict
-from typing import Protocol
+from typing import NoReturn, Protocol
 
 from . import _native
 from .errors import Error
@@ -58,3 +58,18 @@ def _in_worker(_: object) -> None:
 
 # Not after every fork: most other children run a command at once.
 multiprocessing.util.register_after_fork(_in_worker, _in_worker)
+
+
+def _fail_exit_if_owing() -> None:
+    """`os._exit`, with which workers end, skips the handler that fails a process for an unsaved file."""
+    plain_exit, report_debts = os._exit, _native.report_debts
+
+    def _exit(status: int) -> NoReturn:
+        plain_exit(1 if status == 0 and report_debts() else status)
+
+    # A pickle finds it by these.
+    _exit.__module__, _exit.__qualname__ = "os", "_exit"
+    os._exit = _exit
+
+
+_fail_exit_if_owing()

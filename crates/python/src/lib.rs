@@ -53,7 +53,7 @@ mod _native {
     #[pymodule_export]
     use super::streams::{Appender, Upload};
     #[pymodule_export]
-    use super::unsaved::{Watched, owe, settle};
+    use super::unsaved::{Watched, owe, report_debts, settle};
     #[pymodule_export]
     use super::version::Version;
     #[pymodule_export]

@@ -67,19 +67,24 @@ unsafe extern "C" {
     fn exit(status: c_int) -> !;
 }
 
+/// Whether the process owes anything. If so, it says what.
+#[pyfunction]
+pub fn report_debts() -> bool {
+    let Ok(owed) = OWED.try_lock() else { return false };
+    let mut names = owed.values().filter(|(pid, _)| *pid == process::id()).map(|(_, name)| name);
+    let Some(first) = names.next() else { return false };
+    let more = match names.count() {
+        0 => String::new(),
+        count => format!(" and {count} more"),
+    };
+    let _ =
+        writeln!(std::io::stderr(), "plait: not saved, for want of a close() that succeeded: {first}{more}");
+    true
+}
+
 /// Runs after the interpreter's last finaliser, so it cuts nothing short.
 extern "C" fn fail_if_owing(status: c_int, _: *mut c_void) {
-    let Ok(owed) = OWED.try_lock() else { return };
-    let mut names = owed.values().filter(|(pid, _)| *pid == process::id()).map(|(_, name)| name);
-    if let Some(first) = names.next().filter(|_| status == 0) {
-        let more = match names.count() {
-            0 => String::new(),
-            count => format!(" and {count} more"),
-        };
-        let _ = writeln!(
-            std::io::stderr(),
-            "plait: not saved, for want of a close() that succeeded: {first}{more}"
-        );
+    if status == 0 && report_debts() {
         // SAFETY: glibc lets a handler call it. The other handlers still run, and the last status counts.
         unsafe { exit(1) }
     }
