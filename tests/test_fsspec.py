@@ -109,6 +109,17 @@ def test_dask(container, frame, here, there, scheduler):
     pd.testing.assert_frame_equal(by_position(read), frame)
 
 
+@pytest.mark.parametrize("options", [{}, {"write_metadata_file": True}, {"partition_on": ["odd"]}])
+def test_dask_reads_a_data_set_that_is_a_whole_container(container, here, options):
+    frame = pd.DataFrame({"number": range(10), "odd": [0, 1] * 5})
+    dd.from_pandas(frame, npartitions=2).to_parquet(f"plait://{container}", storage_options=here, **options)
+    for url in f"plait://{container}", f"plait://{container}/":
+        read = dd.read_parquet(url, storage_options=here).compute()
+        assert sorted(zip(read.number, read.odd, strict=True)) == [(it, it % 2) for it in range(10)]
+    with pytest.raises(plait.InvalidError):
+        fsspec.filesystem("plait", **here).exists(f"plait:///{container}")
+
+
 def test_zarr(container, here, there):
     values, url = np.arange(40_000).reshape(200, 200), f"plait://{container}/study.zarr"
     for _overwritten in range(2):

@@ -20,8 +20,18 @@ class DirectoryName(str):
         return f"{self}/".encode(encoding, errors)
 
 
+class Separator(str):
+    def join(self, parts: Iterable[str], /) -> str:
+        """Dask splits a data set's name from its parent's, and joins them again. A container has none."""
+        match parts := list(parts):
+            case ["", container] if "/" not in container:
+                return container
+        return super().join(parts)
+
+
 class Base(AbstractFileSystem):
     protocol = "plait"
+    sep = Separator("/")
     # fsspec reuses an instance whose options are equal, and the variable is one of them.
     _default_config = DefaultConfig()
     _extra_tokenize_attributes = ("_default_config",)
