@@ -10,6 +10,7 @@ tick in between.
 
 **Fix.** One whose mtime is its time of birth is the caller's too, since neither a rename nor a `chmod` moves those two. A download
 checks that its own pass neither test. A tolerance was turned down: it would change the mtimes of fresh links. Where the file system
-records no time of birth, the refusal remains, and `DST/.` gets around it.
+records no time of birth, the refusal remains, and `DST/.` gets around it. There the link has the very times of one that a download has left,
+if a writer of the container chose its mtime so, and a link can carry no other mark.
 
 **Test.** The case of this name.

@@ -4,7 +4,8 @@
 
 **How it showed.** The call returned, and the process exited with 0.
 
-**Cause.** A small file is sent by its `close`. Arrow calls that on a thread of its own, and appears to drop the error.
+**Cause.** A small file is sent by its `close`. Arrow calls that on a thread of its own, and drops the error. With pyarrow 27 the call also
+returns for a file system in memory whose `close` raises.
 
 **Fix.** A `close` that fails with no Python code to raise to warns, and fails the process. The call still returns: only Arrow can
 change that. A program that catches such an error from another of Arrow's writers now exits with 1, unless it saves that file
