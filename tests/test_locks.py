@@ -197,6 +197,40 @@ def test_a_lock_follows_a_file_that_two_mounts_made_side_by_side(mount):
         assert not any(move_and_try(number, 1) for number in range(10))
 
 
+def test_the_later_creators_lock_follows_another_mounts_rename_at_once(mount):
+    roots, together = [mount(), mount()], threading.Barrier(2, timeout=PATIENCE)
+
+    def make(number, side):
+        together.wait()
+        file = os.open(roots[side] / f"old{number}", os.O_RDWR | os.O_CREAT, 0o644)
+        assert side or takes(file, fcntl.LOCK_EX)
+        os.fsync(file)
+        return file
+
+    with ThreadPoolExecutor(2) as pool:
+        for number in range(40):
+            ours, theirs = pool.map(make, [number] * 2, [0, 1])
+            os.close(theirs)
+            (roots[1] / f"old{number}").rename(roots[1] / f"new{number}")
+            with opened(roots[1] / f"new{number}", os.O_RDWR) as rival:
+                is_taken = takes(rival, fcntl.LOCK_EX)
+            os.close(ours)
+            assert not is_taken
+
+
+def test_files_that_were_written_under_one_name_have_a_lock_each(pair):
+    with contextlib.ExitStack() as stack:
+        for number in range(20):
+            (pair[0] / "tmp").write_text("x")
+            (pair[0] / "tmp").rename(pair[0] / str(number))
+            assert takes(stack.enter_context(opened(pair[number % 2] / str(number))), fcntl.LOCK_EX)
+        for number in range(20):
+            (pair[1] / str(number)).rename(pair[1] / f"{number}.old")
+            for root in pair:
+                with opened(root / f"{number}.old", os.O_RDWR) as rival:
+                    assert not takes(rival, fcntl.LOCK_SH)
+
+
 @pytest.mark.parametrize("change", ["rename", "link"])
 def test_a_locked_file_leaves_its_earlier_name_to_the_next(pair, change):
     one, two = pair

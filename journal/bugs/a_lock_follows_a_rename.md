@@ -16,7 +16,6 @@ renamed file's record grows by 21 bytes. Files that an earlier release renamed c
 The first fix had the holder's mount lock each name that it gave the file. That missed others' renames and a rename onto a locked name, ended in `ENOLCK` after a dozen
 renames of a directory with 300 locked files, and kept an unlinked hard link locked.
 
-**Left open.** Of two mounts that create a file at once without `O_EXCL` or `O_TRUNC`, the later takes its own write for the beginning, and so locks the wrong identity. It looks again after
-50 ms, 0.3 s and 2.3 s, and at its own renames. Someone else's rename before that is not followed. Waiting for a cut would shorten that time, and cost each new file's first lock a round.
+The identity [has since been widened](a_lock_follows_the_rename_of_a_log_that_two_sites_began.md), for holders that take a later write for the beginning.
 
 **Test.** In `tests/test_locks.py`, `test_a_lock_follows_a_rename_in_another_mount` and the four after it, and `test_a_lock_follows_its_file_to_a_new_name_and_ends_there_too`.

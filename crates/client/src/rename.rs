@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use plait_model::change::{Freight, Moved, meta_bytes};
 use plait_model::late::Departure;
+use plait_model::origin::Identity;
 use plait_model::query::{Detail, File, Stat};
 use plait_model::{Attrs, Change, Kind, OrderKey, Path, Piece, limits, mode, origin, path};
 use plait_protocol::Error;
@@ -36,9 +37,13 @@ impl Relocation {
         matches!(self, Self::Copy | Self::CopyOver(..) | Self::Link)
     }
 
-    fn attrs_of(self, source: &Stat) -> Attrs {
+    fn attrs_of(self, source: &Stat, to: &Path) -> Attrs {
         let mut attrs = source.attrs();
-        if let Some(identity) = source.identity().filter(|_| self == Self::Link || !self.keeps_source()) {
+        if let Some(identity) =
+            source.identity_abroad().filter(|_| self == Self::Link || !self.keeps_source())
+        {
+            let identity =
+                Identity { is_link: identity.is_link || self == Self::Link, ..identity }.renamed(to);
             origin::insert(&mut attrs.meta, identity);
         }
         attrs
@@ -95,7 +100,7 @@ impl Plan {
         let departures = (!kind.keeps_source())
             .then(|| parts::departures(&stat, moved, &Freight::of(&pieces, self.losses)));
         let mut departures = departures.into_iter().flatten();
-        let mut arrivals = parts::arrivals(kind.attrs_of(&stat), pieces, vouchers).into_iter();
+        let mut arrivals = parts::arrivals(kind.attrs_of(&stat, &to), pieces, vouchers).into_iter();
         let (put, vouchers) = arrivals.next().expect("a file begins with a put");
         self.push(to.clone(), put)?;
         let number = self.drafts.len() - 1;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use plait_model::change::meta_bytes;
+use plait_model::origin::Identity;
 use plait_model::query::{Lineage, Stat};
 use plait_model::stencil::Stencil;
 use plait_model::{Block, Change, Kind, Meta, Moved, OrderKey, Path, Piece, Ranges, SessionId, Time, limits};
@@ -160,7 +161,7 @@ pub struct Inode {
     pub born: OrderKey,
     rewritten: Option<OrderKey>,
     taken: Option<OrderKey>,
-    origin: Option<u64>,
+    origin: Option<Identity>,
     /// The operations on its bytes since it was made, that one included.
     pub writes: u64,
     /// A hash of their keys. A rename and a late append can change the bytes and nothing else here.

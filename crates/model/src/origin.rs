@@ -1,20 +1,135 @@
-//! How the put of a rename or a link stores the [identity](crate::query::Stat::identity) of its file: as metadata that
-//! no reader is shown.
+//! A file's [`Identity`], and how the put of a rename or a link stores it: as metadata that no reader is shown.
 
-use crate::Meta;
+use serde::{Deserialize, Serialize};
+
+use crate::{Meta, Path, Time, path};
 
 /// It sorts first, so it stays in the put of a file whose metadata takes several records.
 const KEY: &str = "\0id";
+/// Of a number in hexadecimal.
+const DIGITS: usize = 16;
+/// How much of [`Descent::trail`] each rename takes.
+const STEP_BITS: u32 = 16;
 
-pub fn insert(meta: &mut Meta, identity: u64) {
-    meta.insert(KEY.into(), format!("{identity:016x}"));
+/// What a file is locked by, whatever paths it has had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// A hash of the path where it began.
+    pub root: u64,
+    pub descent: Descent,
+    /// It came about as a link. Its renames then leave no trail, since they must not part it from the other names.
+    pub is_link: bool,
 }
 
-pub(crate) fn parse(name: &str, value: &str) -> Option<u64> {
-    (name == KEY && value.len() == 16).then(|| u64::from_str_radix(value, 16).ok())?
+/// Which of the files that began at one path it is. Views differ in which write they take for a file's first, and
+/// concurrent renames make two files of one, so this is compared by [`Self::meets`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Descent {
+    /// Every view has it begin between these times, both included.
+    pub from: Time,
+    pub until: Time,
+    pub renames: u32,
+    /// For each of its last renames, a hash of that and those before. The newest is lowest.
+    pub trail: u64,
 }
 
-pub fn take(meta: &mut Meta) -> Option<u64> {
+impl Descent {
+    /// It meets every other.
+    pub const ANY: Self = Self { from: 0, until: Time::MAX, renames: 0, trail: 0 };
+
+    /// False only if the two are known to be different files.
+    pub fn meets(&self, other: &Self) -> bool {
+        self.from <= other.until && other.from <= self.until && (self.leads_to(other) || other.leads_to(self))
+    }
+
+    /// Whether it meets every file that the other may be or become.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.from <= other.from && other.until <= self.until && self.leads_to(other)
+    }
+
+    fn leads_to(&self, later: &Self) -> bool {
+        let Some(steps) = later.renames.checked_sub(self.renames) else { return false };
+        let shift = steps.saturating_mul(STEP_BITS);
+        self.renames == 0 || shift >= u64::BITS || (self.trail << shift ^ later.trail) >> shift == 0
+    }
+}
+
+impl Identity {
+    /// That of a file which has always had this path.
+    pub fn at(path: &Path, from: Time, until: Time) -> Self {
+        let descent = Descent { from, until, ..Descent::ANY };
+        Self { root: path::hash("origin", &crate::codec::encode(&(path, 0u8))), descent, is_link: false }
+    }
+
+    pub fn renamed(mut self, to: &Path) -> Self {
+        if !self.is_link {
+            let Descent { renames, trail, .. } = &mut self.descent;
+            let step = xxhash_rust::xxh3::xxh3_64_with_seed(to.as_bytes(), *trail) >> (u64::BITS - STEP_BITS);
+            // Past the last number it stays as it is.
+            if let Some(next) = renames.checked_add(1) {
+                (*renames, *trail) = (next, *trail << STEP_BITS | step);
+            }
+        }
+        self
+    }
+}
+
+pub fn insert(meta: &mut Meta, Identity { root, descent, is_link }: Identity) {
+    let Descent { from, until, renames, trail } = descent;
+    let renames = u64::from(is_link) << u32::BITS | u64::from(renames);
+    meta.insert(KEY.into(), [root, from, until, renames, trail].map(|it| format!("{it:016x}")).concat());
+}
+
+/// `None` for a user's metadata. The single number that directories of version 6 have gives no identity.
+pub(crate) fn parse(name: &str, value: &str) -> Option<Option<Identity>> {
+    if name != KEY || ![DIGITS, 5 * DIGITS].contains(&value.len()) {
+        return None;
+    }
+    let number = |at: usize| u64::from_str_radix(value.get(at..at + DIGITS)?, 16).ok();
+    let numbers: Vec<_> = (0..value.len()).step_by(DIGITS).map(number).collect::<Option<_>>()?;
+    let [root, from, until, renames, trail] = numbers[..] else { return Some(None) };
+    // An empty stretch would not even meet itself.
+    let descent = Descent { from, until: until.max(from), renames: renames as u32, trail };
+    Some(Some(Identity { root, descent, is_link: renames >> u32::BITS != 0 }))
+}
+
+pub fn take(meta: &mut Meta) -> Option<Identity> {
     let identity = parse(KEY, meta.get(KEY)?)?;
-    meta.remove(KEY).map(|_| identity)
+    meta.remove(KEY).and(identity)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn moved(identity: Identity, names: &str) -> Identity {
+        names.split(' ').fold(identity, |identity, name| identity.renamed(&Path::file(name).unwrap()))
+    }
+
+    #[test]
+    fn a_file_meets_all_that_it_becomes_and_not_what_a_concurrent_rename_leaves() {
+        let first = Identity::at(&Path::file("task").unwrap(), 5, 9);
+        let meet = |a: Identity, b: Identity| a.descent.meets(&b.descent) && b.descent.meets(&a.descent);
+        let line: Vec<_> = std::iter::successors(Some(first), |&it| Some(moved(it, "a"))).take(12).collect();
+        assert!(line.iter().all(|&a| line.iter().all(|&b| meet(a, b))));
+        for fork in line {
+            assert!(!meet(moved(fork, "one"), moved(fork, "two")));
+            assert!(!meet(moved(fork, "one"), moved(fork, "two b c d")));
+            assert!(!meet(moved(fork, "one b c d e f"), moved(fork, "two b c d e g")));
+            assert!(meet(moved(fork, "one"), moved(Identity { is_link: true, ..fork }, "two")));
+        }
+        let view = |born| Identity::at(&Path::file("task").unwrap(), born, born);
+        assert_eq!([4, 5, 9, 10].map(|born| meet(view(born), moved(first, "a"))), [false, true, true, false]);
+    }
+
+    #[test]
+    fn both_stored_forms_are_hidden() {
+        let identity =
+            Identity { is_link: true, ..moved(Identity::at(&Path::file("f").unwrap(), 5, 9), "a b") };
+        let mut meta = Meta::new();
+        insert(&mut meta, identity);
+        assert_eq!((take(&mut meta), meta.len()), (Some(identity), 0));
+        meta.insert(KEY.into(), "0123456789abcdef".into());
+        assert_eq!((take(&mut meta), meta.len()), (None, 0));
+    }
 }

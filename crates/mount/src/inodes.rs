@@ -523,7 +523,7 @@ impl Inodes {
             let Some(name) = inode.name_mut(&old) else { continue };
             self.by_path.remove(&old);
             self.by_path.insert(path.clone(), ino);
-            name.lineage.origin = name.identity();
+            name.lineage.origin = name.identity_abroad().map(|identity| identity.renamed(&path));
             (name.path, name.lineage.born, name.lineage.rewritten) = (path, Some(key), None);
         }
     }

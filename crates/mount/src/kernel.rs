@@ -167,8 +167,7 @@ impl Filesystem for Kernel {
         kind: LockType,
         reply: ReplyLock,
     ) {
-        let (owner, want) =
-            (lock_owner(owner, 0, fh), Span { first, last, exclusive: kind == LockType::Write });
+        let (owner, want) = (lock_owner(owner, 0, fh), Span::new(first, last, kind == LockType::Write));
         serve!(self, request, reply, |volume| volume.test_lock((LockKind::Bytes, ino.0), owner, want).await);
     }
 
@@ -185,8 +184,7 @@ impl Filesystem for Kernel {
         waits: bool,
         reply: ReplyEmpty,
     ) {
-        let lock =
-            ((LockKind::Bytes, ino.0), lock_owner(owner, pid, fh), Span { first, last, exclusive: false });
+        let lock = ((LockKind::Bytes, ino.0), lock_owner(owner, pid, fh), Span::new(first, last, false));
         self.set_lock(request, lock, kind, waits, reply);
     }
 

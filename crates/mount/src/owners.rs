@@ -47,7 +47,7 @@ impl Owners {
     /// Replaces what the owner had of these bytes, and joins them with its neighbours of the same kind.
     pub fn set(&mut self, owner: Owner, mut span: Span) {
         self.remove(|other| other.id == owner.id, span);
-        let Span { first, last, exclusive } = span;
+        let Span { first, last, exclusive, .. } = span;
         let touches =
             |other: &Span| other.last.saturating_add(1) == first || last.saturating_add(1) == other.first;
         let joins = |(other, it): &mut (Owner, Span)| {
@@ -67,7 +67,7 @@ mod tests {
     #[test]
     fn an_owners_ranges_split_and_join_and_conflict_only_with_others() {
         let [one, two] = [1, 2].map(|id| Owner { id, pid: 0, handle: 0 });
-        let span = |first, last, exclusive| Span { first, last, exclusive };
+        let span = Span::new;
         let mut owners = Owners::default();
         owners.set(one, span(0, 99, true));
         owners.set(one, span(40, 59, false));

@@ -129,7 +129,7 @@ answers! {
         _ => reply.data(&data),
     };
     reply: ReplyLock, obstacle => Option<Obstacle>, _ => match obstacle {
-        Some((owner, Span { first, last, exclusive })) => {
+        Some((owner, Span { first, last, exclusive, .. })) => {
             let kind = if exclusive { LockType::Write } else { LockType::Read };
             reply.locked(first, last, kind, owner.map_or(0, |owner| owner.pid))
         }

@@ -7,6 +7,7 @@ use arbitrary::{Result, Unstructured};
 use plait_model::access::SessionKey;
 use plait_model::change::Payload;
 use plait_model::compression::Codec;
+use plait_model::origin::Descent;
 use plait_model::query::{Detail, FileEnd, GrowthCursor, Share};
 use plait_model::*;
 use plait_protocol::wire::client::*;
@@ -260,7 +261,10 @@ impl<'a> Forger<'a> {
     }
 
     fn span(&mut self) -> Result<Span> {
-        Ok(Span { first: self.number()?, last: self.number()?, exclusive: self.flag()? })
+        let (from, until, renames, trail) =
+            (self.number()?, self.number()?, self.number()? as u32, self.number()?);
+        let of = if self.flag()? { Descent::ANY } else { Descent { from, until, renames, trail } };
+        Ok(Span { first: self.number()?, last: self.number()?, exclusive: self.flag()?, of })
     }
 
     fn lock_call(&mut self) -> Result<LockCall> {

@@ -1,4 +1,3 @@
-# xfail
 """In a partition, jobs at two sites begin one log with `>>`, Brisk first. A job at Arden locks it. After
 the heal another mount at Arden rotates the log. Nobody else may get the lock under the new name. In the
 control Brisk does not write."""

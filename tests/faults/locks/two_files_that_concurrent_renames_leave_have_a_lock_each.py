@@ -1,4 +1,3 @@
-# xfail
 """Two sites rename one file to two names at once, which leaves two files (G22). They then get different
 contents. A lock on one must not block the other. In the control Brisk copies the file."""
 

@@ -116,7 +116,10 @@ impl Volume {
     fn obstacle(&self, keys: Keys, (kind, ino): Target, owner: Owner, want: Span) -> Option<Obstacle<Busy>> {
         let conflicts: Vec<_> = {
             let conflict = |(&(other_kind, other), held): (&Target, &Held)| {
-                let is_same = other == ino || keys.identity.is_some_and(|key| !held.spans_at(key).is_empty());
+                let is_same = other == ino
+                    || keys
+                        .identity
+                        .is_some_and(|key| held.spans_at(key.lock).any(|span| span.of.meets(&key.of)));
                 let is_near =
                     other_kind == kind && (is_same || (keys.name.is_some() && held.name == keys.name));
                 Some((other, is_same, is_near.then(|| held.owners.conflict(owner, want))??, held.closing))
@@ -137,7 +140,9 @@ impl Volume {
             return Ok(Some((holder, busy.span)));
         }
         for key in keys.all() {
-            if let Some(busy) = self.session.test_lock(key, want).await.map_err(lock_errno)? {
+            if let Some(busy) =
+                self.session.test_lock(key.lock, key.narrow(want)).await.map_err(lock_errno)?
+            {
                 return Ok(Some((None, busy.span)));
             }
         }
@@ -162,11 +167,13 @@ impl Volume {
         let mut added = Vec::new();
         let obstacle = async {
             for key in keys.all() {
-                let name = turn_at(key);
+                let name = turn_at(key.lock);
                 let _turn = self.locks.keys.take(&name).await;
                 self.locks.held.lock().entry(target).and_modify(|held| held.ask(key));
-                if let Some(busy) = self.session.try_lock(key, want).await.map_err(lock_errno)? {
-                    return Ok(Some(((None, busy), Some(key))));
+                if let Some(busy) =
+                    self.session.try_lock(key.lock, key.narrow(want)).await.map_err(lock_errno)?
+                {
+                    return Ok(Some(((None, busy), Some(key.lock))));
                 }
                 self.locks
                     .held
@@ -185,7 +192,7 @@ impl Volume {
         if obstacle.is_some() {
             // Anything else goes only with a release, which first saves what has been written.
             self.locks.held.lock().entry(target).and_modify(|held| held.take_back(&added, want));
-            drop(self.give_back(added).await);
+            drop(self.give_back(added.into_iter().map(|key| key.lock).collect::<Vec<_>>()).await);
             let mut all = self.locks.held.lock();
             if all.get_mut(&target).is_some_and(|held| held.forget_unused(&before)) {
                 all.remove(&target);
@@ -302,7 +309,7 @@ impl Volume {
             let name = turn_at(key);
             let _turn = self.locks.keys.take(&name).await;
             let mut keep: Vec<_> =
-                self.locks.held.lock().values().flat_map(|held| held.spans_at(key)).copied().collect();
+                self.locks.held.lock().values().flat_map(|held| held.spans_at(key)).collect();
             keep.sort_unstable();
             keep.dedup();
             unlocked.push(self.session.unlock(key, keep));

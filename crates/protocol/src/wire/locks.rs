@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use plait_model::origin::Descent;
 use plait_model::{CutName, NodeId, Path, Position, SessionId, Time, path};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,8 @@ use crate::ms;
 pub const LEASE: Duration = ms(10_000);
 /// The most locks that a session may hold on files, and again on names, and the most spans in each. A mount takes two for a file.
 pub const MOST_LOCKS: usize = 8192;
-pub const MOST_SPANS: usize = 1024;
+/// The files that began at one path share a key, and so its spans.
+pub const MOST_SPANS: usize = 4096;
 
 /// Locks of different kinds never conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,14 +48,20 @@ pub struct Span {
     pub first: u64,
     pub last: u64,
     pub exclusive: bool,
+    /// Which of the files that have its key.
+    pub of: Descent,
 }
 
 impl Span {
     /// Wanted of a name by those who remove or move it. It keeps creators away, and needs no [`Proof`].
-    pub const RESERVATION: Self = Self { first: 0, last: 0, exclusive: true };
+    pub const RESERVATION: Self = Self::new(0, 0, true);
+
+    pub const fn new(first: u64, last: u64, exclusive: bool) -> Self {
+        Self { first, last, exclusive, of: Descent::ANY }
+    }
 
     pub const fn whole(exclusive: bool) -> Self {
-        Self { first: 0, last: u64::MAX, exclusive }
+        Self::new(0, u64::MAX, exclusive)
     }
 
     pub fn overlaps(&self, other: &Span) -> bool {
@@ -61,7 +69,7 @@ impl Span {
     }
 
     pub fn conflicts(&self, other: &Span) -> bool {
-        self.overlaps(other) && (self.exclusive || other.exclusive)
+        self.overlaps(other) && (self.exclusive || other.exclusive) && self.of.meets(&other.of)
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use plait_client::{LockKey, Span};
 use plait_model::query::Lineage;
 
+use super::keys::Key;
 use crate::owners::Owners;
 
 #[derive(Default)]
@@ -13,7 +14,7 @@ pub struct Held {
     pub name: Option<LockKey>,
     pub owners: Owners,
     /// It has each key under which the site may have granted something.
-    granted: BTreeMap<LockKey, Vec<Span>>,
+    granted: BTreeMap<Key, Vec<Span>>,
     /// Numbers a close that may be about to end it.
     pub closing: Option<u64>,
     /// The file had this lineage and size while the lock still stood.
@@ -22,7 +23,7 @@ pub struct Held {
 
 fn common(a: Span, b: Span) -> Option<Span> {
     let (first, last, exclusive) = (a.first.max(b.first), a.last.min(b.last), a.exclusive && b.exclusive);
-    (first <= last).then_some(Span { first, last, exclusive })
+    (first <= last).then_some(Span::new(first, last, exclusive))
 }
 
 impl Held {
@@ -31,27 +32,30 @@ impl Held {
     }
 
     pub fn keys(&self) -> Vec<LockKey> {
-        self.granted.keys().copied().collect()
+        let mut keys: Vec<_> = self.granted.keys().map(|key| key.lock).collect();
+        keys.dedup();
+        keys
     }
 
     /// What it needs of the site's lock under `key`.
-    pub fn spans_at(&self, key: LockKey) -> &[Span] {
-        self.granted.get(&key).map_or(&[], Vec::as_slice)
+    pub fn spans_at(&self, key: LockKey) -> impl Iterator<Item = Span> {
+        let granted = self.granted.iter().filter(move |(it, _)| it.lock == key);
+        granted.flat_map(|(key, spans)| spans.iter().map(|&span| key.narrow(span)))
     }
 
     /// What the owners have, and the site has not granted under `key`.
-    pub fn lacking_at(&self, key: LockKey) -> Vec<Span> {
-        let granted = self.spans_at(key);
+    pub fn lacking_at(&self, key: Key) -> Vec<Span> {
+        let granted: Vec<_> = self.spans_at(key.lock).filter(|span| span.of.covers(&key.of)).collect();
         self.owners.spans().filter(|&span| granted.iter().all(|&it| common(it, span) != Some(span))).collect()
     }
 
     /// Comes before a call, which may be dropped just as the site grants it.
-    pub fn ask(&mut self, key: LockKey) {
+    pub fn ask(&mut self, key: Key) {
         self.granted.entry(key).or_default();
     }
 
     /// Whether the grant is new.
-    pub fn note(&mut self, key: LockKey, span: Span) -> bool {
+    pub fn note(&mut self, key: Key, span: Span) -> bool {
         let granted = self.granted.entry(key).or_default();
         let is_new = !granted.contains(&span);
         granted.extend(is_new.then_some(span));
@@ -59,25 +63,25 @@ impl Held {
     }
 
     /// Notes as much of a grant as the owners still have.
-    pub fn note_owned(&mut self, key: LockKey, span: Span) {
+    pub fn note_owned(&mut self, key: Key, span: Span) {
         let owned: Vec<_> = self.owners.spans().filter_map(|it| common(it, span)).collect();
         owned.into_iter().for_each(|span| _ = self.note(key, span));
     }
 
-    pub fn take_back(&mut self, keys: &[LockKey], span: Span) {
+    pub fn take_back(&mut self, keys: &[Key], span: Span) {
         let noted = self.granted.iter_mut().filter(|(key, _)| keys.contains(key));
         noted.for_each(|(_, granted)| granted.retain(|it| *it != span));
     }
 
     /// Drops the keys that a failed attempt has added to those `before` it. Whether nothing at all is left.
     pub fn forget_unused(&mut self, before: &[LockKey]) -> bool {
-        self.granted.retain(|key, granted| !granted.is_empty() || before.contains(key));
+        self.granted.retain(|key, granted| !granted.is_empty() || before.contains(&key.lock));
         self.granted.is_empty() && self.owners.is_empty()
     }
 
     pub fn lose_name(&mut self, key: LockKey) {
         self.name.take_if(|name| *name == key);
-        self.granted.entry(key).and_modify(Vec::clear);
+        self.granted.entry(Key::name(key)).and_modify(Vec::clear);
     }
 
     /// Keeps only what an owner has. Spans that the owners have joined become one.

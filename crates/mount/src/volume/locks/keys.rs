@@ -7,33 +7,52 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::Errno;
-use plait_client::{LockKey, Stat};
+use plait_client::{LockKey, Span, Stat};
+use plait_model::origin::Descent;
 
 use super::{Target, lock_errno, turn_at};
 use crate::errors::Result;
 use crate::predict::UNSTAMPED;
 use crate::volume::Volume;
 
-/// When the holder of a file that this mount has made looks whether another had begun it first.
+/// When the holder of a file that this mount has made looks whether another's rename had put it there first.
 const LOOK_AFTER: [Duration; 3] =
     [Duration::from_millis(50), Duration::from_millis(250), Duration::from_millis(2000)];
+
+/// One of the site's locks, as far as it concerns one file.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    pub lock: LockKey,
+    pub of: Descent,
+}
+
+impl Key {
+    pub fn name(lock: LockKey) -> Self {
+        Self { lock, of: Descent::ANY }
+    }
+
+    pub fn narrow(self, span: Span) -> Span {
+        Span { of: self.of, ..span }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct Keys {
     /// `None` once a locked file has lost the name under which it was locked.
     pub name: Option<LockKey>,
-    pub identity: Option<LockKey>,
+    pub identity: Option<Key>,
 }
 
 impl Keys {
     /// In the order in which everybody takes them.
-    pub fn all(self) -> impl Iterator<Item = LockKey> {
-        self.name.into_iter().chain(self.identity)
+    pub fn all(self) -> impl Iterator<Item = Key> {
+        self.name.map(Key::name).into_iter().chain(self.identity)
     }
 }
 
-fn identity_of(stat: &Stat, (kind, _): Target) -> Option<LockKey> {
-    stat.identity().filter(|_| stat.lineage.born != UNSTAMPED).map(|path| LockKey { kind, path })
+fn identity_of(stat: &Stat, (kind, _): Target) -> Option<Key> {
+    let identity = stat.identity().filter(|_| stat.lineage.born != UNSTAMPED)?;
+    Some(Key { lock: LockKey { kind, path: identity.root }, of: identity.descent })
 }
 
 impl Volume {
@@ -57,14 +76,14 @@ impl Volume {
         if self.locks.held.lock().get(&target).is_none_or(|held| held.lacking_at(key).is_empty()) {
             return Ok(());
         }
-        let name = turn_at(key);
+        let name = turn_at(key.lock);
         let _turn = self.locks.keys.take(&name).await;
         let lacking = self.locks.held.lock().get_mut(&target).map(|held| {
             held.ask(key);
             held.lacking_at(key)
         });
         for span in lacking.unwrap_or_default() {
-            if self.session.try_lock(key, span).await.map_err(lock_errno)?.is_some() {
+            if self.session.try_lock(key.lock, key.narrow(span)).await.map_err(lock_errno)?.is_some() {
                 return Err(Errno::EAGAIN);
             }
             self.locks.held.lock().entry(target).and_modify(|held| held.note_owned(key, span));
@@ -72,7 +91,7 @@ impl Volume {
         Ok(())
     }
 
-    /// Comes after a grant. Of writers who start a file side by side, the later hear only then where it began.
+    /// Comes after a grant. Whoever starts a file beside a rename to its path hears only then where it began.
     pub(super) fn check_identity(self: &Arc<Self>, target: Target) {
         let is_own = self.state.lock().inodes.get(target.1).is_ok_and(|inode| inode.begun > 0);
         let volume = self.clone();
