@@ -256,6 +256,32 @@ def test_an_implicit_directory_that_was_never_empty_stays_itself(mount, arden, h
                 assert os.stat(name, dir_fd=folder) == os.stat(f"spool/{name}", dir_fd=outer)
 
 
+@pytest.mark.parametrize("source", ["local", "remote"])
+def test_a_copy_that_replaces_all_files_keeps_an_implicit_directory(
+    cluster, container, mount, arden, tmp_path, source
+):
+    for name in ["to/sub/old", "to/gone/old", "from/sub/new"]:
+        arden.put(name, b"x")
+    (tmp_path / "sub").mkdir()
+    (tmp_path / "sub/new").write_bytes(b"x")
+    top = mount("arden", "--after", arden.token())
+    with opened(top / "to", os.O_PATH) as outer, opened(top / "to/sub", os.O_PATH) as inner:
+        start = tmp_path if source == "local" else f"plait://{container}/from"
+        cluster.run("arden", "cp", "-r", "--delete", start, f"plait://{container}/to")
+        eventually((top / "to/sub/new").exists)
+        assert os.stat("new", dir_fd=inner) == os.stat("sub/new", dir_fd=outer)
+    assert (os.listdir(top / "to"), os.listdir(top / "to/sub")) == (["sub"], ["new"])
+
+
+def test_an_open_listing_of_an_implicit_directory_outlasts_its_last_file(mount, arden):
+    arden.put("queue/task", b"")
+    top = mount("arden", "--after", arden.token())
+    with opened(top / "queue", os.O_RDONLY) as folder:
+        arden.delete("queue/task")
+        os.getxattr(top, f"user.plait.after.{arden.token()}")
+        assert os.listdir(folder) == []
+
+
 def test_a_removal_that_arrives_after_later_writes_ends_an_implicit_directory(
     own_cluster, container, tmp_path
 ):

@@ -36,12 +36,15 @@ impl Session {
         self.tenure(path, false, since).await
     }
 
-    /// Whether there was something below `dir` all the time from `since` to `until`. Every shard may read all that it has there.
+    /// Whether there was something at or below `dir` all the time from `since` to `until`. Every shard may read all that it has there.
     pub async fn was_never_empty(&self, dir: &Path, mut since: OrderKey, until: OrderKey) -> Result<bool> {
         while since < until {
             match self.tenure(dir, true, since).await? {
                 end if end > since => since = end,
-                _ => return Ok(false),
+                _ => match self.occupied_until(dir, since).await? {
+                    end if end > since => since = end,
+                    _ => return Ok(false),
+                },
             }
         }
         Ok(true)

@@ -198,7 +198,11 @@ impl Inode {
     /// Whether a program that came by its path may be listing it, and it has been emptied since. The kernel tries no
     /// listing again, so that goes on by the path.
     pub fn is_listed_by_path(&self) -> bool {
-        self.was_emptied && self.is_just_found() && Arc::strong_count(&self.listers) > 1
+        self.was_emptied && self.is_just_found() && self.is_listed()
+    }
+
+    pub fn is_listed(&self) -> bool {
+        Arc::strong_count(&self.listers) > 1
     }
 
     pub fn is_just_found(&self) -> bool {

@@ -516,9 +516,9 @@ impl Filesystem for Kernel {
     }
 
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let dirs = self.dirs.clone();
+        let (dirs, is_last_try) = (self.dirs.clone(), self.retries.end(request.pid()).is_some());
         serve!(self, request, reply, |volume| {
-            Ok((FopenFlags::empty(), dirs.add(volume.opendir(ino.0).await?.into())))
+            Ok((FopenFlags::empty(), dirs.add(volume.opendir(ino.0, is_last_try).await?.into())))
         });
     }
 

@@ -1,12 +1,14 @@
 //! Deletes from a copy's destination what its source lacks, or has as another kind.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path as LocalPath, PathBuf};
 
 use plait_client::{Path, Reader, Session};
-use plait_model::Change;
+use plait_model::path::ancestors;
+use plait_model::{Change, limits};
 use walkdir::WalkDir;
 
 use crate::batch::blocking;
@@ -56,23 +58,51 @@ fn has_dir(root: &LocalPath, name: &LocalPath) -> Result<Option<bool>> {
 
 /// Goes by one view, so a file that is created meanwhile stays.
 pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -> Result<()> {
+    let name = |path: &Path| OsStr::from_bytes(path.below(top).unwrap_or_default()).into();
+    let dirs_above = |path: &Path| -> Vec<_> {
+        let above = ancestors(path.as_bytes()).take_while(|dir| dir.len() >= top.as_bytes().len());
+        above.filter_map(|dir| Path::file(dir).ok()).collect()
+    };
+    let (mut extras, mut losing, mut lasting) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
     let mut listing = session.latest().list(top, true)?;
-    loop {
-        let page = listing.next_page().await?;
-        if page.is_empty() {
-            return Ok(());
-        }
-        let names =
-            page.iter().map(|stat| OsStr::from_bytes(stat.path.below(top).unwrap_or_default()).into());
-        let has_dirs = source.has_dirs(names.collect()).await?;
-        let mut queued = Vec::new();
+    while let page = listing.next_page().await?
+        && !page.is_empty()
+    {
+        let has_dirs = source.has_dirs(page.iter().map(|stat| name(&stat.path)).collect()).await?;
         for (stat, has_dir) in page.into_iter().zip(has_dirs) {
-            if has_dir != Some(stat.is_dir()) {
-                queued.push(session.start_change(stat.path, Change::Delete).await?);
+            if has_dir == Some(stat.is_dir()) {
+                lasting.extend(dirs_above(&stat.path));
+                lasting.extend(stat.is_dir().then_some(stat.path));
+            } else {
+                losing.extend(dirs_above(&stat.path));
+                extras.push(stat.path);
             }
+        }
+    }
+    // An implicit directory would end with its last file, and programs inside would lose it.
+    let emptied: Vec<_> = losing.difference(&lasting).filter(|&dir| dir != top).cloned().collect();
+    let has_dirs = source.has_dirs(emptied.iter().map(name).collect()).await?;
+    let mut kept: Vec<_> = emptied
+        .into_iter()
+        .zip(has_dirs)
+        .filter_map(|(dir, has)| (has == Some(true)).then_some(dir))
+        .collect();
+    if losing.contains(top) && !lasting.contains(top) {
+        kept.push(top.clone());
+    }
+    change_all(session, &kept, Change::EnsureDir { mtime: None }).await?;
+    change_all(session, &extras, Change::Delete).await
+}
+
+async fn change_all(session: &Session, paths: &[Path], change: Change) -> Result<()> {
+    for paths in paths.chunks(limits::PAGE) {
+        let mut queued = Vec::new();
+        for path in paths {
+            queued.push(session.start_change(path, change.clone()).await?);
         }
         futures::future::try_join_all(queued).await?;
     }
+    Ok(())
 }
 
 pub async fn delete_local(root: &LocalPath, source: &Source<'_>) -> Result<()> {

@@ -1,4 +1,3 @@
-# xfail sometimes
 """A Python producer puts a file into the implicit directory `queue` and deletes it again, over and over. A
 program in a mount polls by the full path, and keeps nothing open between polls. It must get a listing or
 `ENOENT`. A rare `ESTALE` (under 1%) passes, since the kernel retries only once.

@@ -66,7 +66,14 @@ impl Volume {
 
     /// Like [`Self::getattr`], for the kernel to keep.
     pub async fn attributes(&self, ino: u64) -> Result<Node> {
-        let mut node = self.getattr(ino).await?;
+        let is_listed = self.state.lock().inodes.get(ino)?.is_listed();
+        let mut node = match self.getattr(ino).await {
+            // libc's `opendir` ends with an `fstat`, which the kernel does not try again.
+            Err(Errno::ESTALE) if is_listed && self.has_just_emptied(ino).await? => {
+                Node { links: 0, ..Node::of(ino, self.state.lock().inodes.get(ino)?) }
+            }
+            found => found?,
+        };
         self.state.lock().inodes.get(ino)?.kernel_size = node.stat.size;
         if node.stat.is_dir() && node.links > 0 {
             let _paths = self.paths.read().await;

@@ -53,6 +53,15 @@ impl Volume {
         self.session.fate_of_dir(&path, since).await.map(Some).map_err(errno)
     }
 
+    /// Whether it is an implicit directory that has ended with its last file, just after a look-up had found it.
+    pub(super) async fn has_just_emptied(&self, ino: u64) -> Result<bool> {
+        if !self.state.lock().inodes.get(ino).map(|it| is_implicit(it) && it.is_just_found())? {
+            return Ok(false);
+        }
+        let stays = self.fate_of(ino).await? == Some(Fate::Stays);
+        self.state.lock().inodes.get(ino).map(|it| if it.is_named() { stays } else { it.was_emptied })
+    }
+
     /// The error for a name in a directory that is missing. If that has only moved, the name may well exist.
     pub(super) async fn missing_from(&self, ino: u64) -> Errno {
         match self.fate_of(ino).await {

@@ -10,7 +10,7 @@ use plait_client::{Kind, Listing, Path, Stat};
 
 use super::{Volume, parent_of};
 use crate::cache::split;
-use crate::errors::{Result, errno, warn};
+use crate::errors::{Result, ensure, errno, warn};
 use crate::inodes::Link;
 
 /// A directory with more entries is streamed, and not cached.
@@ -95,8 +95,14 @@ impl Volume {
         Ok((children, Some(listing)))
     }
 
-    pub async fn opendir(&self, ino: u64) -> Result<OpenDir> {
-        self.access(ino, AccessFlags::R_OK).await?;
+    /// On the kernel's last try, a directory that has emptied since its look-up counts as missing.
+    pub async fn opendir(&self, ino: u64, is_last_try: bool) -> Result<OpenDir> {
+        match self.access(ino, AccessFlags::R_OK).await {
+            Err(Errno::ESTALE) if is_last_try && self.has_just_emptied(ino).await? => {
+                return Err(Errno::ENOENT);
+            }
+            outcome => outcome?,
+        }
         Ok(OpenDir { _lister: self.state.lock().inodes.get(ino)?.listers.clone(), ..OpenDir::default() })
     }
 
@@ -146,8 +152,10 @@ impl Volume {
     /// Follows a listing by path, which may have been of the directory's successor or of nothing.
     async fn check_in_place(&self, ino: u64) -> Result<()> {
         match self.node(ino).await {
-            Err(Errno::ESTALE) if self.state.lock().inodes.get(ino)?.is_listed_by_path() => Ok(()),
-            Err(Errno::ESTALE) => Err(self.missing_from(ino).await),
+            Err(Errno::ESTALE) => {
+                let missing = self.missing_from(ino).await;
+                ensure(self.state.lock().inodes.get(ino)?.is_listed_by_path(), missing)
+            }
             found => found.map(drop),
         }
     }
