@@ -2,9 +2,11 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import shutil
 import threading
+import time
 from unittest import mock
 
 import fsspec
@@ -301,6 +303,30 @@ def test_a_removal_that_arrives_after_later_writes_ends_an_implicit_directory(
             with pytest.raises(OSError) as raised:
                 os.open("result", os.O_WRONLY | os.O_TRUNC, dir_fd=folder)
         assert raised.value.errno == errno.ESTALE
+
+
+def test_a_lock_follows_a_file_that_another_site_had_renamed_to_its_path(own_cluster, container, tmp_path):
+    with (
+        own_cluster.connect("brisk", container) as far,
+        mounted(own_cluster, "arden", container, tmp_path / "one") as one,
+        mounted(own_cluster, "arden", container, tmp_path / "two") as two,
+        contextlib.ExitStack() as stack,
+    ):
+        own_cluster.dev("partition", "arden")
+        try:
+            far.put("tmp", b"far")
+            far.rename("tmp", "log")
+            time.sleep(0.1)
+            fcntl.flock(stack.enter_context(opened(one / "log")), fcntl.LOCK_EX)
+            time.sleep(2.5)
+        finally:
+            own_cluster.dev("heal")
+        for root in (one, two):
+            os.getxattr(root, f"user.plait.after.{far.token()}")
+        time.sleep(4)
+        (two / "log").rename(two / "log.1")
+        with opened(two / "log.1", os.O_RDWR) as rival, pytest.raises(BlockingIOError):
+            fcntl.flock(rival, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 def test_two_sites_that_make_one_directory_share_it(own_cluster, container, tmp_path):

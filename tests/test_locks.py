@@ -218,6 +218,19 @@ def test_the_later_creators_lock_follows_another_mounts_rename_at_once(mount):
             assert not is_taken
 
 
+def test_new_locked_files_stay_writable_while_their_directory_is_renamed(mount):
+    root = mount()
+    (root / "0").mkdir()
+    with contextlib.ExitStack() as stack:
+        files = []
+        for step in range(100):
+            files.append(stack.enter_context(opened(root / f"{step}/{step}")))
+            assert takes(files[-1], fcntl.LOCK_EX)
+            (root / str(step)).rename(root / str(step + 1))
+        for file in files:
+            os.write(file, b"x")
+
+
 def test_files_that_were_written_under_one_name_have_a_lock_each(pair):
     with contextlib.ExitStack() as stack:
         for number in range(20):

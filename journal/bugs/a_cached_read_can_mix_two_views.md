@@ -12,5 +12,6 @@ page is there. The mount cannot tell that from two calls, of which the second mu
 anything later. So one of the two is wrong, or the mount fails every open reader of a file that is overwritten, its own writers
 included, since they share the pages. To have each `read` ask first is what the default does, and there it has one view. [Other
 designs](../mount-pages.md#old-pages) deadlock or leave the moment open.
+To fail the first read of pages after an overwrite would make the call short, but another reader can bring the new page in unasked.
 
 **Test.** `test_a_cached_read_has_one_view` in `tests/test_mount_pages.py`, expected to fail.

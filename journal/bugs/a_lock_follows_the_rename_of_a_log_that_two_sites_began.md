@@ -19,6 +19,6 @@ To have the holder keep looking would leave a window after each late append. To 
 to write, and another site's rename may lack it.
 
 **Left open.** A rename to the path that sorts before the holder's creation gives the file another first path. The holder looks for that
-after 50 ms, 0.3 s and 2.3 s only, and at its own renames.
+after 50 ms, 0.3 s and then every 2 s, and at its own renames. Someone else's rename in between is not followed.
 
-**Test.** The case of this name, and `test_the_later_creators_lock_follows_another_mounts_rename_at_once` in `tests/test_locks.py`.
+**Test.** The case of this name, `test_a_lock_follows_a_file_that_another_site_had_renamed_to_its_path` in `tests/test_late_files.py`, and `test_the_later_creators_lock_follows_another_mounts_rename_at_once` in `tests/test_locks.py`.

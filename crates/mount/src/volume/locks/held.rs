@@ -1,6 +1,7 @@
 //! One kind of lock on one inode: who has it in this mount, and what the site has granted for it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use plait_client::{LockKey, Span};
 use plait_model::query::Lineage;
@@ -19,6 +20,8 @@ pub struct Held {
     pub closing: Option<u64>,
     /// The file had this lineage and size while the lock still stood.
     pub read: Option<(Lineage, u64)>,
+    /// The task that checks its identity ends with this.
+    pub watcher: Arc<()>,
 }
 
 fn common(a: Span, b: Span) -> Option<Span> {

@@ -16,6 +16,7 @@ use crate::predict::UNSTAMPED;
 use crate::volume::Volume;
 
 /// When the holder of a file that this mount has made looks whether another's rename had put it there first.
+/// The last pause is repeated.
 const LOOK_AFTER: [Duration; 3] =
     [Duration::from_millis(50), Duration::from_millis(250), Duration::from_millis(2000)];
 
@@ -94,15 +95,21 @@ impl Volume {
     /// Comes after a grant. Whoever starts a file beside a rename to its path hears only then where it began.
     pub(super) fn check_identity(self: &Arc<Self>, target: Target) {
         let is_own = self.state.lock().inodes.get(target.1).is_ok_and(|inode| inode.begun > 0);
+        let life = self.locks.held.lock().get_mut(&target).map(|held| {
+            held.watcher = Arc::default();
+            Arc::downgrade(&held.watcher)
+        });
         let volume = self.clone();
-        if is_own {
+        if let Some(life) = life.filter(|_| is_own) {
             tokio::spawn(async move {
-                for pause in LOOK_AFTER {
+                for pause in LOOK_AFTER.into_iter().chain(std::iter::repeat(LOOK_AFTER[2])) {
                     tokio::time::sleep(pause).await;
-                    if !volume.locks.is_held(target, |_, _| true) {
+                    if life.strong_count() == 0 {
                         break;
                     }
+                    let paths = volume.paths.read().await;
                     _ = volume.node_or_last(target.1).await;
+                    drop(paths);
                     _ = volume.follow(target).await;
                 }
             });
