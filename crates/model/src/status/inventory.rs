@@ -40,7 +40,10 @@ impl Holdings {
 
     /// The parts of `lost` of which it cannot say yet that it lacks them.
     pub fn may_have(&self, lost: &LaneRanges) -> LaneRanges {
-        lost.clone().without(&lost.clone().without(&self.unchecked)).without(&self.gone)
+        // A batch is in doubt from when it is handed to the disk, which may then have no room for it.
+        let within = |ranges: LaneRanges, other| ranges.clone().without(&ranges.without(other));
+        let unchecked = within(lost.clone(), &self.unchecked);
+        within(unchecked, &self.batches).without(&self.gone)
     }
 
     /// What it is sure to have with its bytes.

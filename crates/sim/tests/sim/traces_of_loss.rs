@@ -2,6 +2,7 @@
 
 use plait_client::{Error, LockKey, LockKind, Path, Span};
 use plait_model::SiteId;
+use plait_model::topology::Lost;
 use plait_protocol::wire::lasting::Lasting;
 use plait_protocol::wire::peer::{Errand, Message};
 use plait_sim::{Crash, Fullness, node};
@@ -56,6 +57,22 @@ fn a_wiped_site_lists_what_it_waits_for_and_the_other_has_lost() {
         sim.sleep(AGES).await;
         let status = sim.status_of(there).await.unwrap();
         assert!(status.waiting.is_some() && !status.missing.is_empty(), "{status:?}");
+    });
+}
+
+#[test]
+fn a_batch_that_found_no_room_does_not_hold_up_a_declaration() {
+    case(&[THREE, THREE], async |sim| {
+        let (there, unshipped) = (SiteId(1), stop_shipping(sim, |_| true));
+        publish(sim, node(0, 0), "f", "lost").await;
+        [HERE, there].into_iter().for_each(|site| fill(sim, site.0, Fullness::Wholly));
+        sim.sleep(SOON).await;
+        sim.world().heal([unshipped]);
+        sim.sleep(SOON).await;
+        sim.world().destroy_site(HERE);
+        sim.sleep(AGES).await;
+        sim.declare_lost(&sim.status_of(there).await.unwrap()).await;
+        assert!(!sim.world().topology.lost.is_empty());
     });
 }
 
@@ -134,5 +151,56 @@ fn a_lock_does_not_wait_for_a_write_that_no_disk_has() {
         sim.sleep(AGES * 2).await;
         let next = open(sim, node(0, 0)).await;
         assert!(next.session.try_lock(key, Span::whole(true)).await.unwrap().is_none());
+    });
+}
+
+#[test]
+fn a_snapshot_keeps_the_late_file_of_a_partly_lost_rename() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let (renamer, writer) = (open(sim, node(0, 0)).await, open(sim, node(1, 0)).await);
+        fill_large_dir(&renamer, "from").await;
+        sees(sim, &writer, "from/8", "data").await;
+        let born = writer.session.latest().stat("from/0").await.unwrap().lineage.born.unwrap();
+        let unshipped = stop_shipping(sim, |_| true);
+        renamer.rename("from", "to").await.unwrap();
+        renamer.session.close().await.unwrap();
+        writer.write("from/0", Effect::ToFile(born, append("missed").into())).await.unwrap();
+        writer.write("from/0", Effect::Delete).await.unwrap();
+        sim.world().heal([unshipped]);
+        sees(sim, &writer, "to/8", "data").await;
+        writer.session.create_snapshot("late").await.unwrap();
+        writer.session.close().await.unwrap();
+        sim.sleep(AGES).await;
+
+        let disk = sim.world().back_up(node(0, 0));
+        let (lane, second) = disk.sound().filter(|(lane, _)| lane.is_bulk()).nth(1).unwrap();
+        let end = sim.world().node(node(0, 0)).unwrap().known().upto(lane);
+        sim.reconfigure(|topology| topology.lost.push(Lost { lane, range: second..end, time: 0 })).await;
+        sim.sleep(AGES).await;
+        let client = open(sim, node(1, 0)).await;
+        let files = client.list(&client.session.latest(), "", true).await.unwrap();
+        let mut paths = files.iter().map(|file| str::from_utf8(file.path.as_bytes()).unwrap());
+        client.write(paths.find(|path| path.contains(".late-")).unwrap(), Effect::Delete).await.unwrap();
+        sim.sleep(AGES).await;
+    });
+}
+
+/// The simulated operator retires a destroyed site only for bytes that went with it.
+#[test]
+#[should_panic(expected = "progress: a drain")]
+fn a_drain_that_waits_for_a_retirement_without_need_is_caught() {
+    unsettled_case(&[Shape::of(4), THREE, THREE], async |sim| {
+        let (disks, unshipped) = (back_up(sim, 2), stop_shipping(sim, |lane| lane.author().site != HERE));
+        publish(sim, node(2, 0), "unrelated", "lost").await;
+        publish(sim, node(0, 0), "f", "data").await;
+        restore(sim, disks);
+        sim.world().heal([unshipped]);
+        sim.world().destroy_site(SiteId(1));
+        let stall = sim.world().lose(|_, _, message| matches!(message, Message::Repair(_)));
+        let end_with_the_retirement = async {
+            sim.comes_true(AGES * 4, |world| world.topology.sites[1].retired).await;
+            sim.world().heal([stall]);
+        };
+        futures::join!(sim.drain(node(0, 0)), end_with_the_retirement);
     });
 }
