@@ -363,10 +363,21 @@ impl Oracle {
         self.lacks_a_batch(site, &is_at_hand) || shown.iter().any(is_bare)
     }
 
+    /// Whether one of the site's snapshots shows bytes that no disk has.
+    fn has_a_bare_snapshot(&self, site: SiteId) -> bool {
+        let exists = |lane, range: &_| self.exists(lane, range);
+        self.snapshots_in(Some(&self.newest_cut(site))).into_iter().any(|(_, cut)| {
+            let shown = self.within(&cut.into());
+            shown.iter().any(|op| !self.is_whole(op, &shown, exists, exists))
+        })
+    }
+
     /// Whether injected faults have taken the last copy of something that a remaining site once had.
     pub fn has_lost_data(&self) -> bool {
         let has_lost = |&site: &SiteId| {
-            self.batches_beyond(site, |_| true).next().is_some() || self.is_beyond(site, |_| true)
+            self.batches_beyond(site, |_| true).next().is_some()
+                || self.is_beyond(site, |_| true)
+                || self.has_a_bare_snapshot(site)
         };
         self.disks.damaged.is_some() && self.sites.iter().any(has_lost)
     }

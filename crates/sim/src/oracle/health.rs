@@ -10,6 +10,7 @@ use plait_model::{NodeId, SiteId};
 use plait_protocol::Now;
 
 use super::Oracle;
+use super::history::Op;
 use crate::ms;
 
 /// How long things must stay as they are before a site has to have adapted.
@@ -78,7 +79,7 @@ struct Site {
     was_full: bool,
     /// Since it last caught up with another site.
     was_vouched_for: bool,
-    was_ever_vouched_for: bool,
+    last_vouched_for: Option<Now>,
     /// See [`Excuse::Witnesses`].
     unproven: BTreeSet<NodeId>,
     /// It is new or has lost a disk, was in doubt, and has not heard every disk since.
@@ -116,7 +117,7 @@ impl Oracle {
 
     pub(super) fn note_vouched(&mut self, site: SiteId) {
         let site = self.health.sites.entry(site).or_default();
-        (site.was_vouched_for, site.was_ever_vouched_for) = (true, true);
+        (site.was_vouched_for, site.last_vouched_for) = (true, Some(self.now));
     }
 
     fn machines(&self, nodes: &BTreeSet<NodeId>) -> usize {
@@ -247,7 +248,8 @@ impl Oracle {
             site.unproven.retain(|_| !(unsound.is_empty() && full.is_empty()));
             let lacks_witnesses =
                 !site.unproven.is_empty() && self.machines(&(&site.unproven | &(&unsound | &full))) > 1;
-            let may_hide = lacks_witnesses || (self.disks.damaged.is_some() && self.has_lost_data());
+            let has_a_gap = || self.batches_beyond(id, |_| true).any(|(lane, _)| lane.author().site == id);
+            let may_hide = lacks_witnesses || (self.disks.damaged.is_some() && has_a_gap());
             excuses.extend(may_hide.then_some(Excuse::Witnesses(id)));
             is_quiet &= unsound.is_empty() && full.is_empty();
             if ailing.is_empty() {
@@ -282,8 +284,10 @@ impl Oracle {
         self.health.excuses.get(&excuse).is_some_and(|&last| since <= last + REVIEW_EVERY)
     }
 
-    pub(super) fn was_ever_vouched_for(&self, site: SiteId) -> bool {
-        self.health.sites.get(&site).is_some_and(|site| site.was_ever_vouched_for)
+    /// Whether an operator's word for its site's disks may have come after the write was acknowledged.
+    pub(super) fn was_vouched_over(&self, op: &Op) -> bool {
+        let site = self.health.sites.get(&self.sessions[op.session].site);
+        site.and_then(|it| it.last_vouched_for).is_some_and(|at| op.returned < Some(at + ADAPTS_IN))
     }
 
     /// Whether it covers a call that began at `began` and has failed now.

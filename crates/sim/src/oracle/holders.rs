@@ -27,7 +27,7 @@ impl Oracle {
         let taken = self.disks.former.iter().filter(|(_, disk, _)| had(disk)).map(|(node, ..)| node);
         let rotten = self.disks.present.iter().filter(|(_, disk)| has_rotted(disk)).map(|(node, _)| node);
         let struck: BTreeSet<&NodeId> = taken.chain(rotten).filter(|node| node.site == site).collect();
-        (op.is_lost() || struck.len() > usize::from(!self.was_ever_vouched_for(site)))
+        (op.is_lost() || struck.len() > usize::from(!self.was_vouched_over(op)))
             && self.may_have_forgotten(site, began)
     }
 }

@@ -302,7 +302,7 @@ impl Oracle {
             let op = &self.history.ops[op];
             self.sessions[op.session].site == site
                 && (!self.disks.has_lost_one(site)
-                    || (!self.was_ever_vouched_for(site) && op.attempts.iter().all(|it| is_held(it.last))))
+                    || (!self.was_vouched_over(op) && op.attempts.iter().all(|it| is_held(it.last))))
         };
         past.ops.extend(self.accountable(past.taken).into_iter().filter(is_here));
         past
@@ -361,7 +361,7 @@ impl Oracle {
                 && !op.is_lost()
                 && op.attempts.iter().all(|attempt| attempt.complete && is_there(attempt.last))
                 && !(withheld.has(id) || self.may_be_stranded(id))
-                && !(self.is_destroyed(session.site) || self.was_ever_vouched_for(session.site))
+                && !(self.is_destroyed(session.site) || self.was_vouched_over(op))
                 && survives(id)
         };
         let harmed = (0..self.history.ops.len()).filter(|&id| !self.confirmed.acknowledged.has(id));
