@@ -22,7 +22,6 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.
 - A mount's call that waits for a dead client's claim, for 10 s at most, holds up a rename, and that holds up all other calls.
 - Two processes in one mount can keep a `flock` from another mount for seconds.
-- `declare-lost` may take one round for each large write that a lost site had not shipped.
 - Surplus copies are given up only below the floor, so a site that an outage has filled stays full for the retention window.
 - A restart waits for the backlog of an early session that began to write in its last half second.
 - Deleting many very deep paths can delay other sessions' deep puts in that container past their time-out. One rename of many such paths is not paced at all.

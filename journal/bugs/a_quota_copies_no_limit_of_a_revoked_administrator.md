@@ -2,8 +2,8 @@
 
 **Found by.** A developer, by reading, and then on real processes.
 
-**How it showed.** Two sites had restarted, and could not hear each other. An administrator limited a container to one file, and
-was revoked. The operator then set `--bytes`. Her limit on files outlasted the heal.
+**How it showed.** Two sites had restarted, and could not hear each other. An administrator whom one of them had revoked
+limited a container to one file. The operator then set `--bytes`. Her limit on files outlasted the heal.
 
 **Cause.** The command fills in the limit that it is not given from what is in force. That made her unchecked act a part of his.
 

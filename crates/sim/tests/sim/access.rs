@@ -125,6 +125,26 @@ fn a_revoked_administrators_acts_at_a_restarted_site_are_undone() {
 }
 
 #[test]
+#[should_panic(expected = "the token leaves out an acknowledged write")]
+fn a_site_token_leaves_out_no_write_that_she_hides_meanwhile() {
+    case(&[THREE, THREE], async |sim| {
+        let apart = restart_apart(sim).await;
+        revoke_eve(sim, node(1, 0)).await;
+        open_limited(sim, node(0, 0), false).await.unwrap().put("f", "innocent").await.unwrap();
+        let hers = Policy { revoked: [KIMS_KEY].into(), ..Policy::default() };
+        assert!(sim.call_as(eve(), node(0, 0), Call::Amend(hers)).await);
+        assert!(sim.vouch(SiteId(0)).await);
+        let client = open(sim, node(0, 1)).await;
+        assert_eq!(client.status().await.unwrap().unshown.len(), 1);
+        let early = client.session.site_token(SOON).await;
+        assert!(early.is_err(), "the token leaves out an acknowledged write");
+        sim.world().heal(apart);
+        client.site_token(AGES).await.unwrap();
+        assert_eq!(text(&client, "f").await.unwrap(), "innocent");
+    });
+}
+
+#[test]
 fn no_other_site_takes_her_topology() {
     for (is_revoked, retires) in [(true, true), (true, false), (false, false)] {
         unsettled_case(&[THREE, THREE], async move |sim| {

@@ -109,6 +109,32 @@ fn declaring_a_range_lost_releases_the_logs_that_wait_for_it() {
 }
 
 #[test]
+#[should_panic(expected = "another round")]
+fn one_declaration_releases_all_that_waits_for_a_lane() {
+    for is_large in [true, false] {
+        case(&[THREE, THREE], async move |sim| {
+            stop_pulling(sim, move |lane| lane.author() == node(0, 0) && lane.is_bulk() == is_large);
+            let (producer, dependent) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+            for number in 0..4 {
+                let cause = format!("cause{number}");
+                producer.put(&cause, vec![number; if is_large { 600_000 } else { 1 }]).await.unwrap();
+                dependent.wait_for(&producer.token().await.unwrap(), SOON).await.unwrap();
+                dependent.put("effect", number.to_string()).await.unwrap();
+            }
+            sim.sleep(ms(500)).await;
+            sim.world().destroy_site(SiteId(0));
+            sim.retire(SiteId(0)).await;
+            sim.sleep(SOON).await;
+            sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
+            sim.sleep(SOON).await;
+            let status = sim.status_of(SiteId(1)).await.unwrap();
+            assert!(status.missing.is_empty(), "another round: {:?}", status.missing);
+            assert_eq!(read(sim, node(1, 0), "effect").await.unwrap(), "3");
+        });
+    }
+}
+
+#[test]
 fn all_replicas_show_the_earlier_file_when_a_put_below_the_floor_is_declared_lost() {
     case(&[Shape { nodes: 7, shards: 3, ..BRIEF }], async |sim| {
         let (first, second) = (open(sim, node(0, 3)).await, open(sim, node(0, 0)).await);

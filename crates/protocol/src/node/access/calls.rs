@@ -62,7 +62,10 @@ fn amend(
     author: Bearer,
 ) -> Result<(), Error> {
     acts.spared.values_mut().for_each(|lanes| *lanes = waiting_lanes(cx, voter));
-    let mut amendment = acts.on_the_word_of(author);
+    let mut amendment = acts.on_the_word_of(author.clone());
+    // What an administrator did before her first revocation stands, on the word of whoever revokes her.
+    let earlier = cx.policy.unchecked.iter().filter(|(by, _)| acts.spared.contains_key(&by.key));
+    amendment.unchecked.entry(author).or_default().extend(earlier.flat_map(|(_, hers)| hers).cloned());
     if gossip.can_check(cx) {
         amendment = amendment.in_force();
     }
