@@ -9,6 +9,11 @@ the delete shows, and the appends are void. By reading, a put does the same.
 
 **Why it is open.** A rename can be [given up](a_hung_machines_rename_brings_back_no_freed_write.md) because a later batch clears each one that is acknowledged. A put or delete has no such batch, and one copy looks
 the same when the partner's disk has been lost. So giving it up could drop an acknowledged write. Clearing every put and delete would double their syncs.
-Keeping such appends in a [late file](../late-files.md) would lose nothing, but changes what stored deletes mean. Neither was tried.
+Nothing has been built. Two designs exist on paper:
+
+| Design | Outcome |
+| --- | --- |
+| Keep such appends in a [late file](../late-files.md) | Unsafe. They may have been deleted and freed before the late delete comes. One crash would then leave an unreadable file at some replicas, and fail flushes. |
+| A starting node discards the end of its old lanes that no other node has | It seems sound, and costs no sync. If every other machine's nodes have been [witnesses](../witnesses.md) since they saw the lane live, and no node holds a batch or has it in a cut, it was never sealed. The node must ask before it says what it holds, and the store must learn to truncate. It does not help after a second fault, or with a node that only hung. |
 
 **Test.** `known_issues::a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since` in the simulator.

@@ -15,6 +15,6 @@ A put borrows nothing, so nothing refuses it or holds it back. The same three re
 | Give the put up, [like a rename](a_hung_machines_rename_brings_back_no_freed_write.md) | On paper. Nothing shows that a put was never acknowledged, short of a second sync for each. And this one is acknowledged. |
 | Stamp it anew | On paper. An earlier node may have stored it, so it could apply twice, and a mount has used its key. |
 | Mark it as late when a node takes it | On paper. A node that wakes or restarts has stored it before it knows the bar. |
-| Free them only after a second record, which a node writes once the floor has the clearing, and which takes those appends even if it is void | Not built, but it seems complete. It needs new kinds of record, and a way for a replica to have its node write one. Freeing would take two windows. |
+| Free them only after a second record, which a node writes once the floor has the clearing, and which takes those appends even if it is void | Not built, but it seems complete. It needs new kinds of record, and a way for a replica to have its node write one. Freeing would take two windows. A smaller form needs no new record: the home node stores a plain truncation, and later a copy under the same key as an emptying, if the file is still the same. A restart would leak until the next truncation. |
 
 **Test.** `tests/faults/stalls/a_late_put_brings_back_no_freed_append.py`.

@@ -131,6 +131,8 @@ pub struct Borrowed {
     pub ranges: LaneRanges,
     /// No later batch has [cleared](plait_model::batch::BatchIndex::cleared) them, so they are not acknowledged.
     pub is_uncleared: bool,
+    /// Its keeper has yet to read a stretch that may clear it.
+    pub is_undecided: bool,
     /// Their earliest stamp, if they take something from a path. That uncovers the writes there which they had not seen.
     pub departs: Option<Time>,
 }

@@ -123,7 +123,11 @@ impl Queue {
 
     fn offered(&self, need: &Need) -> Need {
         let mut offered = need.clone();
-        offered.borrowed.iter_mut().for_each(|it| it.is_uncleared = self.is_uncleared(need));
+        if let Some(borrowed) = &mut offered.borrowed {
+            let awaits_clearing = borrowed.is_uncleared && self.cleared < need.end;
+            borrowed.is_uncleared = self.is_uncleared(need);
+            borrowed.is_undecided = awaits_clearing && !borrowed.is_uncleared;
+        }
         offered
     }
 

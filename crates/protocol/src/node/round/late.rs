@@ -55,8 +55,9 @@ impl Late {
             let Some(borrowed) = need.borrowed.as_ref().filter(|_| !base.contains(position)) else {
                 continue;
             };
+            let may_be_uncleared = borrowed.is_uncleared || borrowed.is_undecided;
             let is_overtaken = borrowed.departs.is_some()
-                && borrowed.is_uncleared
+                && may_be_uncleared
                 && promised.into_iter().chain([floor]).any(|floor| borrowed.is_passed_by(floor));
             if !is_overtaken && borrowed.claim.allows(floor) {
                 continue;
@@ -65,16 +66,17 @@ impl Late {
                 let mut cuts = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
                 cuts.any(|cut| cut.contains(position)) || was_read(offers, position, need.session)
             };
-            let may_have_been_cleared =
-                cx.topology.lost.iter().any(|lost| lost.lane == lane && lost.range.end > need.end);
-            let is_unwanted =
-                borrowed.is_uncleared && !may_have_been_cleared && !had_shown(position) && !is_published(cx);
+            let is_unwanted = may_be_uncleared
+                && !may_have_been_cleared(cx, position)
+                && !had_shown(position)
+                && !cx.cuts.elsewhere.0.values().any(|cut| cut.contains(position))
+                && !was_read(offers, position, need.session);
             // Sweeps no longer seek the bytes of one that was given up, so they say nothing of them.
             let was_given_up =
                 given_up.contains(&position) || cx.floor.pledge.retained.is_abandoned(position);
             if is_unwanted && (is_overtaken || was_given_up) {
                 self.waiting.insert(position);
-                self.given_up.insert(position);
+                self.given_up.extend((was_given_up || borrowed.is_uncleared).then_some(position));
                 continue;
             }
             if borrowed.claim.allows(floor) {
@@ -105,7 +107,7 @@ impl Late {
                 continue;
             }
             self.waiting.insert(position);
-            if is_hopeless && is_unwanted {
+            if is_hopeless && is_unwanted && borrowed.is_uncleared {
                 self.seen.remove(&position);
                 self.given_up.insert(position);
             } else if is_hopeless {
@@ -129,14 +131,22 @@ impl Late {
     }
 }
 
+/// Whether the batch that cleared this chunk may be gone: it is declared lost, or had yet to leave a site that is retired.
+/// That site had a whole window to ship it if the chunk is abandoned.
+fn may_have_been_cleared(cx: &Context, chunk @ Position { lane, end, .. }: Position) -> bool {
+    let is_retired = cx.topology.site(lane.author().site).is_some_and(|site| site.retired);
+    (is_retired && !cx.floor.pledge.retained.is_abandoned(chunk))
+        || cx.topology.lost.iter().any(|lost| lost.lane == lane && lost.range.end > end)
+}
+
 /// Whether another session depends on this chunk, which must then have been published. Its own session's next log,
-/// at another node, says nothing of that.
+/// at another node, says nothing of that, unless by a whole cut.
 fn was_read(offers: &[(&Offer, Offset)], chunk: Position, session: u16) -> bool {
-    let needs = offers.iter().flat_map(|(offer, _)| &offer.needs).map(|(_, need)| need);
-    let mut deps = needs.filter(|need| need.session != session).map(|need| &need.deps);
-    deps.any(|deps| {
-        deps.positions.iter().any(|it| it.same_log(&chunk) && it.end >= chunk.end)
-            || deps.whole.as_ref().is_some_and(|cut| cut.contains(chunk))
+    let mut needs = offers.iter().flat_map(|(offer, _)| &offer.needs).map(|(_, need)| need);
+    needs.any(|need| {
+        let mut positions = need.deps.positions.iter().filter(|_| need.session != session);
+        positions.any(|it| it.same_log(&chunk) && it.end >= chunk.end)
+            || need.deps.whole.as_ref().is_some_and(|cut| cut.contains(chunk))
     })
 }
 

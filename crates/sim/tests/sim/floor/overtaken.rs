@@ -1,5 +1,7 @@
 //! Renames that were never acknowledged, and come after the floor has passed a write that they missed.
 
+use plait_protocol::wire::peer::Run;
+
 use super::*;
 
 /// Leaves a rename of "f" with the first node, which stands still: in its socket, or on its disk alone if it `dies`.
@@ -84,4 +86,35 @@ fn a_late_rename_whose_own_bytes_are_above_the_floor_brings_back_no_freed_write(
             brings_nothing_back(sim, dies, append_unshipped).await;
         });
     }
+}
+
+/// One survivor has the rename without the batch that clears it, and the other its cause. They meet after the floor has passed.
+#[test]
+fn a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it() {
+    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let (home, survivor) = (node(0, 0), node(1, 0));
+        let clears =
+            |run: &Run| run.verify().iter().any(|it| !it.outline().decode().unwrap().cleared.is_empty());
+        let uncopied =
+            sim.world().lose(move |_, _, it| matches!(it, Message::Copy { run, .. } if clears(run)));
+        sim.world().lose(move |_, _, it| matches!(it, Message::Shipped { run, .. } if clears(run)));
+        let apart = sim.world().lose(move |_, to, message| {
+            let withheld = [None, Some(node(0, 1)), Some(home)][usize::from(to.site.0)];
+            matches!(message, Message::Shipped { run, .. } if Some(run.lane.author()) == withheld)
+        });
+        publish(sim, node(0, 1), "f", "bytes").await;
+        let renamer = open(sim, home).await;
+        let clearing = async {
+            sim.sleep(ms(300)).await;
+            sim.world().heal([uncopied]);
+        };
+        join(renamer.rename("f", "g"), clearing).await.0.unwrap();
+        renamer.kill();
+        sim.world().destroy_site(home.site);
+        sim.retire(home.site).await;
+        publish(sim, survivor, "later", "data").await;
+        sim.sleep(AGES).await;
+        sim.world().heal([apart]);
+        sees(sim, &open(sim, survivor).await, "g", "bytes").await;
+    });
 }
