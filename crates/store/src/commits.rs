@@ -37,7 +37,7 @@ impl Commits {
         let (first, mut reads) = (damaged.iter().next().map_or(0, |range| range.start), 0..MOST_READS);
         let is_wanted = |block: &Block| block.lane == lane && damaged.covers(&block.range());
         for other in lanes {
-            let unread = other.held().without(self.searched.of(other.id));
+            let unread = other.held_anywhere().without(self.searched.of(other.id));
             for mut range in unread.within(if other.id == lane { first } else { 0 }..u64::MAX) {
                 while !range.is_empty() && !unknown.is_empty() && reads.next().is_some() {
                     let outlines = read::held_outlines(disk, other.id, range.clone(), AT_ONCE);
