@@ -47,6 +47,11 @@ fn mode_of(status: &Metadata) -> u16 {
     (status.mode() & 0o7777) as u16
 }
 
+/// Whether an earlier download may have closed this directory to its owner, as its source is.
+fn must_be_opened(source: &Stat, old: u16) -> bool {
+    old & 0o700 != 0o700 && old & 0o700 == source.mode & 0o700
+}
+
 fn set_mtime(path: &Path, mtime: i64) -> io::Result<()> {
     let (tv_sec, tv_nsec) = (mtime.div_euclid(1_000_000_000), mtime.rem_euclid(1_000_000_000));
     let times = Timestamps {
@@ -154,7 +159,14 @@ impl Destination {
         for (path, stat) in unfinished.iter().rev() {
             match checked.get(path) {
                 // A destination that was there before, such as `/tmp` or a home, keeps its own attributes.
-                Some(Some(_)) if *path == self.root => {}
+                Some(&Some(old)) if *path == self.root => {
+                    if must_be_opened(stat, old)
+                        && mode_of(&fs::symlink_metadata(path).map_err(Error::at(path))?) != old
+                    {
+                        fs::set_permissions(path, Permissions::from_mode(old.into()))
+                            .map_err(Error::at(path))?;
+                    }
+                }
                 Some(&old) => self.set_attributes(path, path, stat, old).map_err(Error::at(path))?,
                 None => {}
             }
@@ -209,7 +221,11 @@ impl Destination {
                 let reason = format!("{path:?} is a file or a link, where the copy needs a directory");
                 return Err(io::Error::new(io::ErrorKind::NotADirectory, reason));
             }
-            if old.is_some() {
+            if let Some(old) = old.as_ref().map(mode_of) {
+                if unfinished.get(path).is_some_and(|stat| must_be_opened(stat, old)) {
+                    // Writing there reports errors.
+                    let _ = fs::set_permissions(path, Permissions::from_mode(u32::from(old) | 0o700));
+                }
                 partials::remove_abandoned(path, usize::MAX);
             } else if let Some(stat) = unfinished.get(path) {
                 // After an interruption, the next download takes these for the user's choice. `finish` reports errors.
