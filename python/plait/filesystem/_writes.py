@@ -2,6 +2,7 @@
 
 import errno
 import io
+import itertools
 import os
 import stat
 import time
@@ -84,15 +85,18 @@ class Writes(Reads):
                     file.write(content)
             return
         placed = {
-            session: list(zip(session._places(group.values(), "file"), group, strict=True))
+            name: (session, place)
             for session, group in self._grouped(files).items()
+            for name, place in zip(group, session._places(group.values(), "file"), strict=True)
         }
-        for session, places in placed.items():
-            usual = (None, DEFAULT_MODE)
-            session.put_many((place.path, files[name]) for place, name in places if place.mode in usual)
-            for place, name in places:
-                if place.mode not in usual:
-                    session.put(place.path, files[name], mode=place.mode)
+        for session, names in itertools.groupby(files, lambda name: placed[name][0]):
+            places = ((placed[name][1], files[name]) for name in names)
+            for is_usual, run in itertools.groupby(places, lambda it: it[0].mode in (None, DEFAULT_MODE)):
+                if is_usual:
+                    session.put_many((place.path, content) for place, content in run)
+                else:
+                    for place, content in run:
+                        session.put(place.path, content, mode=place.mode)
             self._settle(session)
 
     def put(
