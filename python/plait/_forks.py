@@ -45,7 +45,20 @@ def release(holder: Leasing) -> None:
     _leasing.pop(id(holder), None)
 
 
+def _fail_exit_if_owing() -> None:
+    """A worker ends with `os._exit`, which skips the handler that fails a process for an unsaved file."""
+    plain_exit, report_debts = os._exit, _native.report_debts
+
+    def _exit(status: int) -> NoReturn:
+        plain_exit(1 if status == 0 and report_debts() else status)
+
+    # A pickle finds it by these.
+    _exit.__module__, _exit.__qualname__ = "os", "_exit"
+    os._exit = _exit
+
+
 def _in_worker(_: object) -> None:
+    _fail_exit_if_owing()
     wanted = defaultdict(list)
     for reference in list(_leasing.values()):
         # The first read tries again, and has somebody to raise to.
@@ -58,18 +71,5 @@ def _in_worker(_: object) -> None:
 
 # Not after every fork: most other children run a command at once.
 multiprocessing.util.register_after_fork(_in_worker, _in_worker)
-
-
-def _fail_exit_if_owing() -> None:
-    """`os._exit`, with which workers end, skips the handler that fails a process for an unsaved file."""
-    plain_exit, report_debts = os._exit, _native.report_debts
-
-    def _exit(status: int) -> NoReturn:
-        plain_exit(1 if status == 0 and report_debts() else status)
-
-    # A pickle finds it by these.
-    _exit.__module__, _exit.__qualname__ = "os", "_exit"
-    os._exit = _exit
-
-
-_fail_exit_if_owing()
+if multiprocessing.parent_process():
+    _fail_exit_if_owing()
