@@ -9,7 +9,7 @@ import queue
 import subprocess
 import sys
 import zipfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import fsspec
 import plait
@@ -333,5 +333,40 @@ def test_a_refused_text_option_leaves_no_debt(fs, name, opener, compression, rec
     with pytest.raises(LookupError):
         opener(fs, f"plait://{name}", "w", compression=compression, encoding="nope")
     gc.collect()
-    assert not [it for it in recwarn if "was not saved" in str(it.message)]
+    assert not [it for it in recwarn if f"{name!r} was not saved" in str(it.message)]
+    assert fs.cat(name) == OLD
+
+
+@every_opener
+def test_a_context_manager_that_a_finally_closes_saves_nothing(fs, name, how):
+    @contextlib.contextmanager
+    def report():
+        with OPENERS[how](fs, name) as file:
+            yield file
+
+    stack = contextlib.ExitStack()
+    with pytest.raises(KeyError, match="not saved"):
+        try:
+            write(stack.enter_context(report()), "half")
+            raise KeyError
+        finally:
+            stack.close()
+    assert fs.cat(name) == OLD
+
+
+@every_opener
+def test_an_exception_that_a_helper_catches_again_still_passes(fs, name, how):
+    def describe(future):
+        with contextlib.suppress(KeyError):
+            future.result()
+
+    (future := Future()).set_exception(KeyError())
+    file = OPENERS[how](fs, name).__enter__()
+    with pytest.raises(KeyError, match="not saved"):
+        try:
+            future.result()
+        finally:
+            describe(future)
+            write(file, "half")
+            file.close()
     assert fs.cat(name) == OLD

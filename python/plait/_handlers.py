@@ -6,6 +6,7 @@ import functools
 import inspect
 import sys
 import threading
+import traceback
 from collections.abc import Iterator
 from types import CodeType, FrameType
 from typing import NamedTuple
@@ -19,6 +20,7 @@ _CLEAN_UP = {"close", "flush", "detach", "tell", "__exit__", "__del__", "_open_o
 _WRITES = {"write", "writelines", "writerow", "writerows", "print"}
 _STACK_EXITS = (contextlib.ExitStack.__exit__.__code__, contextlib.AsyncExitStack.__aexit__.__code__)
 _AWAITS = inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_RESUMES = _AWAITS | inspect.CO_GENERATOR
 _ONLY_DROPS = ("POP_EXCEPT", "POP_TOP", "RERAISE", "RAISE_VARARGS", "STORE_FAST", "STORE_NAME", "DELETE_")
 
 
@@ -30,11 +32,25 @@ def _steps(code: CodeType, offset: int) -> tuple[list[dis.Instruction], int]:
     return steps, at - (at > 0 and steps[at - 1].opname == "PRECALL")
 
 
+def _stack(frame: FrameType | None) -> Iterator[FrameType]:
+    while frame:
+        yield frame
+        frame = frame.f_back
+
+
+def _handler(error: BaseException | None) -> FrameType | None:
+    """The last frame that `error` has met, apart from those that have caught it again and returned."""
+    running = set(_stack(sys._getframe(1)))
+    met = (frame for frame, _ in traceback.walk_tb(error.__traceback__ if error else None))
+    if (last := next(met, None)) is None or last in running or not last.f_code.co_exceptiontable:
+        return last
+    return next((frame for frame in met if frame in running), None)
+
+
 def _ends(error: BaseException) -> set[str]:
     """The instructions at which the present handler of `error` can end."""
-    if not error.__traceback__:
+    if not (frame := _handler(error)):
         return {"POP_EXCEPT"}
-    frame = error.__traceback__.tb_frame
     if not frame.f_code.co_exceptiontable:
         return {"RERAISE"}  # It stands in for compiled code.
     steps, start = _steps(frame.f_code, frame.f_lasti)
@@ -61,13 +77,33 @@ class Failure(NamedTuple):
     thread: int
 
 
-def at_hand() -> Failure | None:
+Routines = frozenset[tuple[int, CodeType]]
+"""Generators and coroutines. Their frames themselves would keep a dropped file alive."""
+
+
+def routines() -> Routines:
+    """Those that the caller runs in."""
+    return frozenset((id(it), it.f_code) for it in _stack(sys._getframe()) if it.f_code.co_flags & _RESUMES)
+
+
+def _goes_on_undisturbed(frame: FrameType, openers: Routines) -> bool:
+    """A context manager's generator is resumed to clean up, and need not be told why."""
+    resumer = frame.f_back.f_code.co_name if frame.f_back else None
+    return (id(frame), frame.f_code) in openers and resumer not in ("__exit__", "__aexit__")
+
+
+def at_hand(openers: Routines = frozenset()) -> Failure | None:
     """The exception that the caller runs for.
 
     An `ExitStack` may have swallowed the one that is being handled, or have caught another from an exit.
+    One that is handled by whoever drives one of the `openers` has not touched their work.
     """
     error = sys.exception()
-    for frame in _up_to_handler(sys._getframe(), error):
+    frames = list(_up_to_handler(sys._getframe(1), error))
+    is_in_sight = frames[-1] is _handler(error)
+    for frame in frames:
+        if is_in_sight and frame is not frames[-1] and _goes_on_undisturbed(frame, openers):
+            return None
         if frame.f_code in _STACK_EXITS:
             names = frame.f_locals
             if (pending := names["exc"] if "exc" in names else names["exc_details"][1]) is not None:
@@ -82,7 +118,7 @@ def at_hand() -> Failure | None:
 
 def leaves_with(error: BaseException) -> bool:
     """Whether the frame that has last met `error` is calling an `__exit__` for it."""
-    frame = error.__traceback__.tb_frame if error.__traceback__ else None
+    frame = _handler(error)
     return frame is not None and dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START"
 
 
@@ -138,10 +174,11 @@ def _cleans_up(frame: FrameType) -> bool:
 
 
 def _up_to_handler(frame: FrameType | None, error: BaseException | None) -> Iterator[FrameType]:
-    trace = error.__traceback__ if error else None
-    while frame:
-        yield frame
-        frame = None if trace and frame is trace.tb_frame else frame.f_back
+    handler = _handler(error)
+    for caller in _stack(frame):
+        yield caller
+        if caller is handler:
+            return
 
 
 def brings_data(caller: FrameType, error: BaseException) -> bool:

@@ -92,6 +92,7 @@ class Attempt:
         self._trace = self._failure.__traceback__ if self._failure else None
         self._written_during = sys.exception() or (failure.error if failure else None)
         self._thread, self._opened_at = threading.get_ident(), _threads.moment()
+        self._openers = _handlers.routines()
         self.dropped = self.is_handed_over = False
         # Not every file that is left open is finalised.
         self._debt = _native.owe(repr(name))
@@ -135,13 +136,13 @@ class Attempt:
         if (
             self.dropped
             or _finaliser() not in (None, self._finaliser)
-            or (closer and _handlers.only_drops(closer))
+            or (_handlers.only_drops(closer) if closer else sys.is_finalizing())
         ):
             if self._pid == os.getpid():  # Or it is the parent's to save.
                 warn_unsaved(self._name, "the file was dropped without close()")
             return False
         handed = handed_on(self._opened_at)
-        if not (failure := at_hand() or handed):
+        if not (failure := at_hand(self._openers) or handed):
             return True
         error = failure.error
         if not _handlers.IS_KNOWN:
