@@ -159,14 +159,11 @@ impl Destination {
         for (path, stat) in unfinished.iter().rev() {
             match checked.get(path) {
                 // A destination that was there before, such as `/tmp` or a home, keeps its own attributes.
-                Some(&Some(old)) if *path == self.root => {
-                    if must_be_opened(stat, old)
-                        && mode_of(&fs::symlink_metadata(path).map_err(Error::at(path))?) != old
-                    {
-                        fs::set_permissions(path, Permissions::from_mode(old.into()))
-                            .map_err(Error::at(path))?;
-                    }
+                Some(&Some(old)) if *path == self.root && must_be_opened(stat, old) => {
+                    // If it is another user's, it has not been opened either.
+                    let _ = fs::set_permissions(path, Permissions::from_mode(old.into()));
                 }
+                Some(Some(_)) if *path == self.root => {}
                 Some(&old) => self.set_attributes(path, path, stat, old).map_err(Error::at(path))?,
                 None => {}
             }
