@@ -13,4 +13,6 @@ as before. The gap between the two marks keeps copies from moving back. The cost
 as a repair is, and a field in each node's card. Moving only from full nodes would have refused some writes each time that they
 filled again.
 
-**Test.** The case of this name.
+A first version counted other sites' holders too, and so moved nothing in a cluster of several.
+
+**Test.** The case of this name, and `a_replaced_disk_does_not_leave_one_of_two_sites_full`.

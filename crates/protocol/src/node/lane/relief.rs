@@ -26,7 +26,7 @@ pub fn next(cx: &Context, after: Option<LaneId>) -> Option<(LaneId, Range<Offset
 }
 
 fn first_in(cx: &Context, lane: LaneId) -> Option<Range<Offset>> {
-    let serves = |node| cx.is_active(node) && cx.directory.is_up(node);
+    let serves = |node: NodeId| node.site == cx.me.site && cx.is_active(node) && cx.directory.is_up(node);
     let others = cx.directory.holders(lane).filter(|&(node, _)| node != cx.me && serves(node));
     let holders: Vec<(NodeId, &Ranges)> =
         others.chain(cx.disk.held.get(&lane).map(|own| (cx.me, own))).collect();
