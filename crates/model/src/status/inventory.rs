@@ -26,6 +26,8 @@ pub struct Holdings {
     pub hollow: LaneRanges,
     /// Those of them at which it has yet to look.
     pub unchecked: LaneRanges,
+    /// The batches that it has in memory, on their way to its disk.
+    pub arriving: LaneRanges,
     /// Named bytes that it lacks, and has sought everywhere.
     pub gone: LaneRanges,
     /// What a damaged file of its may still serve: batches that it does not hold, and bytes that it has saved from such.
@@ -42,8 +44,9 @@ impl Holdings {
     pub fn may_have(&self, lost: &LaneRanges) -> LaneRanges {
         // A batch is in doubt from when it is handed to the disk, which may then have no room for it.
         let within = |ranges: LaneRanges, other| ranges.clone().without(&ranges.without(other));
-        let unchecked = within(lost.clone(), &self.unchecked);
-        within(unchecked, &self.batches).without(&self.gone)
+        let mut unsure = within(within(lost.clone(), &self.unchecked), &self.batches).without(&self.gone);
+        unsure.extend(within(lost.clone(), &self.arriving).iter());
+        unsure
     }
 
     /// What it is sure to have with its bytes.

@@ -133,6 +133,10 @@ impl Ledger {
         self.writing.iter().map(|(_, range, _)| range.end - range.start).sum()
     }
 
+    pub fn writing(&self) -> impl Iterator<Item = (LaneId, Range<Offset>)> {
+        self.writing.iter().map(|(lane, range, _)| (*lane, range.clone()))
+    }
+
     /// Whether a write that began no later than `time` is still under way.
     pub fn has_writes_from(&self, time: Now) -> bool {
         self.writing.front().is_some_and(|&(.., since)| since <= time)

@@ -1,15 +1,21 @@
 //! A backlog after a partition, or a repair, takes only what the site's writers leave, and still ends soon.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use plait_client::Attrs;
+use plait_model::ranges::LaneRanges;
+use plait_model::status::Holdings;
 use plait_model::{NodeId, SiteId};
 use plait_protocol::Now;
 use plait_protocol::wire::peer::Message;
 use plait_sim::{Client, Conditions, Effect, Shape, Sim, ms, node, noise};
 
-use super::{AGES, SOON, THREE, back_up, case, fill_large_dir, open, read, restart_with, restore};
+use super::{
+    AGES, SOON, THREE, back_up, case, fill_large_dir, open, read, restart_with, restore, stop_shipping,
+};
 
 const PARTITION: Duration = ms(15_000);
 /// Each node's writer puts this often.
@@ -79,6 +85,33 @@ async fn write_records(client: &Client) {
     for dir in 0..5 {
         fill_large_dir(client, &format!("{dir}")).await;
     }
+}
+
+#[test]
+fn an_inventory_counts_a_backlog_that_is_only_in_memory() {
+    case(&[THREE, THREE], async |sim| {
+        let unshipped = stop_shipping(sim, |_| true);
+        write_records(&open(sim, node(0, 0)).await).await;
+        let (operator, shipped) = (open(sim, node(1, 0)).await, Rc::new(RefCell::new(LaneRanges::default())));
+        let noted = shipped.clone();
+        sim.world().heal([unshipped]);
+        sim.world().lose(move |_, _, message| {
+            if let Message::Shipped { run, .. } = message {
+                noted
+                    .borrow_mut()
+                    .extend(run.verify().iter().map(|it| (run.lane, it.header.start..it.header.end())));
+            }
+            false
+        });
+        sim.sleep(ms(1500)).await;
+        let sent = shipped.borrow().clone();
+        sim.sleep(ms(300)).await;
+        let inventory = operator.session.inventory(SiteId(1)).await.unwrap();
+        let unstored = sent.without(&inventory.copies(None));
+        assert!(!unstored.is_empty(), "the backlog is paced");
+        let is_known = |holdings: &Holdings| !holdings.may_have(&unstored).is_empty();
+        assert!(inventory.nodes.values().any(is_known), "{unstored:?} could be declared lost");
+    });
 }
 
 #[test]

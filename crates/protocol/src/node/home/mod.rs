@@ -257,6 +257,11 @@ impl Home {
         }
     }
 
+    /// Tells another node what this one holds.
+    pub fn count(&self, cx: &mut Context, keepers: &Keepers, to: NodeId, id: u64, with_cut: bool) {
+        stocktaking::answer(cx, &self.writes, keepers, to, id, with_cut);
+    }
+
     /// Takes the answer to something that this node asked on a session's behalf.
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
         match message {
@@ -267,7 +272,7 @@ impl Home {
                 self.doubts.receive(cx, from, &answer);
                 self.writes.receive(cx, from, &answer);
                 self.proxies.receive(cx, from, &answer);
-                self.stocktaking.receive(cx, &self.writes, from, &answer);
+                self.stocktaking.receive(from, &answer);
                 self.gatherings.receive(cx, from, &answer);
                 self.locks.rounded_up(cx, from, &answer);
             }

@@ -11,6 +11,7 @@ use plait_model::{NodeId, SiteId};
 use super::writes::Writes;
 use crate::node::caller::Caller;
 use crate::node::context::Context;
+use crate::node::lane::keeper::Keepers;
 use crate::node::pace::Every;
 use crate::wire::client::Value;
 use crate::wire::peer::{Message, RequestId};
@@ -33,7 +34,14 @@ struct Count {
 #[derive(Default)]
 pub struct Stocktaking(BTreeMap<Caller, Count>);
 
-fn answer(cx: &mut Context, writes: &Writes, to: NodeId, id: RequestId, with_cut: bool) {
+pub(super) fn answer(
+    cx: &mut Context,
+    writes: &Writes,
+    keepers: &Keepers,
+    to: NodeId,
+    id: RequestId,
+    with_cut: bool,
+) {
     let Some(sealed) = cx.stated_seals() else { return };
     let batches = cx.disk.held.iter().flat_map(|(&lane, held)| held.iter().map(move |range| (lane, range)));
     let holdings = Holdings {
@@ -44,6 +52,7 @@ fn answer(cx: &mut Context, writes: &Writes, to: NodeId, id: RequestId, with_cut
         batches: batches.collect(),
         hollow: cx.disk.uncounted(),
         unchecked: cx.disk.thinning.unchecked.iter().chain(cx.disk.thinning.checking.iter()).collect(),
+        arriving: keepers.waiting().chain(cx.disk.writing()).collect(),
         scraps: cx.disk.scraps.clone(),
         gone: cx.disk.thinning.gone.clone(),
     };
@@ -69,17 +78,12 @@ impl Stocktaking {
         self.0.is_empty()
     }
 
-    pub fn receive(&mut self, cx: &mut Context, writes: &Writes, from: NodeId, message: &Roundup) {
-        match message {
-            &Roundup::Count { id, with_cut } => answer(cx, writes, from, id, with_cut),
-            Roundup::Counted { id, holdings, cut } => {
-                let is_for = |count: &&mut Count| count.id == *id && count.inventory.site == from.site;
-                if let Some(Count { inventory, .. }) = self.0.values_mut().find(is_for) {
-                    inventory.nodes.insert(from, Holdings::clone(holdings));
-                    cut.iter().for_each(|cut| Arc::make_mut(&mut inventory.cut).join(cut));
-                }
-            }
-            _ => {}
+    pub fn receive(&mut self, from: NodeId, message: &Roundup) {
+        let Roundup::Counted { id, holdings, cut } = message else { return };
+        let is_for = |count: &&mut Count| count.id == *id && count.inventory.site == from.site;
+        if let Some(Count { inventory, .. }) = self.0.values_mut().find(is_for) {
+            inventory.nodes.insert(from, Holdings::clone(holdings));
+            cut.iter().for_each(|cut| Arc::make_mut(&mut inventory.cut).join(cut));
         }
     }
 
