@@ -47,12 +47,12 @@ Both are mended, and **new seeds should be expected to fail about as often**.
 
 Many failures were the oracle's, and docs/testing.md lists what it now lets pass. Faults are so dense that 74% of calls may time out. No rule of the history checker holds close-to-open.
 
-Since the fixes of 0.6.0, about one new seed in 400 fails. At `fce8047` these did:
+At `6ba0434`, 4 of 4,000 new seeds from 1,000,000,000 failed, and none of 3,000 lower ones. Each kind that about 25,000 new seeds showed from there on was traced, and has its file
+in [bugs](bugs). These are still to be expected, about once in some thousand seeds:
 
 | Seed | What fails |
 | --- | --- |
-| 1000020630, 1000020248 | A destroyed site's unflushed rename does not show. In the first, the batch that clears it had not shipped, so it [passes for unacknowledged](bugs/a_hung_machines_rename_brings_back_no_freed_write.md). No promise covers it, but a copy is left. |
-| 1000020548 | A restarted site goes on waiting. Not traced. |
-| 1000031030, 1000031454 | A read and a lock time out. Not traced. These are from just after that commit. |
-| 1056 | The status lists nothing, yet a write does not show. Not traced. From the same later commits. |
-| 1000020194 | By its trace the oracle counts a resent copy that no cut has. |
+| 1000201876 at `7c61a0f`, 302002 at `d43f68d` | "freed" or "same bytes": a restored site's rename [makes a late file](bugs/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) of a write that is gone. |
+| 1000031030 at `6ba0434` | A read times out at a site with room, of a file that [a full site has relayed](bugs/a_site_with_room_reads_what_a_full_one_has_relayed.md). |
+
+A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it need.
