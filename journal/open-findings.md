@@ -47,12 +47,15 @@ Both are mended, and **new seeds should be expected to fail about as often**.
 
 Many failures were the oracle's, and docs/testing.md lists what it now lets pass. Faults are so dense that 74% of calls may time out. No rule of the history checker holds close-to-open.
 
-At `6ba0434`, 4 of 4,000 new seeds from 1,000,000,000 failed, and none of 3,000 lower ones. Each kind that about 25,000 new seeds showed from there on was traced, and has its file
-in [bugs](bugs). These are still to be expected, about once in some thousand seeds:
+At `6ba0434`, 4 of 4,000 new seeds from 1,000,000,000 failed, and none of 3,000 lower ones. At `d43f68d`, about one in 1,500 did. The bugs that were fixed between have their files
+in [bugs](bugs). These are left:
 
 | Seed | What fails |
 | --- | --- |
 | 1000201876 at `7c61a0f`, 302002 at `d43f68d` | "freed" or "same bytes": a restored site's rename [makes a late file](bugs/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) of a write that is gone. |
 | 1000031030 at `6ba0434` | A read times out at a site with room, of a file that [a full site has relayed](bugs/a_site_with_room_reads_what_a_full_one_has_relayed.md). |
+| 1000303701 at `d43f68d` | After all has healed, one node refuses a write that fits its quota: it counts 133 bytes where the site has 65. Not traced. |
+| 303107 at `d43f68d` | After restores, flushes fail while one node is paused. Not traced. |
+| 303392 at `d43f68d` | A read of a session's own writes times out at a full site. Not traced. |
 
-A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it need.
+A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it needs to.
