@@ -3,8 +3,11 @@
 //! The write and the rename may arrive in either order, and the second of them finds the first. The new record has a
 //! row at the position of each, and counts only in views that have both. So all replicas agree at every view.
 
+use std::ops::Range;
+
 use plait_model::change::Verb;
 use plait_model::late::{Departure, Fate, Writes};
+use plait_model::tenure::NEVER;
 use plait_model::{Change, Moved, OrderKey, Piece, Position, Time, codec};
 use rustc_hash::FxHashMap;
 
@@ -125,30 +128,48 @@ pub fn fate(
     let all = renames(reader, name, born)?;
     decided_by.extend(all.iter().map(|rename| rename.position));
     let Some(write) = write else {
-        return if all.is_empty() { removal(reader, name, born, decided_by) } else { Ok(Fate::Renamed) };
+        if !all.is_empty() {
+            return Ok(Fate::Renamed);
+        }
+        let is_deleted = has_record(reader, name, Verb::Delete, born..NEVER, decided_by)?;
+        return Ok(if is_deleted { Fate::Deleted } else { Fate::Stays });
     };
     if all.iter().any(|rename| rename.took(born) && rename.mask.hides(write)) {
         return Ok(Fate::Carried);
     }
     // The others have moved later files.
-    Ok(if all.iter().any(|rename| rename.began <= born) { Fate::Renamed } else { Fate::Stays })
+    if all.iter().any(|rename| rename.began <= born) {
+        return Ok(Fate::Renamed);
+    }
+    Ok(if has_record(reader, name, Verb::Put, born..write, decided_by)? {
+        Fate::Replaced
+    } else {
+        Fate::Stays
+    })
 }
 
-fn removal(reader: Reader, name: &[u8], born: OrderKey, decided_by: &mut Vec<Position>) -> Result<Fate> {
+/// Whether the view has such a record between these two keys.
+fn has_record(
+    reader: Reader,
+    name: &[u8],
+    verb: Verb,
+    keys: Range<OrderKey>,
+    decided_by: &mut Vec<Position>,
+) -> Result<bool> {
     let mut cursor = Cursor::name(reader.table, name)?;
     while let Some((row, value)) = cursor.row() {
         if key::is_record(row) {
             let (key, position) = key::parse_record(row)?;
-            if key <= born {
+            if key <= keys.start {
                 break;
-            } else if record::verb(value) == Some(Verb::Delete) && reader.sight.has(position) {
+            } else if key < keys.end && record::verb(value) == Some(verb) && reader.sight.has(position) {
                 decided_by.push(position);
-                return Ok(Fate::Deleted);
+                return Ok(true);
             }
         }
         cursor.advance()?;
     }
-    Ok(Fate::Stays)
+    Ok(false)
 }
 
 /// Finds the late writes that one feed brings about.

@@ -35,6 +35,8 @@ pub enum Fate {
     Renamed,
     /// It was renamed, and the write that was asked about went along.
     Carried,
+    /// Another file had taken its place before the write that was asked about.
+    Replaced,
 }
 
 /// Each has a late file of its own, because an append has no offset.

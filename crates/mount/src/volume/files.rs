@@ -339,16 +339,17 @@ impl Volume {
         };
         let Some((path, born, key)) = last_write else { return Ok(false) };
         let fate = self.session.fate(&path, born, Some(key)).await.map_err(errno)?;
-        if fate != Fate::Stays || is_linked {
+        if !matches!(fate, Fate::Stays | Fate::Replaced) || is_linked {
             return Ok(fate == Fate::Carried);
         }
         let Some(last_fill) = last_fill else { return Ok(true) };
-        let (fate, until) = futures::try_join!(
+        let (at_last_fill, fate, until) = futures::try_join!(
+            self.session.fate(&path, born, Some(last_fill)),
             self.session.fate(&path, born, None),
             self.session.occupied_until(&path, born)
         )
         .map_err(errno)?;
-        Ok(fate == Fate::Deleted && until > last_fill)
+        Ok(at_last_fill == Fate::Stays && fate == Fate::Deleted && until > last_fill)
     }
 
     /// Makes the next look at the file show the renames that its announced writes came too late for. Any other
