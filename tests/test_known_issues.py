@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -162,3 +163,16 @@ def test_ctrl_c_ends_a_programs_wait_for_a_silent_site(own_cluster, container, t
         with contextlib.suppress(subprocess.TimeoutExpired):
             job.wait(3)
         assert job.poll() is not None, PROMISE
+
+
+def test_a_close_in_a_bare_threads_own_code_saves_nothing(arden):
+    arden.put("f", b"old")
+    file = arden.writer("f")
+    with pytest.raises(KeyError):
+        try:
+            file.write(b"half")
+            raise KeyError
+        finally:
+            (thread := threading.Thread(target=lambda: file.close())).start()
+            thread.join()
+    assert arden.get("f") == b"old", PROMISE
