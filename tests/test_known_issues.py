@@ -10,6 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
 import pytest
 from conftest import running
 from harness import BINARY, PATIENCE, eventually, noise, paths
@@ -175,4 +176,12 @@ def test_a_close_in_a_bare_threads_own_code_saves_nothing(arden):
         finally:
             (thread := threading.Thread(target=lambda: file.close())).start()
             thread.join()
+    assert arden.get("f") == b"old", PROMISE
+
+
+def test_a_compiled_wrapper_that_compiled_code_drops_saves_nothing(arden):
+    arden.put("f", b"old")
+    streams = [pa.CompressedOutputStream(pa.PythonFile(arden.writer("f"), "w"), "gzip")]
+    streams[0].write(b"half")
+    streams.clear()
     assert arden.get("f") == b"old", PROMISE

@@ -370,3 +370,194 @@ def test_an_exception_that_a_helper_catches_again_still_passes(fs, name, how):
             write(file, "half")
             file.close()
     assert fs.cat(name) == OLD
+
+
+def close_at_the_end(file):
+    try:
+        next(iter(()))
+    except StopIteration:
+        file.close()
+
+
+def close_past_a_swallowed_error(file):
+    with contextlib.ExitStack() as stack:
+        stack.callback(file.close)
+        stack.enter_context(contextlib.suppress(OSError))
+        raise OSError
+
+
+def close_with_a_last_word(file):
+    try:
+        raise OSError
+    except OSError:
+        write(file, "!")
+        file.close()
+
+
+def close_in_a_pool_at_the_end(file):
+    try:
+        next(iter(()))
+    except StopIteration:
+        in_thread(lambda: file.close())
+
+
+def close_at_the_end_in_a_pool(file):
+    in_thread(lambda: close_at_the_end(file))
+
+
+@pytest.mark.parametrize("how", ["binary", "gzip text", "session text"])
+@pytest.mark.parametrize(
+    "close",
+    [
+        close_at_the_end,
+        close_past_a_swallowed_error,
+        close_with_a_last_word,
+        close_in_a_pool_at_the_end,
+        close_at_the_end_in_a_pool,
+    ],
+)
+def test_an_inner_handler_hides_no_outer_exception(fs, name, how, close):
+    def save(text):
+        write(file := OPENERS[how](fs, name), text)
+        close(file)
+        assert read(fs, name, how).rstrip(b"!") == text.encode()
+
+    file = OPENERS[how](fs, name)
+    with pytest.raises(KeyError, match="not saved"):
+        try:
+            write(file, "half")
+            raise KeyError
+        finally:
+            close(file)
+    assert fs.cat(name) == OLD
+    earlier = OPENERS[how](fs, name)
+    with pytest.raises(KeyError):
+        try:
+            raise KeyError
+        except KeyError:
+            save("in except")
+            write(earlier, "earlier")
+            close(earlier)
+            assert read(fs, name, how).rstrip(b"!") == b"earlier"
+            raise
+        finally:
+            save("in finally")
+
+
+def test_only_an_exception_that_is_still_handled_counts(fs, name):
+    file = fs.open(name, "wb")
+    with pytest.raises(KeyError, match="not saved"):
+        try:
+            file.write(b"half")
+            raise KeyError
+        finally:
+            try:
+                next(iter(()))
+            except StopIteration:
+                file.close()
+    assert fs.cat(name) == OLD
+    file = fs.open(name, "wb")
+    try:
+        try:
+            file.write(b"whole")
+            raise KeyError
+        finally:
+            next(iter(()))
+    except StopIteration:
+        file.close()
+    assert fs.cat(name) == b"whole"
+
+
+@every_opener
+@pytest.mark.parametrize("rows_before", [1, 2])
+def test_a_generator_that_was_given_a_file_hears_that_it_is_not_saved(fs, name, how, rows_before):
+    def rows(file):
+        with file:
+            for row in "ab":
+                write(file, row)
+                yield
+
+    source = rows(plain(OPENERS[how](fs, name)))
+    with pytest.raises(plait.Error, match="not saved"):
+        try:
+            for _ in range(rows_before):
+                next(source)
+            raise KeyError
+        finally:
+            list(source)
+    assert fs.cat(name) == OLD
+
+
+@pytest.mark.parametrize("is_awaited", [True, False])
+def test_a_second_call_of_the_coroutine_that_opened_a_file_saves_no_half(fs, name, is_awaited):
+    async def call(function, *args):
+        return function(*args)
+
+    def finish(coroutine):
+        try:
+            coroutine.send(None)
+        except StopIteration as end:
+            return end.value
+
+    async def fail():
+        file = await call(fs.open, name, "wb") if is_awaited else finish(call(fs.open, name, "wb"))
+        try:
+            file.write(b"half")
+            raise KeyError
+        finally:
+            await call(file.close) if is_awaited else finish(call(file.close))
+
+    for _ in range(20):  # It takes the first call's address.
+        with pytest.raises(KeyError, match="not saved"):
+            finish(fail())
+        assert fs.cat(name) == OLD
+
+
+def test_a_compiled_wrapper_that_is_dropped_saves_nothing(fs, container):
+    arrow = pytest.importorskip("pyarrow.fs")
+    system = arrow.PyFileSystem(arrow.FSSpecHandler(fs))
+    fs.pipe(name := f"{container}/f.gz", OLD)
+
+    class Job:
+        def open(self):
+            self.stream = system.open_output_stream(name)
+            self.stream.write(b"new")
+            gc.collect()  # No cycle keeps a frame.
+
+        def end(self):
+            _ = vars(self).pop("stream")
+
+    job = Job()
+    job.open()
+    job.cycle = job
+    with pytest.warns(RuntimeWarning, match="dropped without close"):
+        job = Job()
+        gc.collect()
+    for end in job.end, None:
+        job.open()
+        with pytest.warns(RuntimeWarning, match="dropped without close"):
+            end() if end else job.end()
+    assert fs.cat(name) == OLD
+    job.open()
+    finish = job.stream.close
+    finish()
+    assert gzip.decompress(fs.cat(name)) == b"new"
+
+
+def test_a_handled_failure_of_a_file_that_a_pool_opened_fails_no_process(fs, name, recwarn):
+    file = in_thread(lambda: fs.open(name, "wb"))
+    with pytest.raises(KeyError, match="not saved"):
+        try:
+            raise KeyError
+        finally:
+            in_thread(file.close)
+    assert not [it for it in recwarn if name in str(it.message)]
+    assert fs.cat(name) == OLD
+
+
+@every_opener
+def test_the_end_of_a_with_block_is_not_taken_for_the_call_that_began_it(fs, name, how):
+    opener = OPENERS[how]
+    with opener(fs, name) as file:
+        write(file, "whole")
+    assert read(fs, name, how) == b"whole"

@@ -16,6 +16,7 @@ not run on, any close beside an exception saves nothing and raises, which also r
 With `to_thread` the exception lives in a suspended coroutine, and nothing public leads from the worker thread to that. But
 `file.close` is looked up in the handler, so that look-up takes the exception along. Refusing every close on another thread than the
 writes' would have refused all good `to_thread` writes. A close that the other thread looks up itself has
-[a fix of its own](a_close_in_another_threads_own_code_saves_nothing.md). Still unseen: a destructor that runs as a function returns.
+[a fix of its own](a_close_in_another_threads_own_code_saves_nothing.md). So has
+[a destructor that runs as a function returns](a_compressed_arrow_stream_that_a_crash_drops_leaves_the_old_file.md).
 
 **Test.** The case of this name with its variant `hard`, and `tests/test_python_files.py`.

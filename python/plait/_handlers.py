@@ -8,8 +8,10 @@ import sys
 import threading
 import traceback
 from collections.abc import Iterator
-from types import CodeType, FrameType
+from types import CodeType, FrameType, FunctionType, MethodType
 from typing import NamedTuple
+
+from ._blocks import handled_in
 
 IS_KNOWN = sys.implementation.name == "cpython" and sys.version_info < (3, 16)
 """Whether the tests have held this module to this Python's compiler."""
@@ -21,6 +23,8 @@ _WRITES = {"write", "writelines", "writerow", "writerows", "print"}
 _STACK_EXITS = (contextlib.ExitStack.__exit__.__code__, contextlib.AsyncExitStack.__aexit__.__code__)
 _AWAITS = inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _RESUMES = _AWAITS | inspect.CO_GENERATOR
+_ATTRIBUTES = ("LOAD_ATTR", "LOAD_METHOD")
+_VARIABLES = ("LOAD_FAST", "LOAD_DEREF", "LOAD_NAME", "LOAD_GLOBAL")
 _ONLY_DROPS = ("POP_EXCEPT", "POP_TOP", "RERAISE", "RAISE_VARARGS", "STORE_FAST", "STORE_NAME", "DELETE_")
 
 
@@ -32,7 +36,7 @@ def _steps(code: CodeType, offset: int) -> tuple[list[dis.Instruction], int]:
     return steps, at - (at > 0 and steps[at - 1].opname == "PRECALL")
 
 
-def _stack(frame: FrameType | None) -> Iterator[FrameType]:
+def stack(frame: FrameType | None) -> Iterator[FrameType]:
     while frame:
         yield frame
         frame = frame.f_back
@@ -40,7 +44,7 @@ def _stack(frame: FrameType | None) -> Iterator[FrameType]:
 
 def _handler(error: BaseException | None) -> FrameType | None:
     """The last frame that `error` has met, apart from those that have caught it again and returned."""
-    running = set(_stack(sys._getframe(1)))
+    running = set(stack(sys._getframe(1)))
     met = (frame for frame, _ in traceback.walk_tb(error.__traceback__ if error else None))
     if (last := next(met, None)) is None or last in running or not last.f_code.co_exceptiontable:
         return last
@@ -75,45 +79,85 @@ class Failure(NamedTuple):
     will_raise: bool
     """The `except` block that has caught it ends in a `raise`, whichever way it goes."""
     thread: int
+    is_hidden: bool = False
+    """A later exception is being handled inside its handler."""
 
 
-Routines = frozenset[tuple[int, CodeType]]
-"""Generators and coroutines. Their frames themselves would keep a dropped file alive."""
+Routines = dict[tuple[int, CodeType], int]
+"""Generators and coroutines, and where each stood. Their frames would keep a dropped file alive."""
 
 
 def routines() -> Routines:
     """Those that the caller runs in."""
-    return frozenset((id(it), it.f_code) for it in _stack(sys._getframe()) if it.f_code.co_flags & _RESUMES)
+    frames = stack(sys._getframe())
+    return {(id(it), it.f_code): it.f_lasti for it in frames if it.f_code.co_flags & _RESUMES}
 
 
-def _goes_on_undisturbed(frame: FrameType, openers: Routines) -> bool:
-    """A context manager's generator is resumed to clean up, and need not be told why."""
-    resumer = frame.f_back.f_code.co_name if frame.f_back else None
-    return (id(frame), frame.f_code) in openers and resumer not in ("__exit__", "__aexit__")
+def _goes_on_undisturbed(frame: FrameType, known: Routines) -> bool:
+    """Whether the frame is one of `known`, and the exceptions of the frames above it are not its own.
+
+    A context manager's generator is resumed to clean up, and need not be told why. A new call may get the
+    address of one that has ended, but then stands at the same place, or is awaited by the handler itself.
+    """
+    if known.get((id(frame), frame.f_code)) in (None, frame.f_lasti):
+        return False
+    for it in stack(frame):
+        if not it.f_code.co_flags & inspect.CO_COROUTINE:
+            return not it.f_back or it.f_back.f_code.co_name not in ("__exit__", "__aexit__")
+        if it is not frame and any(handled_in(it, sys.exception())):
+            break
+    return False
 
 
-def at_hand(openers: Routines = frozenset()) -> Failure | None:
-    """The exception that the caller runs for.
+def _pending(frame: FrameType) -> BaseException | None:
+    """The exception that the `__exit__` of an `ExitStack` would raise now."""
+    names = frame.f_locals
+    error: BaseException | None = names["exc"] if "exc" in names else names["exc_details"][1]
+    return error
+
+
+def at_hand(owners: Routines | None = None) -> Failure | None:
+    """The latest exception that the caller runs for.
 
     An `ExitStack` may have swallowed the one that is being handled, or have caught another from an exit.
-    One that is handled by whoever drives one of the `openers` has not touched their work.
+    One that is handled by whoever drives one of the `owners` has not touched their work.
     """
     error = sys.exception()
     frames = list(_up_to_handler(sys._getframe(1), error))
     is_in_sight = frames[-1] is _handler(error)
     for frame in frames:
-        if is_in_sight and frame is not frames[-1] and _goes_on_undisturbed(frame, openers):
+        if owners and is_in_sight and frame is not frames[-1] and _goes_on_undisturbed(frame, owners):
             return None
         if frame.f_code in _STACK_EXITS:
-            names = frame.f_locals
-            if (pending := names["exc"] if "exc" in names else names["exc_details"][1]) is not None:
+            if (pending := _pending(frame)) is not None:
                 return Failure(pending, is_passing=True, will_raise=False, thread=threading.get_ident())
-            if names["received_exc"]:
+            if frame.f_locals["received_exc"]:
                 return None
     if error is None:
         return None
     ends = _ends(error)
     return Failure(error, "RERAISE" in ends, ends == {"RAISE_VARARGS"}, threading.get_ident())
+
+
+def all_at_hand(owners: Routines | None = None) -> list[Failure]:
+    """`at_hand`, and then the exceptions of the handlers around that one's, which it hides."""
+    failures = [failure] if (failure := at_hand(owners)) else []
+    latest = sys.exception()
+    if latest is None or latest.__context__ is None or not IS_KNOWN:
+        return failures
+    seen = {id(latest), *(id(it.error) for it in failures)}
+    is_swallowed = False
+    for frame in stack(sys._getframe(1)):
+        for error, is_caught in handled_in(frame, latest):
+            if id(error) not in seen and not is_swallowed:
+                failures.append(Failure(error, not is_caught, False, threading.get_ident(), is_hidden=True))
+            seen.add(id(error))
+            is_swallowed = False
+        if frame.f_code in _STACK_EXITS and frame.f_locals["received_exc"]:
+            is_swallowed |= _pending(frame) is None
+        if owners and _goes_on_undisturbed(frame, owners):
+            break
+    return failures
 
 
 def leaves_with(error: BaseException) -> bool:
@@ -132,28 +176,56 @@ def may_end_dropped_generator(error: BaseException) -> bool:
 
 
 @functools.lru_cache(maxsize=256)
-def _callee(code: CodeType, offset: int) -> object:
+def _callee(code: CodeType, offset: int) -> list[dis.Instruction]:
+    """The steps that load what is called, the last first."""
     steps, at = _steps(code, offset)
     call = steps[at].positions
     if "CALL" not in steps[at].opname or not call or call.col_offset is None:
-        return None
+        return []
+    loads = []
     # In the source, what is called starts where the call does, and ends before it.
     for step in reversed(steps[:at]):
         place = step.positions
         starts_alike = place and (place.lineno, place.col_offset) == (call.lineno, call.col_offset)
         if starts_alike and place != call and step.opname != "PUSH_NULL":
-            return step.argval if step.opname.startswith("LOAD_") else None
-    return None
+            loads.append(step)
+            if step.opname not in _ATTRIBUTES:
+                break
+    return loads
 
 
 def callee(frame: FrameType) -> object:
     """The last name of what the frame is calling, if it has one."""
-    return _callee(frame.f_code, frame.f_lasti)
+    loads = _callee(frame.f_code, frame.f_lasti)
+    return loads[0].argval if loads and loads[0].opname.startswith("LOAD_") else None
+
+
+def _called_function(frame: FrameType) -> FunctionType | None:
+    """The Python function that the frame is calling by a dotted name, found without running any code."""
+    loads = _callee(frame.f_code, frame.f_lasti)
+    if not loads or not loads[-1].opname.startswith(_VARIABLES):
+        return None
+    name = loads[-1].argval
+    is_local = loads[-1].opname != "LOAD_GLOBAL" and name in frame.f_locals
+    value = (frame.f_locals if is_local else frame.f_globals).get(name)
+    for step in reversed(loads[:-1]):
+        value = inspect.getattr_static(value, step.argval, None)
+    if isinstance(value, MethodType | staticmethod | classmethod):
+        value = value.__func__
+    return value if isinstance(value, FunctionType) else None
 
 
 def only_drops(frame: FrameType) -> bool:
-    """Whether the frame is at a step that can run nothing but destructors."""
-    return dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith(_ONLY_DROPS)
+    """Whether a frame above the caller is at a step that can run nothing but destructors.
+
+    That includes the call of a Python function that no longer runs, and is letting go of its variables.
+    """
+    if dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith(_ONLY_DROPS):
+        return True
+    # The call that ends a `with` may have the source position of the one that began it.
+    if not IS_KNOWN or _cleans_up(frame) or not (function := _called_function(frame)):
+        return False
+    return all(it.f_code is not function.__code__ for it in stack(sys._getframe()) if it.f_back is frame)
 
 
 def _passes_arguments(frame: FrameType) -> bool:
@@ -175,7 +247,7 @@ def _cleans_up(frame: FrameType) -> bool:
 
 def _up_to_handler(frame: FrameType | None, error: BaseException | None) -> Iterator[FrameType]:
     handler = _handler(error)
-    for caller in _stack(frame):
+    for caller in stack(frame):
         yield caller
         if caller is handler:
             return

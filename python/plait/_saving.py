@@ -15,8 +15,10 @@ from types import FrameType
 from typing import Any, cast
 
 from . import _handlers, _native, _threads
+from ._blocks import contexts
+from ._collector import collection
 from ._forks import Lock
-from ._handlers import at_hand, brings_data
+from ._handlers import Failure, all_at_hand, brings_data
 from ._threads import Method, across_threads, handed_on
 from .errors import ClosedError, Error, LocalError
 
@@ -50,6 +52,10 @@ def _finaliser() -> int | None:
     while frame and frame.f_code.co_name != "__del__":
         frame = frame.f_back
     return id(frame) if frame else None
+
+
+def _runs_under(module: str) -> bool:
+    return any(it.f_globals.get("__name__") == module for it in _handlers.stack(sys._getframe()))
 
 
 def _closer() -> FrameType | None:
@@ -87,25 +93,39 @@ class Attempt:
     def __init__(self, name: str) -> None:
         self._name, self._pid = name, os.getpid()
         # Clean-up code may make a whole write of its own.
-        failure, self._finaliser = at_hand() or handed_on(), _finaliser()
-        self._failure = failure.error if failure and failure.is_passing else None
-        self._trace = self._failure.__traceback__ if self._failure else None
-        self._written_during = sys.exception() or (failure.error if failure else None)
+        failures, self._finaliser = all_at_hand() + handed_on(), _finaliser()
+        self._older = [(it, it.error.__traceback__) for it in failures]
+        self._written_during = sys.exception() or (failures[0].error if failures else None)
         self._thread, self._opened_at = threading.get_ident(), _threads.moment()
+        self._collection, self._is_from_pool = collection(), _runs_under("concurrent.futures.thread")
         self._openers = _handlers.routines()
+        self._written_for = handed_on()
+        self._users: _handlers.Routines = {}
+        self._last_user: object = None
         self.dropped = self.is_handed_over = False
         # Not every file that is left open is finalised.
         self._debt = _native.owe(repr(name))
 
     def _handled(self) -> BaseException | None:
         handed = handed_on(self._opened_at)
-        return sys.exception() or (handed.error if handed else None)
+        return sys.exception() or (handed[0].error if handed else None)
+
+    def _note_written(self, error: BaseException) -> None:
+        self._written_during, self._written_for = error, handed_on(self._opened_at)
+        self._users.update(_handlers.routines())
+
+    def _note_user(self, caller: FrameType | None) -> None:
+        if caller and (user := (id(caller), caller.f_code)) != self._last_user:
+            self._last_user = user
+            self._users.update(_handlers.routines())
 
     def note_write(self) -> None:
         """For `write`."""
         error = self._handled()
-        if error and error is not self._written_during and brings_data(sys._getframe(2), error):
-            self._written_during = error
+        if error is None:
+            self._note_user(sys._getframe(1).f_back)
+        elif error is not self._written_during and brings_data(sys._getframe(2), error):
+            self._note_written(error)
 
     def check_process(self) -> None:
         """For a `write` that would only fill a buffer."""
@@ -115,8 +135,10 @@ class Attempt:
     def note_look(self) -> None:
         """For `closed`, which the wrappers of `io` read at each write that they buffer."""
         error = self._handled()
-        if error and error is not self._written_during and _handlers.writes(sys._getframe(2), error):
-            self._written_during = error
+        if error is None:
+            self._note_user(sys._getframe(1).f_back)
+        elif error is not self._written_during and _handlers.writes(sys._getframe(2), error):
+            self._note_written(error)
 
     def hand_over(self) -> None:
         """Another object may save the file."""
@@ -136,40 +158,49 @@ class Attempt:
         if (
             self.dropped
             or _finaliser() not in (None, self._finaliser)
+            or ((now := collection()) and now is not self._collection and not _runs_under("weakref"))
             or (_handlers.only_drops(closer) if closer else sys.is_finalizing())
         ):
             if self._pid == os.getpid():  # Or it is the parent's to save.
                 warn_unsaved(self._name, "the file was dropped without close()")
             return False
-        handed = handed_on(self._opened_at)
-        if not (failure := at_hand(self._openers) or handed):
-            return True
-        error = failure.error
-        if not _handlers.IS_KNOWN:
+        failures = all_at_hand(self._openers) + handed_on(self._opened_at)
+        if failures and not _handlers.IS_KNOWN:
             raise Error(
                 f"the write to {self._name!r} was not saved, since on this Python Plait cannot tell whether "
-                f"{type(error).__name__} cut it short; if it is whole, close the file outside any handler"
+                f"{type(failures[0].error).__name__} cut it short; if it is whole, close the file "
+                "outside any handler"
             )
-        # `Future.result` raises the same one anew, and the block may catch that.
-        if error is self._failure and (
-            error.__traceback__ is self._trace or not _handlers.leaves_with(error)
-        ):
+        if not (failure := next(filter(self._may_have_cut, failures), None)):
             return True
-        if not failure.is_passing:
-            if error is self._written_during:
-                return True
-            if not failure.will_raise:
-                if isinstance(error, StopIteration | StopAsyncIteration):
-                    return True
-                raise Error(
-                    f"the write to {self._name!r} was not saved, since {type(error).__name__} cut it short; "
-                    "if it is whole, close the file after the except block"
-                )
-        if failure is handed and failure.thread != self._thread:
+        error = failure.error
+        # A task or generator that has used the file would go on, and never see its driver's exception.
+        felt = all_at_hand(self._users) + handed_on(self._opened_at)
+        if not ((failure.is_passing or failure.will_raise) and any(it.error is error for it in felt)):
+            block = "block that handles it" if failure.is_passing else "except block"
+            raise Error(
+                f"the write to {self._name!r} was not saved, since {type(error).__name__} cut it short; "
+                f"if it is whole, close the file after the {block}"
+            )
+        if failure.thread not in (threading.get_ident(), self._thread) and not self._is_from_pool:
             # That thread may have opened it for this very exception, and written all of it.
             warn_unsaved(self._name, f"it was closed for {type(error).__name__}")
         self.fail(error)
         return False
+
+    def _may_have_cut(self, failure: Failure) -> bool:
+        error = failure.error
+        for older, trace in self._older:
+            # `Future.result` raises the same one anew, and the block may catch that.
+            was_there = older.error is error and (older.is_passing or failure.is_hidden)
+            if was_there and (error.__traceback__ is trace or not _handlers.leaves_with(error)):
+                return False
+        if failure.is_passing:
+            return True
+        written = [*contexts(self._written_during), *(it.error for it in self._written_for)]
+        if any(it is error for it in written):
+            return False
+        return failure.will_raise or not isinstance(error, StopIteration | StopAsyncIteration)
 
     def note_refusal(self, error: Exception) -> None:
         """For a close that raises. Compiled code may drop that, as Arrow's `copy_files` does."""

@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar, cast
 
-from ._handlers import IS_KNOWN, Failure, at_hand
+from ._handlers import IS_KNOWN, Failure, all_at_hand
 
 Method = TypeVar("Method", bound=Callable[..., object])
 
@@ -17,7 +17,7 @@ moment = itertools.count().__next__
 
 
 class Handed(NamedTuple):
-    failure: Failure
+    failures: list[Failure]
     at: int
 
 
@@ -28,21 +28,21 @@ class _Here(threading.local):
 _here = _Here()
 
 
-def handed_on(opened_at: int = -1) -> Failure | None:
+def handed_on(opened_at: int = -1) -> list[Failure]:
     """What the thread that asked for this call was handling. That cut short no file opened later."""
     handed = _here.handed
-    return handed.failure if handed and opened_at < handed.at else None
+    return handed.failures if handed and opened_at < handed.at else []
 
 
 def _to_hand_on() -> Handed | None:
-    failure = at_hand()
-    return Handed(failure, moment()) if failure else _here.handed
+    failures = all_at_hand()
+    return Handed(failures, moment()) if failures else _here.handed
 
 
 def _run_for(handed: Handed | None, call: Any, /, *args: Any, **options: Any) -> Any:
     outer = _here.handed
     try:
-        if handed and handed.failure.thread != threading.get_ident():
+        if handed and handed.failures[0].thread != threading.get_ident():
             _here.handed = handed
         return call(*args, **options)
     finally:
