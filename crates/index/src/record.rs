@@ -209,8 +209,31 @@ impl Record {
             is_sparse |= piece.block().is_none();
             true
         })?;
-        // The other parts of a rename that is too long for one record would land in the earlier version.
-        (self.is_hollow, self.is_sparse) = (is_hollow && pieces < limits::PIECES, is_sparse);
+        (self.is_hollow, self.is_sparse) = (is_hollow, is_sparse);
+        if pieces >= limits::PIECES && matches!(self.change, Change::Put { .. }) {
+            pieces += self.look_at_later_parts(table, name, absent)?;
+        }
+        Ok(pieces)
+    }
+
+    /// The put that begins a rename in several parts is hollow if any of them is. Gives the number of their pieces.
+    fn look_at_later_parts(&mut self, table: &dyn Table, name: &[u8], absent: Absent) -> Result<usize> {
+        let mut pieces = 0;
+        for number in 1..=u8::MAX {
+            let order = OrderKey { session: self.key.session.wrapping_add(number.into()), ..self.key };
+            let mut from = name.to_vec();
+            key::push_order(&mut from, order);
+            let cursor = Cursor::name_from(table, name, &from)?;
+            let row = cursor.row().map(|(row, value)| Self::in_row(row, value)).transpose()?;
+            let Some((mut part, _)) = row.flatten().filter(|(part, _)| part.key == order) else { continue };
+            if part.to_file != Some(self.key) {
+                // Parts that 0.4.0 wrote name no put, so they would land in the earlier version.
+                self.is_hollow = false;
+                break;
+            }
+            pieces += part.look_for(table, name, absent)?;
+            self.is_hollow |= part.is_hollow;
+        }
         Ok(pieces)
     }
 

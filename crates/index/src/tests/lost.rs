@@ -139,6 +139,34 @@ fn a_lost_part_of_a_long_rename_is_neither_zeros_nor_part_of_another_file() {
     assert_eq!(pieces(&Asker { lost: &lost, ..s.now() }, 0), [data(100, 4)]);
 }
 
+#[test]
+fn a_long_rename_of_lost_bytes_spares_its_target() {
+    let (born, first) = (key(2, 7), limits::PIECES as u64 - 1);
+    let renamed = |has_target: bool, to_file: fn(Change, OrderKey) -> Change| {
+        let mut s = script();
+        has_target.then(|| s.write(0, 1, "f", put(vec![data(100, 4)])));
+        let beginning = (0..first).map(|at| data(1000 + at, 1)).chain([Piece::Zeros(8)]).collect();
+        s.try_write(0, born, "f", &put(beginning)).unwrap();
+        for (part, id) in [(1, 200), (2, 300)] {
+            let write = to_file(write_at(first + 4 * (part - 1), id), born);
+            s.try_write(0, key(2, 7 + part), "f", &write).unwrap();
+        }
+        s
+    };
+    let s = renamed(true, Change::to_file);
+    for lost in [1000, 300] {
+        let asker = Asker { lost: &[loss_of(lost)], ..s.now() };
+        assert_eq!(asker.file("f", Detail::Stat).0.unwrap().stat.size, 4);
+        assert_eq!(pieces(&asker, 0), [data(100, 4)]);
+    }
+    assert!(kept(&s, &[300], &[]).contains(&100) && !kept(&s, &[], &[]).contains(&100));
+
+    // It yields to no empty path. Nor may the parts that 0.4.0 wrote, which name no put, land in the target.
+    for s in [renamed(false, Change::to_file), renamed(true, |change, _| change)] {
+        assert_eq!(pieces(&Asker { lost: &[loss_of(300)], ..s.now() }, first), [data(200, 4), data(300, 4)]);
+    }
+}
+
 /// Renames "f" to `to` as a session would that knows of these losses.
 fn rename(s: &mut Script, time: u64, to: &str, lost: &[Lost]) {
     let file = Asker { lost, ..s.now() }.file("f", Detail::Layout).0.unwrap();
