@@ -1,6 +1,7 @@
 //! Notes the writes through open files that came too late for their file, so that the status can list them.
 //!
 //! A write and the record that voids it may arrive in either order, and the second of them finds the first.
+//! The note names that record, and counts only in views that have it: it may be part of a change that is never finished.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +17,7 @@ use crate::error::Result;
 use crate::fold::Mask;
 use crate::key;
 use crate::marks::Marks;
-use crate::record::{self, Arrival, Record};
+use crate::record::{self, Arrival, Record, Sight};
 use crate::table::{Cursor, Rows, Table};
 
 /// Between one and two times this many paths have their ends in memory.
@@ -25,12 +26,15 @@ const PATHS: usize = 32 << 10;
 const ROWS: usize = 64 << 10;
 /// The ends that are remembered of a path, besides those that its open files need.
 const ENDS: usize = 8;
+/// The most ends that one arrival notes for a write.
+const CAUSES: usize = 4;
 /// An answer tells of the last so many writes, in so many files, for so long.
 const LISTED: (usize, usize, Time) = (16 << 10, 64, 7 * DAY);
 
 /// A record that voids the writes through files that were open before it.
 pub struct End {
     key: OrderKey,
+    position: Position,
     how: Ending,
 }
 
@@ -54,7 +58,7 @@ impl End {
             }
             _ => return None,
         };
-        Some(Self { key, how })
+        Some(Self { key, position, how })
     }
 
     pub fn voids(&self, born: OrderKey, has_offset: bool, write: OrderKey) -> bool {
@@ -67,10 +71,14 @@ impl End {
     }
 }
 
-/// Whether one of a path's `ends` makes a write void.
-fn is_void(verb: Verb, write: OrderKey, ends: &[End]) -> bool {
-    let Verb::ToFile { born, how } = verb else { return false };
-    ends.iter().any(|end| end.voids(born, how.has_offset(), write))
+/// Where the first few of a path's `ends` are that make a write void.
+fn causes<'a>(
+    verb: Verb,
+    write: OrderKey,
+    ends: impl Iterator<Item = &'a End>,
+) -> impl Iterator<Item = Position> {
+    let voids = move |end: &&End| matches!(verb, Verb::ToFile { born, how } if end.voids(born, how.has_offset(), write));
+    ends.filter(voids).take(CAUSES).map(|end| end.position)
 }
 
 /// The name in the value of a row that lists a void write.
@@ -184,16 +192,16 @@ impl Voids {
         let mut rows = Rows::default();
         for Arrival { name, key, position, verb } in arrivals {
             let (Some(verb), Some(marks)) = (verb, &mut self.marks) else { continue };
-            let mut note = |key, position| {
+            let mut note = |key, position, cause| {
                 let mut row = key::VOIDED.to_vec();
-                key::push_record(&mut row, key, position);
+                key::push_late_record(&mut row, key, position, cause);
                 rows.push(&row, &[&[record::NO_CHANGE], name]);
             };
             match verb {
                 Verb::ToFile { born, .. } => {
                     marks.add(name);
-                    if is_void(verb, key, &self.ends(table, name, born)?.ends) {
-                        note(key, position);
+                    for cause in causes(verb, key, self.ends(table, name, born)?.ends.iter()) {
+                        note(key, position, cause);
                     }
                 }
                 Verb::Put | Verb::Delete | Verb::MovedAway | Verb::Rewrite if marks.has(name) => {
@@ -229,7 +237,7 @@ impl Voids {
         table: &dyn Table,
         name: &[u8],
         (key, position): (OrderKey, Position),
-        mut note: impl FnMut(OrderKey, Position),
+        mut note: impl FnMut(OrderKey, Position, Position),
     ) -> Result<()> {
         let mut row = name.to_vec();
         key::push_record(&mut row, key, position);
@@ -244,15 +252,14 @@ impl Voids {
             writes.extend(record::verb(value).map(|verb| (verb, key, position)));
             Ok(())
         })?;
-        ends.push(end);
-        for (_, write, position) in writes.into_iter().filter(|&(verb, write, _)| is_void(verb, write, &ends))
-        {
-            note(write, position);
+        for (verb, write, position) in writes {
+            causes(verb, write, [&end].into_iter().chain(&ends))
+                .for_each(|cause| note(write, position, cause));
         }
         let known = self.recent.get_mut(name).or(self.older.get_mut(name));
         if let Some(Ends { low, ends: known }) = known.filter(|known| known.low < key) {
             let place = known.partition_point(|newer| newer.key > key);
-            known.splice(place..place, ends.pop());
+            known.insert(place, end);
             if let Some(dropped) = known.get(ENDS) {
                 *low = dropped.key;
                 known.truncate(ENDS);
@@ -263,14 +270,17 @@ impl Voids {
 }
 
 /// The files of all containers that lost writes lately, the latest first.
-pub fn list(table: &dyn Table, now: Time) -> Result<Vec<Voided>> {
+pub fn list(table: &dyn Table, sight: Sight) -> Result<Vec<Voided>> {
     let (mut cursor, mut last) = (Cursor::name(table, key::VOIDED)?, None);
     let (mut files, mut places) = (Vec::new(), BTreeMap::new());
-    for _ in 0..LISTED.0 {
+    for _ in 0..LISTED.0 * CAUSES {
         let Some((row, value)) = cursor.row() else { break };
         let (key, name) = (key::parse_record(row)?.0, name(value)?);
-        if key.time < now.saturating_sub(LISTED.2) {
+        if key.time < sight.view.cut.time.saturating_sub(LISTED.2) {
             break;
+        } else if key::partner(row).is_some_and(|cause| !sight.has(cause)) {
+            cursor.advance()?;
+            continue;
         }
         let place = *places.entry(name.to_vec()).or_insert(files.len());
         if place == files.len() {

@@ -78,7 +78,7 @@ pub fn answer(
                 };
                 Found::EntryTimes(dirs.iter().map(entries).collect::<Result<_>>()?)
             }
-            Query::Voided => Found::Voided(voided::list(now.table, now.sight.view.cut.time)?),
+            Query::Voided => Found::Voided(voided::list(now.table, now.sight)?),
             &Query::Fate { ref path, born, write } => Found::Fate(late::fate(
                 now,
                 &key::name(container, path.as_bytes()),

@@ -2,7 +2,7 @@
 
 use plait_model::change::{Amends, Verb};
 use plait_model::query::{Detail, Found, Query};
-use plait_model::{Attrs, Change, Kind, Moved, OrderKey, codec};
+use plait_model::{Attrs, Change, Kind, LaneId, Moved, OrderKey, codec};
 
 use super::rig::{self, Script, append, data, put};
 use crate::Replica;
@@ -88,6 +88,25 @@ fn a_rename_leaves_no_padded_remnant() {
         (key(5, 0), write_at(8, 12).to_file(old)),
     ];
     assert_always(&records, None, 2);
+}
+
+#[test]
+fn an_end_that_no_cut_has_lists_no_write_as_void() {
+    let born = key(1, 0);
+    let moved = Change::MovedAway(Moved { through: Some(born), seen: Vec::new() });
+    for (end, order) in [moved, put(Vec::new())].iter().flat_map(|end| [(end, [0, 1]), (end, [1, 0])]) {
+        let mut script = Script::new(Replica::in_memory());
+        script.write(0, 1, "f", append(10, 4));
+        let records = [(key(2, 1), end), (key(4, 0), &append(11, 4).to_file(born))];
+        for (key, change) in order.map(|at| records[at]) {
+            script.try_write(key.session, key, "f", change).unwrap();
+        }
+        assert_eq!(voided(&script), 1);
+        script.cut.lanes.entry(LaneId(1)).or_default().held.insert(1, 0);
+        assert_eq!((script.now().blocks("f").unwrap(), voided(&script)), (vec![10, 11], 0));
+        script.write(2, 3, "f", Change::Delete);
+        assert_eq!(voided(&script), 1);
+    }
 }
 
 #[test]
