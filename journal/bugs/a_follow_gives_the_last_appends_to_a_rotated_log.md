@@ -9,6 +9,6 @@ local disk missed none.
 
 **Fix.** On that answer the follower leases its old cut, and asks for the appends that the put, delete or rename took. Each
 restart costs two more round trips, and a read of the old file's records. A file that began and ended between two answers is
-skipped, as by `tail -F`. So are the last appends if the old cut has expired, or in an early session, which has no cut to lease.
+skipped, as by `tail -F`. So are the last appends in an early session, which has no cut to lease.
 
 **Test.** The case of this name.

@@ -30,8 +30,8 @@ struct Remainder {
     since: Reached,
     until: Seen,
     from: GrowthCursor,
-    /// At `since`. Only that keeps their bytes.
-    lease: Option<Reader>,
+    /// At `since`, unless that has expired. They then last until the file's end is as old.
+    lease: Option<Result<Reader>>,
 }
 
 /// A file from its start, then each append exactly once, also one that lands before bytes already given.
@@ -162,13 +162,16 @@ impl Follow {
         }
     }
 
-    /// What has been freed or declared lost is left out.
+    /// If some may be freed or are declared lost, it fails once, and the next call goes on without them.
     async fn next_remaining(&mut self) -> Result<Bytes> {
         let Self { session, remainder: Some(rest), .. } = self else { return Ok(Bytes::new()) };
         let asking = async {
             if rest.lease.is_none() {
                 let cut = rest.since.bookmark.cut().clone();
-                rest.lease = Some(session.view_at(cut.into(), session.0.timeout).await?);
+                match session.view_at(cut.into(), session.0.timeout).await {
+                    lease @ (Ok(_) | Err(Error::Expired(_))) => rest.lease = Some(lease),
+                    Err(error) => return Err(error),
+                }
             }
             let read =
                 |since, wait| Read::Growth { path: rest.path.clone(), since, from: Some(rest.from), wait };
@@ -177,7 +180,11 @@ impl Follow {
         let (data, next) = match asking.await {
             Ok((Value::Grew { data, next }, _)) => (data, next),
             Ok(_) => return Err(unexpected()),
-            Err(Error::Expired(_) | Error::Lost(_)) => Default::default(),
+            Err(error @ (Error::Expired(_) | Error::Lost(_))) => {
+                self.remainder = None;
+                // One that has given nothing of the file is like a follower that begins now.
+                return if self.has_given { Err(error) } else { Ok(Bytes::new()) };
+            }
             Err(error) => return Err(error),
         };
         self.remainder =

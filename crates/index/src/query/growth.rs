@@ -3,7 +3,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use plait_model::query::{FileEnd, Growth, GrowthCursor};
-use plait_model::{Change, OrderKey, Piece, Position};
+use plait_model::{Change, Cut, OrderKey, Piece, Position};
 
 use crate::error::Result;
 use crate::fold;
@@ -18,11 +18,12 @@ pub fn growth(
     before: Option<Reader>,
     name: &[u8],
     from: Option<GrowthCursor>,
+    bar: Option<&Cut>,
     decided_by: &mut Vec<Position>,
 ) -> Result<Growth> {
     let version = now.version(name)?;
     if let Some((from, before)) = from.filter(|from| from.has_ended).zip(before) {
-        return last_gains(now, before, name, &version, from, decided_by);
+        return last_gains(now, before, name, &version, from, bar, decided_by);
     }
     let exists = version.state.inode.is_some();
     let start = match before {
@@ -130,13 +131,53 @@ fn last_gains(
     name: &[u8],
     version: &Version,
     from: GrowthCursor,
+    bar: Option<&Cut>,
     decided_by: &mut Vec<Position>,
 ) -> Result<Growth> {
     decided_by.extend(&version.positions);
     let start = if from.end.is_some() { from } else { first_of_last_gains(now, before, name, from)? };
-    let Some(end) = start.end else { return Ok(Growth::Grew { pieces: Vec::new(), next: None }) };
-    let is_taken = |key| !end.is_rename || version.floor > Some(key) || version.mask.hides(key);
-    gains(now, before, name, &*now.version_through(name, end.last)?, start, is_taken, decided_by)
+    let gained = match start.end {
+        Some(end) => {
+            let is_taken = |key| !end.is_rename || version.floor > Some(key) || version.mask.hides(key);
+            gains(now, before, name, &*now.version_through(name, end.last)?, start, is_taken, decided_by)
+        }
+        None => Ok(Growth::Grew { pieces: Vec::new(), next: None }),
+    };
+    if may_be_freed(now, before, name, start.end, bar)? { Ok(Growth::Expired) } else { gained }
+}
+
+/// Whether the bar, or the floor that has pruned the table, has a new record that supersedes the last gains. If none
+/// were found, a rename can still tell of pruned ones. Must come after the rows are read.
+fn may_be_freed(
+    now: Reader,
+    before: Reader,
+    name: &[u8],
+    end: Option<FileEnd>,
+    bar: Option<&Cut>,
+) -> Result<bool> {
+    let (since, pruned) = (&before.sight.view.cut, now.pruned.by());
+    let floors = [Some(&*pruned.floor), bar.filter(|_| end.is_some())];
+    let floors: Vec<_> = floors.into_iter().flatten().filter(|floor| !since.covers(floor)).collect();
+    if floors.is_empty() {
+        return Ok(false);
+    }
+    let low = if let Some(end) = end { Some(end.last) } else { before.version(name)?.floor };
+    let mut cursor = Cursor::name(now.table, name)?;
+    let mut records = Records::new(&mut cursor, name, now.sight)?;
+    while let Some(record) = records.next()?.filter(|it| Some(it.key) > low) {
+        let supersedes = match &record.change {
+            Change::MovedAway(moved) => {
+                end.is_some() || moved.seen.iter().chain(&moved.through).any(|key| key.time > since.time)
+            }
+            Change::Put { .. } | Change::Delete | Change::Rewrite => end.is_some(),
+            Change::WriteAt { .. } | Change::Truncate { .. } => end.is_some(),
+            _ => false,
+        };
+        if supersedes && !record.is_in(since) && floors.iter().any(|floor| record.is_in(floor)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// They end before the first new record that does more than extend the file. There are none unless a put, a delete,

@@ -108,9 +108,9 @@ pub fn answer(
                 let prefix = key::below(container, b"");
                 Found::Written(Cursor::range(now.table, &prefix, key::past(&prefix))?.row().is_some())
             }
-            Query::Growth { path, from } => {
+            Query::Growth { path, from, bar } => {
                 let name = key::name(container, path.as_bytes());
-                Found::Growth(growth::growth(now, before, &name, *from, &mut decided_by)?)
+                Found::Growth(growth::growth(now, before, &name, *from, bar.as_deref(), &mut decided_by)?)
             }
         };
         if !matches!(found, Found::File { .. }) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use plait_model::change::{Amendment, Freight};
 use plait_model::late::Departure;
-use plait_model::query::{Ask, Detail, Query};
+use plait_model::query::{Ask, Detail, Found, Growth, GrowthCursor, Query};
 use plait_model::retained::Kept;
 use plait_model::stencil::Stencil;
 use plait_model::usage::Region;
@@ -50,6 +50,27 @@ fn stat_at(replica: &Replica, cut: &Cut) -> Result<(), Error> {
 
 fn write_at(offset: u64, id: u64, len: u32) -> Change {
     Change::WriteAt { offset, pieces: vec![data(id, len)] }
+}
+
+#[test]
+fn a_files_last_gains_are_given_until_the_floor_may_have_its_end() {
+    for end in [put(Vec::new()), Change::Delete, Change::Truncate { size: 0 }] {
+        let mut script = Script::new(Replica::in_memory());
+        script.write(0, 1, "f", put(vec![data(100, 4)]));
+        let since = script.cut.clone();
+        script.write(0, 2, "f", append(200, 4));
+        let grown = script.cut.clone();
+        script.write(2, 3, "f", end);
+        let ask = |bar: &Cut| {
+            let from = Some(GrowthCursor { has_ended: true, ..GrowthCursor::default() });
+            let query = Query::Growth { path: rig::path("f"), from, bar: Some(bar.clone().into()) };
+            script.since(&since).ask(query).found
+        };
+        assert_eq!(ids(&script, &retained(&grown, &[])), [100, 200]);
+        assert_eq!(ask(&grown), Found::Growth(Growth::Grew { pieces: vec![data(200, 4)], next: None }));
+        assert_eq!(ask(&script.cut), Found::Growth(Growth::Expired));
+        assert_eq!(ids(&script, &retained(&script.cut, &[])), [0; 0]);
+    }
 }
 
 #[test]

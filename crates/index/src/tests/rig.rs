@@ -234,7 +234,7 @@ impl Asker<'_> {
     fn growth_from(&self, name: &str, mut from: Option<GrowthCursor>) -> (Option<Vec<Byte>>, Vec<Position>) {
         let (mut gained, mut positions) = (Vec::new(), Vec::new());
         loop {
-            let answer = self.ask(Query::Growth { path: path(name), from });
+            let answer = self.ask(Query::Growth { path: path(name), from, bar: None });
             positions.extend(answer.decided_by);
             match answer.found {
                 Found::Growth(Growth::Replaced) if from.is_none() => return (None, positions),

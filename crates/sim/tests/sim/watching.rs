@@ -139,6 +139,39 @@ fn nor_does_one_that_pauses_within_a_long_difference() {
     });
 }
 
+/// The log gains a line and ends, and all of it is freed before its follower goes on.
+fn a_follow_fails_once_for_a_line_that_is_freed(is_renamed: bool) {
+    case(&[BRIEF], async move |sim| {
+        let writer = open(sim, node(0, 1)).await;
+        writer.write("log", append("one ")).await.unwrap();
+        floor::floor_passes(sim, node(0, 1)).await;
+        let mut follower = open(sim, node(0, 0)).await.follow("log");
+        follower.catch_up(ms(100)).await.unwrap();
+        writer.write("log", append("two ")).await.unwrap();
+        if is_renamed {
+            writer.rename("log", "old").await.unwrap();
+        }
+        writer.write(if is_renamed { "old" } else { "log" }, Effect::Delete).await.unwrap();
+        writer.session.publish().await.unwrap();
+        floor::space_is_freed(sim, node(0, 1)).await;
+        let result = follower.catch_up(ms(100)).await;
+        assert!(matches!(result, Err(plait_protocol::Error::Expired(_))), "a line was skipped in silence");
+        follower.catch_up(ms(100)).await.unwrap();
+        assert!(follower.given.is_empty());
+    });
+}
+
+#[test]
+fn a_follow_tells_of_the_freed_lines_of_a_renamed_log() {
+    a_follow_fails_once_for_a_line_that_is_freed(true);
+}
+
+#[test]
+#[should_panic(expected = "a line was skipped in silence")]
+fn a_follow_tells_of_the_freed_lines_of_a_deleted_log() {
+    a_follow_fails_once_for_a_line_that_is_freed(false);
+}
+
 #[test]
 fn an_idle_follow_holds_no_floor_and_gives_each_append_once() {
     for is_replaced in [false, true] {

@@ -47,6 +47,10 @@ impl Reading {
             return self.choose_early_view(cx, voter, &least);
         }
         let since = self.earlier_cut().map(|since| cx.cuts.refer(since));
+        if let Read::Growth { since: Some(since), from: Some(from), .. } = &self.read {
+            let bar = &cx.floor.pledge.bar;
+            self.bar = (from.has_ended && !since.covers(bar)).then(|| bar.clone());
+        }
         if let At::Pinned(view) = &self.at {
             self.fix_view(cx.cuts.refer(&view.cut), view.clone(), since);
             return true;
