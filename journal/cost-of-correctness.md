@@ -37,3 +37,17 @@ No run separates those two costs.
 
 A lock [asks two panels](bugs/a_lock_follows_a_rename_in_another_mount.md), and a change of a name takes one more round trip. The other rows are within
 or below the old range.
+
+## 0.7.0
+
+`6ba0434` (0.6.0) and `55912c0` ran in the same way. No median is over 3% above the old one.
+
+| | 0.6.0 | 0.7.0 |
+| --- | ---: | ---: |
+| Python `put` of 4 KiB | 0.76 (0.70 to 0.79) | 0.71 (0.65 to 0.80) |
+| Python `rename` | 3.06 (2.99 to 3.08) | 3.04 (2.86 to 3.17) |
+| Open, write and close through fsspec | 16.01 (15.98 to 16.01) | 16.02 (15.99 to 16.05) |
+| Open, append and close in a mount | 4.21 (3.78 to 4.59) | 4.18 (4.10 to 4.19) |
+| Rename in a mount | 6.16 (6.15 to 6.83) | 6.08 (5.89 to 6.24) |
+| `flock` and unlock in a mount | 1.22 (1.13 to 1.33) | 1.25 (1.15 to 1.27) |
+| `unlink` in a mount | 3.33 (3.21 to 3.42) | 3.21 (3.07 to 3.55) |

@@ -54,7 +54,7 @@ in [bugs](bugs). These are left:
 | --- | --- |
 | 1000201876 at `7c61a0f`, 302002 at `d43f68d` | "freed" or "same bytes": a restored site's rename [makes a late file](bugs/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) of a write that is gone. |
 | 1000031030 at `6ba0434` | A read times out at a site with room, of a file that [a full site has relayed](bugs/a_site_with_room_reads_what_a_full_one_has_relayed.md). |
-| 1000303701 at `d43f68d` | After all has healed, one node refuses a write that fits its quota: it counts 133 bytes where the site has 65. Not traced. |
+| 1000303701 at `d43f68d` | After all has healed, one node refuses a write that fits its quota: it counts 133 bytes where the site has 65. By its trace it still charges for writes that it took while its site waited, and that never show. |
 | 303107 at `d43f68d` | After restores, flushes fail while one node is paused. Not traced. |
 | 303392 at `d43f68d` | A read of a session's own writes times out at a full site. Not traced. |
 

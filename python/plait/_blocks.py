@@ -34,6 +34,10 @@ def _around(code: CodeType, offset: int) -> dict[int, bool]:
     return found
 
 
+def is_in_handler(frame: FrameType) -> bool:
+    return bool(_around(frame.f_code, frame.f_lasti))
+
+
 def contexts(error: BaseException | None) -> Iterator[BaseException]:
     """`error`, the exception in whose handler it was raised, and so on."""
     seen = set()

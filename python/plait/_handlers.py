@@ -8,10 +8,10 @@ import sys
 import threading
 import traceback
 from collections.abc import Iterator
-from types import CodeType, FrameType, FunctionType, MethodType
+from types import CodeType, FrameType
 from typing import NamedTuple
 
-from ._blocks import handled_in
+from ._blocks import handled_in, is_in_handler
 
 IS_KNOWN = sys.implementation.name == "cpython" and sys.version_info < (3, 16)
 """Whether the tests have held this module to this Python's compiler."""
@@ -22,9 +22,8 @@ _CLEAN_UP = {"close", "flush", "detach", "tell", "__exit__", "__del__", "_open_o
 _WRITES = {"write", "writelines", "writerow", "writerows", "print"}
 _STACK_EXITS = (contextlib.ExitStack.__exit__.__code__, contextlib.AsyncExitStack.__aexit__.__code__)
 _AWAITS = inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_YIELDS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 _RESUMES = _AWAITS | inspect.CO_GENERATOR
-_ATTRIBUTES = ("LOAD_ATTR", "LOAD_METHOD")
-_VARIABLES = ("LOAD_FAST", "LOAD_DEREF", "LOAD_NAME", "LOAD_GLOBAL")
 _ONLY_DROPS = ("POP_EXCEPT", "POP_TOP", "RERAISE", "RAISE_VARARGS", "STORE_FAST", "STORE_NAME", "DELETE_")
 
 
@@ -48,7 +47,9 @@ def _handler(error: BaseException | None) -> FrameType | None:
     met = (frame for frame, _ in traceback.walk_tb(error.__traceback__ if error else None))
     if (last := next(met, None)) is None or last in running or not last.f_code.co_exceptiontable:
         return last
-    return next((frame for frame in met if frame in running), None)
+    # An asyncio future raises it with the traceback that it has stored, which lacks the handler.
+    in_handlers = (frame for frame in stack(sys._getframe(1)) if is_in_handler(frame))
+    return next((frame for frame in met if frame in running), None) or next(in_handlers, None)
 
 
 def _ends(error: BaseException) -> set[str]:
@@ -103,7 +104,8 @@ def _goes_on_undisturbed(frame: FrameType, known: Routines) -> bool:
         return False
     for it in stack(frame):
         if not it.f_code.co_flags & inspect.CO_COROUTINE:
-            return not it.f_back or it.f_back.f_code.co_name not in ("__exit__", "__aexit__")
+            resumer = next((up for up in stack(it.f_back) if not up.f_code.co_flags & _YIELDS), None)
+            return not resumer or resumer.f_code.co_name not in ("__exit__", "__aexit__")
         if it is not frame and any(handled_in(it, sys.exception())):
             break
     return False
@@ -176,56 +178,28 @@ def may_end_dropped_generator(error: BaseException) -> bool:
 
 
 @functools.lru_cache(maxsize=256)
-def _callee(code: CodeType, offset: int) -> list[dis.Instruction]:
-    """The steps that load what is called, the last first."""
+def _callee(code: CodeType, offset: int) -> object:
     steps, at = _steps(code, offset)
     call = steps[at].positions
     if "CALL" not in steps[at].opname or not call or call.col_offset is None:
-        return []
-    loads = []
+        return None
     # In the source, what is called starts where the call does, and ends before it.
     for step in reversed(steps[:at]):
         place = step.positions
         starts_alike = place and (place.lineno, place.col_offset) == (call.lineno, call.col_offset)
         if starts_alike and place != call and step.opname != "PUSH_NULL":
-            loads.append(step)
-            if step.opname not in _ATTRIBUTES:
-                break
-    return loads
+            return step.argval if step.opname.startswith("LOAD_") else None
+    return None
 
 
 def callee(frame: FrameType) -> object:
     """The last name of what the frame is calling, if it has one."""
-    loads = _callee(frame.f_code, frame.f_lasti)
-    return loads[0].argval if loads and loads[0].opname.startswith("LOAD_") else None
-
-
-def _called_function(frame: FrameType) -> FunctionType | None:
-    """The Python function that the frame is calling by a dotted name, found without running any code."""
-    loads = _callee(frame.f_code, frame.f_lasti)
-    if not loads or not loads[-1].opname.startswith(_VARIABLES):
-        return None
-    name = loads[-1].argval
-    is_local = loads[-1].opname != "LOAD_GLOBAL" and name in frame.f_locals
-    value = (frame.f_locals if is_local else frame.f_globals).get(name)
-    for step in reversed(loads[:-1]):
-        value = inspect.getattr_static(value, step.argval, None)
-    if isinstance(value, MethodType | staticmethod | classmethod):
-        value = value.__func__
-    return value if isinstance(value, FunctionType) else None
+    return _callee(frame.f_code, frame.f_lasti)
 
 
 def only_drops(frame: FrameType) -> bool:
-    """Whether a frame above the caller is at a step that can run nothing but destructors.
-
-    That includes the call of a Python function that no longer runs, and is letting go of its variables.
-    """
-    if dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith(_ONLY_DROPS):
-        return True
-    # The call that ends a `with` may have the source position of the one that began it.
-    if not IS_KNOWN or _cleans_up(frame) or not (function := _called_function(frame)):
-        return False
-    return all(it.f_code is not function.__code__ for it in stack(sys._getframe()) if it.f_back is frame)
+    """Whether the frame is at a step that can run nothing but destructors."""
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith(_ONLY_DROPS)
 
 
 def _passes_arguments(frame: FrameType) -> bool:

@@ -97,7 +97,7 @@ class Attempt:
         self._older = [(it, it.error.__traceback__) for it in failures]
         self._written_during = sys.exception() or (failures[0].error if failures else None)
         self._thread, self._opened_at = threading.get_ident(), _threads.moment()
-        self._collection, self._is_from_pool = collection(), _runs_under("concurrent.futures.thread")
+        self._collection = collection()
         self._openers = _handlers.routines()
         self._written_for = handed_on()
         self._users: _handlers.Routines = {}
@@ -164,7 +164,7 @@ class Attempt:
             if self._pid == os.getpid():  # Or it is the parent's to save.
                 warn_unsaved(self._name, "the file was dropped without close()")
             return False
-        failures = all_at_hand(self._openers) + handed_on(self._opened_at)
+        failures = all_at_hand(self._openers) + handed_on(self._opened_at, self._openers)
         if failures and not _handlers.IS_KNOWN:
             raise Error(
                 f"the write to {self._name!r} was not saved, since on this Python Plait cannot tell whether "
@@ -175,14 +175,14 @@ class Attempt:
             return True
         error = failure.error
         # A task or generator that has used the file would go on, and never see its driver's exception.
-        felt = all_at_hand(self._users) + handed_on(self._opened_at)
+        felt = all_at_hand(self._users) + handed_on(self._opened_at, self._users)
         if not ((failure.is_passing or failure.will_raise) and any(it.error is error for it in felt)):
             block = "block that handles it" if failure.is_passing else "except block"
             raise Error(
                 f"the write to {self._name!r} was not saved, since {type(error).__name__} cut it short; "
                 f"if it is whole, close the file after the {block}"
             )
-        if failure.thread not in (threading.get_ident(), self._thread) and not self._is_from_pool:
+        if failure.thread not in (threading.get_ident(), self._thread):
             # That thread may have opened it for this very exception, and written all of it.
             warn_unsaved(self._name, f"it was closed for {type(error).__name__}")
         self.fail(error)

@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar, cast
 
-from ._handlers import IS_KNOWN, Failure, all_at_hand
+from ._handlers import IS_KNOWN, Failure, Routines, all_at_hand, routines
 
 Method = TypeVar("Method", bound=Callable[..., object])
 
@@ -19,6 +19,8 @@ moment = itertools.count().__next__
 class Handed(NamedTuple):
     failures: list[Failure]
     at: int
+    spared: Routines
+    """The tasks and generators that the call came from, and whose drivers alone handle those."""
 
 
 class _Here(threading.local):
@@ -28,15 +30,20 @@ class _Here(threading.local):
 _here = _Here()
 
 
-def handed_on(opened_at: int = -1) -> list[Failure]:
+def handed_on(opened_at: int = -1, owners: Routines | None = None) -> list[Failure]:
     """What the thread that asked for this call was handling. That cut short no file opened later."""
     handed = _here.handed
-    return handed.failures if handed and opened_at < handed.at else []
+    if not handed or opened_at >= handed.at:
+        return []
+    is_spared = owners and any(owners.get(key) not in (None, at) for key, at in handed.spared.items())
+    return [] if is_spared else handed.failures
 
 
 def _to_hand_on() -> Handed | None:
-    failures = all_at_hand()
-    return Handed(failures, moment()) if failures else _here.handed
+    if not (failures := all_at_hand()):
+        return _here.handed
+    spared = {key: at for key, at in routines().items() if not all_at_hand({key: -1})}
+    return Handed(failures, moment(), spared)
 
 
 def _run_for(handed: Handed | None, call: Any, /, *args: Any, **options: Any) -> Any:

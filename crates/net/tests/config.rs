@@ -122,6 +122,7 @@ fn old_nodes_get_a_new_site_at_once_and_a_larger_one_when_that_is_applied() {
         deployment.add(&hosts(&[site]), &Settings::default()).unwrap();
     }
     assert_eq!(names.map(|name| file(name).version), [2, 2, 2, 4, 4]);
+    names[3..].iter().for_each(|name| assert_eq!(file(name), *deployment.topology()));
     deployment.set_topology(deployment.topology().clone()).unwrap();
     names.iter().for_each(|name| assert_eq!(file(name), *deployment.topology()));
     let path = dir.path().join("kim.toml");

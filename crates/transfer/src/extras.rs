@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path as LocalPath, PathBuf};
 
-use plait_client::{Path, Reader, Session};
+use plait_client::{Attrs, Kind, Path, Reader, Session};
 use plait_model::path::ancestors;
 use plait_model::{Change, limits};
 use walkdir::WalkDir;
@@ -24,6 +25,22 @@ pub enum Source<'a> {
 }
 
 impl Source<'_> {
+    /// The mode of one of its directories.
+    async fn mode_of(&self, name: PathBuf) -> Result<u16> {
+        match *self {
+            Source::Local(root) => {
+                let path = root.join(name);
+                let status = tokio::fs::metadata(&path).await.map_err(Error::at(&path))?;
+                Ok((status.mode() & 0o7777) as u16)
+            }
+            Source::Remote(view, top) if name.as_os_str().is_empty() => Ok(view.stat(top).await?.mode),
+            Source::Remote(view, top) => {
+                let path = top.join(name.as_os_str().as_bytes()).map_err(plait_client::Error::from)?;
+                Ok(view.stat(path).await?.mode)
+            }
+        }
+    }
+
     /// For each of these paths below it: whether that is a directory, if it exists.
     async fn has_dirs(&self, names: Vec<PathBuf>) -> Result<Vec<Option<bool>>> {
         match *self {
@@ -87,17 +104,23 @@ pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -
         .zip(has_dirs)
         .filter_map(|(dir, has)| (has == Some(true)).then_some(dir))
         .collect();
-    if losing.contains(top) && !lasting.contains(top) {
+    if losing.contains(top) && !lasting.contains(top) && session.latest().stat(top).await?.last.is_none() {
         kept.push(top.clone());
     }
-    change_all(session, &kept, Change::EnsureDir { mtime: None }).await?;
-    change_all(session, &extras, Change::Delete).await
-}
-
-async fn change_all(session: &Session, paths: &[Path], change: Change) -> Result<()> {
-    for paths in paths.chunks(limits::PAGE) {
+    let mut changes = Vec::new();
+    for dir in kept {
+        // The copy is no more open than what it replaces, so the default mode would stay.
+        let attrs = Attrs {
+            kind: Kind::Directory,
+            mode: Some(source.mode_of(name(&dir)).await?),
+            ..Attrs::default()
+        };
+        changes.push((dir, Change::Put { attrs, pieces: Vec::new() }));
+    }
+    changes.extend(extras.into_iter().map(|path| (path, Change::Delete)));
+    for changes in changes.chunks(limits::PAGE) {
         let mut queued = Vec::new();
-        for path in paths {
+        for (path, change) in changes {
             queued.push(session.start_change(path, change.clone()).await?);
         }
         futures::future::try_join_all(queued).await?;

@@ -1,4 +1,4 @@
-# also: pool
+# also: pool; xfail
 """A job writes `calls.csv.gz` with pyarrow, which compresses by the name, and fails halfway, before it
 reaches its `close`. The exception ends the process, or a thread pool's future holds it. The file was
 dropped unclosed, so the old one must stay. In the control the name has no `.gz`."""

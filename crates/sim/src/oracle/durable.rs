@@ -373,13 +373,17 @@ impl Oracle {
     }
 
     /// Whether injected faults have taken the last copy of something that a remaining site once had.
-    pub fn has_lost_data(&self) -> bool {
+    pub(super) fn has_lost_current_data(&self) -> bool {
         let has_lost = |&site: &SiteId| {
-            self.batches_beyond(site, |_| true).next().is_some()
-                || self.is_beyond(site, |_| true)
-                || self.has_a_bare_snapshot(site)
+            self.batches_beyond(site, |_| true).next().is_some() || self.is_beyond(site, |_| true)
         };
         self.disks.damaged.is_some() && self.sites.iter().any(has_lost)
+    }
+
+    /// The same, or of what only a snapshot shows.
+    pub fn has_lost_data(&self) -> bool {
+        self.has_lost_current_data()
+            || (self.disks.damaged.is_some() && self.sites.iter().any(|&it| self.has_a_bare_snapshot(it)))
     }
 
     /// Whether the site shows bytes that no disk has, and that a destroyed site had.

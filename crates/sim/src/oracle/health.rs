@@ -192,11 +192,12 @@ impl Oracle {
                 let lacks_the_past = || {
                     !helps_itself
                         && (site.was_added || self.disks.has_lost_one(id) || self.has_written_on_a_loss(id))
-                        && self.has_lost_data()
+                        && self.has_lost_current_data()
                 };
                 let (members, absent) = (&self.members[&id], &ailing | &active);
                 let speak = (&(members - &absent) - &site.blank).len();
-                let awaits_a_node = !absent.is_empty() && 2 * speak < members.len();
+                let is_new = speak == 0 && !self.newest.contains_key(&id) && heard.iter().any(|&it| it < id);
+                let awaits_a_node = !is_new && !absent.is_empty() && 2 * speak < members.len();
 
                 let is_done = !site.started.is_empty()
                     && !awaits_a_node

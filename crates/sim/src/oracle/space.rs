@@ -74,9 +74,8 @@ impl Oracle {
         unlost.extend((0..ops.len()).filter(|&op| floor.has(op) && !ops[op].is_lost()));
         for (id, record) in self.history.records().filter(|(_, it)| it.blocks().any(|it| is_hit(&it))) {
             let op = &self.history.ops[id];
-            let is_timely = self.disks.damaged.is_none() && op.returned.is_some() && op.attempts.len() == 1;
             let is_stuck = || op.returned.is_none() && self.is_behind_an_unshown_borrower(id, record);
-            if !record.lost && (is_timely || !(op.leans || is_stuck())) {
+            if !record.lost && (self.is_timely(id) || !(op.leans || is_stuck())) {
                 let [live, still] = [&floor, &unlost].map(|shown| self.live_blocks(id, record, shown));
                 let needed = live.into_iter().find(|it| is_hit(it) && still.contains(it));
                 assert_eq!(needed, None, "freed: {node} has freed what its floor leaves of {:?}", op.key);
@@ -89,9 +88,15 @@ impl Oracle {
         self.history.records().any(|(other, it)| {
             other < op
                 && self.history.ops[other].leans
+                && !self.is_timely(other)
                 && it.at.same_log(&record.at)
                 && !self.newest.values().any(|cut| cut.contains(it.at))
         })
+    }
+
+    fn is_timely(&self, op: OpId) -> bool {
+        let op = &self.history.ops[op];
+        self.disks.damaged.is_none() && op.returned.is_some() && op.attempts.len() == 1
     }
 
     /// Whether a declared loss may have left it in no file, so that nobody has deleted its path since.

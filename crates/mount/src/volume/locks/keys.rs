@@ -15,7 +15,7 @@ use crate::errors::Result;
 use crate::predict::UNSTAMPED;
 use crate::volume::Volume;
 
-/// When the holder of a file that this mount has made looks whether another's rename had put it there first.
+/// When a holder looks whether a late rename, put or delete has changed where its file began.
 /// The last pause is repeated.
 const LOOK_AFTER: [Duration; 3] =
     [Duration::from_millis(50), Duration::from_millis(250), Duration::from_millis(2000)];
@@ -92,15 +92,14 @@ impl Volume {
         Ok(())
     }
 
-    /// Comes after a grant. Whoever starts a file beside a rename to its path hears only then where it began.
+    /// Comes after a grant. A record that arrives later can give the file another identity.
     pub(super) fn check_identity(self: &Arc<Self>, target: Target) {
-        let is_own = self.state.lock().inodes.get(target.1).is_ok_and(|inode| inode.begun > 0);
         let life = self.locks.held.lock().get_mut(&target).map(|held| {
             held.watcher = Arc::default();
             Arc::downgrade(&held.watcher)
         });
         let volume = self.clone();
-        if let Some(life) = life.filter(|_| is_own) {
+        if let Some(life) = life {
             tokio::spawn(async move {
                 for pause in LOOK_AFTER.into_iter().chain(std::iter::repeat(LOOK_AFTER[2])) {
                     tokio::time::sleep(pause).await;
