@@ -59,3 +59,14 @@ in [bugs](bugs). These are left:
 | 303392 at `d43f68d` | A read of a session's own writes times out at a full site. Not traced. |
 
 A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it needs to.
+
+## Leads from the tests of 0.7.0
+
+- A `close` from a plain `weakref.ref` callback under the garbage collector drops its file, with a warning.
+- A follower that has given nothing yet skips expired lines without an error.
+- `ftruncate(0)` after another mount's `O_TRUNC` succeeds, where the manual says `ESTALE`.
+- `declare-lost` may let in a dropped rename, as [a retirement did](bugs/a_dropped_rename_stays_dropped_when_its_site_is_retired.md).
+- A second operator's stale directory takes an old revocation for a first one, and keeps what that administrator did afterwards.
+- A worker's `close` may not end its hold on an inherited view that it has not read.
+- An early session's `write_at`, at a path whose lost rename it saw, may mix with the restored file.
+- A long rename whose later record is lost still replaces its target, and that part fails as "lost".

@@ -6,8 +6,8 @@
 
 **Cause.** The lack of that batch counted as proof, though it may not have shipped. What a retired site had published was ignored, and so was a whole cut that the rename's own session depended on.
 
-**Fix.** A retired site's record may have been cleared, unless it was abandoned before. Both kinds of cut show that it was published.
+**Fix.** Both kinds of cut now show that it was published. Without those it is still given up. Taking every such record of a retired site for
+cleared was built and undone: it [let in renames that had been dropped](a_dropped_rename_stays_dropped_when_its_site_is_retired.md), which is worse than losing a
+write that was never flushed. Left to try: store that a rename is given up, so that a retirement can tell the two apart.
 
-**Cost.** A rename that really was unacknowledged, and late, gets in if its site is retired before the floor has passed its batch.
-
-**Test.** The test of this name in the simulator.
+**Test.** The test of this name in the simulator. No test shows what is left.

@@ -10,4 +10,4 @@ for a drop.
 
 **Fix.** That part is undone, since this takes plainer use than the bug that it ended.
 
-**Test.** The case of this name.
+**Test.** The case of this name, and `an_arrow_stream_given_to_a_writer_in_one_line_is_saved`.

@@ -131,7 +131,7 @@ pub fn fate(
         if !all.is_empty() {
             return Ok(Fate::Renamed);
         }
-        let is_deleted = has_record(reader, name, Verb::Delete, born..NEVER, decided_by)?;
+        let is_deleted = has_record(reader, name, &[Verb::Delete], born..NEVER, decided_by)?;
         return Ok(if is_deleted { Fate::Deleted } else { Fate::Stays });
     };
     if all.iter().any(|rename| rename.took(born) && rename.mask.hides(write)) {
@@ -141,7 +141,7 @@ pub fn fate(
     if all.iter().any(|rename| rename.began <= born) {
         return Ok(Fate::Renamed);
     }
-    Ok(if has_record(reader, name, Verb::Put, born..write, decided_by)? {
+    Ok(if has_record(reader, name, &[Verb::Put, Verb::Rewrite], born..write, decided_by)? {
         Fate::Replaced
     } else {
         Fate::Stays
@@ -152,7 +152,7 @@ pub fn fate(
 fn has_record(
     reader: Reader,
     name: &[u8],
-    verb: Verb,
+    verbs: &[Verb],
     keys: Range<OrderKey>,
     decided_by: &mut Vec<Position>,
 ) -> Result<bool> {
@@ -162,7 +162,10 @@ fn has_record(
             let (key, position) = key::parse_record(row)?;
             if key <= keys.start {
                 break;
-            } else if key < keys.end && record::verb(value) == Some(verb) && reader.sight.has(position) {
+            } else if key < keys.end
+                && record::verb(value).is_some_and(|it| verbs.contains(&it))
+                && reader.sight.has(position)
+            {
                 decided_by.push(position);
                 return Ok(true);
             }

@@ -35,7 +35,7 @@ pub enum Fate {
     Renamed,
     /// It was renamed, and the write that was asked about went along.
     Carried,
-    /// Another file had taken its place before the write that was asked about.
+    /// It had been replaced or rewritten before the write that was asked about.
     Replaced,
 }
 

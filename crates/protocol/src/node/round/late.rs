@@ -131,12 +131,9 @@ impl Late {
     }
 }
 
-/// Whether the batch that cleared this chunk may be gone: it is declared lost, or had yet to leave a site that is retired.
-/// That site had a whole window to ship it if the chunk is abandoned.
-fn may_have_been_cleared(cx: &Context, chunk @ Position { lane, end, .. }: Position) -> bool {
-    let is_retired = cx.topology.site(lane.author().site).is_some_and(|site| site.retired);
-    (is_retired && !cx.floor.pledge.retained.is_abandoned(chunk))
-        || cx.topology.lost.iter().any(|lost| lost.lane == lane && lost.range.end > end)
+/// Whether the batch that cleared this chunk may be declared lost.
+fn may_have_been_cleared(cx: &Context, Position { lane, end, .. }: Position) -> bool {
+    cx.topology.lost.iter().any(|lost| lost.lane == lane && lost.range.end > end)
 }
 
 /// Whether another session depends on this chunk, which must then have been published. Its own session's next log,
