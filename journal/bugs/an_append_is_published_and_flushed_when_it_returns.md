@@ -10,4 +10,4 @@ lost with the site.
 **Fix.** Each `flush()` that has appended waits, as other writes do. That costs it a publication, and with `flush=True` a
 wide-area round trip.
 
-**Test.** The case of this name.
+**Test.** The case of this name. Its reader shares the writer's node, since another may hear of a publication later.

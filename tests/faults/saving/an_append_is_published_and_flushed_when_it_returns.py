@@ -9,10 +9,13 @@ import time
 
 import fsspec
 from rig import CLUSTER, A, at, attempt, check, dev, kill, refused, up, verdict
+from routes import at_node
 
 CONTROL = "control" in sys.argv
 up(sites="arden,brisk", nodes=3)
-fs, other, unseen = fsspec.filesystem("plait"), at(), 0
+# A session that is open already sees a publication only once its node has heard, so both use one node.
+other, unseen = at_node(A[0]), 0
+fs = fsspec.filesystem("plait", config=str(CLUSTER / f"only-{A[0]}.toml"))
 file = fs.open("c/progress", "ab")
 for k in range(1, 51):
     file.write(b"x")
