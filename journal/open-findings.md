@@ -57,12 +57,12 @@ in [bugs](bugs). These are left:
 | 1000303701 at `d43f68d` | After all has healed, one node refuses a write that fits its quota: it counts 133 bytes where the site has 65. By its trace it still charges for writes that it took while its site waited, and that never show. |
 | 303107 at `d43f68d` | After restores, flushes fail while one node is paused. Not traced. |
 | 303392 at `d43f68d` | A read of a session's own writes times out at a full site. Not traced. |
+| 900464 at `676e4f1` | A read of a session's own writes times out. Not traced. |
 
 A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it needs to.
 
 ## Leads from the tests of 0.7.0
 
-- A `close` from a plain `weakref.ref` callback under the garbage collector drops its file, with a warning.
 - A follower that has given nothing yet skips expired lines without an error.
 - `ftruncate(0)` after another mount's `O_TRUNC` succeeds, where the manual says `ESTALE`.
 - `declare-lost` may let in a dropped rename, as [a retirement did](bugs/a_dropped_rename_stays_dropped_when_its_site_is_retired.md).

@@ -7,7 +7,7 @@ But it warned, which fails the process at its exit, also when the program handle
 
 **Cause.** Any file from another thread was taken for one that may have been opened for that very exception.
 
-**Fix.** A pool's thread [knows its submitter's exception](a_close_in_another_threads_own_code_saves_nothing.md), so its files
-are not.
+**Open.** Sparing every file that a pool had opened was built and undone: it [lost a whole file in silence](a_whole_report_that_a_pool_opens_in_a_finally_is_not_lost_in_silence.md).
+A needless failure is the lesser harm.
 
-**Test.** The test of this name in `tests/test_python_files.py`.
+**Test.** The test of this name in `tests/test_python_files.py`, expected to fail.

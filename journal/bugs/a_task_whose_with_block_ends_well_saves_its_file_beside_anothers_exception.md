@@ -9,7 +9,7 @@
 
 **Fix.** A file remembers the generators and coroutines in which it was opened. An exception whose handler lies outside one of
 those has not touched it, unless that is a context manager's, which is resumed to clean up. So a generator that a `finally` tells
-to finish saves what it has, as it would locally.
+to finish saves what it has, as it would locally. So does a task that catches its cancellation and ends its `with` block.
 
 A frame's address is used again, so at first a second call of one coroutine passed for the opener, and saved half a file. One that
 stands where the opener stood, or that the handler itself awaits, no longer does. A routine that was given the file and has used it

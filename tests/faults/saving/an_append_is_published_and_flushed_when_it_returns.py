@@ -1,5 +1,5 @@
 """With fsspec, each write is published before it returns, and `flush=True` also puts it on another site's
-disk. In mode "ab", each `flush()` is one write. So once it has returned, another session at the site must see
+disk. In mode "ab", each `flush()` is one write. So once it has returned, another session at that node must see
 the line, and the line must outlast the loss of the site; cut off from the others, it must raise. The control
 closes the file after each line."""
 

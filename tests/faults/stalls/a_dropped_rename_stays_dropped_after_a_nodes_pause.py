@@ -7,102 +7,30 @@ of them must be readable, and flushes must work. With `restart`, 30,000 files ar
 node instead, and that is then restarted in the ordinary way. Control: no pause or restart."""
 
 import os
-import random
-import re
 import signal
 import sys
 import threading
 import time
-from pathlib import Path
 
-import fsspec
 import plait
 from rig import (
     B,
     at,
     attempt,
-    check,
-    config,
     dev,
-    disk_mib,
-    forks,
-    now,
     pid_of,
-    refused,
     start,
-    threads,
     up,
     verdict,
 )
+from rotating import cut_off_and_free, look, start_rotating
 
 LOGS = 128
 up("--retention", "1s", "--rtt", "10", "--node-links", sites="arden,brisk", nodes=3)
-with at() as session:
-    session.put_many((f"logs/{k}.0", b"") for k in range(LOGS))
-# The job's client file names only the node on its own machine.
-beside = Path(config()).with_name("beside.toml")
-beside.write_text(re.sub(r'nodes = \[\s*("[^"]+")[^]]*]', r"nodes = [\1]", Path(config()).read_text()))
-
-
-def rotate(k):
-    mine = plait.connect(beside, "c")
-    time.sleep(k * 0.007)
-    for n in range(10**9):
-        mine.rename(f"logs/{k}.{n}", f"logs/{k}.{n + 1}")
-        time.sleep(random.random() * 0.004)
-
-
-job = forks.Process(target=threads, args=(rotate, LOGS), daemon=True)
-job.start()
-time.sleep(1.5)
-node = pid_of("arden-0")
-# Stopping the job in turns spreads its threads over the steps of a rename. The node is stopped only so that the cut
-# comes between some renames' reads and their writes.
-for _ in range(12):
-    os.kill(job.pid, signal.SIGSTOP)
-    time.sleep(0.03)
-    os.kill(job.pid, signal.SIGCONT)
-    time.sleep(0.001)
-for pid, number in (job.pid, signal.SIGSTOP), (node, signal.SIGSTOP), (job.pid, signal.SIGCONT):
-    os.kill(pid, number)
-    time.sleep(0.05)
-dev("partition", "arden-0")
-os.kill(node, signal.SIGCONT)
-time.sleep(0.2)
-job.kill()
-
-with at(timeout=20) as session:
-    session.site_token()
-    logs = [it.path for it in session.list("logs")]
-    session.flush()
-    files = fsspec.filesystem("plait", config=config("brisk"))
-
-    def write(k):
-        with files.open(f"c/{logs[k]}", "ab") as file:
-            file.write(os.urandom(100_000))
-
-    threads(write, len(logs))
-    session.wait_for(at("brisk").site_token())
-    session.delete_many(logs)
-full, until = disk_mib(), now() + 25
-while disk_mib() > full - 40 and now() < until:
-    time.sleep(0.5)
-print(f"the disks have gone from {full:.0f} to {disk_mib():.0f} MiB")
+job, node, beside = start_rotating(LOGS)
+cut_off_and_free(job, node, 40)
 dev("heal")
 time.sleep(3)
-
-
-def look(when):
-    view = at("brisk", timeout=3).view()
-    counts = [len(list(at(site).view(view.cut).list("", recursive=True))) for site in ["arden", "brisk"] * 3]
-    check(f"listings of one cut {when}", len(set(counts)) == 1, counts)
-    paths = [it.path for it in view.list("", recursive=True)]
-    got = attempt(lambda: view.get_many(paths))
-    check(f"files {when}", not refused(got), f"{len(paths)} listed, {got if refused(got) else 'all read'}")
-    stranger = at("brisk", "unrelated")
-    stranger.put("result", b"x")
-    outcome = attempt(lambda: stranger.flush(4))
-    check(f"a flush in another container {when}", not refused(outcome), outcome or "done")
 
 
 def append():
@@ -112,7 +40,7 @@ def append():
         time.sleep(0.01)
 
 
-look("once the node is back (control)")
+look("once the node is back (control)", "arden")
 threading.Thread(target=append, daemon=True).start()
 if "restart" in sys.argv:
     with plait.connect(beside, "other") as session:
@@ -130,5 +58,5 @@ for name in [] if "restart" in sys.argv else B:
     os.kill(pid_of(name), signal.SIGCONT)
     time.sleep(0.7)
 time.sleep(2)
-look("afterwards")
+look("afterwards", "arden")
 verdict("one listing, readable files, and flushes that work")

@@ -5,45 +5,18 @@ acknowledged, may show or not. Either way one cut must list the same files for e
 node goes on right after the deletes."""
 
 import os
-import random
-import re
 import signal
 import sys
 import time
-from pathlib import Path
 
 import fsspec
-import plait
-from rig import at, check, config, forks, pid_of, threads, up, verdict
+from rig import at, check, config, threads, up, verdict
+from rotating import start_rotating
 
 LOGS = 64
 up("--retention", "1s", "--rtt", "10", sites="arden,brisk", nodes=3)
-with at() as session:
-    session.put_many((f"logs/{k}.0", b"") for k in range(LOGS))
-# The job's client file names only the node on its own machine.
-beside = Path(config()).with_name("beside.toml")
-beside.write_text(re.sub(r'nodes = \[\s*("[^"]+")[^]]*]', r"nodes = [\1]", Path(config()).read_text()))
-
-
-def rotate(k):
-    mine = plait.connect(beside, "c")
-    time.sleep(k * 0.007)
-    for n in range(10**9):
-        mine.rename(f"logs/{k}.{n}", f"logs/{k}.{n + 1}")
-        time.sleep(random.random() * 0.004)
-
-
-job = forks.Process(target=threads, args=(rotate, LOGS), daemon=True)
-job.start()
-time.sleep(1.5)
-node = pid_of("arden-0")
+job, node, _ = start_rotating(LOGS)
 # The job's next requests, some of which are renames, are in the node's sockets when both hang.
-# Stopping the job in turns first spreads its threads over the steps of a rename.
-for _ in range(12):
-    os.kill(job.pid, signal.SIGSTOP)
-    time.sleep(0.03)
-    os.kill(job.pid, signal.SIGCONT)
-    time.sleep(0.001)
 for pid, number in (
     (job.pid, signal.SIGSTOP),
     (node, signal.SIGSTOP),
