@@ -4,19 +4,27 @@
 
 **How it showed.** After a site was restored, and one node then got a newer backup, reads of flushed files timed out there.
 
-**Cause.** The disk brought a cut that had published the renames. A cutter must join every cut that a node has stored, so it could not hold them back.
+**Cause.** The disk brought a cut that had published the renames. The cutter joined every cut that a node had stored, so the renames
+never passed as [late records](../late-records.md). Had they, the writes of sessions that had read the renamed files would have let them in.
 
-**Fix.** Only in part. By [hollow copies](../hollow-copies.md), the flushed versions are no longer freed, the status lists the bytes as missing, and `declare-lost` brings the files back at every site. On real processes that took two rounds, since the disk had also left a missing range, and the bytes were accepted as lost only after that. Until then their reads fail. Two ways to need no operator failed on paper. A node whose cut the cutter ignores makes no usable offers, so its lanes would stall. Passing over the renames wherever a search has failed would let one cut give different bytes at different sites and times.
+**Fix.** A stored cut is *forsaken* if it has not reached the bar, and another that has lacks some of it. Within one history the later cut has all of
+the earlier, so the disk comes from before a restore. The cutter leaves such a cut out, with its node's offers, and the node drops it when
+its first cut comes. Its batches stay, and are judged like any that are new: they show if their bytes can be had, and otherwise wait, listed in the status. A reader's
+write lets a rename in without its bytes only if the rename's site is retired. No message or stored format changes.
 
-A third way was tried on real processes: the restarted node drops its stored cut and takes that of the nodes that have caught up, so the renames are late records and are held back.
-The trial deleted the cut's slots from the restored disk.
+**Cost.** What that disk brings back behind such a rename, also its readers' writes, waits for `declare-lost`. None of it was flushed. A range that
+only the forsaken cut knew of is no longer listed as missing, unless something waits for it; the restore had lost it without an alarm too.
 
-| Trial | Outcome |
+**Failed attempts.**
+
+| Attempt | Outcome |
 | --- | --- |
-| No stored cut | The case still fails. Other sessions had read the renamed files, so `Late::review` lets the renames in for their sake. |
-| Nor does a reader let a late record in | The case passes, and flushes work. But the readers' acknowledged writes are held back with the renames, and `a_write_that_depends_on_a_rename_whose_bytes_went_with_its_site_shows_all_the_same` fails. |
+| Pass over the renames wherever a search has failed | On paper: one cut would give different bytes at different sites and times. |
+| Only delete the stored cut | On real processes the case still failed, since the readers let the renames in. |
+| Also let no reader do that | It held back a retired site's writes, which `a_write_that_depends_on_a_rename_whose_bytes_went_with_its_site_shows_all_the_same` forbids. |
 
-So either the flushed file or its readers' acknowledged writes wait for an operator, as long as no write may show without its cause. The second is the lesser harm, but it was not built:
-a node's lanes, its index and a cutter that it starts all go by its stored cut before it has heard the others, and no cut may go back within a process.
+**Open.** If no disk that answers has a later cut, as when the others are emptied at the same time, the site shows all of the old one.
+The replaced file is then unreadable until the bytes are declared lost, which [brings it back](../hollow-copies.md).
 
-**Test.** The case of this name still fails, since it declares nothing. `old_disks::wiped::a_published_rename_that_comes_back_without_its_bytes_is_reported_and_holds_no_floor` shows the files come back.
+**Test.** The case of this name. In the simulator, `one_old_disk_brings_no_rename_over_a_file_without_its_bytes`, and
+`nor_does_an_old_disk_beside_empty_ones`, which is marked.

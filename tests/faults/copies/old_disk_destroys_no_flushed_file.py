@@ -1,4 +1,3 @@
-# xfail
 """While Arden is cut off, jobs there rename drafts over flushed reports, and others read the result and write
 a note. A nightly backup is taken. Arden is then restored from the backup of the night before, which lacks all
 that, and a user deletes the drafts. Later one node alone is refilled from the newer backup, as the manual

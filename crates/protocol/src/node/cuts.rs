@@ -29,6 +29,12 @@ pub fn descends(cut: &Cut, from: &Cut) -> bool {
     from.terms.iter().all(|(&term, &round)| cut.covers_name(CutName { term, round }))
 }
 
+/// Whether the site has gone on without a `stored` cut: a `later` one lacks some of it, and only that has reached the `bar`.
+/// The disk then comes from before a restore, and what only its cut takes may name freed bytes.
+pub fn is_forsaken(stored: &Cut, later: &Cut, bar: &Cut) -> bool {
+    !stored.covers(bar) && later.covers(bar) && !later.covers(stored)
+}
+
 impl Cuts {
     pub fn new(stored: Option<Cut>, elsewhere: Elsewhere) -> Self {
         Self { known: Arc::new(stored.unwrap_or_default()), elsewhere: elsewhere.into(), ..Self::default() }
@@ -37,6 +43,15 @@ impl Cuts {
     /// Whether any cutter has sent it a cut since it started.
     pub fn has_any(&self) -> bool {
         !self.named.is_empty()
+    }
+
+    /// Drops the stored cut if the `first` that a cutter sends has forsaken it. Whether it did.
+    pub fn drop_if_forsaken(&mut self, first: &Cut, bar: &Cut) -> bool {
+        let drops = !self.has_any() && is_forsaken(&self.known, first, bar);
+        if drops {
+            self.known = Arc::default();
+        }
+        drops
     }
 
     pub fn get(&self, name: CutName) -> Option<&Arc<Cut>> {

@@ -12,7 +12,7 @@ use plait_model::{Cut, CutName, LaneId, NodeId, Position};
 
 use super::access::MOST_AHEAD;
 use super::context::Context;
-use super::cuts::descends;
+use super::cuts::{descends, is_forsaken};
 use super::floor::{Scene, Surveyor};
 use super::pace::{Every, Pacer};
 use super::pressure::Pressure;
@@ -66,6 +66,8 @@ pub struct Cutter {
     pacer: Pacer,
     /// The join of all that this cutter has heard of or made.
     base: Arc<Cut>,
+    /// It has only cuts from the disks of nodes that have not caught up.
+    is_base_tentative: bool,
     proposed: Option<(CutName, Arc<Cut>)>,
     published: Option<(CutName, Arc<Cut>)>,
     published_at: Now,
@@ -110,6 +112,7 @@ impl Cutter {
             failures: 0,
             pacer: Pacer::default(),
             base: cx.cuts.known.clone(),
+            is_base_tentative: !cx.cuts.has_any(),
             proposed: None,
             published: None,
             published_at: cx.now,
@@ -195,17 +198,11 @@ impl Cutter {
 
     fn reported(&mut self, cx: &mut Context, from: NodeId, mut report: Box<Report>) {
         cx.share_topology(from, report.topology);
-        // The offers leave out what this cut satisfies, so it is joined before they are used.
-        if let Some(known) = report.known.take() {
-            if !self.base.covers(&known) {
-                self.checks.doubt(cx.next_id());
-            }
-            Arc::make_mut(&mut self.base).join(&known);
-        }
         if let Some((bar, floor)) = report.pledged.take() {
             cx.raise_bar(Some(bar));
             self.surveyor.note_floor(&floor);
         }
+        self.join_known(cx, &mut report);
         if report.card.as_ref().is_some_and(|card| !card.in_doubt.is_empty()) {
             self.checks.want_a_revision();
         }
@@ -219,6 +216,23 @@ impl Cutter {
         if last.is_none_or(|last| last.round.round <= report.round.round) {
             self.roster.reported(cx.now, from, report);
         }
+    }
+
+    /// A node's offers leave out what its cut satisfies, so they are used only with that. A forsaken cut is left out.
+    fn join_known(&mut self, cx: &mut Context, report: &mut Report) {
+        let (Some(known), bar) = (report.known.take(), &cx.floor.pledge.bar) else { return };
+        if !report.counts && is_forsaken(&known, &self.base, bar) {
+            return report.offers.clear();
+        }
+        if self.is_base_tentative && is_forsaken(&self.base, &known, bar) {
+            self.base = Arc::default();
+            self.roster.drop_offers();
+        }
+        if !self.base.covers(&known) {
+            self.checks.doubt(cx.next_id());
+        }
+        Arc::make_mut(&mut self.base).join(&known);
+        self.is_base_tentative &= !report.counts;
     }
 
     pub fn errand(&mut self, cx: &mut Context, from: NodeId, errand: Errand) {
@@ -457,7 +471,7 @@ impl Cutter {
         let Some(quorum) = Quorum::of(cx, &self.roster, round) else { return };
         let is_vouched = self.roster.reports_to(round).any(|(_, report)| report.is_vouched);
         let is_sure = self.catch_up.is_sure(cx, &quorum, is_vouched, &self.base);
-        self.quorate = true;
+        (self.quorate, self.is_base_tentative) = (true, false);
         for attendee in self.roster.attendees.values_mut() {
             let late = attendee.report.as_ref().is_some_and(|it| it.round.round + 1 == round.round);
             // A node that only just missed the last round is waited for again now and then.
@@ -486,7 +500,7 @@ impl Cutter {
             None => (None, self.base.clone()),
         };
         let bar = Some(&cx.floor.pledge.bar)
-            .filter(|bar| self.tickets.are_admitting() || !self.base.covers(bar))
+            .filter(|bar| base.is_none() || self.tickets.are_admitting() || !self.base.covers(bar))
             .cloned();
         self.spread(cx, &ToVoter::Propose { name: round, base, change, elsewhere, bar, hollow: self.hollow });
         self.phase = Phase::Storing(Storing::new(cx, quorum.voters));

@@ -4,8 +4,8 @@
 //! its promise, or was never acknowledged and comes from an old disk. Its batch is stored and indexed like any
 //! other, so the next sweeps keep its bytes, or fetch them from wherever they are. If they are nowhere, its log stays
 //! held back and the files that it would have replaced stay as they are, until an operator declares them lost. It is also
-//! taken without them if another site has published it, or another session depends on it: the sites would otherwise differ,
-//! or that log wait, for good.
+//! taken without them if another site has published it, since the sites would otherwise differ, or if its site is retired and
+//! another session depends on it. At a site that goes on, such a session's writes came back with it, and wait with it.
 //!
 //! A late record that no batch has cleared was never acknowledged, as when its node stood still or died before it had a
 //! second copy. If its bytes are nowhere and it has not been shown, it is given up, and nobody waits for it.
@@ -64,7 +64,9 @@ impl Late {
             }
             let is_published = |cx: &Context| {
                 let mut cuts = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
-                cuts.any(|cut| cut.contains(position)) || was_read(offers, position, need.session)
+                let is_retired = cx.topology.site(lane.author().site).is_none_or(|site| site.retired);
+                cuts.any(|cut| cut.contains(position))
+                    || (is_retired && was_read(offers, position, need.session))
             };
             let is_unwanted = may_be_uncleared
                 && !may_have_been_cleared(cx, position)

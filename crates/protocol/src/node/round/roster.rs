@@ -121,6 +121,10 @@ impl Roster {
         }
     }
 
+    pub fn drop_offers(&mut self) {
+        self.attendees.values_mut().flat_map(|it| &mut it.report).for_each(|report| report.offers.clear());
+    }
+
     /// The last report of each node that is up.
     pub fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> + Clone {
         let up = self.attendees.iter().filter(|(node, _)| self.presence(**node) == Presence::Up);

@@ -22,13 +22,56 @@ async fn disks_from_before_a_wipe(sim: &Sim) -> Vec<(NodeId, Disk)> {
     disks
 }
 
+/// No other disk has a later cut, so the site shows all that this one's has.
+fn restore_beside_empty_disks(sim: &Sim, disks: Vec<(NodeId, Disk)>, disk: usize) {
+    wipe(sim, 1);
+    restore(sim, disks.into_iter().skip(disk).take(1).collect());
+}
+
+/// The disk comes back to a site that runs, or else with a power cut, after which its node is the cutter or is not.
+#[test]
+fn one_old_disk_brings_no_rename_over_a_file_without_its_bytes() {
+    thread_local!(static HELD: Cell<u32> = const { Cell::new(0) });
+    for (disk, has_power) in (0..3).flat_map(|disk| [(disk, true), (disk, false)]) {
+        case(&[BRIEF, Shape { remote_copies: 1, ..BRIEF }], async move |sim| {
+            let disks = disks_from_before_a_wipe(sim).await;
+            restore(sim, disks.into_iter().skip(disk).take(1).collect());
+            if !has_power {
+                cut_power(sim, &[0, 1, 2].map(|number| node(1, number)));
+            }
+            sim.sleep(AGES).await;
+            let g = read(sim, HOME, "g").await.unwrap();
+            assert_eq!(read(sim, node(1, disk as _), "g").await.unwrap(), g);
+            let status = sim.status_of(SiteId(1)).await.unwrap();
+            HELD.set(HELD.get() + u32::from(g == "good" && !status.held_back.is_empty()));
+            flush_a_write(sim).await.unwrap();
+            sim.declare_lost(&status).await;
+            sim.sleep(SOON).await;
+            assert_eq!(read(sim, node(1, 1), "g").await.unwrap(), g);
+        });
+    }
+    assert!(HELD.get() > 0, "every disk with the rename had its bytes too");
+}
+
+#[test]
+#[should_panic(expected = "the file is unreadable")]
+fn nor_does_an_old_disk_beside_empty_ones() {
+    for disk in 0..3 {
+        unsettled_case(&[BRIEF, Shape { remote_copies: 1, ..BRIEF }], async move |sim| {
+            restore_beside_empty_disks(sim, disks_from_before_a_wipe(sim).await, disk);
+            sim.sleep(AGES).await;
+            assert!(open(sim, node(1, 1)).await.get("g").await.is_ok(), "the file is unreadable");
+        });
+    }
+}
+
 #[test]
 fn a_published_rename_that_comes_back_without_its_bytes_is_reported_and_holds_no_floor() {
     thread_local!(static GONE: Cell<u32> = const { Cell::new(0) });
     for disk in 0..3 {
         case(&[BRIEF, Shape { remote_copies: 1, ..BRIEF }], async move |sim| {
             let disks = disks_from_before_a_wipe(sim).await;
-            restore(sim, disks.into_iter().skip(disk).take(1).collect());
+            restore_beside_empty_disks(sim, disks, disk);
             sim.sleep(AGES).await;
             // One of the disks has only the cut.
             sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
@@ -61,7 +104,7 @@ fn after_a_rename_came_back(searches_end: bool, script: impl AsyncFn(&Sim) -> bo
             sim.world().lose(move |from, _, it| {
                 !searches_end && from.site.0 == 2 && matches!(it, Message::Sweep(Sweep::Refill { .. }))
             });
-            restore(sim, disks.into_iter().skip(disk).take(1).collect());
+            restore_beside_empty_disks(sim, disks, disk);
             sim.sleep(AGES).await;
             sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
             sim.sleep(SOON).await;
