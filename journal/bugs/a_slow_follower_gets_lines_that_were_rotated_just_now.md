@@ -12,10 +12,7 @@ unless the home node's bar or its own floor has such a record. Then the follow f
 new file. Bytes that are declared lost fail once too. The error ends `plait tail -f`. Each page without a lease reads the path's later
 records again.
 
-**Open.** If the file ended over a window ago and its records are pruned, only a rename tells that it took writes newer than the
-follower's cut. A put or a delete looks the same with or without them, so the follow starts over with no error. Failing in every such
-case was tried: it also fails each idle follower of a deleted file that missed nothing, which
-`an_idle_follow_holds_no_floor_and_gives_each_append_once` forbids. An early session skips the last appends too, as its manual says.
+An early session skips the last appends, as its manual says.
 
 **Test.** The case of this name, and `reclaim::a_files_last_gains_are_given_until_the_floor_may_have_its_end` in the index.
-In the simulator, `a_follow_tells_of_the_freed_lines_of_a_renamed_log`, and `a_follow_tells_of_the_freed_lines_of_a_deleted_log`, which is marked.
+In the simulator, `a_follow_tells_of_the_freed_lines_of_a_renamed_log`.

@@ -266,7 +266,8 @@ class Session(Reading):
     def follow(self, path: Path, timeout: float | None = None) -> Follower:
         """A file from its start, then each append exactly once. It ends after `timeout` quiet seconds.
 
-        It waits for a missing file, and starts over when the file is replaced.
+        It waits for a missing file, and starts over when the file is replaced. If it was unread for over
+        the retention window after that, and may have missed appends, it raises ExpiredError once.
         """
         return self._link.connection().follow(_args.path(path), _args.seconds(timeout))
 

@@ -182,8 +182,7 @@ impl Follow {
             Ok(_) => return Err(unexpected()),
             Err(error @ (Error::Expired(_) | Error::Lost(_))) => {
                 self.remainder = None;
-                // One that has given nothing of the file is like a follower that begins now.
-                return if self.has_given { Err(error) } else { Ok(Bytes::new()) };
+                return Err(error);
             }
             Err(error) => return Err(error),
         };

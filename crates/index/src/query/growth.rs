@@ -147,7 +147,7 @@ fn last_gains(
 }
 
 /// Whether the bar, or the floor that has pruned the table, has a new record that supersedes the last gains. If none
-/// were found, a rename can still tell of pruned ones. Must come after the rows are read.
+/// were found, they may have been pruned under whatever ended the file. Must come after the rows are read.
 fn may_be_freed(
     now: Reader,
     before: Reader,
@@ -166,11 +166,8 @@ fn may_be_freed(
     let mut records = Records::new(&mut cursor, name, now.sight)?;
     while let Some(record) = records.next()?.filter(|it| Some(it.key) > low) {
         let supersedes = match &record.change {
-            Change::MovedAway(moved) => {
-                end.is_some() || moved.seen.iter().chain(&moved.through).any(|key| key.time > since.time)
-            }
-            Change::Put { .. } | Change::Delete | Change::Rewrite => end.is_some(),
-            Change::WriteAt { .. } | Change::Truncate { .. } => end.is_some(),
+            Change::Put { .. } | Change::Delete | Change::MovedAway(_) => true,
+            Change::WriteAt { .. } | Change::Truncate { .. } | Change::Rewrite => end.is_some(),
             _ => false,
         };
         if supersedes && !record.is_in(since) && floors.iter().any(|floor| record.is_in(floor)) {

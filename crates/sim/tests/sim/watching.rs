@@ -139,19 +139,30 @@ fn nor_does_one_that_pauses_within_a_long_difference() {
     });
 }
 
-/// The log gains a line and ends, and all of it is freed before its follower goes on.
-fn a_follow_fails_once_for_a_line_that_is_freed(is_renamed: bool) {
+#[derive(Clone, Copy, PartialEq)]
+enum End {
+    Rename,
+    Delete,
+    Put,
+}
+
+/// The log gains a line after its `first` and ends, and all of it is freed before its follower goes on.
+fn a_follow_fails_once_for_a_line_that_is_freed(first: &'static str, end: End) {
     case(&[BRIEF], async move |sim| {
         let writer = open(sim, node(0, 1)).await;
-        writer.write("log", append("one ")).await.unwrap();
+        writer.write("log", append(first)).await.unwrap();
         floor::floor_passes(sim, node(0, 1)).await;
         let mut follower = open(sim, node(0, 0)).await.follow("log");
         follower.catch_up(ms(100)).await.unwrap();
         writer.write("log", append("two ")).await.unwrap();
-        if is_renamed {
-            writer.rename("log", "old").await.unwrap();
+        match end {
+            End::Rename => {
+                writer.rename("log", "old").await.unwrap();
+                writer.write("old", Effect::Delete).await.unwrap();
+            }
+            End::Delete => writer.write("log", Effect::Delete).await.unwrap(),
+            End::Put => writer.put("log", "").await.unwrap(),
         }
-        writer.write(if is_renamed { "old" } else { "log" }, Effect::Delete).await.unwrap();
         writer.session.publish().await.unwrap();
         floor::space_is_freed(sim, node(0, 1)).await;
         let result = follower.catch_up(ms(100)).await;
@@ -163,13 +174,22 @@ fn a_follow_fails_once_for_a_line_that_is_freed(is_renamed: bool) {
 
 #[test]
 fn a_follow_tells_of_the_freed_lines_of_a_renamed_log() {
-    a_follow_fails_once_for_a_line_that_is_freed(true);
+    a_follow_fails_once_for_a_line_that_is_freed("one ", End::Rename);
 }
 
 #[test]
-#[should_panic(expected = "a line was skipped in silence")]
 fn a_follow_tells_of_the_freed_lines_of_a_deleted_log() {
-    a_follow_fails_once_for_a_line_that_is_freed(false);
+    a_follow_fails_once_for_a_line_that_is_freed("one ", End::Delete);
+}
+
+#[test]
+fn a_follow_tells_of_the_freed_lines_of_a_replaced_log() {
+    a_follow_fails_once_for_a_line_that_is_freed("one ", End::Put);
+}
+
+#[test]
+fn a_follow_that_has_given_nothing_tells_of_freed_lines() {
+    a_follow_fails_once_for_a_line_that_is_freed("", End::Rename);
 }
 
 #[test]
@@ -185,6 +205,10 @@ fn an_idle_follow_holds_no_floor_and_gives_each_append_once() {
             writer.write("log", change).await.unwrap();
             writer.session.publish().await.unwrap();
             floor::space_is_freed(sim, node(0, 1)).await;
+            if is_replaced {
+                // Nothing is left to show that it has missed no line.
+                assert!(matches!(follower.catch_up(ms(100)).await, Err(plait_protocol::Error::Expired(_))));
+            }
             follower.catch_up(ms(100)).await.unwrap();
             assert_eq!(follower.given, if is_replaced { &b""[..] } else { b"one two " });
         });
