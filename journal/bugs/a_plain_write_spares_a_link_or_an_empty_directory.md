@@ -16,8 +16,16 @@ a link. So the put cannot be refused, and the index must decide later. It has fo
 | applies it to the link's target | That is on another shard, which would answer without it at the same cut. A link may lead out of the container, and a directory has no target. |
 | lets it replace what was there | This test. |
 
-A session cannot decide from what it knows either: a token names positions, and no paths. A look that is made only when the site can be read
-costs every put a round trip, and gives one call two meanings. The manual has said since 0.3.0 that these calls replace a link or an empty
-directory, so programs may rely on that. `writer`, `create`, fsspec, the commands and mounts look first.
+A session cannot decide from what it knows either: a token names positions, and no paths. `writer`, `create`, fsspec, the commands and mounts look first.
+
+**Failed attempts.** Python's `put` and `append` were made to look first, and run on two sites of three real nodes, with a time-out of 3 s.
+
+| The call looks | At a healthy site | At one that waits |
+| --- | --- | --- |
+| always | The four tests pass. | A put fails as unavailable, where it took 0.01 s. |
+| and writes blindly if that fails | The same. | A put takes 3.05 s and replaces the link, so a fault decides which file a call changes. |
+
+The median put of 4 KiB took 4.46 ms instead of 2.25 (1,500 of each, in turns, on 32 cores with a load average near 25). And the manual has said since 0.3.0
+that a put replaces a link: with the look, a program that relies on that overwrites the link's target instead. Neither was kept.
 
 **Test.** `test_a_plain_write_spares_a_link_or_an_empty_directory` in `tests/test_known_issues.py`, expected to fail.
