@@ -75,13 +75,6 @@ def no_close_to_open(
     return lambda at: [*mount(at), "--no-close-to-open"]
 
 
-def cache_reads(
-    args: argparse.Namespace, work: Path, stack: contextlib.ExitStack
-) -> Callable[[Path], Command]:
-    mount = plait(args, work, stack)
-    return lambda at: [*mount(at), "--cache-reads"]
-
-
 def earlier(args: argparse.Namespace, work: Path, stack: contextlib.ExitStack) -> Callable[[Path], Command]:
     return plait_of(args.earlier, work, stack)
 
@@ -251,8 +244,7 @@ def stream_in(args: argparse.Namespace, at: Path) -> None:
 
 
 SYSTEMS: dict[str, System] = {
-    system.__name__: system
-    for system in (plait, no_close_to_open, cache_reads, earlier, seaweedfs, passthrough, local)
+    system.__name__: system for system in (plait, no_close_to_open, earlier, seaweedfs, passthrough, local)
 }
 # These are timed on their second run.
 REPEATED = (faidx, sqlite, sqlite_locking, pandas)

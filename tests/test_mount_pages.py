@@ -189,7 +189,7 @@ LARGE = 1 << 20
 
 @pytest.fixture
 def resting(mount, arden):
-    """A mount with two files that are large and old enough to be read through the kernel's pages."""
+    """A mount with two large files at rest, and the option that once had their reads cached."""
     arden.put_many({"data": bytes(LARGE), "marker": bytes(LARGE)})
     top = mount("arden", "--cache-reads", "--after", arden.token())
     time.sleep(0.7)
@@ -205,24 +205,22 @@ def is_cached(file):
     return present.value == b"\1"
 
 
-def test_by_default_a_read_passes_the_pages_by_unless_it_is_of_a_snapshot(
-    cluster, container, mount, arden, tmp_path
-):
+def test_a_read_passes_the_pages_by_unless_it_is_of_a_snapshot(cluster, container, mount, arden, tmp_path):
     arden.put("data", bytes(LARGE))
     arden.create_snapshot("kept")
     time.sleep(0.7)
     with mounted(cluster, "arden", f"{container}@kept", tmp_path, "--after", arden.token()) as snapshot:
-        for top in mount("arden", "--after", arden.token()), snapshot:
+        for top in mount("arden", "--cache-reads", "--after", arden.token()), snapshot:
             with opened(top / "data", os.O_RDONLY) as file:
                 assert os.pread(file, 1, 0) == b"\0"
                 assert is_cached(file) == (top == snapshot)
+        with opened(snapshot / "data", os.O_RDONLY) as file:
+            assert is_cached(file), "pages outlast a close"
 
 
-def test_pages_outlast_a_close_but_not_a_change(resting, arden):
+def test_a_file_at_rest_shows_a_change_that_keeps_its_size_and_mtime(resting, arden):
     for number in range(3):
         assert (resting / "data").read_bytes() == bytes([number]) * LARGE
-        with opened(resting / "data", os.O_RDONLY) as file:
-            assert is_cached(file)
         mtime = (resting / "data").stat().st_mtime_ns
         arden.write_at("data", 0, bytes([number + 1]) * LARGE)
         arden.set_attrs("data", mtime_ns=mtime)
@@ -245,7 +243,7 @@ def test_cached_reads_never_go_behind_another_file_or_another_page(resting, arde
     places = [("data", 0), ("data", LARGE - 1), ("marker", LARGE // 2)]
     with opened(resting / "data", os.O_RDONLY) as data, opened(resting / "marker", os.O_RDONLY) as marker:
         files, writer = {"data": data, "marker": marker}, threading.Thread(target=write)
-        assert os.pread(data, 1, 0) == b"\0" and is_cached(data)
+        assert os.pread(data, 1, 0) == b"\0"
         writer.start()
 
         def has_ended():
@@ -267,7 +265,7 @@ def test_a_cached_file_that_grows_shows_no_zeros(resting, arden, is_own):
                 file.write(b"line\n") if is_own else arden.append("data", b"line\n")
 
     with open(resting / "data", "rb", buffering=0) as file:
-        assert file.read() == bytes(LARGE) and is_cached(file.fileno())
+        assert file.read() == bytes(LARGE)
         (writer := threading.Thread(target=write)).start()
         lines = bytearray()
         while writer.is_alive():
@@ -276,7 +274,6 @@ def test_a_cached_file_that_grows_shows_no_zeros(resting, arden, is_own):
         assert lines == b"line\n" * 1000
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue, in a race")
 def test_a_cached_read_has_one_view(resting, arden):
     def write():
         for number in range(1, 200):

@@ -31,7 +31,6 @@ pub struct Kernel {
     retries: Arc<Retries>,
     syscalls: Arc<Syscalls>,
     can_revoke: bool,
-    cache_reads: bool,
     read_only: bool,
     owner: Ownership,
     files: Arc<Handles<OpenFile>>,
@@ -70,13 +69,7 @@ fn lock_owner(owner: LockOwner, pid: u32, fh: FileHandle) -> owners::Owner {
 }
 
 impl Kernel {
-    pub fn new(
-        volume: Arc<Volume>,
-        lease: Arc<Lease>,
-        timeout: Duration,
-        cache_reads: bool,
-        read_only: bool,
-    ) -> Self {
+    pub fn new(volume: Arc<Volume>, lease: Arc<Lease>, timeout: Duration, read_only: bool) -> Self {
         let (calls, owner) = (Calls::new(volume.session.clone(), timeout), Ownership::of_this_process());
         Self {
             volume,
@@ -86,7 +79,6 @@ impl Kernel {
             retries: Arc::default(),
             syscalls: Arc::default(),
             can_revoke: false,
-            cache_reads,
             read_only,
             owner,
             files: Arc::default(),
@@ -395,7 +387,10 @@ impl Filesystem for Kernel {
         self.lease.revoke(ino);
         let (files, retry) = (self.files.clone(), self.retries.end(request.pid()));
         let kept = retry.and_then(|retry| retry.lock().take()).filter(|kept| kept.ino == ino.0);
-        let may_cache = self.cache_reads && self.can_revoke && !open_flags(flags).contains(OFlags::DIRECT);
+        // The kernel does not say where a `read` of its pages ends, so only a snapshot's are sure to be of one view.
+        let may_cache = self.volume.session.is_snapshot()
+            && self.can_revoke
+            && !open_flags(flags).contains(OFlags::DIRECT);
         serve!(self, request, reply, |volume| {
             let mut file = volume.open(ino.0, open_flags(flags), kept.is_some()).await?;
             if may_cache {
@@ -461,7 +456,6 @@ impl Filesystem for Kernel {
                 file.check_end(offset..offset + u64::from(len)).await?;
             }
             file.write(edits).await.inspect_err(|&errno| file.note_if_stale(errno))?;
-            file.drop_pages_at(offset, data.len() as u32).await;
             if is_synchronous {
                 file.telling(file.sync().await)?;
             }

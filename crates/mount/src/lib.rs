@@ -76,11 +76,6 @@ pub struct Options {
     pub report_arrival: fn(Duration, u64),
     /// A file that another mount at the site has closed opens whole in this one, and the reverse.
     pub close_to_open: bool,
-    /// Lets the kernel's pages serve `read` of large files at rest, as they always do in a snapshot. Repeated random
-    /// reads then take as long as on a local disk, and not 50 to 150 times that. It is off by default because one
-    /// `read` during an overwrite can mix two views. Turn it on where files are replaced or appended to, and never
-    /// changed in place while they are read. See "Pages for `read`" in journal/mount-pages.md.
-    pub cache_reads: bool,
     pub read_only: bool,
     /// Let other users in, as far as the files' modes allow.
     pub allow_other: bool,
@@ -131,9 +126,8 @@ impl Mount {
         tasks.spawn(freshness::keep(volume.clone(), watcher));
 
         let lease = Arc::new(Lease::new(volume.session.clone()));
-        let cache_reads = options.cache_reads || volume.session.is_snapshot();
         let (kernel, config) = (
-            Kernel::new(volume.clone(), lease.clone(), timeout, cache_reads, options.read_only),
+            Kernel::new(volume.clone(), lease.clone(), timeout, options.read_only),
             fuse_config(container, &options),
         );
         let (fuse, root) = match place {

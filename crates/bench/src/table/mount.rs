@@ -1,4 +1,4 @@
-//! The row that times ordinary tools in a mount with `--cache-reads`, against the same in a local folder.
+//! The row that times ordinary tools in a mount, against the same in a local folder.
 
 use std::fs;
 use std::path::Path;
@@ -57,11 +57,7 @@ pub fn each(rig: &Rig<'_>) -> Result<()> {
         let script =
             format!("cd \"$1\"; job() {{ {job} >/dev/null; }}\n{before}\ndate +%s.%N; job; date +%s.%N");
         let mut mounted = rig.program.command();
-        mounted
-            .arg("--config")
-            .arg(cluster.client_file("arden"))
-            .args(["run", "--cache-reads", "bench"])
-            .arg(&mount);
+        mounted.arg("--config").arg(cluster.client_file("arden")).args(["run", "bench"]).arg(&mount);
         let seconds = time(mounted.args(["--", "sh"]), &script, &mount, &inputs)?;
         let locally = time(&mut Command::new("sh"), &script, &local, &inputs)?;
         rig.say(format!("{name} in a mount, {files} files or look-ups"), seconds, "s")?;

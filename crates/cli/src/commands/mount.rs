@@ -74,9 +74,6 @@ pub struct Mounting {
     /// Do not wait for files that other mounts have just closed, nor let them wait for this one's
     #[arg(long)]
     no_close_to_open: bool,
-    /// Let the kernel cache large files at rest. One read during an overwrite can then have old and new bytes
-    #[arg(long)]
-    cache_reads: bool,
     /// Refuse all changes
     #[arg(long)]
     read_only: bool,
@@ -86,6 +83,9 @@ pub struct Mounting {
     /// Stay in the foreground, as it always does; Apptainer passes this
     #[arg(short = 'f', hide = true)]
     _foreground: bool,
+    /// Has no effect; commands for earlier releases pass this
+    #[arg(long = "cache-reads", hide = true)]
+    _cache_reads: bool,
 }
 
 impl Command {
@@ -115,7 +115,6 @@ impl Mounting {
             after,
             report_arrival,
             close_to_open: !self.no_close_to_open,
-            cache_reads: self.cache_reads,
             read_only,
             allow_other,
         };

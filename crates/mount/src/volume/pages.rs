@@ -1,4 +1,4 @@
-//! The kernel's pages of open files. `mmap` and `sendfile` use them, and so does `read` of a large file at rest.
+//! The kernel's pages of open files. `mmap` and `sendfile` use them, and so does `read` of a large file in a snapshot.
 //!
 //! Pages that are out of date are dropped before the mount gives an answer that shows something newer.
 //! Dropping waits for the file's reads of pages, write-backs and truncations, so those never wait for their own
@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fuser::{Errno, INodeNo, Notifier, RequestId};
@@ -20,15 +19,12 @@ use super::{OpenFile, State, Volume};
 use crate::backlog::Edit;
 use crate::errors::{Result, errno};
 use crate::originals::Originals;
-use crate::times;
 use crate::version::SMALL;
 
 /// The kernel must give up a file's pages when their originals take this much memory.
 const ORIGINALS: usize = 512 << 20;
 /// More changes than this in a block's worth of pages go as one patch.
 const CHANGES: usize = 64;
-/// A file that has changed within this time is likely to change again, which would drop all its pages.
-const AT_REST: Duration = Duration::from_millis(500);
 
 /// Whether a handle's `read` goes through the kernel's pages.
 #[derive(Clone, Copy, PartialEq)]
@@ -289,10 +285,10 @@ impl OpenFile {
         }
     }
 
-    /// Comes before the kernel gets the handle.
+    /// Comes before the kernel gets the handle of a snapshot's file.
     pub async fn choose_caching(&mut self) -> Result<()> {
         let (volume, ino) = (&self.volume, self.ino);
-        if self.writes || volume.state.lock().inodes.get(ino)?.stat.size <= SMALL {
+        if volume.state.lock().inodes.get(ino)?.stat.size <= SMALL {
             return Ok(());
         }
         // What the session sees after this look is checked against the pages.
@@ -300,12 +296,10 @@ impl OpenFile {
             let _paths = volume.paths.read().await;
             volume.node_or_last(ino).await?
         };
-        let Stat { kind, lineage, size, last, .. } = node.stat;
+        let Stat { kind, lineage, size, .. } = node.stat;
         let State { inodes, pages, .. } = &mut *volume.state.lock();
         let (inode, pages) = (inodes.get(ino)?, pages.entry(ino).or_default());
-        let rests =
-            last.is_some_and(|last| (last.time as i64) < times::nanoseconds(SystemTime::now() - AT_REST));
-        if kind == Kind::File && rests && node.links > 0 && inode.writers == 0 {
+        if kind == Kind::File {
             let is_kept = inode.paged.take() == Some((lineage, size)) && inode.handles == 1;
             pages.from.extend((is_kept && pages.from.is_empty()).then_some((lineage, size)));
             let are_current = pages.only_state() == Some((lineage, size));
@@ -313,15 +307,6 @@ impl OpenFile {
                 (true, if are_current { Caching::Kept } else { Caching::Afresh });
         }
         Ok(())
-    }
-
-    /// The kernel has dropped these before the write, but a reader may have fetched them again since.
-    pub async fn drop_pages_at(&self, offset: u64, len: u32) {
-        let (volume, ino) = (&self.volume, INodeNo(self.ino));
-        let are_in_use = |pages: &mut Pages| pages.are_read && (pages.reading > 0 || !pages.from.is_empty());
-        if volume.with_pages(ino.0, are_in_use) == Some(true) {
-            volume.notify(move |_, kernel| _ = kernel.inval_inode(ino, offset as i64, len.into())).await;
-        }
     }
 
     pub async fn read_pages(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
