@@ -267,7 +267,9 @@ impl Filesystem for Kernel {
         let truncated = fh.filter(|_| set.size.is_some()).map(|fh| self.files.get(fh));
         serve!(self, request, reply, |volume| {
             ensure(allowed, Errno::EPERM)?;
-            truncated.map_or(Ok(()), |file| file?.check_truncation())?;
+            if let Some(file) = truncated {
+                file?.check_truncation().await?;
+            }
             volume.setattr(ino.0, changes, fh.is_none()).await
         });
     }

@@ -479,10 +479,13 @@ impl OpenFile {
     }
 
     /// A writer whose next write would be refused must not cut the contents that took the place of its own.
-    pub fn check_truncation(&self) -> Result<()> {
+    pub async fn check_truncation(&self) -> Result<()> {
         if self.appends || self.shares() {
             return Ok(());
         }
+        let _paths = self.volume.paths.read().await;
+        self.volume.catch_up_inode(self.ino).await?;
+        self.volume.node_or_last(self.ino).await?;
         self.check_not_taken(&mut self.volume.state.lock())
     }
 
