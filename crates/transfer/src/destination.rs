@@ -43,13 +43,13 @@ struct Directories {
     postponed: Vec<(Stat, Vec<u8>)>,
 }
 
-fn mode_of(status: &Metadata) -> u16 {
+pub fn mode_of(status: &Metadata) -> u16 {
     (status.mode() & 0o7777) as u16
 }
 
 /// Whether an earlier download may have closed this directory to its owner, as its source is.
-fn must_be_opened(source: &Stat, old: u16) -> bool {
-    old & 0o700 != 0o700 && old & 0o700 == source.mode & 0o700
+pub fn must_be_opened(source: u16, old: u16) -> bool {
+    old & 0o700 != 0o700 && old & 0o700 == source & 0o700
 }
 
 fn set_mtime(path: &Path, mtime: i64) -> io::Result<()> {
@@ -159,7 +159,7 @@ impl Destination {
         for (path, stat) in unfinished.iter().rev() {
             match checked.get(path) {
                 // A destination that was there before, such as `/tmp` or a home, keeps its own attributes.
-                Some(&Some(old)) if *path == self.root && must_be_opened(stat, old) => {
+                Some(&Some(old)) if *path == self.root && must_be_opened(stat.mode, old) => {
                     // If it is another user's, it has not been opened either.
                     let _ = fs::set_permissions(path, Permissions::from_mode(old.into()));
                 }
@@ -219,7 +219,7 @@ impl Destination {
                 return Err(io::Error::new(io::ErrorKind::NotADirectory, reason));
             }
             if let Some(old) = old.as_ref().map(mode_of) {
-                if unfinished.get(path).is_some_and(|stat| must_be_opened(stat, old)) {
+                if unfinished.get(path).is_some_and(|stat| must_be_opened(stat.mode, old)) {
                     // Writing there reports errors.
                     let _ = fs::set_permissions(path, Permissions::from_mode(u32::from(old) | 0o700));
                 }

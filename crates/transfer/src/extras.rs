@@ -2,17 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
+use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path as LocalPath, PathBuf};
 
 use plait_client::{Attrs, Kind, Path, Reader, Session};
 use plait_model::path::ancestors;
 use plait_model::{Change, limits};
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 
 use crate::batch::blocking;
+use crate::destination::{mode_of, must_be_opened};
 use crate::{Error, Result};
 
 /// How many local entries are judged at a time.
@@ -30,8 +32,7 @@ impl Source<'_> {
         match *self {
             Source::Local(root) => {
                 let path = root.join(name);
-                let status = tokio::fs::metadata(&path).await.map_err(Error::at(&path))?;
-                Ok((status.mode() & 0o7777) as u16)
+                Ok(mode_of(&tokio::fs::metadata(&path).await.map_err(Error::at(&path))?))
             }
             Source::Remote(view, top) if name.as_os_str().is_empty() => Ok(view.stat(top).await?.mode),
             Source::Remote(view, top) => {
@@ -140,11 +141,34 @@ pub async fn delete_local(root: &LocalPath, source: &Source<'_>) -> Result<()> {
         let names =
             entries.iter().map(|it| it.path().strip_prefix(root).expect("it is below its root").into());
         let has_dirs = source.has_dirs(names.collect()).await?;
-        let delete = |(entry, has_dir): (walkdir::DirEntry, _)| match entry.file_type().is_dir() {
-            is_dir if has_dir == Some(is_dir) => Ok(()),
-            true => std::fs::remove_dir(entry.path()).map_err(Error::at(entry.path())),
-            false => std::fs::remove_file(entry.path()).map_err(Error::at(entry.path())),
-        };
-        blocking(move || entries.into_iter().zip(has_dirs).try_for_each(delete)).await?;
+        let is_extra = |(entry, has_dir): &(DirEntry, _)| *has_dir != Some(entry.file_type().is_dir());
+        let extras: Vec<_> = entries.into_iter().zip(has_dirs).filter(is_extra).map(|it| it.0).collect();
+        for siblings in extras.chunk_by(|a, b| a.path().parent() == b.path().parent()) {
+            delete_siblings(root, siblings.to_vec(), source).await?;
+        }
     }
+}
+
+/// A directory that an earlier download may have closed to its owner is open meanwhile.
+async fn delete_siblings(root: &LocalPath, entries: Vec<DirEntry>, source: &Source<'_>) -> Result<()> {
+    let dir = entries[0].path().parent().expect("it is below its root").to_owned();
+    let name = dir.strip_prefix(root).expect("it is below its root").to_owned();
+    let mode = mode_of(&tokio::fs::metadata(&dir).await.map_err(Error::at(&dir))?);
+    let opens = mode & 0o700 != 0o700 && {
+        let goes_too =
+            !name.as_os_str().is_empty() && source.has_dirs(vec![name.clone()]).await? != [Some(true)];
+        goes_too || must_be_opened(source.mode_of(name).await?, mode)
+    };
+    blocking(move || {
+        let set_mode = |mode: u16| fs::set_permissions(&dir, Permissions::from_mode(mode.into()));
+        // If it is another user's, deleting there reports the error.
+        let is_opened = opens && set_mode(mode | 0o700).is_ok();
+        let deleted = entries.iter().try_for_each(|entry| {
+            let path = entry.path();
+            if entry.file_type().is_dir() { fs::remove_dir(path) } else { fs::remove_file(path) }
+                .map_err(Error::at(path))
+        });
+        deleted.and(if is_opened { set_mode(mode).map_err(Error::at(&dir)) } else { Ok(()) })
+    })
+    .await
 }
