@@ -79,14 +79,14 @@ FUSE round trip alone takes tens of times as long as a local read of cached byte
 The lease lasts 10 ms, which also tells a reader of changes without any watch. Pages outlast a close if all are from the file's present state.
 One `read` can now have pages from before and after an overwrite, so small files and those that have just changed stay direct.
 That was the default at first. But every read must come from one cut, and the mount is not told where a `read` of cached pages begins
-or ends. So it takes `--cache-reads`, except in a snapshot, and the figures below are with that. Without it, repeated reads miss their target.
+or ends. It then took `--cache-reads`, and the figures below are with that. Now [only a snapshot](bugs/a_cached_read_can_mix_two_views.md) has it, and elsewhere repeated reads miss their target.
 
 Files that are open for writing stay direct too. The kernel would split their writes at pages, and hold a page locked while the mount
 tells it a size. So SQLite gains only with `mode=ro`, and within a transaction: otherwise each statement takes a lock from its panel.
 
 Seconds for the second run of `bench/mount.py`'s jobs, once each, on a machine at a load of 60. Each file has a thousand bytes for each look-up.
 
-| | Now | 0.3.0 | Local |
+| | With pages | 0.3.0 | Local |
 | --- | ---: | ---: | ---: |
 | `samtools faidx`, 10,000 look-ups | 0.12 | 19.5 | 0.09 |
 | 100,000 | 2.06 | not run | 2.24 |

@@ -67,3 +67,10 @@ def test_a_mounts_own_changes_give_the_mtime_that_others_see(mount, arden):
             )
         )
         assert shown == folder.stat().st_mtime_ns
+
+
+def test_a_new_mount_gives_make_nothing_to_do(mount, arden):
+    arden.put("d/f", b"")
+    arden.put("target", b"built from d")
+    top = mount("arden", "--after", arden.token())
+    assert (top / "d").stat().st_mtime_ns <= (top / "target").stat().st_mtime_ns

@@ -72,6 +72,14 @@ def test_a_mount_goes_on_once_the_file_is_removed_or_started_over(cluster, conta
             (top / "done").touch()
 
 
+def test_a_mount_goes_on_once_an_operator_has_made_room(cluster, container, limit, tmp_path):
+    limit("--bytes", "1MiB")
+    with mounted(cluster, "arden", container, tmp_path, code=1) as top:
+        exceeds((top / "data").write_bytes, noise(3 * MIB))
+        limit("--bytes", "none")
+        eventually(lambda: subprocess.run(["sh", "-c", "echo fits > other"], cwd=top).returncode == 0)
+
+
 def test_one_threads_refusals_fail_no_delete_or_wait_of_another(arden, limit):
     arden.put_many({f"old/{number}": b"x" for number in range(100)})
     arden.publish()

@@ -1,12 +1,13 @@
-# `cp -r --delete` fails in a read-only directory that it has made
+# `cp -r --delete` failed in a read-only directory that it had made
 
 **Found by.** An independent test of the fixes.
 
 **How it showed.** Without root's rights, it failed with `EACCES` at a file that the source lacked, and copied nothing.
 
-**Cause.** It deletes before the download [opens such
+**Cause.** It deleted before the download [opens such
 directories](a_download_can_be_repeated_over_its_own_read_only_directory.md).
 
-**Fix.** None yet. Left to try: open and close them around the deletes too.
+**Fix.** The deletes open a directory by the same rule, or if it is itself to be deleted, and then give it its mode back. One that the
+user has closed while its source is open still fails, and so does one that its owner may not list.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
