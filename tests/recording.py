@@ -1,10 +1,10 @@
 """Records a whole deployment with one release, for later ones to open.
 
-    python tests/recording.py PLAIT [disowned]
+    python tests/recording.py PLAIT [disowned | linked]
 
 It writes tests/samples/VERSION.tar.gz, once for each release. With `disowned`, and the program of 0.3.0, it
-writes a deployment in which that release has given up a rename. A sample is never recorded again. Its keys
-were made for it, and open nothing else.
+writes a deployment in which that release has given up a rename. With `linked` it writes one with hard links.
+A sample is never recorded again. Its keys were made for it, and open nothing else.
 """
 
 import hashlib
@@ -132,14 +132,25 @@ def make_it_disown_a_rename(deployment):
     deployment.stop(*nodes)
 
 
-def record(binary, disowned=None):
+def make_hard_links(deployment, scratch):
+    deployment.start(*deployment.nodes())
+    deployment.settle(*SITES)
+    (top := scratch / "mount").mkdir()
+    script = "cd $0 && echo bytes > first && ln first second"
+    deployment.run("arden", "run", "--flush", "sample", top, "--", "sh", "-c", script, top)
+    deployment.stop(*deployment.nodes())
+
+
+def record(binary, variant=None):
     with tempfile.TemporaryDirectory() as scratch, Deployment(Path(scratch, "sample"), binary) as deployment:
         version = deployment.plait("--version").stdout.decode().split()[1]
         hosts = [f"--site={site}={NETWORK}{k}1,{NETWORK}{k}2" for k, site in enumerate(SITES, 1)]
         deployment.plait("init", deployment.dir, *hosts, "--space-limit", "1GiB", "--repair-after", "5m")
-        if disowned:
+        expected = {}
+        if variant == "disowned":
             make_it_disown_a_rename(deployment)
-            version, expected = f"{version}-disowned", {}
+        elif variant == "linked":
+            make_hard_links(deployment, Path(scratch))
         else:
             if version != "0.1.0":
                 use_what_came_after_0_1(deployment)
@@ -148,7 +159,8 @@ def record(binary, disowned=None):
             deployment.stop(*deployment.nodes())
         (deployment.dir / "expected.json").write_text(json.dumps(expected, indent=1))
         logs = [f"{node}.log" for node in deployment.nodes()]
-        with tarfile.open(FOLDER / f"{version}.tar.gz", "x:gz") as archive:
+        name = f"{version}-{variant}" if variant else version
+        with tarfile.open(FOLDER / f"{name}.tar.gz", "x:gz") as archive:
             archive.add(deployment.dir, ".", filter=lambda it: None if it.name[2:] in logs else it)
 
 

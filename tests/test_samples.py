@@ -75,3 +75,17 @@ def test_a_rename_that_0_3_0_disowned_comes_back_at_every_site(tmp_path):
             files = {path: deployment.text(site, "cat", f"sample/{path}") for path in ["g", "later", "other"]}
             assert files == {"g": "bytes", "later": "behind it", "other": "bytes"}
             assert deployment.text(site, "ls", "sample").split() == list(files)
+
+
+@pytest.mark.xfail(
+    raises=pytest.RaisesExc(AssertionError, match="two holders"), strict=True, reason="a known issue"
+)
+def test_hard_links_of_0_6_0_keep_their_shared_lock(tmp_path):
+    unpack("0.6.0-linked", tmp_path)
+    (top := tmp_path / "mount").mkdir()
+    with Deployment(tmp_path) as deployment:
+        deployment.start(*deployment.nodes())
+        deployment.settle(*SITES)
+        script = "cd $0 && cmp first second && flock first flock -n -E 0 second echo granted"
+        second = deployment.text("arden", "run", "sample", top, "--", "sh", "-c", script, top)
+        assert not second, "two holders"
