@@ -9,8 +9,17 @@ left it. The other site holds the reader's write back. It had not been flushed.
 **Cause.** A dependency lets a barred log in only if its node had shown it, or its writer may write that container. Otherwise any
 user could bring a revoked one's writes to light by claiming to have read them.
 
-**Fix.** None. The other site's disks are the same for this reader and for such a forger. Dropping the dependency would show an
-effect without its cause. Refusing the write at a node that lacks the cut would stop writes in a partition. Left to try: nodes
-sign each position and cut that they show to a limited session, as they do blocks.
+**Fix.** A node signs what an answer makes a limited session depend on in other containers: awaited writes, whole lanes or a whole cut. The session
+hands those proofs to its next node. If that lacks the cut, it adds an empty log with those dependencies to the lane, just before the session's write, and that log lets the barred one in.
+The session's own chunk cannot, since it is marked as a whole, and may also depend on the session's last write, which nobody has shown.
 
-**Test.** The test of this name in `crates/sim/tests/sim/unshown.rs`, which is expected to fail.
+**Cost.** A change of the wire format: one request, and a field in each response. Stored formats stay. A hash for each such answer, and a small read
+that depends on whole lanes now passes through the node's lock. None of this was timed.
+
+**Not covered.** A session keeps its last 1,024 proofs. Nothing is signed of an early view beyond the node's cut, nor of plain reads by a Rust program that then
+hands its past to a session in another container. Those writes wait as before, and the status lists them.
+
+**Failed on paper.** Dropping the dependency would show an effect without its cause. Refusing the write at a node that lacks the cut would stop writes in a partition.
+
+**Test.** In `crates/sim/tests/sim/unshown.rs`, the test of this name and `nor_does_one_that_depends_on_a_whole_cut`. `but_not_what_it_only_claims_to_have_read` and
+`a_proof_holds_only_for_what_was_shown` keep forgers out.

@@ -10,7 +10,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 pub use self::policy::{Act, Policy, Quota, QuotaSetting, Subject, Unchecked, Usage};
-pub use self::proofs::{Allowance, Secret, SessionKey, Voucher};
+pub use self::proofs::{Allowance, Secret, SessionKey, Shown, Voucher};
 pub use self::setters::Setters;
 use crate::codec::Damaged;
 use crate::{Container, Time, text};

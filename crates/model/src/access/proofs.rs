@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, Container, SessionId, Time};
+use crate::{Block, Container, Deps, SessionId, Time};
 
 pub(super) fn first_word(hash: blake3::Hash) -> u64 {
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
@@ -32,6 +32,13 @@ pub struct Allowance {
     proof: Voucher,
 }
 
+/// A node's word that its site had shown these writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shown {
+    pub deps: Deps,
+    pub proof: Voucher,
+}
+
 /// A key that all nodes share, so that each takes the others' vouchers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Secret {
@@ -43,6 +50,12 @@ impl Secret {
     pub fn vouch(&self, container: &Container, block: &Block) -> Voucher {
         let mut hasher = blake3::Hasher::new_keyed(&self.key);
         postcard::to_io(&(block, container), &mut hasher).expect("hashing cannot fail");
+        Voucher(first_word(hasher.finalize()))
+    }
+
+    pub fn show(&self, deps: &Deps) -> Voucher {
+        let mut hasher = blake3::Hasher::new_keyed(&blake3::derive_key("plait shown", &self.key));
+        postcard::to_io(deps, &mut hasher).expect("hashing cannot fail");
         Voucher(first_word(hasher.finalize()))
     }
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use plait_model::access::Shown;
+
 use super::{Event, Link, Outcome, Session};
 use crate::wire::client::{At, Basis, Call, CallId, GUESS_AFTER, Read, Request, Response, Value};
 use crate::{Error, Now, ms};
@@ -109,6 +111,10 @@ impl<W> Session<W> {
                 self.past.collapse(view.cut.clone());
             }
         }
+        let shown = result
+            .as_ref()
+            .ok()
+            .and_then(|it| Some(Shown { proof: it.proof?, deps: it.beyond_its_container() }));
         self.lock_answered(now, &calling.call, &mut result);
         match (calling.waiter, result) {
             (Some(waiter), result) => {
@@ -120,6 +126,9 @@ impl<W> Session<W> {
             (None, Ok(Response { early: Some(cut), .. })) => self.past.collapse(cut.assume_arrived().clone()),
             (None, Ok(Response { view: Some(view), .. })) => self.past.collapse(view.cut),
             (None, _) => {}
+        }
+        if let Some(shown) = shown {
+            self.past.keep_shown(self.next_id, shown);
         }
         if self.past.wants_collapse() && self.calls.values().all(|calling| calling.waiter.is_some()) {
             self.start_call(now, Call::Read { at: At::Latest, read: Read::View }, now + ms(10_000), None);

@@ -209,6 +209,8 @@ impl<W> Session<W> {
         self.outbox.restart();
         self.requests = [Request::Hello(self.hello.clone())].into();
         self.requests.extend(self.past.allowance.map(Request::Allowance));
+        let shown: Vec<_> = self.past.shown.iter().map(|(_, shown)| shown.clone()).collect();
+        self.requests.extend((!shown.is_empty()).then_some(Request::Shown(shown)));
     }
 
     pub fn disconnected(&mut self, reason: &str) {
@@ -263,6 +265,7 @@ impl<W> Session<W> {
                     }
                     (self.overdue, self.trouble, self.excuse) = (false, None, None);
                     self.past.acknowledged(position);
+                    self.past.shown.retain(|&(after, _)| after >= seq);
                     self.past.has_unchecked |= time.is_none();
                     self.wake_acknowledged(&staged, &vouchers);
                 }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use plait_model::access::Allowance;
+use plait_model::access::{Allowance, Shown};
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::{Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time};
 use rustc_hash::FxHashMap;
 
 use super::losses::Losses;
 use crate::early::EarlyCut;
-use crate::wire::client::{Basis, Response};
+use crate::wire::client::{Basis, MOST_SHOWN, Response, Seq};
 
 /// Past this many logs, the pending dependencies give way to a whole cut.
 const COLLAPSE_AT: usize = 1024;
@@ -36,6 +36,8 @@ pub struct Past {
     time: Time,
     /// Shows that limited credentials came by that time honestly, to a site that has forgotten it.
     pub(super) allowance: Option<Allowance>,
+    /// Shows that they came by dependencies honestly. Each is needed until an operation after that number is acknowledged.
+    pub(super) shown: Vec<(Seq, Shown)>,
     /// Seen, and not yet named by any operation.
     pending: FxHashMap<(LaneId, LogId), Offset>,
     pending_whole: Option<Arc<Cut>>,
@@ -57,6 +59,7 @@ impl Default for Past {
             last: None,
             time: 0,
             allowance: None,
+            shown: Vec::new(),
             pending: FxHashMap::default(),
             pending_whole: None,
             named: FxHashMap::default(),
@@ -100,6 +103,24 @@ impl Past {
 
     pub(super) fn allow(&mut self, new: Allowance) {
         self.allowance = self.allowance.filter(|old| old.until > new.until).or(Some(new));
+    }
+
+    pub(super) fn keep_shown(&mut self, after: Seq, new: Shown) {
+        let Deps { positions, whole } = &new.deps;
+        // A view that is only read at is no dependency.
+        if whole.as_ref().is_some_and(|cut| self.floor.as_ref().is_none_or(|floor| !floor.covers(cut))) {
+            return;
+        }
+        let has = |old: &Position| {
+            positions.iter().any(|it| it.same_log(old) && it.end >= old.end)
+                || whole.as_ref().is_some_and(|cut| cut.contains(*old))
+        };
+        let has_all = |old: &Cut| whole.as_ref().is_some_and(|cut| cut.covers(old));
+        self.shown.retain(|(_, old)| {
+            !(old.deps.positions.iter().all(has) && old.deps.whole.as_deref().is_none_or(has_all))
+        });
+        self.shown.push((after, new));
+        self.shown.drain(..self.shown.len().saturating_sub(MOST_SHOWN));
     }
 
     /// A time above all that the session has seen or used, and no earlier than `clock`.
@@ -209,6 +230,7 @@ impl Past {
     pub(super) fn inherited(&self, mut unacknowledged: Deps) -> Past {
         let mut past = Past { last: None, ..self.clone() };
         past.basis.fresh = true;
+        past.shown.iter_mut().for_each(|(after, _)| *after = 0);
         unacknowledged.positions.extend(self.last);
         past.restore(unacknowledged);
         past

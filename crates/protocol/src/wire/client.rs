@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use plait_model::access::{Allowance, KeyId, Policy, Quota, SessionKey, Usage, Voucher};
+use plait_model::access::{Allowance, KeyId, Policy, Quota, SessionKey, Shown, Usage, Voucher};
 use plait_model::change::Payload;
+use plait_model::cut::EVERY_LOG;
 use plait_model::late::Fate;
 use plait_model::page::Pages;
 use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat, Voided};
@@ -13,7 +14,8 @@ use plait_model::retained::Claim;
 use plait_model::status::{Inventory, Status};
 use plait_model::topology::Lost;
 use plait_model::{
-    Change, Container, Cut, CutName, Deps, NodeId, Path, Piece, Position, SiteId, Time, Topology, View,
+    Change, Container, Cut, CutName, Deps, LaneCut, NodeId, Path, Piece, Position, SiteId, Time, Topology,
+    View,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +45,12 @@ pub enum Request {
     Ping,
     /// The latest that the session has been given.
     Allowance(Allowance),
+    /// What the session's next operations depend on in other containers, as earlier nodes have signed it.
+    Shown(Vec<Shown>),
 }
+
+/// How many proofs a [`Request::Shown`] may have.
+pub const MOST_SHOWN: usize = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
@@ -364,6 +371,22 @@ pub struct Response {
     pub view: Option<View>,
     /// The cut of an early read. `mark`, `ahead` and `view` then give only its published part.
     pub early: Option<EarlyCut>,
+    /// For a session with limited credentials, that the site has shown [`Self::beyond_its_container`].
+    pub proof: Option<Voucher>,
+}
+
+impl Response {
+    /// What it can make its session depend on in other containers: awaited writes, whole lanes or a whole cut.
+    pub fn beyond_its_container(&self) -> Deps {
+        let (lanes, logs) = (self.decided_by.iter().filter(|it| it.log == EVERY_LOG), self.decided_by.iter());
+        let lanes = Cut { lanes: lanes.map(|it| (it.lane, LaneCut::at(it.end))).collect(), ..Cut::default() };
+        let mut deps = Deps { positions: Vec::new(), whole: (!lanes.lanes.is_empty()).then(|| lanes.into()) };
+        if let Value::Nothing = self.value {
+            let positions = logs.filter(|it| it.log != EVERY_LOG).copied().collect();
+            deps.merge(Deps { positions, whole: self.view.as_ref().map(|view| view.cut.clone()) });
+        }
+        deps
+    }
 }
 
 impl From<Value> for Response {
@@ -376,6 +399,7 @@ impl From<Value> for Response {
             decided_by: Vec::new(),
             view: None,
             early: None,
+            proof: None,
         }
     }
 }

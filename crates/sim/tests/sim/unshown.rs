@@ -166,8 +166,8 @@ fn a_flush_outlasts_its_site_its_users_revocation_and_a_power_cut_where_it_was_c
     });
 }
 
-/// If it `moves`, it writes at a node that lacks the cut which it was shown.
-async fn derive_at_a_site_that_is_then_lost(sim: &Sim, moves: bool) {
+/// If it `moves`, it writes at a node that lacks the cut which it was shown. It waits for a token, or else `gathers` a whole cut.
+async fn derive_at_a_site_that_is_then_lost(sim: &Sim, moves: bool, gathers: bool) {
     // The sites exchange data, but no word of revocations or of what is published.
     sim.world().lose(|from, to, message| match message {
         Message::Errand { errand: Errand::Digest(digest), .. } => from.site == HERE && digest.is_published,
@@ -189,7 +189,10 @@ async fn derive_at_a_site_that_is_then_lost(sim: &Sim, moves: bool) {
         assert!(sim.vouch(HERE).await);
     }
     let mut reader = open_in_another_container(sim).await;
-    reader.wait_for(&kim.token().await.unwrap(), SOON).await.unwrap();
+    match gathers {
+        true => reader.session.await_site().await.unwrap(),
+        false => reader.wait_for(&kim.token().await.unwrap(), SOON).await.unwrap(),
+    }
     if moves {
         let ada = users::limited_to("ada".into(), "another".try_into().unwrap());
         reader = sim.open_as(node(0, 0), ada, Some(&reader), false).await.unwrap();
@@ -205,13 +208,17 @@ async fn derive_at_a_site_that_is_then_lost(sim: &Sim, moves: bool) {
 
 #[test]
 fn a_reader_in_another_container_lets_in_what_it_was_shown_at_a_site_that_is_lost() {
-    unsettled_case(&[THREE, THREE], async |sim| derive_at_a_site_that_is_then_lost(sim, false).await);
+    unsettled_case(&[THREE, THREE], async |sim| derive_at_a_site_that_is_then_lost(sim, false, false).await);
 }
 
 #[test]
-#[should_panic(expected = "the reader's write is held back")]
 fn a_limited_reader_that_moves_waits_behind_no_revoked_log() {
-    unsettled_case(&[THREE, THREE], async |sim| derive_at_a_site_that_is_then_lost(sim, true).await);
+    unsettled_case(&[THREE, THREE], async |sim| derive_at_a_site_that_is_then_lost(sim, true, false).await);
+}
+
+#[test]
+fn nor_does_one_that_depends_on_a_whole_cut() {
+    unsettled_case(&[THREE, THREE], async |sim| derive_at_a_site_that_is_then_lost(sim, true, true).await);
 }
 
 #[test]

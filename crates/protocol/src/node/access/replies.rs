@@ -1,5 +1,6 @@
 //! What the guard does with replies: it adds vouchers and allowances, settles quotas, redacts, and records outcomes.
 
+use plait_model::Deps;
 use plait_model::access::Allowance;
 
 use super::needs::Need;
@@ -40,6 +41,12 @@ impl Guard {
             if self.ceiling.has_outgrown(cx, client.allowed) {
                 client.allowed = self.ceiling.height(cx);
                 allowance = signer().map(|signer| signer.allow(client.allowed));
+            }
+            if let Reply::Done { result: Ok(response), .. } = reply {
+                // A pinned view is the client's own word.
+                let is_shown = |deps: &Deps| !deps.is_empty() && cx.cuts.known.satisfies(deps);
+                let deps = Some(response.beyond_its_container()).filter(is_shown);
+                response.proof = deps.and_then(|deps| Some(signer()?.show(&deps)));
             }
         }
         match reply {

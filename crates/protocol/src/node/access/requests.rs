@@ -3,14 +3,14 @@
 use super::audit;
 use super::needs::{self, Need};
 use super::quota::Decision;
-use super::{Guard, Sequel, is_catching_up};
+use super::{Guard, Sequel, is_catching_up, vouchers};
 use crate::Error;
 use crate::node::context::Context;
 use crate::node::home::Home;
 use crate::node::io::{AuditEvent, ConnId};
 use crate::node::refusal::Refusal;
 use crate::node::round::voter::Voter;
-use crate::wire::client::{Op, Reply, Request};
+use crate::wire::client::{MOST_SHOWN, Op, Reply, Request};
 
 /// What the guard makes of a request.
 enum Verdict {
@@ -156,6 +156,11 @@ impl Guard {
             Request::Allowance(allowance) => {
                 client.unproven = Some(allowance);
                 Verdict::Handled
+            }
+            Request::Shown(mut shown) => {
+                shown.truncate(MOST_SHOWN);
+                shown.retain(|it| vouchers::was_shown(policy, it));
+                Verdict::Pass(Request::Shown(shown))
             }
             Request::Hello(_) | Request::Lease(..) | Request::Ping => Verdict::Pass(request),
         }

@@ -3,10 +3,10 @@
 //! No read takes an extent from a client, but a rename or a commit writes extents into a record. So the
 //! node vouches for each block that it shows such a session, and takes back only blocks with a voucher.
 
-use plait_model::access::{Allowance, Policy, Secret, Voucher};
+use plait_model::access::{Allowance, Policy, Secret, Shown, Voucher};
 use plait_model::ids::SECOND;
 use plait_model::query::File;
-use plait_model::{Container, Piece, Time};
+use plait_model::{Container, Deps, Piece, Time};
 
 use crate::wire::client::{Op, Value};
 
@@ -26,6 +26,10 @@ impl<'a> Signer<'a> {
 
     pub fn allow(&self, until: Time) -> Allowance {
         self.secret.allow(until)
+    }
+
+    pub fn show(&self, deps: &Deps) -> Voucher {
+        self.secret.show(deps)
     }
 
     pub fn vouch(&self, pieces: &[Piece]) -> Vec<Voucher> {
@@ -52,6 +56,11 @@ impl<'a> Signer<'a> {
     }
 }
 
+/// Whether some node has signed it.
+pub fn was_shown(policy: &Policy, shown: &Shown) -> bool {
+    policy.secrets.iter().rev().any(|secret| secret.show(&shown.deps) == shown.proof)
+}
+
 /// Whether each block that the operation names comes with a voucher for `container`, in order.
 pub fn are_sound(policy: &Policy, container: &Container, op: &Op) -> bool {
     let mut vouchers = op.vouchers.iter();
@@ -65,4 +74,22 @@ pub fn are_sound(policy: &Policy, container: &Container, op: &Op) -> bool {
         // The next block most likely has the same one.
         found.inspect(|&at| secrets.swap(0, at)).is_some()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use plait_model::{LaneId, Position};
+
+    use super::*;
+
+    #[test]
+    fn a_proof_holds_only_for_what_was_shown() {
+        let upto = |end| Deps { positions: vec![Position { lane: LaneId(1), log: 1, end }], whole: None };
+        let secret = Secret { made: 0, key: [7; 32] };
+        let (policy, proof) =
+            (Policy { secrets: [secret].into(), ..Policy::default() }, secret.show(&upto(5)));
+        assert!(was_shown(&policy, &Shown { deps: upto(5), proof }));
+        assert!(!was_shown(&policy, &Shown { deps: upto(6), proof }));
+        assert!(!was_shown(&Policy::default(), &Shown { deps: upto(5), proof }));
+    }
 }

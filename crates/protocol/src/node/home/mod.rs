@@ -176,6 +176,10 @@ impl Home {
             (Request::Lease(claim, age), Some(_)) => {
                 self.leases.renew(cx, conn, client.principal.name.clone(), claim, age)
             }
+            (Request::Shown(shown), Some((session, container))) => {
+                self.writes.open_log(conn, *session, container, &client.principal);
+                self.writes.was_shown(conn, shown)
+            }
             (Request::Resume, Some(_)) => self.submit(cx, conn, Turn::Resume),
             (Request::Call { id, basis, call }, Some(_)) => self.call(cx, voter, (conn, id), basis, call),
             (Request::Cancel(id), Some(_)) => self.cancel((conn, id)..=(conn, id)),

@@ -194,7 +194,8 @@ impl Shortcut {
             step = next;
         }
         match step {
-            Step::Done(result) => {
+            // The guard signs a dependency on whole lanes.
+            Step::Done(result) if !reading.rests_on_whole_lanes() => {
                 let id = reading.caller.1;
                 Taken::Answered(Reply::Done { id, result: result.map(|value| reading.respond(value)) })
             }

@@ -23,6 +23,8 @@ const PROMPT: Duration = ms(2);
 
 pub struct Writer {
     pub log: Log,
+    /// What its earlier nodes had shown it, until its first write.
+    pub shown: Deps,
     pub bulk: bool,
     allowance: f64,
     metered: Now,
@@ -51,6 +53,7 @@ impl Writer {
     pub fn new(log: Log) -> Self {
         Self {
             log,
+            shown: Deps::default(),
             bulk: false,
             allowance: BURST,
             metered: Now::ZERO,

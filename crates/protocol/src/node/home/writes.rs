@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use plait_model::access::Shown;
 use plait_model::retained::Claim;
-use plait_model::{Change, Container, Cut, Deps, LaneId, NodeId, Offset, SessionId};
+use plait_model::{Change, Container, Cut, Deps, LaneId, NodeId, Offset, SessionId, Time};
 
 use super::borrowing;
 use super::clock::RECENT;
@@ -140,6 +141,13 @@ impl Writes {
         });
     }
 
+    /// Keeps what a session has proved that it was shown, for its next write.
+    pub fn was_shown(&mut self, conn: ConnId, shown: Vec<Shown>) {
+        let Some(writer) = self.writers.get_mut(&conn) else { return };
+        writer.shown = Deps::default();
+        shown.into_iter().for_each(|it| writer.shown.merge(it.deps));
+    }
+
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &Roundup) {
         let own = self.authors.each_ref().map(|author| (author.lane, author.sealed()));
         self.uploads.receive(cx, own, from, message);
@@ -184,6 +192,9 @@ impl Writes {
         self.holding_back |= writer.held_back;
         writer.note_arrival(cx.now);
         let barred = writer.barred.take_if(|(barred, _)| *barred == seq);
+        if barred.is_none() {
+            bear_witness(cx, author, &writer.log, op.time, std::mem::take(&mut writer.shown));
+        }
         let appended = barred
             .map_or(Ok(()), |(_, refusal)| Err(refusal))
             .and_then(|()| check_room(cx, self.full_since, &writer.log, &op))
@@ -268,6 +279,28 @@ impl Writes {
             held_off.for_each(|(&conn, _)| cx.reply(conn, Reply::Busy));
         }
     }
+}
+
+/// If the node lacks what another has `shown` the session, an empty log depends on that in the node's own name.
+/// It travels with the session's writes, and so tells every site that they may show.
+fn bear_witness(cx: &mut Context, author: &mut Author, of: &Log, time: Time, shown: Deps) {
+    if cx.cuts.known.satisfies(&shown) {
+        return;
+    }
+    let mut log = Log {
+        conn: ConnId::MAX,
+        id: author.new_log(),
+        container: of.container.clone(),
+        principal: of.principal.clone(),
+        opening: Some(Deps::default()),
+        is_limited: false,
+        mid_change: false,
+        eager: false,
+        ..*of
+    };
+    let op = Op { time, deps: shown, ..Op::default() };
+    let claims = borrowing::claims_of(&op, &cx.floor.pledge.bar);
+    _ = author.append(cx, &mut log, op, &claims);
 }
 
 fn check_room(cx: &Context, full_since: Option<Now>, log: &Log, op: &Op) -> Result<(), Refusal> {
