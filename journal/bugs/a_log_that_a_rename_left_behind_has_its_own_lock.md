@@ -6,7 +6,8 @@
 
 **Cause.** The append is older than the last write that the rename took, so it may pass for the rotated file's beginning.
 
-**Fix.** None. The file that stayed could take another identity once the rename shows. A holder that locked it before that would then be
-missed after the next rename, and two holders are worse than a wait.
+**Fix.** None. A trail of its own for the file that stayed was built, as if it had been renamed to its own path. This case passed, and an earlier holder's lock
+still covers that trail. But a third site that had not seen the rotation then renamed the locked file, with another trail, and a second lock was granted.
+Two holders are worse than a wait. `a_lock_on_a_log_that_a_rename_left_behind_follows_a_concurrent_rename` now shows that.
 
 **Test.** The case of this name, which is expected to fail.

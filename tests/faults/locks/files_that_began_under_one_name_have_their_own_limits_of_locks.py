@@ -1,4 +1,3 @@
-# xfail
 """Five files are each written as `tmp` and renamed. A mount then locks 900 ranges in each, which is within
 "4,096 locks, with 1,024 ranges in each". In the control each has a temporary name of its own."""
 

@@ -160,7 +160,8 @@ impl<W> Session<W> {
         waiter: W,
     ) -> Option<(CallId, Version)> {
         let holding = self.locks.holdings.get(&key);
-        let spans = holding.map_or(0, |_| self.locks.telling(key).held.len());
+        let held = holding.map_or(Vec::new(), |_| self.locks.telling(key).held);
+        let (spans, of_file) = (held.len(), held.iter().filter(|span| span.of == want.of).count());
         let result = match holding {
             _ if self.ended.is_some() => Err(self.ended.clone()?),
             Some(holding) if holding.is_lost && !holding.held.is_empty() => Err(Error::LockLost),
@@ -169,9 +170,12 @@ impl<W> Session<W> {
             {
                 Ok(Outcome::Response(Box::new(Value::Lock(Ruling::Again).into())))
             }
-            _ if spans >= MOST_SPANS || (holding.is_none() && self.locks.is_full(key.kind)) => {
+            _ if spans >= MOST_SPANS => Err(Error::Invalid(format!(
+                "a session may hold {MOST_SPANS} ranges in the files that began at one path"
+            ))),
+            _ if of_file >= MOST_SPANS_OF_A_FILE || (holding.is_none() && self.locks.is_full(key.kind)) => {
                 Err(Error::Invalid(format!(
-                    "a session may hold {MOST_LOCKS} locks, with {MOST_SPANS} ranges in each"
+                    "a session may hold {MOST_LOCKS} locks, with {MOST_SPANS_OF_A_FILE} ranges in each"
                 )))
             }
             _ => {

@@ -13,10 +13,12 @@ use crate::ms;
 
 /// A holder that a voter has not heard from for this long may lose its lock to another.
 pub const LEASE: Duration = ms(10_000);
-/// The most locks that a session may hold on files, and again on names, and the most spans in each. A mount takes two for a file.
+/// The most locks that a session may hold on files, and again on names. A mount takes two for a file.
 pub const MOST_LOCKS: usize = 8192;
-/// The files that began at one path share a key, and so its spans.
-pub const MOST_SPANS: usize = 4096;
+/// The most spans that it may hold in one file.
+pub const MOST_SPANS_OF_A_FILE: usize = 4096;
+/// The most under one key, which the files that began at one path share. Every call about the key carries them all.
+pub const MOST_SPANS: usize = 4 * MOST_SPANS_OF_A_FILE;
 
 /// Locks of different kinds never conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
