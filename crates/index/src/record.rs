@@ -403,6 +403,10 @@ impl<'a, 'b> Records<'a, 'b> {
                 // The partner has a row of its own, which counts as unseen.
             } else if let Some(record) = record.as_mut().filter(|record| !record.is_hollow) {
                 record.resent.push(position);
+                if matches!(record.change, Change::Truncate { size: 0 }) && record.seen.is_none() {
+                    record.seen =
+                        self.cursor.row().and_then(|row| Record::decode(key, position, row.1)?.seen);
+                }
                 record.partners.extend(partner);
             } else if let Some(mut copy) =
                 self.cursor.row().and_then(|row| Record::decode(key, position, row.1))

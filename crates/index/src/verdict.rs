@@ -57,6 +57,7 @@ struct Descent {
 struct Last {
     key: OrderKey,
     applies: bool,
+    counts: bool,
     /// The bytes of the file that it decides.
     decides: Range<u64>,
     /// Where its file began, if it says so.
@@ -68,6 +69,7 @@ impl Descent {
     fn applies(&mut self, record @ Record { key, change, .. }: &Record) -> bool {
         match self.last.take() {
             Some(last) if last.key == *key => {
+                self.take_seen(record, last.counts);
                 return self.last.insert(Last { is_seen: record.is_among(&self.seen), ..last }).applies;
             }
             Some(Last { decides, born, .. }) if !decides.is_empty() => match born {
@@ -115,15 +117,19 @@ impl Descent {
         }
         let begins = matches!(change, Change::Put { attrs, .. } if attrs.kind == Kind::File);
         let (born, is_seen) = (record.to_file.or(begins.then_some(*key)), record.is_among(&self.seen));
-        self.last = Some(Last { key: *key, applies, decides, born, is_seen });
+        self.last = Some(Last { key: *key, applies, counts, decides, born, is_seen });
         if record.clears && counts {
             self.clearing = record.to_file.map(|born| (born, *key));
         }
+        self.take_seen(record, counts);
+        applies
+    }
+
+    fn take_seen(&mut self, record: &Record, counts: bool) {
         if let Some(seen) = record.seen.as_ref().filter(|_| counts) {
             self.seen.extend(seen.iter());
             keep_highest(&mut self.seen);
         }
-        applies
     }
 
     fn patch(&mut self, born: OrderKey, written: Range<u64>, stencil: &Stencil) {

@@ -9,7 +9,7 @@ use plait_model::change::Verb;
 use plait_model::codec::Damaged;
 use plait_model::ids::DAY;
 use plait_model::query::Voided;
-use plait_model::{Change, OrderKey, Position, Retained, Time};
+use plait_model::{Change, Cut, OrderKey, Position, Retained, Time};
 use rustc_hash::FxHashMap;
 
 use crate::absent::Absent;
@@ -160,6 +160,22 @@ pub fn keeps_its_file(
         cursor.advance()?;
     }
     Ok(record::has_beginning(table, name, born, absent, |_| true)?.0)
+}
+
+/// Whether the change at `write` may be void only because what began its file is `absent`. It then takes nothing from
+/// the file before that one.
+pub fn may_be_astray(
+    table: &dyn Table,
+    name: &[u8],
+    (absent, floor): (Absent, &Cut),
+    born: OrderKey,
+    write: OrderKey,
+) -> Result<bool> {
+    if absent.is_empty() || record::has_beginning(table, name, born, absent, |_| true)?.0 {
+        return Ok(false);
+    }
+    let ends = final_ends(table, name, absent)?;
+    Ok(!ends.iter().any(|(end, at)| floor.contains(*at) && end.voids(born, false, write)))
 }
 
 impl Voids {

@@ -210,12 +210,13 @@ pub enum Amendment {
         pieces: Vec<Piece>,
         stencil: Box<Stencil>,
     },
-    /// Truncates to nothing. The appends up to these positions, which its writer saw in the file, lose their
-    /// bytes even if it turns out void. Only releases before 0.5.0 wrote it.
+    /// Truncates to nothing. The appends up to these positions, which were seen in the file, lose their bytes even
+    /// if it turns out void. A node stores it as a copy of a plain truncation, once the floor has that.
     Empty {
         seen: Vec<Position>,
     },
-    /// Truncates to nothing, and lets even appends by path be freed, unless a record is known that makes it void.
+    /// Truncates to nothing, and asks the home node to follow that with an [`Self::Empty`]. Releases 0.5.0 to 0.7.0
+    /// stored it as it is, which lets appends by path be freed unless a record is known that makes it void.
     Clear,
 }
 

@@ -1,4 +1,3 @@
-# xfail
 """A job starts a log over with a put, and its machine (the job and its node) hangs with that put on its
 way, for longer than the retention window. Meanwhile another job appends to the log, and `truncate -s 0` in
 a mount empties it. When the machine goes on, the put sorts before the append and makes the truncation

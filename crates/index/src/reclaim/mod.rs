@@ -28,6 +28,7 @@ use crate::record::Record;
 use crate::table::{Frontier, Table};
 use crate::tuning::Tuning;
 use crate::verdict::Judge;
+use crate::voided;
 
 /// One survey of a table.
 pub struct Inquiry<'a> {
@@ -58,6 +59,17 @@ impl Inquiry<'_> {
     /// Readies a record to be judged. A site gives up no version for one whose bytes it lacks.
     fn examine(&self, name: &[u8], mut record: Record) -> Result<Record> {
         record.look_for(self.table, name, self.absent())?;
+        if let Some(born) = record.to_file.filter(|_| record.seen.is_some())
+            && voided::may_be_astray(
+                self.table,
+                name,
+                (self.absent(), &self.retained.floor),
+                born,
+                record.key,
+            )?
+        {
+            record.seen = None;
+        }
         Ok(record)
     }
 

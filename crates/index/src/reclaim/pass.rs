@@ -74,8 +74,8 @@ impl Pass {
             if key::is_part(key) {
                 return Ok(key != PRUNED_BY && !self.dead_in_parts.contains(key::record_of_part(key)));
             }
-            let Some((record, position)) = Record::in_row(key, value)? else { return Ok(true) };
-            let record = inquiry.examine(key::name_of(key), record)?;
+            let Some((mut record, position)) = Record::in_row(key, value)? else { return Ok(true) };
+            record.look_for(inquiry.table, key::name_of(key), inquiry.absent())?;
             let matters = judge.matters(key::name_of(key), &record, position);
             // A record and its parts go together.
             let stays = if record.in_parts { !self.dead_in_parts.contains(key) } else { matters };

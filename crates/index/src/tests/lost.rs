@@ -96,6 +96,27 @@ fn emptying_a_file_without_its_bytes_frees_no_append_to_the_one_before_it() {
 }
 
 #[test]
+fn a_truncation_takes_appends_only_by_its_second_copy() {
+    for (first, second) in [(2, 3), (3, 2)] {
+        let (mut s, born) = (script(), key(2, 0));
+        s.write(0, 1, "f", append(100, 4));
+        s.write(0, 2, "f", put(vec![data(200, 4)]));
+        let seen = vec![s.write(0, 4, "f", append(300, 4))];
+        s.try_write(first, key(5, 9), "f", &Change::Truncate { size: 0 }.to_file(born)).unwrap();
+        assert_eq!(kept(&s, &[200], &[]), [100, 300]);
+        s.try_write(second, key(5, 9), "f", &Change::ToFile { born, amendment: Amendment::Empty { seen } })
+            .unwrap();
+        assert_eq!(kept(&s, &[200], &[]), [100, 300]);
+        assert_eq!(kept(&s, &[], &[loss_of(200)]), [100, 300]);
+        assert_eq!(kept(&s, &[], &[]), [0; 0]);
+        s.write(4, 3, "f", put(vec![data(400, 4)]));
+        assert_eq!(s.now().blocks("f"), Some(vec![400]));
+        assert_eq!(kept(&s, &[], &[]), [400]);
+        assert_eq!(kept(&s, &[500], &[]), [400]);
+    }
+}
+
+#[test]
 fn a_put_whose_bytes_are_lost_yields_to_a_file_but_never_to_nothing() {
     let (mut s, lost) = (script(), [loss_of(200)]);
     s.write(0, 1, "f", put(vec![data(100, 4)]));

@@ -32,8 +32,12 @@ impl OwnReads {
         (self.asked, self.awaited) = (Some((id, container, at, read)), Some(id));
     }
 
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.awaited == Some(id)
+    }
+
     pub fn finish(&mut self, id: CallId, result: Result<Response, Error>) {
-        if self.awaited == Some(id) {
+        if self.awaits(id) {
             self.answered = Some((id, result));
         }
     }

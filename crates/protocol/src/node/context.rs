@@ -65,7 +65,9 @@ pub struct Context {
     pub policy_digest: u64,
     pub lookout: Lookout,
     pub floor: Floor,
+    /// Of the snapshots, and of truncated files.
     pub own_reads: OwnReads,
+    pub own_stats: OwnReads,
     pub disk: Ledger,
     pub seals: Seals,
     pub wan: Wan,
@@ -127,6 +129,7 @@ impl Context {
             policy: Arc::new(setup.disk.policy),
             floor: Floor::new(setup.retention, pledged.pledge),
             own_reads: OwnReads::default(),
+            own_stats: OwnReads::default(),
             disk,
             seals: Seals::default(),
             wan: Wan::default(),
@@ -276,6 +279,10 @@ impl Context {
 
     pub fn finish(&mut self, (conn, id): Caller, result: Result<Response, Error>) {
         match conn {
+            caller::OWN if self.own_stats.awaits(id) => {
+                self.own_stats.finish(id, result);
+                self.wake_now();
+            }
             caller::OWN => self.own_reads.finish(id, result),
             _ => self.reply(conn, Reply::Done { id, result }),
         }

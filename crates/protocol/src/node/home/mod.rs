@@ -6,6 +6,7 @@ mod asker;
 mod bereaved;
 mod borrowing;
 mod budget;
+mod clearings;
 mod clock;
 mod errands;
 mod fetcher;
@@ -294,7 +295,9 @@ impl Home {
         }
         self.writes.advance(cx, keepers, voter);
         self.locks.settle(cx, voter, self.writes.sealed(), |conn| self.writes.appended(conn));
-        if let Some((id, container, at, read)) = cx.own_reads.asked.take() {
+        for (id, container, at, read) in
+            cx.own_reads.asked.take().into_iter().chain(cx.own_stats.asked.take())
+        {
             let reading =
                 Reading::new((caller::OWN, id), container, Basis::default(), None, at, read, cx.now);
             self.reads.begin(cx, voter, reading.into());

@@ -9,6 +9,7 @@ use plait_model::retained::Claim;
 use plait_model::{Change, Container, Cut, Deps, LaneId, NodeId, Offset, SessionId, Time};
 
 use super::borrowing;
+use super::clearings::{self, Clearings};
 use super::clock::RECENT;
 use super::share::Share;
 use super::uploads::Uploads;
@@ -49,6 +50,7 @@ pub struct Writes {
     holding_back: bool,
     share: Share,
     uploads: Uploads,
+    clearings: Clearings,
 }
 
 impl Writes {
@@ -66,6 +68,7 @@ impl Writes {
             holding_back: false,
             share: Share::default(),
             uploads: Uploads::default(),
+            clearings: Clearings::default(),
         }
     }
 
@@ -124,20 +127,9 @@ impl Writes {
         principal: &Principal,
     ) {
         self.writers.entry(conn).or_insert_with(|| {
-            let (id, credential) = (self.authors[0].new_log(), &principal.credential);
-            let principal = Arc::new(principal.bearer());
-            Writer::new(Log {
-                conn,
-                id,
-                session,
-                container: container.clone(),
-                principal,
-                opening: Some(Deps::default()),
-                has_unchecked: false,
-                is_limited: credential.terms.grants.is_some(),
-                mid_change: false,
-                eager: false,
-            })
+            let (id, bearer) = (self.authors[0].new_log(), Arc::new(principal.bearer()));
+            let is_limited = principal.credential.terms.grants.is_some();
+            Writer::new(Log { is_limited, ..Log::new(conn, id, session, container.clone(), bearer) })
         });
     }
 
@@ -175,7 +167,7 @@ impl Writes {
         }
     }
 
-    pub fn write(&mut self, cx: &mut Context, conn: ConnId, op: Op) {
+    pub fn write(&mut self, cx: &mut Context, conn: ConnId, mut op: Op) {
         let (own_lanes, seq, has_waited) = (self.lanes(), op.seq, self.has_waited(cx.now));
         let is_fresh = |claim: &Claim| self.uploads.are_fresh(claim, &own_lanes);
         let is_open = |writer: &&mut Writer| !writer.discarding && !writer.is_dismissed;
@@ -195,13 +187,18 @@ impl Writes {
         if barred.is_none() {
             bear_witness(cx, author, &writer.log, op.time, std::mem::take(&mut writer.shown));
         }
+        let mut cleared = Vec::new();
         let appended = barred
             .map_or(Ok(()), |(_, refusal)| Err(refusal))
             .and_then(|()| check_room(cx, self.full_since, &writer.log, &op))
             .and_then(|()| writer.thrift.admit(cx, &op, writer.log.mid_change))
+            .map(|()| cleared = clearings::make_plain(&writer.log, &mut op))
             .and_then(|()| append(cx, is_fresh, author, borrowers, &mut writer.log, op));
         match appended {
-            Ok(()) => writer.appended = seq,
+            Ok(()) => {
+                writer.appended = seq;
+                cleared.into_iter().for_each(|it| self.clearings.note(author, &writer.log, it));
+            }
             Err(Refusal { error, elsewhere }) => {
                 let elsewhere = elsewhere && !(has_waited && matches!(error, Error::Unavailable(_)));
                 (writer.discarding, writer.refusal) = (true, Some(Reply::Refused { seq, error, elsewhere }));
@@ -225,6 +222,7 @@ impl Writes {
         self.is_outrun = self.authors.iter().any(|it| keepers.get(it.lane).is_some_and(Keeper::is_outrun));
         let (clock, is_guess) = (voter.clock(cx), !voter.is_in_touch(cx, RECENT));
         let time = cx.is_caught_up().then_some(cx.cuts.known.time);
+        self.clearings.advance(cx, &mut self.authors[0]);
         for which in 0..self.authors.len() {
             let Some(keeper) = keepers.get_mut(self.authors[which].lane) else { continue };
             self.borrowers[which].sealed(keeper.sealed());
