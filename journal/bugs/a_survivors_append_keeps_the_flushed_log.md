@@ -12,4 +12,4 @@ undone](a_flushed_file_outlasts_a_lost_rewrite_and_its_rename.md). But nobody at
 The price is that a new file which the lost site began there by an append or at an offset joins the old one, as it does if the
 rename's own record is lost.
 
-**Test.** The case of this name. With `rm` it shows [an open bug](a_rotated_log_keeps_what_was_flushed.md).
+**Test.** The case of this name. With `rm` or `put` it tests [another bug](a_rotated_log_keeps_what_was_flushed.md).

@@ -7,7 +7,7 @@
 
 **Cause.** A log that is stuck offers only its first need, so `due` in `round/status.rs` knows the lane no further.
 
-**Fix.** None yet. To try: the tracker keeps the furthest offset that any need names in each lane, and offers that while a log is
-stuck. `due` should use it only for lanes that a listed log awaits, or logs that never show would raise alarms.
+**Fix.** The tracker keeps the furthest position that a log's needs name in each lane. In thorough rounds it offers those of up to eight lanes that the first
+need awaits, which changes the wire. `due` uses them only for listed logs, so those that never show raise no alarm. A log that waits for several lanes still takes a declaration for each.
 
-**Test.** The test of this name in `crates/sim/tests/sim/operations.rs`, which is expected to fail.
+**Test.** The test of this name in `crates/sim/tests/sim/operations.rs`.

@@ -132,6 +132,8 @@ pub struct HeldBack {
     pub node: String,
     pub lane: String,
     pub log: u64,
+    /// Absent while the site works that out, and for a client that may not read it.
+    pub container: Option<String>,
     pub at: u64,
     /// How long this cutter has seen it stand there.
     pub held_s: f64,
@@ -140,6 +142,13 @@ pub struct HeldBack {
     pub lacks: Vec<Missing>,
     /// Empty while the site works that out.
     pub waits_for: Vec<Awaited>,
+}
+
+impl HeldBack {
+    /// Whether it waits for records or bytes of this lane.
+    pub fn awaits(&self, lane: &str) -> bool {
+        self.waits_for.iter().any(|it| it.lane == lane) || self.lacks.iter().any(|it| it.lane == lane)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

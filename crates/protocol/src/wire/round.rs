@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use plait_model::access::{Bearer, Policy};
 use plait_model::cut::Elsewhere;
 use plait_model::ranges::LaneRanges;
-use plait_model::{Cut, CutName, Deps, LaneId, LogId, NodeId, Offset, Ranges, ShardId, SiteId, Time};
+use plait_model::{
+    Container, Cut, CutName, Deps, LaneId, LogId, NodeId, Offset, Position, Ranges, ShardId, SiteId, Time,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::early::EarlyCut;
@@ -220,6 +222,8 @@ pub struct Offer {
     pub needs: Vec<(LogId, Need)>,
     /// If given, no other log that the cut holds back may move. Their needs are left out, and lie within that cut's `upto`.
     pub only: Option<Vec<LogId>>,
+    /// How far a log's later needs go into the lanes that its first waits for.
+    pub furthest: Vec<(LogId, Position)>,
 }
 
 /// What a cut must have before it takes a log's chunks between two batch boundaries.
@@ -232,8 +236,8 @@ pub struct Need {
     /// Credentials that must not be revoked.
     pub unchecked: Option<Box<Bearer>>,
     pub borrowed: Option<Box<Borrowed>>,
-    /// A checksum of the name of the log's container, if the chunk shows it.
-    pub container: Option<u32>,
+    /// The log's container, if the chunk shows it.
+    pub container: Option<Container>,
     /// See [`plait_model::batch::BatchIndex::unproven`].
     pub is_unproven: bool,
     /// Enough of the id of the log's session to tell it from others, if the chunk shows it.

@@ -109,7 +109,6 @@ fn declaring_a_range_lost_releases_the_logs_that_wait_for_it() {
 }
 
 #[test]
-#[should_panic(expected = "another round")]
 fn one_declaration_releases_all_that_waits_for_a_lane() {
     for is_large in [true, false] {
         case(&[THREE, THREE], async move |sim| {

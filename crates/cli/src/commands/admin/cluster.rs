@@ -199,6 +199,11 @@ impl Cluster {
         reached.map(|reached| reached.session.clone()).with_context(|| format!("{site} did not answer"))
     }
 
+    pub async fn session_in(&self, site: &str, container: &str) -> Result<Session> {
+        let site = self.written().site_named(site).with_context(|| format!("there is no site {site:?}"))?;
+        connect_in(&self.dir, site, container).await
+    }
+
     /// A session at the site, or else at another that hears it, perhaps by its gateways.
     pub async fn way_to(&self, site: &Site) -> Result<Session> {
         if let Ok(own) = self.session(&site.name) {
@@ -250,10 +255,14 @@ impl Cluster {
 
 /// Opens an administrative session at one site.
 pub async fn connect(dir: &Path, site: &Site) -> Result<Session> {
+    connect_in(dir, site, ANY_CONTAINER).await
+}
+
+async fn connect_in(dir: &Path, site: &Site, container: &str) -> Result<Session> {
     let mut config = ClientConfig::load(&deploy::admin_file(dir, &site.name))?;
     // The file lists the nodes that the site began with.
     config.nodes = site.members().map(|(_, member)| member.address.clone()).collect();
-    remote::connect(&config, ANY_CONTAINER, PATIENCE).await
+    remote::connect(&config, container, PATIENCE).await
 }
 
 async fn reach(dir: &Path, site: &Site) -> Result<Reached> {

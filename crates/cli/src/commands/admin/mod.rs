@@ -5,6 +5,7 @@ mod changes;
 mod cluster;
 mod everyone;
 mod keys;
+mod last_views;
 mod nodes;
 mod proof;
 mod sites;
@@ -123,7 +124,7 @@ pub enum Command {
         /// Only the missing range that starts here
         #[arg(long, value_name = "OFFSET")]
         start: Option<u64>,
-        /// Give them up even if a node that may hold a copy does not answer
+        /// Give them up even if a node that may hold a copy does not answer, or no snapshot can be taken first
         #[arg(long)]
         force: bool,
         #[command(flatten)]

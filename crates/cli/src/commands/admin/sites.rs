@@ -11,7 +11,7 @@ use plait_model::{LaneId, Ranges, SiteId, Topology};
 use plait_net::deploy::Deployment;
 
 use super::cluster::{self, Cluster};
-use super::{Confirm, proof};
+use super::{Confirm, last_views, proof};
 use crate::commands::status::held_back;
 use crate::interrupt::unless_interrupted;
 use crate::show;
@@ -125,13 +125,7 @@ pub async fn declare_lost(
         for absent in down.chain(status.links.iter().filter(|link| !link.reachable).map(|link| &link.site)) {
             show::line(format_args!("{} does not hear {absent}, which may still hold a copy", status.site))?;
         }
-        let waits = |log: &&HeldBack| {
-            log.waits_for
-                .iter()
-                .map(|it| &it.lane)
-                .chain(log.lacks.iter().map(|it| &it.lane))
-                .any(|it| *it == name)
-        };
+        let waits = |log: &&HeldBack| log.awaits(&name);
         match status.held_back.iter().filter(waits).count() {
             0 => show::line(format_args!("no log at {} waits for this lane", status.site))?,
             count => show::line(format_args!(
@@ -150,6 +144,7 @@ pub async fn declare_lost(
         cluster.agreed()?;
     }
     let lost = proof::loss(&cluster, ranges.iter().map(|range| (lane, range)).collect(), force).await?;
+    last_views::keep(&cluster, lane, force).await?;
     topology.lost.extend(lost.iter().cloned());
     let lost: LaneRanges = lost.into_iter().map(|lost| (lane, lost.range)).collect();
     cluster.change(topology).await?;

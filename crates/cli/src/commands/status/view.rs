@@ -177,6 +177,7 @@ mod tests {
             node: "brisk-1".into(),
             lane: "b".into(),
             log: 7,
+            container: None,
             at: 300,
             held_s: 12.2,
             lacks: Vec::new(),

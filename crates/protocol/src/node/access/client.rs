@@ -177,8 +177,11 @@ impl Client {
         }
     }
 
-    /// A status names no container, but it may name other clients.
+    /// A status may name other clients, and their containers.
     pub fn redact(&self, status: &mut Status) {
+        for log in &mut status.held_back {
+            log.container.take_if(|container| !self.may_read(container));
+        }
         for log in status.unshown.iter_mut().filter(|log| self.is_limited() && log.principal != self.who.name)
         {
             log.principal = "another client".into();

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use plait_model::access::Policy;
 use plait_model::batch::{BatchIndex, Opener, Part};
-use plait_model::{Container, Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time, codec};
+use plait_model::{Container, Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time};
 
 use super::borrowed::borrowed_by;
 use crate::wire::round::{Need, NeedKind, Offer};
@@ -20,6 +20,8 @@ const MOST_PER_LOG: usize = 128;
 const STUCK_AFTER: u32 = 8;
 /// A need with more dependencies is not sent in every round: it waits here until a cut satisfies them.
 const MOST_OFFERED: usize = 4096;
+/// So many of the lanes that a log waits for are followed beyond its first need.
+const MOST_FURTHER: usize = 8;
 /// After this many, a brief offer leaves the log out.
 const LEFT_OUT_AFTER: u32 = 2;
 /// A brief offer looks at so many of the resting logs, in turn.
@@ -51,7 +53,7 @@ pub fn needs_of(
         } else {
             Some(chunk.container.as_bytes())
         };
-        let container = container.map(codec::checksum);
+        let container = container.and_then(|name| str::from_utf8(name).ok()?.try_into().ok());
         let (from, end, deps) = (range.start, range.end, chunk.deps.clone());
         let is_unproven = index.unproven.binary_search(&chunk.log).is_ok();
         Some((
@@ -91,10 +93,16 @@ struct Queue {
     offers_without_progress: u32,
     /// How far batches have cleared the log.
     cleared: Offset,
+    /// For each lane, the furthest position that a need has named, even one that is no longer held here.
+    furthest: BTreeMap<LaneId, Position>,
 }
 
 impl Queue {
     fn push(&mut self, need: Need) {
+        for &position in &need.deps.positions {
+            let furthest = self.furthest.entry(position.lane).or_insert(position);
+            *furthest = std::cmp::max_by_key(*furthest, position, |it| it.end);
+        }
         let crowded = self.needs.len() >= MOST_PER_LOG;
         match self.needs.back_mut() {
             Some(last) if last.kind == NeedKind::Unfinished && need.kind != NeedKind::Unknown => {
@@ -129,6 +137,12 @@ impl Queue {
             borrowed.is_undecided = awaits_clearing && !borrowed.is_uncleared;
         }
         offered
+    }
+
+    /// How far later needs go into the lanes that the first waits for.
+    fn further(&self) -> impl Iterator<Item = Position> {
+        let first = self.needs.front().into_iter().flat_map(|need| &need.deps.positions).take(MOST_FURTHER);
+        first.filter_map(|it| self.furthest.get(&it.lane).copied().filter(|furthest| furthest.end > it.end))
     }
 
     fn is_stuck(&self) -> bool {
@@ -222,9 +236,10 @@ impl Tracker {
     /// Has the needs read again of each log that has one in `lost`. They may come from records that no longer count.
     pub fn forget(&mut self, lost: &Range<Offset>) {
         self.logs.append(&mut self.resting);
-        for Queue { needs, .. } in self.logs.values_mut() {
+        for Queue { needs, furthest, .. } in self.logs.values_mut() {
             if needs.iter().any(|need| need.from < lost.end && lost.start < need.end) {
                 *needs = [unknown(needs[0].from..self.upto)].into();
+                furthest.clear();
             }
         }
     }
@@ -262,10 +277,11 @@ impl Tracker {
         policy: &Policy,
         bar: &Cut,
     ) -> impl Iterator<Item = Exempt> {
-        let ours = container.map(|container| codec::checksum(container.as_str().as_bytes()));
         self.logs.iter().chain(&self.resting).filter_map(move |(&log, queue)| {
-            let is_foreign =
-                queue.needs.iter().any(|need| need.container.zip(ours).is_some_and(|(it, ours)| it != ours));
+            let is_foreign = queue
+                .needs
+                .iter()
+                .any(|need| need.container.as_ref().zip(container).is_some_and(|(it, ours)| it != ours));
             let never_shows = queue.needs.iter().any(|need| {
                 let write = Position { lane: self.lane, log, end: need.end };
                 need.unchecked.as_ref().is_some_and(|bearer| policy.withholds(bearer, write))
@@ -289,10 +305,19 @@ impl Tracker {
         }
         let mut only = is_brief.then(Vec::new);
         let needs = self.open_needs(cut, &mut only);
+        let thorough = self.logs.iter().filter(|_| !is_brief);
+        let furthest = thorough.flat_map(|(&log, queue)| queue.further().map(move |it| (log, it))).collect();
         let is_beyond =
             |lane: &LaneCut| self.upto > lane.upto || lane.held.values().any(|&at| self.upto > at);
         let Self { lane, upto, time, .. } = *self;
-        cut.lanes.get(&lane).map_or(upto > 0, is_beyond).then_some(Offer { lane, upto, time, needs, only })
+        cut.lanes.get(&lane).map_or(upto > 0, is_beyond).then_some(Offer {
+            lane,
+            upto,
+            time,
+            needs,
+            only,
+            furthest,
+        })
     }
 
     fn wake_some(&mut self, cut: &Cut) {
@@ -323,7 +348,9 @@ impl Tracker {
             let small = |need: &&Need| need.deps.entries() <= MOST_OFFERED;
             let shown = queue.needs.iter().take(shown).take_while(small).count();
             needs.extend(queue.needs.iter().take(shown).map(|need| (log, queue.offered(need))));
-            needs.extend(queue.needs.get(shown).map(|next| (log, unknown(next.from..self.upto))));
+            let rest =
+                |next: &Need| Need { container: next.container.clone(), ..unknown(next.from..self.upto) };
+            needs.extend(queue.needs.get(shown).map(|next| (log, rest(next))));
             // A brief offer must name a log to release it.
             !queue.needs.is_empty() || (only.is_some() && reach < upto)
         });

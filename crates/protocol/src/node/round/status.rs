@@ -306,6 +306,7 @@ fn held_back(
         node: cx.topology.node_name(lane.author()),
         lane: lane.to_string(),
         log,
+        container: first_needs.get(&(lane, log)).and_then(|need| Some(need.container.as_ref()?.to_string())),
         at,
         held_s: cx.now.saturating_sub(stragglers.since(cx.now, (lane, log, at))).as_secs_f64(),
         lacks: listed(late.hopeless.get(&(lane, log)).into_iter().flat_map(LaneRanges::iter)),
@@ -339,7 +340,13 @@ fn due(
     let awaited: Vec<(LaneId, Offset)> = awaited.collect();
     let lanes: BTreeSet<_> = awaited.iter().map(|&(lane, _)| lane).collect();
     let indexed = roster.reports().flat_map(|(_, report)| report.indexed.iter().flatten().copied());
-    let awaited = awaited.into_iter().chain(indexed.filter(|(lane, _)| lanes.contains(lane)));
+    let listed: BTreeSet<(LaneId, _)> =
+        held.iter().filter_map(|it| Some((it.lane.parse().ok()?, it.log))).collect();
+    let later = roster.reports().flat_map(|(_, report)| &report.offers).flat_map(|offer| {
+        let furthest = offer.furthest.iter().filter(|(log, _)| listed.contains(&(offer.lane, *log)));
+        furthest.map(|(_, position)| (position.lane, position.end))
+    });
+    let awaited = awaited.into_iter().chain(indexed.chain(later).filter(|(lane, _)| lanes.contains(lane)));
     // Somebody has read from an unfinished change, so its lane goes on, though nothing says how far.
     let read_from = needs.values().flat_map(|need| &need.deps.positions).filter_map(|read| {
         let change = needs.get(&(read.lane, read.log)).filter(|need| need.kind == NeedKind::Unfinished)?;

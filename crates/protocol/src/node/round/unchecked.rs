@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::access::Bearer;
-use plait_model::{Offset, Position};
+use plait_model::{Container, Offset, Position};
 
 use crate::wire::round::{Need, Offer};
 
@@ -17,18 +17,19 @@ pub fn barred(offers: &[(&Offer, Offset)], passes: impl Fn(Position, &Bearer) ->
         offer.needs.iter().map(|(log, need)| (Position { lane: offer.lane, log: *log, end: need.end }, need))
     });
     let fails = |&(at, need): &(Position, &Need)| need.unchecked.as_deref().is_some_and(|it| !passes(at, it));
-    let mut barred: BTreeMap<_, _> = needs.clone().filter(fails).map(|(at, it)| (at, it.container)).collect();
+    let mut barred: BTreeMap<_, _> =
+        needs.clone().filter(fails).map(|(at, it)| (at, &it.container)).collect();
     while !barred.is_empty() {
         let logs: BTreeSet<_> = barred.keys().map(|at| (at.lane, at.log)).collect();
         let before = barred.len();
         for (_, need) in needs.clone().filter(|(at, _)| !logs.contains(&(at.lane, at.log))) {
-            let has_a_say = |container: Option<u32>| !need.is_unproven || container == need.container;
+            let has_a_say = |container: &Option<Container>| !need.is_unproven || *container == need.container;
             for &read in &need.deps.positions {
                 let log = Position { end: 0, ..read }..=read;
-                barred.extract_if(log, |_, container| has_a_say(*container)).for_each(drop);
+                barred.extract_if(log, |_, container| has_a_say(container)).for_each(drop);
             }
             if let Some(cut) = &need.deps.whole {
-                barred.retain(|&at, container| !has_a_say(*container) || !cut.contains(at));
+                barred.retain(|&at, container| !has_a_say(container) || !cut.contains(at));
             }
         }
         if barred.len() == before {
@@ -53,7 +54,8 @@ mod tests {
                 let positions = read.map(|log| Position { lane, log, end: end - 1 }).into_iter().collect();
                 let bearer = Bearer { name: "kim".into(), key: Default::default(), issued: 0 };
                 let (deps, unchecked) = (Deps { positions, whole: None }, is_revoked.then(|| bearer.into()));
-                let (from, kind, container) = (end - 1, NeedKind::Plain, Some(container));
+                let (from, kind, container) =
+                    (end - 1, NeedKind::Plain, container.to_string().as_str().try_into().ok());
                 (
                     log,
                     Need {
@@ -70,7 +72,7 @@ mod tests {
                 )
             };
         let needs = (1..).zip(chunks).map(need).collect();
-        let offer = Offer { lane, upto: 9, time: 0, needs, only: None };
+        let offer = Offer { lane, upto: 9, time: 0, needs, only: None, furthest: Vec::new() };
         barred(&[(&offer, 9)], |_, _| false).iter().map(|at| at.log).collect()
     }
 
