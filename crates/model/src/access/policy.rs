@@ -108,6 +108,11 @@ impl Policy {
         bearer.is_revoked(self) && !self.has(&spare) && !self.unchecked.values().flatten().any(spares)
     }
 
+    /// Likewise, and not only by an act that may yet be undone.
+    pub fn withholds_for_good(&self, bearer: &Bearer, write: Position) -> bool {
+        bearer.is_revoked_for_good(self) && self.withholds(bearer, write)
+    }
+
     /// Why the credentials are good for nothing at `clock`, as the end of a sentence about them.
     pub fn lapse(&self, subject: &Subject, credential: &Credential, clock: Time) -> Option<&'static str> {
         if self.revokes(subject, credential) {

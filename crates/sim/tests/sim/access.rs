@@ -125,7 +125,6 @@ fn a_revoked_administrators_acts_at_a_restarted_site_are_undone() {
 }
 
 #[test]
-#[should_panic(expected = "the token leaves out an acknowledged write")]
 fn a_site_token_leaves_out_no_write_that_she_hides_meanwhile() {
     case(&[THREE, THREE], async |sim| {
         let apart = restart_apart(sim).await;

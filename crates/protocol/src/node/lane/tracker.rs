@@ -282,17 +282,19 @@ impl Tracker {
                 .needs
                 .iter()
                 .any(|need| need.container.as_ref().zip(container).is_some_and(|(it, ours)| it != ours));
-            let never_shows = queue.needs.iter().any(|need| {
-                let write = Position { lane: self.lane, log, end: need.end };
-                need.unchecked.as_ref().is_some_and(|bearer| policy.withholds(bearer, write))
+            let mut unchecked = queue.needs.iter().filter_map(|need| {
+                Some((need.unchecked.as_ref()?, Position { lane: self.lane, log, end: need.end }))
             });
+            let is_withheld = unchecked.clone().any(|(bearer, write)| policy.withholds(bearer, write));
+            let never_shows = unchecked.any(|(bearer, write)| policy.withholds_for_good(bearer, write));
             let unfinished = queue.needs.back().filter(|need| need.kind == NeedKind::Unfinished);
             let is_overtaken = |need: &&Need| {
                 need.borrowed.as_ref().is_some_and(|it| it.is_passed_by(bar)) && queue.is_uncleared(need)
             };
             let unsaved = queue.needs.iter().find(is_overtaken).or(unfinished);
-            let from = if is_foreign || never_shows { 0 } else { unsaved?.from };
-            Some(Exempt { lane: self.lane, log, from, upto: self.upto })
+            let from = if is_foreign || is_withheld { 0 } else { unsaved?.from };
+            let is_provisional = is_withheld && !never_shows && !is_foreign;
+            Some(Exempt { lane: self.lane, log, from, upto: self.upto, is_provisional })
         })
     }
 
