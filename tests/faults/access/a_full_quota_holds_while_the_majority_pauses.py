@@ -1,4 +1,4 @@
-# xfail sometimes
+# also: long
 """A container is at its quota, and a session that has written to it is idle for 65 s. Two of the three
 nodes pause for 1.7 s. The session's put meanwhile, through the third, must fail. Control: no pause. With
 `long` they pause for 4 s."""

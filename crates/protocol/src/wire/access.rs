@@ -53,6 +53,11 @@ pub enum Notice {
         container: Container,
         count: Count,
     },
+    /// For the nodes that have not asked. They go by it when they can get no other.
+    LastCount {
+        container: Container,
+        usage: Usage,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -314,3 +314,51 @@ fn further_restarts_of_a_site_that_waits_give_no_room_back() {
         });
     }
 }
+
+async fn limit_bytes(sim: &Sim, at: NodeId, bytes: u64) {
+    let setting = QuotaSetting { set: 1, quota: Quota { bytes: Some(bytes), files: None } };
+    let quotas = [(users::container(), setting)].into();
+    assert!(sim.amend(at, &Policy { quotas, ..Policy::default() }).await);
+}
+
+/// Whether the first node takes a write while it has no majority, and so can get no count.
+async fn is_taken_without_a_majority(sim: &Sim) -> bool {
+    let client = open(sim, node(0, 0)).await;
+    client.get("f").await.unwrap();
+    (2..5).for_each(|number| sim.world().set_paused(node(0, number), true));
+    sim.sleep(ms(1500)).await;
+    let outcome = client.put("g", "more").await;
+    (2..5).for_each(|number| sim.world().set_paused(node(0, number), false));
+    sim.sleep(SOON).await;
+    assert!(matches!(outcome, Ok(()) | Err(Error::OverQuota(_))), "{outcome:?}");
+    outcome.is_ok()
+}
+
+#[test]
+fn an_idle_node_without_a_majority_goes_by_the_sites_last_count() {
+    for writer in [node(0, 0), node(0, 3), node(1, 0)] {
+        case(&[Shape::of(5), THREE], async move |sim| {
+            limit_bytes(sim, writer, 5).await;
+            publish(sim, writer, "f", "full").await;
+            sim.sleep(ms(65_000)).await;
+            assert!(!is_taken_without_a_majority(sim).await, "a write passed the quota");
+            open(sim, node(0, 3)).await.write("f", Effect::Delete).await.unwrap();
+            sim.sleep(ms(65_000)).await;
+            assert!(is_taken_without_a_majority(sim).await, "a write that fits was refused");
+        });
+    }
+}
+
+#[test]
+fn a_write_that_never_shows_uses_none_of_the_quota() {
+    case(&[THREE, THREE], async |sim| {
+        limit_bytes(sim, node(0, 0), 10).await;
+        sim.sleep(SOON).await;
+        let apart = restart_apart(sim).await;
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        open_limited(sim, node(0, 0), false).await.unwrap().put("f", "withheld").await.unwrap();
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        open(sim, node(0, 0)).await.put("g", "just fits!").await.unwrap();
+    });
+}

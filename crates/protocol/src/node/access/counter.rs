@@ -1,6 +1,7 @@
 //! Counts what a container holds, for the home nodes that ask, by walking its index at every shard.
 //!
-//! The nodes ask their cutter, so that a site runs one count of a container at a time.
+//! The nodes ask their cutter, so that a site runs one count of a container at a time. The cutter also counts
+//! unasked now and then, and tells every node, since one that has lost its majority can get no count.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use plait_model::{Container, Cut, LaneCut, NodeId, Path, ShardId};
 
 use super::gossip::tell;
 use crate::node::context::Context;
+use crate::node::pace::Every;
 use crate::node::round::voter::Voter;
 use crate::wire::access::{Count, Notice};
 use crate::wire::peer::{CutRef, Message, RequestId, Scope, Unanswered};
@@ -25,6 +27,10 @@ const LONGEST_QUICK_REST: Duration = ms(200);
 const ASK_AGAIN: Duration = ms(150);
 /// A container that nobody has asked about for this long is forgotten, along with a count under way.
 const FORGET: Duration = ms(600_000);
+/// All nodes are told of a container at most this often, and at most one count begins unasked in this time.
+const TELL_EVERY: Duration = ms(1000);
+/// The pause before an unasked count: at least this long, and this multiple of the time that the last one took.
+const IDLE_REST: (Duration, u32) = (ms(10_000), 100);
 
 /// A page of one shard's count.
 struct Part {
@@ -57,11 +63,15 @@ struct Tally {
     askers: BTreeMap<NodeId, u64>,
     not_before: Now,
     wanted: Now,
+    /// When all nodes were last told, and when it is to be counted unasked.
+    told: Now,
+    due: Now,
 }
 
 #[derive(Default)]
 pub struct Counter {
     tallies: BTreeMap<Container, Tally>,
+    refreshing: Every,
 }
 
 pub fn has_no_views(cx: &Context, voter: &Voter) -> bool {
@@ -129,8 +139,13 @@ impl Walk {
 
 impl Tally {
     fn begin_if_due(&mut self, cx: &mut Context, voter: &Voter, container: &Container) {
-        let due = self.walk.is_none() && !self.askers.is_empty() && cx.now >= self.not_before;
-        if !due || !cx.cuts.has_any() {
+        if !self.askers.is_empty() {
+            self.begin(cx, voter, container);
+        }
+    }
+
+    fn begin(&mut self, cx: &mut Context, voter: &Voter, container: &Container) {
+        if self.walk.is_some() || cx.now < self.not_before || !cx.cuts.has_any() {
             return;
         }
         let is_unsure = has_no_views(cx, voter);
@@ -193,6 +208,15 @@ impl Counter {
                 let stored = tally.stored.insert((usage, cut));
                 askers.into_keys().for_each(|to| report_stored(cx, to, container, stored));
             } else {
+                if cx.now < tally.told + TELL_EVERY {
+                    tally.due = tally.told + TELL_EVERY;
+                } else {
+                    (tally.told, tally.due) =
+                        (cx.now, cx.now + IDLE_REST.0.max((cx.now - began) * IDLE_REST.1));
+                    for to in cx.members().filter(|it| !askers.contains_key(it)).collect::<Vec<_>>() {
+                        tell(cx, to, Notice::LastCount { container: container.clone(), usage });
+                    }
+                }
                 askers
                     .into_iter()
                     .for_each(|(to, ticket)| report(cx, to, container, Some(ticket), &cut, (usage, slow)));
@@ -201,7 +225,30 @@ impl Counter {
         }
     }
 
+    /// Counts the container that is longest overdue, of those with a quota.
+    fn refresh(&mut self, cx: &mut Context, voter: &Voter) {
+        let policy = cx.policy.in_force();
+        for container in policy.quotas.keys().filter(|it| policy.quota(it).is_some()) {
+            self.tallies.entry(container.clone()).or_default().wanted = cx.now;
+        }
+        if self.tallies.values().flat_map(|tally| &tally.walk).any(|walk| walk.askers.is_empty()) {
+            return;
+        }
+        let overdue = self.tallies.iter_mut().filter(|(container, tally)| {
+            tally.walk.is_none()
+                && tally.due.max(tally.not_before) <= cx.now
+                && policy.quota(container).is_some()
+        });
+        if let Some((container, tally)) = overdue.min_by_key(|(_, tally)| tally.due) {
+            tally.begin(cx, voter, container);
+        }
+    }
+
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
+        let leads = voter.cutter() == Some(cx.me) && voter.is_quorate(cx) && !has_no_views(cx, voter);
+        if leads && self.refreshing.due(cx.now, TELL_EVERY) {
+            self.refresh(cx, voter);
+        }
         self.tallies.retain(|_, tally| cx.now < tally.wanted + FORGET);
         for (container, tally) in &mut self.tallies {
             tally.stored.take_if(|_| !has_no_views(cx, voter));

@@ -170,6 +170,7 @@ impl Guard {
                 self.accounts.counted(cx, &container, ticket, count)
             }
             Notice::Stored { container, count } => self.accounts.stored(cx, voter, &container, count),
+            Notice::LastCount { container, usage } => self.accounts.overheard(container, usage),
         }
         cx.wake_now();
     }

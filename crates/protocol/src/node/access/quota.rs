@@ -1,17 +1,19 @@
 //! Holds a home node's writes to their container's quota.
 //!
 //! A write never reads the index, so the node adds what it has let through to the site's last count, as
-//! if nothing had been replaced or deleted. Before it refuses on that sum, it waits for a new count.
+//! if nothing had been replaced or deleted. Before it refuses on that sum, it waits for a new count. If none
+//! comes, it goes by the last that it has heard of.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use plait_model::access::{Quota, Usage};
+use plait_model::access::{Bearer, Quota, Usage};
 use plait_model::{Change, Container, Piece, Position, limits};
 
 use super::counter::has_no_views;
 use super::gossip::tell;
 use crate::node::context::Context;
+use crate::node::io::Principal;
 use crate::node::round::voter::Voter;
 use crate::wire::access::{Count, Notice};
 use crate::wire::client::{Op, Seq};
@@ -57,7 +59,7 @@ fn charge_of(op: &Op) -> Charge {
 struct Account {
     /// `None` until the first count.
     counted: Option<Usage>,
-    /// Takes its place at a site that waits. Without either, writes go ahead as if it were zero.
+    /// Takes its place at a site that waits.
     stored: Option<Usage>,
     slow: bool,
     /// The highest ticket that a count has answered, and when one last did.
@@ -66,7 +68,7 @@ struct Account {
     drawn: u64,
     sent: (u64, Now),
     /// Acknowledged, and not in the count.
-    charges: VecDeque<(Position, Usage)>,
+    charges: VecDeque<(Position, Usage, Bearer)>,
     /// Those and the operations not yet acknowledged: their sum, and how many of the latter there are.
     uncounted: Usage,
     unacknowledged: usize,
@@ -82,14 +84,16 @@ impl Account {
         self.drawn
     }
 
-    fn drop_charges_in(&mut self, count: &Count) {
-        self.charges.retain(|&(position, usage)| {
-            let included = count
-                .lanes
-                .iter()
-                .any(|(lane, cut)| *lane == position.lane && position.end <= cut.reach(position.log));
-            self.uncounted = self.uncounted - if included { usage } else { Usage::default() };
-            !included
+    /// Drops the charges that the count includes, and those of writes that it has passed and that never show.
+    fn settle_charges(&mut self, cx: &Context, count: &Count) {
+        self.charges.retain(|&(position, usage, ref bearer)| {
+            let never_shows = cx.policy.withholds_for_good(bearer, position);
+            let is_settled = count.lanes.iter().any(|(lane, cut)| {
+                let reach = if never_shows { cut.upto } else { cut.reach(position.log) };
+                *lane == position.lane && position.end <= reach
+            });
+            self.uncounted = self.uncounted - if is_settled { usage } else { Usage::default() };
+            !is_settled
         });
     }
 }
@@ -111,11 +115,15 @@ pub enum Decision {
 }
 
 #[derive(Default)]
-pub struct Accounts(BTreeMap<Container, Account>);
+pub struct Accounts {
+    open: BTreeMap<Container, Account>,
+    /// The last count that came for each container, asked for or not. It outlasts the account.
+    last: BTreeMap<Container, Usage>,
+}
 
 impl Accounts {
     fn of(&mut self, cx: &Context, container: &Container) -> &mut Account {
-        let account = self.0.entry(container.clone()).or_default();
+        let account = self.open.entry(container.clone()).or_default();
         account.used = cx.now;
         account
     }
@@ -127,7 +135,7 @@ impl Accounts {
 
     /// The count that answers `ticket`, or the last one of a container that is slow to count.
     pub fn usage(&self, container: &Container, ticket: u64) -> Option<Usage> {
-        let account = self.0.get(container)?;
+        let account = self.open.get(container)?;
         account.counted.filter(|_| account.answered.0 >= ticket || account.slow)
     }
 
@@ -139,10 +147,14 @@ impl Accounts {
         spender: &mut Spender,
         op: &Op,
     ) -> Decision {
+        let last = self.last.get(container).copied().unwrap_or_default();
         let (account, charge, staging) = (self.of(cx, container), charge_of(op), op.edits.is_empty());
         let adds = Usage { bytes: if staging { op.staged_before.min(limits::FILE) } else { 0 }, files: 0 }
             + charge.usage;
-        let before = account.stored.or(account.counted).unwrap_or_default() + account.uncounted;
+        // The last to come may be the older, and lack charges that have been dropped.
+        let own = account.counted.unwrap_or_default();
+        let counted = Usage { bytes: own.bytes.max(last.bytes), files: own.files.max(last.files) };
+        let before = account.stored.unwrap_or(counted) + account.uncounted;
         let after = before + adds;
         let excess = match quota {
             Quota { bytes: Some(most), .. } if charge.usage.bytes > 0 && after.bytes > most => {
@@ -195,11 +207,11 @@ impl Accounts {
     pub fn acknowledged(
         &mut self,
         container: &Container,
-        spender: &mut Spender,
+        (who, spender): (&Principal, &mut Spender),
         seq: Seq,
         position: Position,
     ) {
-        let Some(account) = self.0.get_mut(container) else { return };
+        let Some(account) = self.open.get_mut(container) else { return };
         while let Some((_, usage)) = spender.unacknowledged.pop_front_if(|(waiting, _)| *waiting <= seq) {
             account.unacknowledged -= 1;
             let crowded = account.charges.len() >= MOST_CHARGES;
@@ -211,15 +223,15 @@ impl Accounts {
                 .take(if crowded { usize::MAX } else { 1 })
                 .find(|it| fits(&it.0))
             {
-                Some(last) => *last = (position, last.1 + usage),
-                None => account.charges.push_back((position, usage)),
+                Some(last) => (last.0, last.1) = (position, last.1 + usage),
+                None => account.charges.push_back((position, usage, who.bearer())),
             }
         }
     }
 
     /// The spender's unacknowledged operations were refused, or will be sent to another node.
     pub fn release(&mut self, container: &Container, spender: &mut Spender) {
-        let Some(account) = self.0.get_mut(container) else { return };
+        let Some(account) = self.open.get_mut(container) else { return };
         for (_, usage) in spender.unacknowledged.drain(..) {
             (account.uncounted, account.unacknowledged) =
                 (account.uncounted - usage, account.unacknowledged - 1);
@@ -227,29 +239,34 @@ impl Accounts {
     }
 
     pub fn counted(&mut self, cx: &Context, container: &Container, ticket: Option<u64>, count: Count) {
-        let Some(account) = self.0.get_mut(container) else { return };
+        let Some(account) = self.open.get_mut(container) else { return };
         // A ticket from before this process, or one that a later count has overtaken.
         if ticket.is_some_and(|ticket| !(account.answered.0..=account.drawn).contains(&ticket)) {
             return;
         }
         account.answered = ticket.map_or(account.answered, |ticket| (ticket, cx.now));
         (account.counted, account.stored, account.slow) = (Some(count.usage), None, count.slow);
-        account.drop_charges_in(&count);
+        account.settle_charges(cx, &count);
+        self.last.insert(container.clone(), count.usage);
+    }
+
+    pub fn overheard(&mut self, container: Container, usage: Usage) {
+        self.last.insert(container, usage);
     }
 
     pub fn stored(&mut self, cx: &Context, voter: &Voter, container: &Container, count: Count) {
-        if let Some(account) = self.0.get_mut(container).filter(|_| has_no_views(cx, voter)) {
+        if let Some(account) = self.open.get_mut(container).filter(|_| has_no_views(cx, voter)) {
             account.stored = Some(count.usage);
-            account.drop_charges_in(&count);
+            account.settle_charges(cx, &count);
         }
     }
 
     /// Asks for the counts that are wanted or due.
     pub fn advance(&mut self, cx: &mut Context, voter: &Voter) {
-        self.0.retain(|_, account| {
+        self.open.retain(|_, account| {
             account.unacknowledged > 0 || !account.charges.is_empty() || cx.now < account.used + FORGET
         });
-        for (container, account) in &mut self.0 {
+        for (container, account) in &mut self.open {
             let waited = cx.now - account.sent.1;
             // A held-back log may never show.
             let is_owed = !account.charges.is_empty() && (cx.now < account.used + FORGET || waited > FORGET);

@@ -55,7 +55,7 @@ impl Guard {
                 if let Some(signer) = (!staged.is_empty() && client.is_limited()).then(signer).flatten() {
                     vouchers.extend(staged.iter().flat_map(|&(_, piece)| signer.vouch(&[piece])));
                 }
-                self.accounts.acknowledged(container, &mut client.spender, *seq, *position);
+                self.accounts.acknowledged(container, (&client.who, &mut client.spender), *seq, *position);
             }
             Reply::Refused { .. } => {
                 client.discarding = true;
