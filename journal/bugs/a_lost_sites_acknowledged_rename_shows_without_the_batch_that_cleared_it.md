@@ -10,4 +10,4 @@
 cleared was built and undone: it [let in renames that had been dropped](a_dropped_rename_stays_dropped_when_its_site_is_retired.md), which is worse than losing a
 write that was never flushed. Left to try: store that a rename is given up, so that a retirement can tell the two apart.
 
-**Test.** The test of this name in the simulator. No test shows what is left.
+**Test.** The test of this name in the simulator. `a_lost_sites_rename_shows_though_no_survivor_knows_that_it_was_published` shows what is left, and is expected to fail.

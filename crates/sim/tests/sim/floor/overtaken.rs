@@ -89,9 +89,8 @@ fn a_late_rename_whose_own_bytes_are_above_the_floor_brings_back_no_freed_write(
 }
 
 /// One survivor has the rename without the batch that clears it, and the other its cause. They meet after the floor has passed.
-#[test]
-fn a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it() {
-    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+fn a_lost_sites_rename_shows(is_its_cut_heard: bool) {
+    case(&[BRIEF, BRIEF, BRIEF], async move |sim| {
         let (home, survivor) = (node(0, 0), node(1, 0));
         let clears =
             |run: &Run| run.verify().iter().any(|it| !it.outline().decode().unwrap().cleared.is_empty());
@@ -103,6 +102,10 @@ fn a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it() {
             matches!(message, Message::Shipped { run, .. } if Some(run.lane.author()) == withheld)
         });
         publish(sim, node(0, 1), "f", "bytes").await;
+        sim.world().lose(move |from, to, message| {
+            let is_shipping = matches!(message, Message::Shipped { .. } | Message::Idle { .. });
+            from.site == home.site && to.site != home.site && !is_shipping && !is_its_cut_heard
+        });
         let renamer = open(sim, home).await;
         let clearing = async {
             sim.sleep(ms(300)).await;
@@ -117,4 +120,15 @@ fn a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it() {
         sim.world().heal([apart]);
         sees(sim, &open(sim, survivor).await, "g", "bytes").await;
     });
+}
+
+#[test]
+fn a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it() {
+    a_lost_sites_rename_shows(true);
+}
+
+#[test]
+#[should_panic(expected = "progress: g did not become")]
+fn a_lost_sites_rename_shows_though_no_survivor_knows_that_it_was_published() {
+    a_lost_sites_rename_shows(false);
 }
