@@ -10,6 +10,6 @@ with their author, wherever and whenever she was revoked.
 
 **Fix.** A node that takes her first revocation puts the acts that it has of hers under the name of whoever revokes her, as it
 [spares her writes](a_write_from_before_its_users_revocation_shows.md). They are then checked as his. The limits are the same: her
-acts still go if the command reaches only other sites, and a stale directory takes an old revocation for a first one.
+acts still go if the command reaches only other sites.
 
 **Test.** The case of this name.

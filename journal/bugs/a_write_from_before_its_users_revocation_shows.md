@@ -11,7 +11,7 @@ came after a write counted like one that the site had missed.
 **Fix.** `revoke` names the keys that its directory had not revoked before. Each node that it reaches adds to the policy how far
 the lanes with waiting logs go, and those keys' writes up to there are let in. Clocks would order more cases, but a wrong one
 would let a revoked user in. A revocation that reaches only other sites still hides the write, since nothing then tells the two
-orders apart. A stale copy of the directory takes an old revocation for a first one. Cost: about 20 bytes of policy for each such
+orders apart. Cost: about 20 bytes of policy for each such
 key and lane.
 
 **Test.** The case of this name, and `unshown::a_write_from_before_its_users_first_revocation_shows` in the simulator.

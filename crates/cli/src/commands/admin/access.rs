@@ -1,5 +1,6 @@
 //! `plait admin credentials`, `revoke` and `quota`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
@@ -149,7 +150,8 @@ async fn revoke(
         "nothing was revoked. `plait admin credentials` lists them; for any others, add --unlisted";
     let mut register = everyone.deployment.register()?;
     let earlier = register.policy()?;
-    let unknown = keys.iter().copied().find(|key| register.issued.iter().all(|it| it.key != key.to_string()));
+    let is_unknown = |key: &KeyId| register.issued.iter().all(|it| it.key != key.to_string());
+    let unknown: BTreeSet<_> = keys.iter().copied().filter(is_unknown).collect();
     for path in file {
         keys.push(ClientConfig::load(&path)?.identity.credential().key);
     }
@@ -157,7 +159,7 @@ async fn revoke(
         let in_use = everyone.deployment.node_credential(node)?.is_some_and(|it| keys.contains(&it.key));
         ensure!(!in_use, "that is the key of {}: `plait admin rotate` replaces it", everyone.name(node));
     }
-    if let Some(key) = unknown.filter(|_| !unlisted) {
+    if let Some(key) = unknown.first().filter(|_| !unlisted) {
         bail!("no credentials have the key {key}, so {HINT}");
     }
     register.revoked_keys.extend(keys.iter().map(KeyId::to_string));
@@ -180,10 +182,13 @@ async fn revoke(
             );
         }
     }
-    register.save()?;
-    // Only of these is it known that nothing was written after their revocation.
+    // Only of these is it known that nothing was written after their revocation. The directory may be a stale copy.
+    let known = everyone.prompt_policies().await?;
+    let is_news =
+        |it: &Bearer| !it.is_revoked(&earlier) && !known.iter().any(|known| it.is_revoked_for_good(known));
     let issued = register.issued.iter().map(bearer).collect::<Result<Vec<_>>>()?;
-    let first = issued.iter().filter(|it| it.is_revoked(&policy) && !it.is_revoked(&earlier));
+    let first = issued.iter().filter(|it| it.is_revoked(&policy) && is_news(it));
     let spared = first.map(|it| (it.key, Default::default())).collect();
-    everyone.revoke(Policy { spared, ..Policy::default() }).await
+    register.save()?;
+    everyone.revoke(Policy { revoked: unknown, spared, ..Policy::default() }).await
 }

@@ -18,8 +18,11 @@ use crate::show;
 
 /// Longer than a node that has just started may take to catch up.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A revocation waits no longer for the nodes to say what they know.
+const BRIEF: Duration = Duration::from_secs(3);
 const AT_ONCE: usize = 512;
 const UNLISTED: &str = "the directory does not list it; run `plait admin pull`";
+const UNCHECKED: &str = "its site has restarted, and shuts out no node's key until it has heard another";
 
 /// The key that each node presents, or why it has not answered.
 pub type Answers = BTreeMap<NodeId, Result<KeyId, Error>>;
@@ -53,13 +56,14 @@ impl Everyone {
     async fn ask<T>(
         &self,
         nodes: &[NodeId],
+        patience: Duration,
         act: impl AsyncFn(Direct) -> Result<T, Error>,
     ) -> Result<Vec<(NodeId, Result<T, Error>)>> {
         let (_, identity) = self.admins.first().context("the directory has no SITE.admin.toml")?;
         let ask = async |&node: &NodeId| {
             let address = self.deployment.topology().member(node).map_or("", |member| &member.address);
             let exchange = async { act(Direct::connect(identity, address, node).await?).await };
-            let outcome = tokio::time::timeout(PATIENCE, exchange).await;
+            let outcome = tokio::time::timeout(patience, exchange).await;
             (node, outcome.unwrap_or_else(|_| Err(Error::Unavailable("it did not answer in time".into()))))
         };
         Ok(futures::stream::iter(nodes).map(ask).buffered(AT_ONCE).collect().await)
@@ -75,11 +79,11 @@ impl Everyone {
             let key = node.credential().key;
             act(node).await.map(|()| key)
         };
-        let mut answers: Answers = self.ask(&self.nodes(), act).await?.into_iter().collect();
+        let mut answers: Answers = self.ask(&self.nodes(), PATIENCE, act).await?.into_iter().collect();
         let reached: BTreeSet<_> = answers.iter().filter(|(_, it)| it.is_ok()).map(|(&it, _)| it).collect();
         let mut relays = Vec::from_iter(reached.iter().copied());
         relays.dedup_by_key(|node| node.site);
-        let canvasses = self.ask(&relays, async |node| node.canvass(reached.clone()).await).await?;
+        let canvasses = self.ask(&relays, PATIENCE, async |node| node.canvass(reached.clone()).await).await?;
         for (relay, keys) in canvasses {
             // Without its word, the directory may not list every node.
             let keys = keys.map_err(|error| answers.insert(relay, Err(error))).unwrap_or_default();
@@ -101,17 +105,31 @@ impl Everyone {
         if let Some((node, Err(error))) = answers.first_key_value().filter(|_| relays.is_empty()) {
             bail!("no node answered; {}: {error}", self.name(*node));
         }
-        self.ask(&relays, &read).await?.into_iter().try_for_each(|(_, outcome)| outcome)?;
+        self.ask(&relays, PATIENCE, &read).await?.into_iter().try_for_each(|(_, outcome)| outcome)?;
         let heard: BTreeSet<_> = answers.iter().filter(|(_, it)| it.is_ok()).map(|(it, _)| it.site).collect();
         let silent = self.deployment.topology().live_sites().filter(|site| !heard.contains(&site.id));
         Ok((policy.into_inner(), silent.map(|site| site.name.as_str()).collect()))
     }
 
+    /// The policies of the nodes that answer promptly.
+    pub async fn prompt_policies(&self) -> Result<Vec<Policy>> {
+        let answers = self.ask(&self.nodes(), BRIEF, Direct::policy).await?;
+        Ok(answers.into_iter().filter_map(|(_, policy)| policy.ok()).collect())
+    }
+
     /// Sends the amendment to every node, with all of the directory's revocations, and says who confirmed it.
-    /// Whether all did.
+    /// Whether all did. The keys that it revokes may be nodes', which are shut out only once that is for good.
     pub async fn amend(&self, mut amendment: Policy) -> Result<bool> {
+        let keys = amendment.revoked.clone();
         amendment.join(&self.deployment.register()?.policy()?);
-        let (answers, _) = self.reach(async |node| node.amend(amendment.clone()).await).await?;
+        let (mut answers, _) = self.reach(async |node| node.amend(amendment.clone()).await).await?;
+        if !keys.is_empty() {
+            let shuts_out = async |node: Direct| match node.policy().await?.revoked.is_superset(&keys) {
+                true => Ok(()),
+                false => Err(Error::Unavailable(UNCHECKED.into())),
+            };
+            answers.extend(self.reach(shuts_out).await?.0.into_iter().filter(|(_, it)| it.is_err()));
+        }
         let (confirmed, all) = (answers.values().filter(|answer| answer.is_ok()).count(), answers.len());
         for (node, answer) in &answers {
             if let Err(error) = answer {
