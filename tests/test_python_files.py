@@ -555,3 +555,66 @@ def test_the_end_of_a_with_block_is_not_taken_for_the_call_that_began_it(fs, nam
     with opener(fs, name) as file:
         write(file, "whole")
     assert read(fs, name, how) == b"whole"
+
+
+def close_in_a_task(file):
+    async def close():
+        file.close()
+
+    return asyncio.shield(close())
+
+
+@every_opener
+def test_a_close_in_another_task_saves_only_a_good_write(fs, name, how):
+    async def save(text, keys):
+        file = OPENERS[how](fs, name).__enter__()
+        try:
+            write(file, text)
+            keys.pop()
+        finally:
+            await close_in_a_task(file)
+
+    with pytest.raises(plait.Error, match="not saved"):
+        asyncio.run(save("half", set()))
+    assert fs.cat(name) == OLD
+    asyncio.run(save("whole", {1}))
+    assert read(fs, name, how) == b"whole"
+
+
+@every_opener
+def test_a_task_saves_what_it_writes_while_the_opener_handles_an_exception(fs, name, how):
+    async def finish(file):
+        write(file, "whole")
+        await close_in_a_task(file)
+
+    async def main():
+        file = OPENERS[how](fs, name).__enter__()
+        try:
+            raise KeyError
+        except KeyError:
+            await asyncio.create_task(finish(file))
+
+    asyncio.run(main())
+    assert read(fs, name, how) == b"whole"
+
+
+@every_opener
+@pytest.mark.parametrize("reports", [False, True])
+def test_only_its_own_write_lets_an_except_block_save(fs, name, how, reports):
+    def fail(file):
+        try:
+            raise KeyError
+        except KeyError:
+            write(file, "half")
+            raise
+
+    file = OPENERS[how](fs, name).__enter__()
+    with pytest.raises(KeyError):
+        try:
+            fail(file)
+        except KeyError:
+            if reports:
+                write(file, " failed")
+            file.close()
+            raise
+    assert read(fs, name, how) == b"half failed" if reports else fs.cat(name) == OLD

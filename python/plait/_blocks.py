@@ -10,7 +10,7 @@ _CLEANS_UP = ["COPY", "POP_EXCEPT", "RERAISE"]
 
 
 @functools.lru_cache(maxsize=256)
-def _around(code: CodeType, offset: int) -> dict[int, bool]:
+def handlers_at(code: CodeType, offset: int) -> dict[int, bool]:
     """The handlers from the inside out, by the offsets of their clean-up, and whether each is an `except`."""
     entries = cast(Any, dis.Bytecode(code)).exception_entries
     steps = list(dis.get_instructions(code))
@@ -35,7 +35,7 @@ def _around(code: CodeType, offset: int) -> dict[int, bool]:
 
 
 def is_in_handler(frame: FrameType) -> bool:
-    return bool(_around(frame.f_code, frame.f_lasti))
+    return bool(handlers_at(frame.f_code, frame.f_lasti))
 
 
 def contexts(error: BaseException | None) -> Iterator[BaseException]:
@@ -49,7 +49,7 @@ def contexts(error: BaseException | None) -> Iterator[BaseException]:
 
 def _came_from_outside(error: BaseException, frame: FrameType, handler: int) -> bool:
     trace = error.__traceback__
-    while trace and (trace.tb_frame is not frame or handler in _around(frame.f_code, trace.tb_lasti)):
+    while trace and (trace.tb_frame is not frame or handler in handlers_at(frame.f_code, trace.tb_lasti)):
         trace = trace.tb_next
     return trace is not None
 
@@ -58,7 +58,7 @@ def handled_in(frame: FrameType, latest: BaseException | None) -> Iterator[tuple
     """The contexts of `latest` that `frame` still handles, and whether an `except` has caught each."""
     if latest is None or not frame.f_code.co_exceptiontable:
         return
-    for handler, is_caught in _around(frame.f_code, frame.f_lasti).items():
+    for handler, is_caught in handlers_at(frame.f_code, frame.f_lasti).items():
         for error in contexts(latest):
             if _came_from_outside(error, frame, handler):
                 yield error, is_caught

@@ -82,6 +82,8 @@ class Failure(NamedTuple):
     thread: int
     is_hidden: bool = False
     """A later exception is being handled inside its handler."""
+    handler: int | None = None
+    """Identifies the frame that handles it."""
 
 
 Routines = dict[tuple[int, CodeType], int]
@@ -118,6 +120,11 @@ def _pending(frame: FrameType) -> BaseException | None:
     return error
 
 
+def has_swallowed(frame: FrameType) -> bool:
+    """Whether this is the `__exit__` of an `ExitStack` that got an exception, and will raise none."""
+    return frame.f_code in _STACK_EXITS and bool(frame.f_locals["received_exc"]) and _pending(frame) is None
+
+
 def at_hand(owners: Routines | None = None) -> Failure | None:
     """The latest exception that the caller runs for.
 
@@ -138,7 +145,8 @@ def at_hand(owners: Routines | None = None) -> Failure | None:
     if error is None:
         return None
     ends = _ends(error)
-    return Failure(error, "RERAISE" in ends, ends == {"RAISE_VARARGS"}, threading.get_ident())
+    will_raise, handler = ends == {"RAISE_VARARGS"}, id(frames[-1]) if is_in_sight else None
+    return Failure(error, "RERAISE" in ends, will_raise, threading.get_ident(), handler=handler)
 
 
 def all_at_hand(owners: Routines | None = None) -> list[Failure]:
@@ -152,11 +160,13 @@ def all_at_hand(owners: Routines | None = None) -> list[Failure]:
     for frame in stack(sys._getframe(1)):
         for error, is_caught in handled_in(frame, latest):
             if id(error) not in seen and not is_swallowed:
-                failures.append(Failure(error, not is_caught, False, threading.get_ident(), is_hidden=True))
+                thread = threading.get_ident()
+                failures.append(
+                    Failure(error, not is_caught, False, thread, is_hidden=True, handler=id(frame))
+                )
             seen.add(id(error))
             is_swallowed = False
-        if frame.f_code in _STACK_EXITS and frame.f_locals["received_exc"]:
-            is_swallowed |= _pending(frame) is None
+        is_swallowed |= has_swallowed(frame)
         if owners and _goes_on_undisturbed(frame, owners):
             break
     return failures
@@ -227,11 +237,11 @@ def _up_to_handler(frame: FrameType | None, error: BaseException | None) -> Iter
             return
 
 
-def brings_data(caller: FrameType, error: BaseException) -> bool:
+def brings_data(caller: FrameType, error: BaseException | None) -> bool:
     """Whether a call from `caller` is a new write by the handler of `error`, and not a wrapper's clean-up."""
     return _passes_arguments(caller) and not any(map(_cleans_up, _up_to_handler(caller, error)))
 
 
-def writes(caller: FrameType, error: BaseException) -> bool:
+def writes(caller: FrameType, error: BaseException | None) -> bool:
     """Like `brings_data`, for a call that may be anything: only the usual ways to write text count."""
     return callee(caller) in _WRITES and brings_data(caller, error)

@@ -10,11 +10,11 @@ import sys
 import threading
 import warnings
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, cast
 
-from . import _handlers, _native, _threads
+from . import _handlers, _native, _tasks, _threads
 from ._blocks import contexts
 from ._collector import collection
 from ._forks import Lock
@@ -100,6 +100,9 @@ class Attempt:
         self._collection = collection()
         self._openers = _handlers.routines()
         self._written_for = handed_on()
+        self._written_in: list[Failure] = []
+        self._written_at: object = None
+        self._opening_task = self._writing_task = _tasks.current()
         self._users: _handlers.Routines = {}
         self._last_user: object = None
         self.dropped = self.is_handed_over = False
@@ -110,22 +113,34 @@ class Attempt:
         handed = handed_on(self._opened_at)
         return sys.exception() or (handed[0].error if handed else None)
 
+    def _is_noted(self, error: BaseException) -> bool:
+        """Whether the present handler of `error` is known to have written."""
+        may_have_left = self._written_in and (
+            self._written_in[0].is_passing or error.__traceback__ is not self._written_at
+        )
+        return error is self._written_during and not may_have_left
+
     def _note_written(self, error: BaseException) -> None:
         self._written_during, self._written_for = error, handed_on(self._opened_at)
+        self._written_in, self._written_at = all_at_hand() + self._written_for, error.__traceback__
         self._users.update(_handlers.routines())
 
-    def _note_user(self, caller: FrameType | None) -> None:
-        if caller and (user := (id(caller), caller.f_code)) != self._last_user:
-            self._last_user = user
-            self._users.update(_handlers.routines())
+    def _note_use(self, caller: FrameType | None, writes: Callable[[FrameType, Any], bool]) -> None:
+        if not caller:
+            return
+        error = self._handled()
+        if (task := _tasks.current()) is not self._writing_task and writes(caller, error):
+            self._writing_task, self._last_user = task, None
+        if error is None:
+            if (user := (id(caller), caller.f_code)) != self._last_user:
+                self._last_user = user
+                self._users.update(_handlers.routines())
+        elif not self._is_noted(error) and writes(caller, error):
+            self._note_written(error)
 
     def note_write(self) -> None:
         """For `write`."""
-        error = self._handled()
-        if error is None:
-            self._note_user(sys._getframe(1).f_back)
-        elif error is not self._written_during and brings_data(sys._getframe(2), error):
-            self._note_written(error)
+        self._note_use(sys._getframe(1).f_back, brings_data)
 
     def check_process(self) -> None:
         """For a `write` that would only fill a buffer."""
@@ -134,11 +149,7 @@ class Attempt:
 
     def note_look(self) -> None:
         """For `closed`, which the wrappers of `io` read at each write that they buffer."""
-        error = self._handled()
-        if error is None:
-            self._note_user(sys._getframe(1).f_back)
-        elif error is not self._written_during and _handlers.writes(sys._getframe(2), error):
-            self._note_written(error)
+        self._note_use(sys._getframe(1).f_back, _handlers.writes)
 
     def hand_over(self) -> None:
         """Another object may save the file."""
@@ -171,6 +182,11 @@ class Attempt:
                 f"{type(failures[0].error).__name__} cut it short; if it is whole, close the file "
                 "outside any handler"
             )
+        if not failures and self._has_a_failed_task():
+            raise Error(
+                f"the write to {self._name!r} was not saved, since its task is handling an exception; "
+                "if it is whole, close the file after that block"
+            )
         if not (failure := next(filter(self._may_have_cut, failures), None)):
             return True
         error = failure.error
@@ -188,6 +204,15 @@ class Attempt:
         self.fail(error)
         return False
 
+    def _has_a_failed_task(self) -> bool:
+        """`shield`, `gather` and `wait_for` run a handler's clean-up in a task of its own."""
+        task = self._writing_task
+        if task and _tasks.has_ended(task):
+            task = self._opening_task
+        if not task or task is _tasks.current() or self._older or not _handlers.IS_KNOWN:
+            return False
+        return _tasks.is_cleaning_up(task, self._openers | self._users)
+
     def _may_have_cut(self, failure: Failure) -> bool:
         error = failure.error
         for older, trace in self._older:
@@ -198,7 +223,10 @@ class Attempt:
         if failure.is_passing:
             return True
         written = [*contexts(self._written_during), *(it.error for it in self._written_for)]
-        if any(it is error for it in written):
+        by_another = (
+            it.is_passing or it.handler != failure.handler for it in self._written_in if it.error is error
+        )
+        if any(it is error for it in written) and not any(by_another):
             return False
         return failure.will_raise or not isinstance(error, StopIteration | StopAsyncIteration)
 
