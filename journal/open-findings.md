@@ -8,12 +8,16 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A batch is not mended if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
 - After a declared loss, the status can list writes to a restored file as void, though they count.
 - An added node's first disk can go unnoticed. See [witnesses](witnesses.md).
+- A limited session has no proof of what an early view showed beyond its node's cut, nor of more than 1,024 waits between two writes. After a move and its site's loss, its write could wait behind a revoked user's log.
 
 ## Answers
 
 - A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python or `plait mv` get no answer from the panel for 2 s.
 - After most of a site restarts with nodes absent, a look-up in a mount can miss a closed, unpublished write whose two disks are both absent.
 - A site of two that grows while cut off from the others can [serve a stale view](bugs/a_grown_site_does_not_trust_an_emptied_newcomer.md) after three more faults.
+- At a vouched site, a lock's next holder can miss a write that an unchecked revocation hides, and that shows once it is undone.
+- `ftruncate` can cut another mount's rewrite that is not yet closed, or that comes from another site.
+- A directory's rename can raise `ExpiredError` though it took effect, if most of its site loses power meanwhile. It was seen once.
 - Nodes of a new or restarted site log "a record names bytes that no holder has", with no file unreadable.
 
 ## Progress
@@ -54,19 +58,19 @@ in [bugs](bugs). These are left:
 | --- | --- |
 | 1000201876 at `7c61a0f`, 302002 at `d43f68d` | "freed" or "same bytes": a restored site's rename [makes a late file](bugs/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) of a write that is gone. |
 | 1000031030 at `6ba0434` | A read times out at a site with room, of a file that [a full site has relayed](bugs/a_site_with_room_reads_what_a_full_one_has_relayed.md). |
-| 1000303701 at `d43f68d` | After all has healed, one node refuses a write that fits its quota: it counts 133 bytes where the site has 65. By its trace it still charges for writes that it took while its site waited, and that never show. |
 | 303107 at `d43f68d` | After restores, flushes fail while one node is paused. Not traced. |
 | 303392 at `d43f68d` | A read of a session's own writes times out at a full site. Not traced. |
-| 900464 at `676e4f1` | A read of a session's own writes times out. Not traced. |
+| 900464 at `676e4f1` | After several faults of whole sites, a read times out on a block that its holders lack. Why they lack it is not traced. |
 
 A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it needs to.
 
 ## Leads from the tests of 0.7.0
 
-- A follower that has given nothing yet skips expired lines without an error.
-- `ftruncate(0)` after another mount's `O_TRUNC` succeeds, where the manual says `ESTALE`.
 - `declare-lost` may let in a dropped rename, as [a retirement did](bugs/a_dropped_rename_stays_dropped_when_its_site_is_retired.md).
-- A second operator's stale directory takes an old revocation for a first one, and keeps what that administrator did afterwards.
 - A worker's `close` may not end its hold on an inherited view that it has not read.
 - An early session's `write_at`, at a path whose lost rename it saw, may mix with the restored file.
 - A long rename whose later record is lost still replaces its target, and that part fails as "lost".
+- `atexit.register(file.close)` and `weakref.finalize` save half a file after an uncaught exception. So does a buffered Arrow stream that is dropped on a return.
+- A gzip append that is repeated after `QuotaError` may corrupt its stream.
+- A writer with `O_TRUNC` and a lock may exit with 0 though another site's rewrite made its writes void.
+- Removing a dead node by force undoes an earlier `vouch`.
