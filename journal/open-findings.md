@@ -70,7 +70,6 @@ A node goes on listing a hollow batch as in doubt if its disk had no room for it
 - A worker's `close` may not end its hold on an inherited view that it has not read.
 - An early session's `write_at`, at a path whose lost rename it saw, may mix with the restored file.
 - A long rename whose later record is lost still replaces its target, and that part fails as "lost".
-- `atexit.register(file.close)` and `weakref.finalize` save half a file after an uncaught exception. So does a buffered Arrow stream that is dropped on a return.
-- A gzip append that is repeated after `QuotaError` may corrupt its stream.
+- A buffered Arrow stream that is dropped on a return saves what it has.
 - A writer with `O_TRUNC` and a lock may exit with 0 though another site's rewrite made its writes void.
 - Removing a dead node by force undoes an earlier `vouch`.

@@ -204,3 +204,20 @@ def test_a_weak_references_callback_saves_its_file(arden):
     saved = arden.get("f")
     arden.writer("f").close()  # Or this process fails at its exit.
     assert saved == b"whole", PROMISE
+
+
+def test_a_close_at_exit_after_sys_exit_1_saves_nothing(cluster, container, arden):
+    arden.put("f", b"old")
+    arden.publish()
+    program = f"""if True:
+        import atexit, plait, sys
+        session = plait.connect({str(cluster.config("arden"))!r}, {container!r})
+        file = session.writer("f")
+        atexit.register(session.close)
+        atexit.register(file.close)
+        file.write(b"half")
+        sys.exit("bad input")"""
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert done.stderr.startswith("bad input"), done.stderr
+    with cluster.connect("arden", container) as later:
+        assert later.get("f") == b"old", PROMISE

@@ -191,6 +191,22 @@ def test_a_process_that_leaves_a_file_unsaved_fails(fs, name, program, code):
     assert (done.returncode, "plait: not saved" in done.stderr) == (code, code == 1), done.stderr
 
 
+@pytest.mark.parametrize("handler", ["atexit.register(", "weakref.finalize(fs, "])
+@pytest.mark.parametrize("end, code, left", [("1 / 0", 1, OLD), ("sys.exit()", 0, b"new")])
+def test_a_close_at_exit_after_a_crash_leaves_the_old_file(fs, name, handler, end, code, left):
+    program = f"""if True:
+        import atexit, fsspec, sys, weakref
+        fs = fsspec.filesystem("plait")
+        file = fs.open({name!r}, "w")
+        {handler}file.close)
+        {handler}fs.write_text, {name!r} + ".report", "ended")
+        file.write("new")
+        {end}"""
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert (done.returncode, fs.cat(name), fs.cat(name + ".report")) == (code, left, b"ended"), done.stderr
+    assert ("not saved" in done.stderr) == (left == OLD)
+
+
 def test_closing_a_zip_file_system_saves_it(fs, name):
     archive = fsspec.filesystem("zip", fo=f"plait://{name}", mode="w")
     archive.pipe_file("a", b"x")
@@ -250,6 +266,22 @@ def test_a_refused_append_is_kept_once(cluster, fs, container):
         cluster.admin("quota", container, "--bytes", "1MiB")
         file.write(second)
     assert fs.cat(f"{container}/log") == first + second
+
+
+@pytest.mark.parametrize("codec", ["gzip", "bz2", "xz"])
+def test_a_refused_compressed_append_is_kept_once(cluster, fs, container, codec):
+    cluster.admin("quota", container, "--bytes", "1KiB")
+    parts, refusals = [noise(1 << 20, seed) for seed in range(4)], 0
+    with fs.open(f"{container}/log", "ab", block_size=8000, compression=codec) as file:
+        for part in parts:
+            try:
+                file.write(part)
+            except plait.QuotaError:
+                refusals += 1
+                cluster.admin("quota", container, "--bytes", "1GiB")
+                file.write(part)
+    assert refusals == 1
+    assert fs.cat_file(f"{container}/log", compression=codec) == b"".join(parts)
 
 
 def test_nothing_passes_an_append_that_may_be_missing(fs, name):

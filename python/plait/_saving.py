@@ -66,6 +66,16 @@ def _closer() -> FrameType | None:
     return frame
 
 
+def _uncaught() -> object:
+    """The last exception that nothing has caught. At a prompt, it ends no program."""
+    return None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
+
+
+def _is_exit_handler() -> bool:
+    main = threading.main_thread()
+    return threading.get_ident() == main.ident and not main.is_alive()
+
+
 def warn_unsaved(name: str, why: str) -> None:
     """For a finaliser, which has nobody to raise to. Unless it saves `name`, the process will fail."""
     _dropped[name].append(_native.owe(repr(name)))
@@ -97,7 +107,7 @@ class Attempt:
         self._older = [(it, it.error.__traceback__) for it in failures]
         self._written_during = sys.exception() or (failures[0].error if failures else None)
         self._thread, self._opened_at = threading.get_ident(), _threads.moment()
-        self._collection = collection()
+        self._collection, self._uncaught = collection(), _uncaught()
         self._openers = _handlers.routines()
         self._written_for = handed_on()
         self._written_in: list[Failure] = []
@@ -162,6 +172,10 @@ class Attempt:
         for debt in _dropped.pop(self._name, ()) if is_saved else ():
             _native.settle(debt)
 
+    def _warn(self, why: str) -> None:
+        if self._pid == os.getpid():  # Or it is the parent's to save.
+            warn_unsaved(self._name, why)
+
     def is_good(self) -> bool:
         """Whether a close by the caller should save the write. If not, it has said why."""
         closer = _closer()
@@ -172,8 +186,10 @@ class Attempt:
             or ((now := collection()) and now is not self._collection and not _runs_under("weakref"))
             or (_handlers.only_drops(closer) if closer else sys.is_finalizing())
         ):
-            if self._pid == os.getpid():  # Or it is the parent's to save.
-                warn_unsaved(self._name, "the file was dropped without close()")
+            self._warn("the file was dropped without close()")
+            return False
+        if _uncaught() is not self._uncaught and _is_exit_handler():
+            self._warn("the program ended with an exception")
             return False
         failures = all_at_hand(self._openers) + handed_on(self._opened_at, self._openers)
         if failures and not _handlers.IS_KNOWN:

@@ -24,6 +24,8 @@ class CompressedFile(io.BufferedIOBase):
         self._compressor, self._file = compressor, file
         self._attempt = file._attempt if isinstance(file, SavedOnClose) else None
         self._lock = Lock()
+        if isinstance(file, AppendFile):
+            file.is_compressed = True
 
     def readable(self) -> bool:
         return bool(self._file.readable())
@@ -52,6 +54,8 @@ class CompressedFile(io.BufferedIOBase):
             self._attempt.check_process()
             self._attempt.note_write()
         with self._lock():
+            if isinstance(self._file, AppendFile):
+                self._file.send_full_block()
             self._compressor.write(_args.contiguous(data))
         return memoryview(data).nbytes
 

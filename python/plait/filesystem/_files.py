@@ -234,6 +234,8 @@ class AppendFile(AbstractBufferedFile):
     """An append has ended with an error after which it may or may not take effect."""
     _debt: int | None = None
     """For the bytes that nobody has tried to send. Not every file that is left open is finalised."""
+    is_compressed = False
+    """A compressor cannot repeat a write, so none is refused. Its caller first calls `send_full_block`."""
 
     def __init__(self, fs: Base, name: str, **options: Any) -> None:
         self._lock = _forks.Lock()
@@ -256,15 +258,21 @@ class AppendFile(AbstractBufferedFile):
             count = self.buffer.write(_args.contiguous(data))
             if count and self._debt is None:
                 self._debt = _native.owe(repr(self.path))
-            if self.buffer.tell() >= self.blocksize:
+            if not self.is_compressed:
                 try:
-                    self._send()
+                    self.send_full_block()
                 except (NoSpaceError, QuotaError):
                     # A write that is refused has changed nothing, and the caller may repeat it.
                     self.buffer.truncate(self.buffer.seek(held))
                     raise
             self.loc += count
             return count
+
+    def send_full_block(self) -> None:
+        with self._lock():
+            self._check_sure()
+            if not self.closed and self.buffer.tell() >= self.blocksize:
+                self._send()
 
     def _check_sure(self) -> None:
         if self._is_in_doubt and not self._is_sending:
