@@ -165,3 +165,11 @@ it. And a batch beyond a gap in its own site's lane looks the same whether or no
 For a while the check that renames copy nothing was switched off by mistake, to see past the old product's failures. Clippy
 found that. The runs in the docs had it on. And one seed that failed with no bug planted once "caught" every bug that the
 earlier seeds had missed, so `plant.py` now discounts such seeds.
+
+## Seeds of 0.7.0
+
+| Seeds | Cause | Outcome |
+| --- | --- | --- |
+| 600130, 601031 | Two renames of one file had the same stamp, and so the same late file. The oracle put the append that they missed in it twice. | The oracle was wrong. |
+| 2000032, 2004744, 2005504 | A late file [keeps its bytes](bugs/bytes_of_a_late_file_whose_rename_is_lost_are_freed.md) when its rename is declared lost. | Open. The oracle counts its records as lost. |
+| 600792 | A rename was flushed, its site destroyed, and both others restored to before the batch that cleared it. | [Open](bugs/a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it.md): no disk was left that knew it was published. |

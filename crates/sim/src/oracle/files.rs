@@ -249,6 +249,11 @@ impl Files {
         late.map(|(path, _)| path).chain([path])
     }
 
+    /// The renames that have put `op` in a late file.
+    pub fn renames_that_missed(&self, op: OpId) -> impl Iterator<Item = OpId> {
+        self.late.values().flatten().filter(move |it| it.write == op).map(|it| it.rename)
+    }
+
     /// The operations at, below and above a path.
     pub fn ops_near(&self, path: &Path) -> impl Iterator<Item = OpId> {
         let near = self
@@ -320,6 +325,8 @@ impl Files {
             }
         }
         shown.sort_by_key(|&(key, ..)| key);
+        // Renames with one stamp share their late file.
+        shown.dedup_by_key(|&mut (key, ..)| key);
         for at in (0..shown.len()).rev().filter(|_| !self.lost_freight.is_empty()) {
             if self.is_undone(path, shown[at].1, &shown[at + 1..]) {
                 shown[at].2 = &Entry::Undone;

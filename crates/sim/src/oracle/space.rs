@@ -109,6 +109,12 @@ impl Oracle {
             && !self.history.records().any(is_since)
     }
 
+    /// Whether it has a record in a late file that is declared lost, as a part of the rename that made it.
+    fn has_a_lost_late_record(&self, op: OpId, record: &Record) -> bool {
+        let attempts = self.files.renames_that_missed(op).flat_map(|it| &self.history.ops[it].attempts);
+        attempts.flat_map(|it| &it.records).any(|it| it.lost && it.path == record.path)
+    }
+
     /// Data that a disk still has, once every file and snapshot is deleted. Records may keep theirs if
     /// they are withheld from view, or if injected faults have taken every copy of them or of their file.
     pub fn leftover(&self) -> Option<String> {
@@ -119,6 +125,7 @@ impl Oracle {
             let is_lost = self.history.ops[op].is_lost();
             (is_unshown && (withheld.has(op) || is_lost))
                 || record.lost
+                || self.has_a_lost_late_record(op, record)
                 || is_gone
                 || self.is_orphaned(op, record)
         });

@@ -21,6 +21,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 pub use self::emphasis::EMPHATIC;
 use self::emphasis::Emphasis;
+pub use self::room::deletes_free_everything;
 use self::stage::Stage;
 use crate::{Record, Shape, Sim, Trace, ms};
 

@@ -2,6 +2,7 @@
 
 mod borrowing;
 mod failover;
+mod late_files;
 mod leases;
 mod lost_sites;
 mod new_sites;

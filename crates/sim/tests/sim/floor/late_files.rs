@@ -1,0 +1,123 @@
+//! What a late file has, and how long its bytes stay.
+
+use plait_client::Stat;
+
+use super::*;
+
+const HOME: NodeId = node(0, 0);
+const FAR: NodeId = node(1, 0);
+
+/// An append through the open file "f", which both sites show by then.
+async fn append_to_open_file(sim: &Sim, writer: &Client) -> Effect {
+    publish(sim, FAR, "f", "").await;
+    sees(sim, writer, "f", "").await;
+    let born = writer.session.latest().stat("f").await.unwrap().lineage.born.unwrap();
+    Effect::ToFile(born, append("missed").into())
+}
+
+async fn late_file(client: &Client) -> Stat {
+    let files = client.list(&client.session.latest(), "", true).await.unwrap();
+    files.into_iter().find(|file| file.path.as_bytes().starts_with(b"f.late")).expect("there is a late file")
+}
+
+#[test]
+fn two_renames_with_one_stamp_leave_a_missed_append_once() {
+    case(&[THREE, THREE], async |sim| {
+        let writer = open(sim, HOME).await;
+        let missed = append_to_open_file(sim, &writer).await;
+        let apart = sim.world().isolate(FAR.site);
+        writer.write("f", missed).await.unwrap();
+        // Behind their cut's time, clocks only count.
+        set_clocks(sim, FAR.site.0, -1);
+        crate::restarts::restart_site(sim, FAR.site);
+        sim.sleep(SOON).await;
+        assert!(sim.vouch(FAR.site).await);
+        sim.sleep(SOON).await;
+        let (one, other) = (open(sim, FAR).await, open(sim, node(1, 1)).await);
+        assert_eq!(join(one.rename("f", "g"), other.rename("f", "h")).await, (Ok(()), Ok(())));
+        let stamp = async |client: &Client, path| {
+            client.session.latest().stat(path).await.unwrap().last.unwrap().time
+        };
+        assert_eq!(stamp(&one, "g").await, stamp(&other, "h").await);
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        assert_eq!(late_file(&writer).await.size, "missed".len() as u64);
+    });
+}
+
+/// Gives the name of a late file that only early sessions see. The rename that made it went with its site, and the
+/// floor has passed the delete of the old path.
+async fn late_file_of_a_lost_rename(
+    sim: &Sim,
+    early: &Client,
+    its_site: Fullness,
+    reads_early_at_home: bool,
+) -> String {
+    let writer = open(sim, HOME).await;
+    let missed = append_to_open_file(sim, &writer).await;
+    sim.sleep(SOON).await;
+    stop_shipping(sim, |lane| lane.author().site == FAR.site);
+    open(sim, FAR).await.rename("f", "g").await.unwrap();
+    if reads_early_at_home {
+        sees(sim, &sim.open_early(HOME).await.unwrap(), "g", "").await;
+    }
+    sees(sim, early, "g", "").await;
+    early.put("awaits the rename", "").await.unwrap();
+    lose_second_site(sim).await;
+    fill(sim, early.beside.site.0, its_site);
+    sim.sleep(SOON).await;
+    writer.write("f", missed).await.unwrap();
+    writer.write("f", Effect::Delete).await.unwrap();
+    writer.session.close().await.unwrap();
+    sim.sleep(AGES * 2).await;
+    String::from_utf8(late_file(early).await.path.as_bytes().to_vec()).unwrap()
+}
+
+/// The renamer's site was full, and has only the records.
+fn rename_before_the_declaration(reads_early_at_home: bool) {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async move |sim| {
+        let third = node(2, 0);
+        let early = sim.open_early(third).await.unwrap();
+        let late = late_file_of_a_lost_rename(sim, &early, Fullness::Small, reads_early_at_home).await;
+        let unfilled =
+            sim.world().lose(|from, to, it| from.site != to.site && matches!(it, Message::Sweep(_)));
+        let unshipped = stop_shipping(sim, |_| true);
+        fill(sim, third.site.0, Fullness::Roomy);
+        sim.sleep(SOON).await;
+        early.rename(&late, "saved").await.unwrap();
+        early.kill();
+        sim.declare_lost(&sim.status_of(third.site).await.unwrap()).await;
+        assert!(!sim.world().topology.lost.is_empty());
+        crate::restarts::restart_site(sim, HOME.site);
+        sim.sleep(AGES * 2).await;
+        sim.world().heal([unfilled, unshipped]);
+        sim.settle().await;
+        assert_eq!(read(sim, HOME, "saved").await.unwrap(), "missed");
+        plait_sim::random::deletes_free_everything(sim).await;
+    });
+}
+
+#[test]
+fn a_late_file_that_is_renamed_before_its_cause_is_declared_lost_keeps_its_bytes() {
+    rename_before_the_declaration(true);
+}
+
+#[test]
+#[should_panic(expected = "the file has bytes in lane")]
+fn a_late_file_that_only_one_sites_early_view_shows_keeps_its_bytes() {
+    rename_before_the_declaration(false);
+}
+
+#[test]
+#[should_panic(expected = "bytes that no file has are kept")]
+fn bytes_of_a_late_file_whose_rename_is_lost_are_freed() {
+    unsettled_case(&[BRIEF, BRIEF], async |sim| {
+        let early = sim.open_early(HOME).await.unwrap();
+        late_file_of_a_lost_rename(sim, &early, Fullness::Roomy, true).await;
+        early.kill();
+        sim.settle().await;
+        publish(sim, HOME, "moves the floor", "").await;
+        space_is_freed(sim, HOME).await;
+        assert!(crate::freeing::freed(sim, HOME.site.0).await > 0, "bytes that no file has are kept");
+    });
+}
