@@ -1,9 +1,10 @@
 """Records a whole deployment with one release, for later ones to open.
 
-    python tests/recording.py PLAIT [disowned | linked]
+    python tests/recording.py PLAIT [disowned | linked | repaired]
 
 It writes tests/samples/VERSION.tar.gz, once for each release. With `disowned`, and the program of 0.3.0, it
-writes a deployment in which that release has given up a rename. With `linked` it writes one with hard links.
+writes a deployment in which that release has given up a rename. With `linked` it writes one with hard links,
+and with `repaired` one whose files were repaired in place after a declared loss.
 A sample is never recorded again. Its keys were made for it, and open nothing else.
 """
 
@@ -141,6 +142,57 @@ def make_hard_links(deployment, scratch):
     deployment.stop(*deployment.nodes())
 
 
+def repair_after_a_loss(deployment, scratch):
+    """Brisk is lost with the bytes of files that it has renamed over Arden's. A mount repairs those."""
+    folder, arden, brisk = deployment.dir, deployment.nodes("arden"), deployment.nodes("brisk")
+    repairs = {
+        "rewritten": "echo repaired > rewritten",
+        "emptied": ": > emptied && echo repaired >> emptied",
+        "truncated": "truncate -s 0 truncated && echo repaired >> truncated",
+        "patched": "echo repaired | dd of=patched conv=notrunc && truncate -s 9 patched",
+        "untouched": "true",
+    }
+    doomed = noise(2000)
+    deployment.start(*arden, *brisk)
+    for name in repairs:
+        deployment.run("arden", "put", "--flush", "-", f"sample/{name}", input=b"the earlier contents")
+    deployment.settle(*SITES)
+    deployment.stop(*arden)
+    for name in repairs:
+        deployment.run("brisk", "put", "-", f"sample/{name}.tmp", input=doomed)
+    # The renames get a lane of their own.
+    for node in brisk:
+        deployment.stop(node)
+        deployment.start(node)
+        deployment.run("brisk", "ls", "sample")
+    for name in repairs:
+        deployment.run("brisk", "mv", f"sample/{name}.tmp", f"sample/{name}")
+    deployment.stop(*brisk)
+    for segment in list(folder.glob("brisk-*/data/lanes/*/*.seg")):
+        if doomed[500:600] in segment.read_bytes():
+            segment.unlink()
+    deployment.start(*arden, *brisk)
+    eventually(lambda: len(deployment.status("arden")["held_back"]) >= len(repairs), "the renames")
+    deployment.stop(*brisk)
+    deployment.plait("admin", "retire", folder, "brisk", "--yes")
+    eventually(lambda: deployment.status("arden")["missing"], "the loss")
+    for lane in {gap["lane"] for gap in deployment.status("arden")["missing"]}:
+        deployment.plait("admin", "declare-lost", folder, lane, "--yes")
+
+    def is_lost(name):
+        return b"lost" in deployment.run("arden", "cat", f"sample/{name}", code=None).stderr
+
+    eventually(lambda: all(map(is_lost, repairs)), "the renames to show")
+    (top := scratch / "mount").mkdir()
+    script = " && ".join(["cd $0", *repairs.values()])
+    deployment.run("arden", "run", "sample", top, "--", "sh", "-c", script, top)
+    for name in repairs.keys() - {"untouched"}:
+        assert deployment.text("arden", "cat", f"sample/{name}") == "repaired"
+    deployment.stop(*arden)
+    for node in brisk:
+        shutil.rmtree(folder / node)
+
+
 def record(binary, variant=None):
     with tempfile.TemporaryDirectory() as scratch, Deployment(Path(scratch, "sample"), binary) as deployment:
         version = deployment.plait("--version").stdout.decode().split()[1]
@@ -151,6 +203,8 @@ def record(binary, variant=None):
             make_it_disown_a_rename(deployment)
         elif variant == "linked":
             make_hard_links(deployment, Path(scratch))
+        elif variant == "repaired":
+            repair_after_a_loss(deployment, Path(scratch))
         else:
             if version != "0.1.0":
                 use_what_came_after_0_1(deployment)

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import tarfile
 
 import pytest
@@ -75,6 +76,23 @@ def test_a_rename_that_0_3_0_disowned_comes_back_at_every_site(tmp_path):
             files = {path: deployment.text(site, "cat", f"sample/{path}") for path in ["g", "later", "other"]}
             assert files == {"g": "bytes", "later": "behind it", "other": "bytes"}
             assert deployment.text(site, "ls", "sample").split() == list(files)
+
+
+@pytest.mark.parametrize("index", ["kept", "rebuilt"])
+def test_a_file_that_was_repaired_after_a_loss_outlasts_the_upgrade(index, tmp_path):
+    unpack("0.3.0-repaired", tmp_path)
+    expected = dict.fromkeys(["rewritten", "emptied", "truncated", "patched"], "repaired")
+    expected["untouched"] = "the earlier contents"
+    with Deployment(tmp_path) as deployment:
+        for node in deployment.nodes("arden") if index == "rebuilt" else []:
+            shutil.rmtree(tmp_path / node / "data/index")
+        deployment.start(*deployment.nodes("arden"))
+        deployment.settle("arden")
+        assert {name: deployment.text("arden", "cat", f"sample/{name}") for name in expected} == expected
+        for name, text in expected.items():
+            deployment.run("arden", "mv", f"sample/{name}", "sample/moved")
+            assert deployment.text("arden", "cat", "sample/moved") == text
+        assert deployment.text("arden", "ls", "sample").split() == ["moved"]
 
 
 @pytest.mark.xfail(

@@ -29,6 +29,11 @@ impl<'a> Absent<'a> {
             || self.lost.iter().any(|lost| overlaps(lost, block.lane, &block.range()))
     }
 
+    /// Whether a release before 0.6.0 declared some of it lost.
+    pub fn has_undated_loss_of(&self, block: Block) -> bool {
+        self.lost.iter().any(|lost| lost.time == 0 && overlaps(lost, block.lane, &block.range()))
+    }
+
     /// When some of it was first declared lost, since its rename.
     pub fn loss_of(&self, freight: &Freight) -> Option<Time> {
         let is_hit = |lost: &&Lost| freight.ranges.iter().any(|(lane, range)| overlaps(lost, *lane, range));

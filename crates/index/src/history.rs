@@ -13,6 +13,7 @@ use crate::fold::{self, Edit, Mask, Shape};
 use crate::key;
 use crate::reclaim::Pruned;
 use crate::record::{Record, Records, Sight};
+use crate::repairs::{self, Repairs};
 use crate::summaries::{HotPath, Summaries, Summary, Unfolded};
 use crate::table::{Cursor, Table};
 use crate::tuning::Tuning;
@@ -44,7 +45,8 @@ struct Descent {
     /// Whether it ended at the top of a summary, which it continues.
     resumes: bool,
     newest: Option<OrderKey>,
-    /// Or the last void truncation, or write that keeps a rename from being undone. They change the records below too.
+    /// Or the last void truncation, write that keeps a rename from being undone, or record that may tell of a repair.
+    /// They change the records below too.
     last_rename: Option<OrderKey>,
     /// The oldest records to apply, newest first.
     held: Vec<Record>,
@@ -63,7 +65,7 @@ impl Descent {
         tuning: &Tuning,
     ) -> Result<Option<Self>> {
         let (mut found, mut truncations, mut sequel) = (Self::default(), Vec::new(), Sequel::default());
-        let mut top = summary.map(|summary| summary.top);
+        let (mut top, mut repairs) = (summary.map(|summary| summary.top), Repairs::default());
         while let Some(row @ (key, _)) = records.peek()? {
             if Some(key) <= found.start.floor {
                 break;
@@ -90,10 +92,16 @@ impl Descent {
             } else if !found.start.mask.hides(key) {
                 sequel.pass(&record);
                 let undone = summary.and_then(|summary| summary.version.undone);
-                if undone.is_some_and(|(_, declared)| !sequel.lets_undo(declared)) {
+                if undone.is_some_and(|(_, declared)| !sequel.lets_undo(declared))
+                    || summary.is_some_and(|summary| repairs::may_overturn(&record, &summary.version))
+                {
                     top = None;
                 }
-                if fold::resets(&record.change) && !record.is_hollow {
+                repairs.pass(&record);
+                if fold::resets(&record.change) && record.undated_loss.is_some() {
+                    found.last_rename = found.newest;
+                }
+                if fold::resets(&record.change) && (!record.is_hollow || repairs.uphold(&record)) {
                     found.start.floor = Some(key);
                 }
                 if let Some((born, seen)) = record.to_file.zip(record.seen.clone()) {

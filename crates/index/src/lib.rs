@@ -1,8 +1,8 @@
 //! One replica of one index shard. It stores every record that hashes to the shard, in any order of
 //! arrival, and answers queries at any view that its frontier covers.
 //!
-//! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `folders`, `late`, `voided`, `history`, `summaries`, `version`,
-//! `undoing`, `record`, and then `absent`, `fold`, `key` and `table`. docs/index.md has the stored format.
+//! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `folders`, `late`, `voided`, `history`, `summaries`, `repairs`,
+//! `version`, `undoing`, `record`, and then `absent`, `fold`, `key` and `table`. docs/index.md has the stored format.
 
 mod absent;
 mod activity;
@@ -20,6 +20,7 @@ mod query;
 mod recent;
 mod reclaim;
 mod record;
+mod repairs;
 mod replica;
 mod summaries;
 mod table;

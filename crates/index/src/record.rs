@@ -12,7 +12,7 @@ use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::ranges::LaneRanges;
 use plait_model::stencil::Stencil;
 use plait_model::topology::Lost;
-use plait_model::{Block, Change, Cut, Offset, OrderKey, Piece, Position, Time, View, late, limits};
+use plait_model::{Block, Change, Cut, Offset, OrderKey, Piece, Position, SiteId, Time, View, late, limits};
 use rustc_hash::FxHashMap;
 
 use crate::absent::Absent;
@@ -92,6 +92,8 @@ pub struct Record {
     pub in_parts: bool,
     /// It names bytes that are not to be had, so it takes no other version's place. See [`Self::look_for`].
     pub is_hollow: bool,
+    /// The site that wrote those bytes, if their loss is [undated](crate::repairs).
+    pub undated_loss: Option<SiteId>,
     /// What began its file is lost, or is a hollow put. So it belongs to no file that began earlier.
     pub is_orphan: bool,
     /// Some of its pieces are runs of zeros. That too is known only after a look.
@@ -132,6 +134,7 @@ impl Record {
             partners: Vec::new(),
             in_parts: flag == IN_PARTS,
             is_hollow: false,
+            undated_loss: None,
             is_orphan: false,
             is_sparse: false,
             lost_after: None,
@@ -202,14 +205,19 @@ impl Record {
             self.is_hollow = self.freight_lost.is_some() || !self.freight_lacked.is_empty();
             return Ok(freight.ranges.len());
         }
-        let (mut is_hollow, mut is_sparse, mut pieces) = (false, false, 0);
+        let (mut is_hollow, mut is_sparse, mut undated_loss, mut pieces) = (false, false, None, 0);
         self.pieces(table, name, 0..self.size(), |_, piece| {
             pieces += 1;
-            is_hollow |= piece.block().is_some_and(|block| absent.has_some_of(block));
+            if let Some(block) = piece.block().filter(|&block| absent.has_some_of(block)) {
+                is_hollow = true;
+                if absent.has_undated_loss_of(block) {
+                    undated_loss = Some(block.lane.author().site);
+                }
+            }
             is_sparse |= piece.block().is_none();
             true
         })?;
-        (self.is_hollow, self.is_sparse) = (is_hollow, is_sparse);
+        (self.is_hollow, self.is_sparse, self.undated_loss) = (is_hollow, is_sparse, undated_loss);
         if pieces >= limits::PIECES && matches!(self.change, Change::Put { .. }) {
             pieces += self.look_at_later_parts(table, name, absent)?;
         }
@@ -233,6 +241,7 @@ impl Record {
             }
             pieces += part.look_for(table, name, absent)?;
             self.is_hollow |= part.is_hollow;
+            self.undated_loss = self.undated_loss.or(part.undated_loss);
         }
         Ok(pieces)
     }

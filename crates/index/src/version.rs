@@ -85,6 +85,8 @@ pub struct Version {
     pub floor: Option<OrderKey>,
     /// The last put above that whose bytes are lost. A rename takes it along, whether or not it applies.
     pub hollow_put: Option<OrderKey>,
+    /// The last of those whose loss is [undated](crate::repairs). Even void records above it decide whether it applies.
+    pub undated_put: Option<OrderKey>,
     /// The last rename above that which is [undone](crate::undoing), and the time of the declaration that undid it.
     pub undone: Option<(OrderKey, Time)>,
     /// The first record that may have left a hole. It is known only while something is lost.
@@ -112,10 +114,13 @@ impl Version {
         debug_assert!(!matches!(record.change, Change::MovedAway(_)));
         if record.is_hollow && matches!(record.change, Change::Put { .. }) {
             self.hollow_put = Some(record.key);
+            self.undated_put = record.undated_loss.and(self.hollow_put).or(self.undated_put);
         }
         if self.is_void(&record, &self.state.shape) {
-            if record.seen.is_some() {
+            if record.seen.is_some() || self.undated_put.is_some() {
                 self.positions.extend(record.positions());
+            }
+            if record.seen.is_some() {
                 self.state.inode.iter_mut().for_each(|inode| inode.note(record.key));
             }
             return;

@@ -10,5 +10,6 @@ mod model;
 mod open_files;
 mod reclaim;
 mod reference;
+mod repairs;
 mod rig;
 mod traps;
