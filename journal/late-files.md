@@ -59,4 +59,4 @@ and close, 4.8 ms for a mount's rename and 2.9 ms for Python's. The code from be
 Python's rename first asked the panel and only then read. A silent panel then delayed the rename until its node no longer answered, so the two now run side by side.
 
 ## What is left
-A truncation or a change of attributes that a rename missed is still void: it has no bytes to keep. [An acknowledged rename](bugs/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) that an old disk brings back after the retention window can make a late file whose bytes were freed, or that only some replicas have, if the write's file was also replaced meanwhile. One that was never acknowledged is [given up](bugs/a_hung_machines_rename_brings_back_no_freed_write.md).
+A truncation or a change of attributes that a rename missed is still void: it has no bytes to keep. [An acknowledged rename](bugs/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) that an old disk brings back after the retention window can make a late file whose bytes were freed, if the write's file was also replaced meanwhile. Those need an operator. One that was never acknowledged is [given up](bugs/a_hung_machines_rename_brings_back_no_freed_write.md).

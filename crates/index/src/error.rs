@@ -9,7 +9,9 @@ pub enum Error {
     #[error("the index has run out of disk space, descriptors or memory")]
     NoRoom,
     /// The replica must be deleted and rebuilt.
-    #[error("the index has dropped records that a snapshot, or a declaration of loss, has brought back")]
+    #[error(
+        "the index has dropped records that a snapshot, a rename or a declaration of loss has brought back"
+    )]
     Revived,
     /// So must this one.
     #[error("the index is damaged: {0}")]

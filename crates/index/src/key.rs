@@ -10,6 +10,7 @@
 //! below    2 | a directory's name | as in the key of a lane's first record below it
 //! deep     a hint or below row, with 4 | container | 0 | the short form of its path | 0 for a name
 //! mark     3 0 | its number | 0
+//! unmet    6 0 0 | as in the key of a departure's record
 //! ```
 
 use plait_model::codec::Damaged;
@@ -17,6 +18,9 @@ use plait_model::{LaneId, LogId, Offset, OrderKey, Path, Position, deep};
 
 /// Stands for a name in the rows that list void writes.
 pub const VOIDED: &[u8] = &[1, 0, 0];
+
+/// Likewise in those that list the renames which may have missed a write that was pruned before they came.
+pub const UNMET: &[u8] = &[6, 0, 0];
 
 /// What the rows of marks start with.
 pub const MARKS: &[u8] = &[3, 0];

@@ -2,19 +2,21 @@
 //!
 //! The write and the rename may arrive in either order, and the second of them finds the first. The new record has a
 //! row at the position of each, and counts only in views that have both. So all replicas agree at every view.
+//! One that may have pruned the write before the rename comes notes that, and is rebuilt if the rename ever counts.
 
 use std::ops::Range;
 
 use plait_model::change::Verb;
 use plait_model::late::{Departure, Fate, Writes};
 use plait_model::tenure::NEVER;
-use plait_model::{Change, Moved, OrderKey, Piece, Position, Time, codec};
+use plait_model::{Change, Cut, Moved, OrderKey, Piece, Position, Time, codec};
 use rustc_hash::FxHashMap;
 
 use crate::error::Result;
-use crate::fold::Mask;
+use crate::fold::{self, Mask};
 use crate::history::Reader;
 use crate::key;
+use crate::reclaim::Pruned;
 use crate::record::{self, Record};
 use crate::table::{Cursor, Rows, Table};
 
@@ -82,6 +84,41 @@ impl Rename {
     /// Whether it took the file that began at `born` without this write. One at an offset has already lost to a rewrite.
     fn leaves(&self, born: OrderKey, has_offset: bool, write: OrderKey) -> bool {
         self.took(born) && (born >= self.opening || !has_offset) && !self.mask.hides(write)
+    }
+
+    /// Whether the record, which came after its file began, ends some of that file without its knowledge.
+    fn is_overtaken_by(&self, Record { key, change, .. }: &Record) -> bool {
+        let took_too = |&seen: &OrderKey| {
+            self.mask.last_of(seen.session).is_some_and(|own| self.took(own.min(seen)))
+                || (seen.session == self.began.session && seen >= self.began)
+        };
+        !self.mask.hides(*key)
+            && match change {
+                Change::MovedAway(other) => {
+                    other.through >= Some(self.began) || other.seen.iter().any(took_too)
+                }
+                change => fold::resets(change),
+            }
+    }
+
+    /// Whether writes that it leaves may be dead by `floor`. What supersedes them is pruned only under another such record.
+    fn is_overtaken(&self, table: &dyn Table, name: &[u8], floor: &Cut) -> Result<bool> {
+        let mut cursor = Cursor::name(table, name)?;
+        while let Some((row, value)) = cursor.row() {
+            if key::is_record(row) {
+                let (key, position) = key::parse_record(row)?;
+                if key <= self.began {
+                    break;
+                } else if matches!(record::verb(value), Some(Verb::Put | Verb::Delete | Verb::MovedAway))
+                    && floor.contains(position)
+                    && Record::decode(key, position, value).is_some_and(|end| self.is_overtaken_by(&end))
+                {
+                    return Ok(true);
+                }
+            }
+            cursor.advance()?;
+        }
+        Ok(false)
     }
 }
 
@@ -179,6 +216,7 @@ fn has_record(
 pub struct Finder<'a> {
     pub table: &'a dyn Table,
     pub rows: &'a mut Rows,
+    pub pruned: &'a Pruned,
     pub kept: Vec<Kept>,
 }
 
@@ -227,6 +265,9 @@ impl Finder<'_> {
             }
             if number < new && was_written {
                 self.keep_stored(name, &rename)?;
+                if rename.is_overtaken(self.table, name, &self.pruned.by().floor)? {
+                    self.pruned.note_unmet(self.rows, rename.position);
+                }
             }
         }
         Ok(())

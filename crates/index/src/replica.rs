@@ -189,7 +189,8 @@ impl Replica {
                 rows.push(&key, &[]);
             }
         }
-        let mut finder = Finder { table: &*self.table, rows: &mut rows, kept: Vec::new() };
+        let mut finder =
+            Finder { table: &*self.table, rows: &mut rows, pruned: &self.pruned, kept: Vec::new() };
         finder.take(&incoming, |name| voids.may_be_at(name))?;
         let late = finder.kept;
         self.table.write(&rows, lane, to)?;
@@ -267,7 +268,7 @@ impl Replica {
             &self.folders,
             asks,
         );
-        self.pruned.check_losses(lost)?;
+        self.pruned.check_revived(Sight { view, lost })?;
         self.pruned.check(view, asks).and(answers)
     }
 
@@ -288,7 +289,7 @@ impl Replica {
         let allowance = Cell::new(self.tuning.prompt_rows);
         let reader = Reader { allowance: Some(&allowance), ..self.reader(view, lost) };
         let answers = query::answer(reader, None, (&self.recent, &self.activity), &self.folders, asks);
-        self.pruned.check_losses(lost)?;
+        self.pruned.check_revived(Sight { view, lost })?;
         self.pruned.check(view, asks).and(answers)
     }
 
@@ -318,10 +319,12 @@ impl Replica {
         prunes: bool,
     ) -> Result<Option<(Survey, bool)>> {
         let mut census = self.census.lock();
-        self.pruned.check_losses(lost)?;
+        let view = &horizon.clone().into();
+        let is_behind = !self.covers(view);
+        self.pruned.check_revived(Sight { view, lost })?;
         if retained.revives(&self.pruned.by()) {
             return Err(Error::Revived);
-        } else if !self.covers(&horizon.clone().into()) || !retained.follows(&self.pruned.by()) {
+        } else if is_behind || !retained.follows(&self.pruned.by()) {
             return Ok(None);
         }
         self.recent.forget_below(&retained.floor);

@@ -6,11 +6,12 @@ use std::sync::{Arc, Weak};
 use parking_lot::RwLock;
 use plait_model::query::Ask;
 use plait_model::topology::Lost;
-use plait_model::{Cut, Retained, View, codec};
+use plait_model::{Cut, OrderKey, Position, Retained, View, codec};
 
 use crate::error::{Error, Result};
 use crate::key;
-use crate::table::Table;
+use crate::record::{self, Sight};
+use crate::table::{Cursor, Rows, Table};
 
 /// The key of the row that says by what the table has been pruned. It sorts before all others.
 pub const PRUNED_BY: &[u8] = &[0, 0];
@@ -19,9 +20,9 @@ pub const PRUNED_BY: &[u8] = &[0, 0];
 const RULES: u8 = 1;
 
 /// By what a table has been pruned, and so which views it can no longer answer at; and how many ranges had been
-/// declared lost by then.
+/// declared lost by then; and where the [unmet](key::UNMET) renames are.
 #[derive(Default)]
-pub struct Pruned(RwLock<(Arc<Retained>, Weak<Cut>)>, AtomicUsize);
+pub struct Pruned(RwLock<(Arc<Retained>, Weak<Cut>)>, AtomicUsize, RwLock<Vec<Position>>);
 
 impl Pruned {
     pub fn of(table: &dyn Table) -> Result<Self> {
@@ -35,7 +36,12 @@ impl Pruned {
                 .or_else(|_| earlier().or_else(|_| codec::decode(value, what)).map(|retained| (retained, 0)))
         };
         let (retained, losses) = scan.row().map(decode).transpose()?.unwrap_or_default();
-        Ok(Self(RwLock::new((retained, Weak::new())), AtomicUsize::new(losses)))
+        let (mut cursor, mut unmet) = (Cursor::range(table, key::UNMET, key::past(key::UNMET))?, Vec::new());
+        while let Some((row, _)) = cursor.row() {
+            unmet.push(key::parse_record(row)?.1);
+            cursor.advance()?;
+        }
+        Ok(Self(RwLock::new((retained, Weak::new())), AtomicUsize::new(losses), RwLock::new(unmet)))
     }
 
     /// The value for [`PRUNED_BY`].
@@ -61,6 +67,21 @@ impl Pruned {
         } else {
             Ok(())
         }
+    }
+
+    pub fn note_unmet(&self, rows: &mut Rows, rename: Position) {
+        let mut row = key::UNMET.to_vec();
+        key::push_record(&mut row, OrderKey::default(), rename);
+        rows.push(&row, &[&[record::NO_CHANGE]]);
+        self.2.write().push(rename);
+    }
+
+    /// Fails if a loss or a rename in `sight` may need pruned records. A rename that is given up is never in sight.
+    pub fn check_revived(&self, sight: Sight) -> Result<()> {
+        if self.2.read().iter().any(|&rename| sight.has(rename)) {
+            return Err(Error::Revived);
+        }
+        self.check_losses(sight.lost)
     }
 
     /// Must come after the rows are read. The last cut to cover the floor is remembered.

@@ -9,7 +9,7 @@ use plait_model::{Change, Cut, LaneCut, LaneId, Moved, OrderKey, Position, codec
 use super::open_files::{key, orders};
 use super::reclaim::{ids, retained};
 use super::rig::{self, Asker, CONTAINER, Script, append, data, put};
-use crate::Replica;
+use crate::{Error, Replica};
 
 const BORN: OrderKey = OrderKey { time: 1, session: 0 };
 
@@ -120,6 +120,41 @@ fn late_bytes_stay_until_their_late_file_goes_though_the_rename_was_pruned() {
     script.write(0, 6, &name, Change::Delete);
     assert_eq!(ids(&script, &retained(&script.cut, &[&snapshot])), [200, 300]);
     assert_eq!(ids(&script, &retained(&script.cut, &[])), [0; 0]);
+}
+
+/// Whether the replica must be rebuilt before it answers at the cut.
+fn is_revived(script: &Script, cut: &Cut) -> bool {
+    let view = std::sync::Arc::new(cut.clone()).into();
+    let [running, restarted] = [&script.replica, &script.replica.checkpoint_copy()]
+        .map(|replica| matches!(replica.answer(&view, None, &[], &[]), Err(Error::Revived)));
+    assert_eq!(running, restarted);
+    running
+}
+
+#[test]
+fn only_a_rename_that_comes_after_its_file_was_pruned_asks_for_a_rebuild() {
+    let rename = |script: &Script| {
+        let file = script.now().file("f", Detail::Layout).0.unwrap();
+        let began = file.stat.lineage.born.unwrap();
+        Change::Departed(Departure { moved: file.moved, began, opening: began, is_last: true }.into())
+    };
+    for beginning in [put(Vec::new()), append(100, 4)] {
+        for end in [Some(Change::Delete), Some(put(Vec::new())), None] {
+            let mut script = Script::new(Replica::in_memory());
+            script.write(0, 1, "f", beginning.clone());
+            let overtaken = rename(&script);
+            script.write(1, 2, "f", append(200, 4).to_file(BORN));
+            script.write(1, 4, "f", end.unwrap_or(rename(&script)));
+            for time in [5, 7] {
+                script.write(0, time, "f", append(300, 4));
+                assert_eq!(ids(&script, &retained(&script.cut, &[])), [300]);
+                script.write(2, time + 1, "f", rename(&script));
+            }
+            let before = script.cut.clone();
+            script.write(3, 3, "f", overtaken);
+            assert!(!is_revived(&script, &before) && is_revived(&script, &script.cut));
+        }
+    }
 }
 
 #[test]

@@ -151,35 +151,3 @@ fn a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since() {
         );
     });
 }
-
-/// A backup has the only copies of an acknowledged rename. The write that it missed is pruned before it comes back.
-#[test]
-#[should_panic(expected = "same bytes")]
-fn an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere() {
-    unsettled_case(&[BRIEF, BRIEF], async |sim| {
-        publish(sim, HOME, "f", "").await;
-        let writer = open(sim, node(1, 0)).await;
-        sees(sim, &writer, "f", "").await;
-        let born = writer.session.latest().stat("f").await.unwrap().lineage.born.unwrap();
-        let (before, apart) = (back_up(sim, 0), sim.world().isolate(HERE));
-        let renamer = open(sim, HOME).await;
-        renamer.rename("f", "g").await.unwrap();
-        renamer.kill();
-        let after = back_up(sim, 0);
-        restore(sim, before);
-        sim.sleep(SOON).await;
-        sim.world().heal(apart);
-        writer.write("f", Effect::ToFile(born, append("missed").into())).await.unwrap();
-        writer.write("f", Effect::Delete).await.unwrap();
-        writer.session.close().await.unwrap();
-        sim.sleep(AGES * 3).await;
-        restore(sim, after);
-        sim.sleep(AGES * 2).await;
-        let mut listings = Vec::new();
-        for home in [HOME, node(1, 0)] {
-            let reader = open(sim, home).await;
-            listings.push(reader.list(&reader.session.latest(), "", true).await.unwrap());
-        }
-        assert_eq!(listings[0], listings[1], "same bytes");
-    });
-}

@@ -10,7 +10,8 @@
 //! A late record that no batch has cleared was never acknowledged, as when its node stood still or died before it had a
 //! second copy. If its bytes are nowhere and it has not been shown, it is given up, and nobody waits for it.
 //! One that takes a file from its path is given up wherever its bytes are: it would uncover the writes that it missed,
-//! which some replicas have pruned and others have not.
+//! which some replicas have pruned and others have not. An acknowledged one waits until every holder has swept, since an
+//! earlier sweep may be about to free those writes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -100,11 +101,12 @@ impl Late {
                 gaps
             };
             let lacking = gaps(Wanted::All);
-            if lacking.is_empty() || had_shown(position) {
+            let is_swept = since.is_some_and(|since| checks.have_all_checked(roster, since));
+            let is_kept = lacking.is_empty() && (borrowed.departs.is_none() || is_swept);
+            if is_kept || had_shown(position) {
                 continue;
             }
-            let is_hopeless = gaps(Wanted::Extant).is_empty()
-                && since.is_some_and(|since| checks.have_all_checked(roster, since));
+            let is_hopeless = gaps(Wanted::Extant).is_empty() && is_swept;
             if is_hopeless && is_published(cx) && is_gone_elsewhere(cx, &borrowed.ranges) {
                 continue;
             }

@@ -1,6 +1,7 @@
 //! Disks that come back after the floor has moved on without them.
 
 mod flushes;
+mod late_files;
 pub mod one_disk;
 mod restored;
 mod wiped;
