@@ -1,6 +1,6 @@
 //! What became of a file or a directory that a program still uses.
 
-use plait_model::late::Fate;
+use plait_model::late::{Fate, Fills};
 use plait_model::query::Detail;
 use plait_model::{OrderKey, Path, Time};
 use plait_protocol::wire::client::{At, Call, Read, Value};
@@ -17,6 +17,15 @@ impl Session {
     /// Whether a rename took that file without the write.
     pub async fn was_left(&self, path: &Path, born: OrderKey, write: OrderKey) -> Result<bool> {
         Ok(self.fate(path, born, Some(write)).await? == Fate::Renamed)
+    }
+
+    /// Whether any of these writes is void, whatever has become of the file since.
+    pub async fn is_any_void(&self, path: &Path, fills: Fills) -> Result<bool> {
+        let read = Read::AnyVoid { path: path.clone(), fills };
+        match self.call(Call::Read { at: At::Latest, read }).await?.value {
+            Value::AnyVoid(is_void) => Ok(is_void),
+            _ => Err(unexpected()),
+        }
     }
 
     /// What has happened to the directory at `path` after `since`, whatever is there now.

@@ -38,14 +38,14 @@ pub struct Kept {
 }
 
 /// One whole departure.
-struct Rename {
+pub struct Rename {
     time: Time,
     mask: Mask,
     /// What its mask has only because earlier renames took it.
     earlier: Mask,
     began: OrderKey,
     opening: OrderKey,
-    position: Position,
+    pub position: Position,
 }
 
 /// One record of a departure.
@@ -77,13 +77,23 @@ impl Rename {
     }
 
     /// Whether it took the file that began at `born`.
-    fn took(&self, born: OrderKey) -> bool {
+    pub fn took(&self, born: OrderKey) -> bool {
         born >= self.began && self.mask.hides(born) && !self.earlier.hides(born)
     }
 
-    /// Whether it took the file that began at `born` without this write. One at an offset has already lost to a rewrite.
+    /// Whether the file that it took is the one for such a write. One at an offset has already lost to a rewrite.
+    fn admits(&self, born: OrderKey, has_offset: bool) -> bool {
+        self.took(born) && (born >= self.opening || !has_offset)
+    }
+
+    /// Whether it took that file with this write.
+    pub fn carries(&self, born: OrderKey, has_offset: bool, write: OrderKey) -> bool {
+        self.admits(born, has_offset) && self.mask.hides(write)
+    }
+
+    /// Whether it took that file without this write.
     fn leaves(&self, born: OrderKey, has_offset: bool, write: OrderKey) -> bool {
-        self.took(born) && (born >= self.opening || !has_offset) && !self.mask.hides(write)
+        self.admits(born, has_offset) && !self.mask.hides(write)
     }
 
     /// Whether the record, which came after its file began, ends some of that file without its knowledge.
@@ -149,7 +159,7 @@ fn late_name(old: &[u8], writes: Writes, time: Time) -> Vec<u8> {
 }
 
 /// The path's departures above `low` that the view has.
-fn renames(reader: Reader, name: &[u8], low: OrderKey) -> Result<Vec<Rename>> {
+pub fn renames(reader: Reader, name: &[u8], low: OrderKey) -> Result<Vec<Rename>> {
     let mut parts = stored_parts(reader.table, name, low)?;
     parts.retain(|&(_, position, _)| reader.sight.has(position));
     Ok(Rename::all(&parts).map(|(_, rename)| rename).collect())
@@ -175,18 +185,11 @@ pub fn fate(
         return Ok(Fate::Carried);
     }
     // The others have moved later files.
-    if all.iter().any(|rename| rename.began <= born) {
-        return Ok(Fate::Renamed);
-    }
-    Ok(if has_record(reader, name, &[Verb::Put, Verb::Rewrite], born..write, decided_by)? {
-        Fate::Replaced
-    } else {
-        Fate::Stays
-    })
+    Ok(if all.iter().any(|rename| rename.began <= born) { Fate::Renamed } else { Fate::Stays })
 }
 
 /// Whether the view has such a record between these two keys.
-fn has_record(
+pub fn has_record(
     reader: Reader,
     name: &[u8],
     verbs: &[Verb],

@@ -1,15 +1,12 @@
-//! Notes the writes through open files that came too late for their file, so that the status can list them.
+//! Notes the writes through open files that came too late for their file, so that their writer and the status can
+//! tell, also once the records are pruned.
 //!
 //! A write and the record that voids it may arrive in either order, and the second of them finds the first.
 //! The note names that record, and counts only in views that have it: it may be part of a change that is never finished.
 
-use std::collections::BTreeMap;
-
 use plait_model::change::Verb;
-use plait_model::codec::Damaged;
-use plait_model::ids::DAY;
-use plait_model::query::Voided;
-use plait_model::{Change, Cut, OrderKey, Position, Retained, Time};
+use plait_model::codec::{self, Damaged};
+use plait_model::{Change, Cut, OrderKey, Position, Retained};
 use rustc_hash::FxHashMap;
 
 use crate::absent::Absent;
@@ -17,7 +14,7 @@ use crate::error::Result;
 use crate::fold::Mask;
 use crate::key;
 use crate::marks::Marks;
-use crate::record::{self, Arrival, Record, Sight};
+use crate::record::{self, Arrival, Record};
 use crate::table::{Cursor, Rows, Table};
 
 /// Between one and two times this many paths have their ends in memory.
@@ -27,9 +24,7 @@ const ROWS: usize = 64 << 10;
 /// The ends that are remembered of a path, besides those that its open files need.
 const ENDS: usize = 8;
 /// The most ends that one arrival notes for a write.
-const CAUSES: usize = 4;
-/// An answer tells of the last so many writes, in so many files, for so long.
-const LISTED: (usize, usize, Time) = (16 << 10, 64, 7 * DAY);
+pub const CAUSES: usize = 4;
 
 /// A record that voids the writes through files that were open before it.
 pub struct End {
@@ -71,19 +66,38 @@ impl End {
     }
 }
 
+/// What a note says after the name, so that a reader can tell whether a rename has saved the write. Those of
+/// releases before 0.8.0 lack it.
+#[derive(Clone, Copy)]
+pub struct Reason {
+    pub born: OrderKey,
+    pub is_rewrite: bool,
+}
+
 /// Where the first few of a path's `ends` are that make a write void.
 fn causes<'a>(
     verb: Verb,
     write: OrderKey,
     ends: impl Iterator<Item = &'a End>,
-) -> impl Iterator<Item = Position> {
-    let voids = move |end: &&End| matches!(verb, Verb::ToFile { born, how } if end.voids(born, how.has_offset(), write));
-    ends.filter(voids).take(CAUSES).map(|end| end.position)
+) -> impl Iterator<Item = (Position, Reason)> {
+    let cause = move |end: &End| {
+        let Verb::ToFile { born, how } = verb else { return None };
+        let reason = Reason { born, is_rewrite: matches!(end.how, Ending::Rewritten) };
+        end.voids(born, how.has_offset(), write).then_some((end.position, reason))
+    };
+    ends.filter_map(cause).take(CAUSES)
 }
 
 /// The name in the value of a row that lists a void write.
 pub fn name(value: &[u8]) -> Result<&[u8]> {
-    Ok(value.get(1..).ok_or(Damaged("void write"))?)
+    let end = (1..value.len()).filter(|&at| value[at] == 0).nth(1).ok_or(Damaged("void write"))?;
+    Ok(&value[1..=end])
+}
+
+pub fn reason(value: &[u8]) -> Result<Option<Reason>> {
+    let rest = Some(&value[1 + name(value)?.len()..]).filter(|rest| !rest.is_empty());
+    let reason = rest.map(|rest| codec::decode(rest, "void write")).transpose()?;
+    Ok(reason.map(|(born, is_rewrite)| Reason { born, is_rewrite }))
 }
 
 /// All of a path's ends above `low`, newest first.
@@ -208,10 +222,10 @@ impl Voids {
         let mut rows = Rows::default();
         for Arrival { name, key, position, verb } in arrivals {
             let (Some(verb), Some(marks)) = (verb, &mut self.marks) else { continue };
-            let mut note = |key, position, cause| {
+            let mut note = |key, position, (cause, Reason { born, is_rewrite })| {
                 let mut row = key::VOIDED.to_vec();
                 key::push_late_record(&mut row, key, position, cause);
-                rows.push(&row, &[&[record::NO_CHANGE], name]);
+                rows.push(&row, &[&[record::NO_CHANGE], name, &codec::encode(&(born, is_rewrite))]);
             };
             match verb {
                 Verb::ToFile { born, .. } => {
@@ -253,7 +267,7 @@ impl Voids {
         table: &dyn Table,
         name: &[u8],
         (key, position): (OrderKey, Position),
-        mut note: impl FnMut(OrderKey, Position, Position),
+        mut note: impl FnMut(OrderKey, Position, (Position, Reason)),
     ) -> Result<()> {
         let mut row = name.to_vec();
         key::push_record(&mut row, key, position);
@@ -283,30 +297,4 @@ impl Voids {
         }
         Ok(())
     }
-}
-
-/// The files of all containers that lost writes lately, the latest first.
-pub fn list(table: &dyn Table, sight: Sight) -> Result<Vec<Voided>> {
-    let (mut cursor, mut last) = (Cursor::name(table, key::VOIDED)?, None);
-    let (mut files, mut places) = (Vec::new(), BTreeMap::new());
-    for _ in 0..LISTED.0 * CAUSES {
-        let Some((row, value)) = cursor.row() else { break };
-        let (key, name) = (key::parse_record(row)?.0, name(value)?);
-        if key.time < sight.view.cut.time.saturating_sub(LISTED.2) {
-            break;
-        } else if key::partner(row).is_some_and(|cause| !sight.has(cause)) {
-            cursor.advance()?;
-            continue;
-        }
-        let place = *places.entry(name.to_vec()).or_insert(files.len());
-        if place == files.len() {
-            let [container, path] =
-                [key::container_of(name), key::path_of(name)].map(|it| String::from_utf8_lossy(it).into());
-            files.push(Voided { container, path, writes: 0, time: key.time });
-        }
-        files[place].writes += u64::from(last.replace(key) != Some(key));
-        cursor.advance()?;
-    }
-    files.truncate(LISTED.1);
-    Ok(files)
 }

@@ -35,8 +35,18 @@ pub enum Fate {
     Renamed,
     /// It was renamed, and the write that was asked about went along.
     Carried,
-    /// It had been replaced or rewritten before the write that was asked about.
-    Replaced,
+}
+
+/// The operations by which one session has given bytes to an open file, while that had one path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fills {
+    pub first: OrderKey,
+    pub last: OrderKey,
+    /// What the last one names as its file's beginning, and whether it has an offset.
+    pub born: OrderKey,
+    pub has_offset: bool,
+    /// They went to a lock file, so a rewrite at their own site is that of a program which waits for the lock.
+    pub is_shared: bool,
 }
 
 /// Each has a late file of its own, because an append has no offset.

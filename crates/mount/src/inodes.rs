@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use plait_client::{Kind, Path, Stat};
+use plait_model::late::Fills;
 use plait_model::query::Lineage;
 use plait_model::{OrderKey, SessionId, Time};
 use rustc_hash::FxHashMap;
@@ -98,8 +99,12 @@ pub struct Inode {
     /// For its last write that the session has stamped: the path, where the file there began, and the key. It is the
     /// one to the first name, so a twin's comes next.
     pub last_write: Option<(Path, OrderKey, OrderKey)>,
-    /// The key of the last of them that gave it bytes. [`UNSTAMPED`] once one has come after someone else ended it.
-    pub last_fill: Option<OrderKey>,
+    /// Those of them that gave it bytes, for each path that it had.
+    pub fills: Vec<(Path, Fills)>,
+    /// It was offered bytes after someone else had ended it.
+    pub is_filled_late: bool,
+    /// Whether all its writes at an offset, if it has had any, were those of a lock file's holder.
+    pub is_shared: Option<bool>,
     pub anchor: Option<Anchor>,
     /// It is a directory that was missing at the last look.
     pub was_missing: bool,
@@ -139,7 +144,9 @@ impl Inode {
             is_amended: false,
             check_at: Some(Instant::now() + CHECK_EVERY),
             last_write: None,
-            last_fill: None,
+            fills: Vec::new(),
+            is_filled_late: false,
+            is_shared: None,
             anchor: None,
             was_missing: false,
             was_emptied: false,
@@ -154,6 +161,23 @@ impl Inode {
 
     pub fn hand_over(&mut self, written: u64) {
         self.handed_over = written.max(self.handed_over);
+    }
+
+    pub fn note_fill(&mut self, path: &Path, born: OrderKey, has_offset: bool, key: OrderKey) {
+        let new = Fills { first: key, last: key, born, has_offset, is_shared: false };
+        match self.fills.last_mut() {
+            Some((same, fills)) if same == path => *fills = Fills { first: fills.first, ..new },
+            _ => self.fills.push((path.clone(), new)),
+        }
+    }
+
+    /// Its fills after the write with the key `since`, or all.
+    pub fn fills_after(&self, since: Option<OrderKey>) -> Vec<(Path, Fills)> {
+        let first = since.map(|key| OrderKey { time: key.time + 1, ..key }).unwrap_or_default();
+        let is_shared = self.is_shared == Some(true);
+        (self.fills.iter().filter(|(_, fills)| first <= fills.last))
+            .map(|(path, fills)| (path.clone(), Fills { first: first.max(fills.first), is_shared, ..*fills }))
+            .collect()
     }
 
     /// How many names it has.
@@ -228,7 +252,7 @@ impl Inode {
     /// Changes a file that has no name, which nobody else will see. A new one has none if the site refused it.
     pub fn edit_nameless(&mut self, edit: Edit, dir: Option<&ScratchDir>) -> Result<()> {
         let Link::Unlinked(scratch) = &mut self.link else {
-            self.last_fill = if edit.fills() { UNSTAMPED } else { self.last_fill };
+            self.is_filled_late |= edit.fills();
             return Err(self.refused.unwrap_or(Errno::ESTALE));
         };
         match &edit {

@@ -57,6 +57,7 @@ fn path_of(request: &Request) -> Option<&Path> {
             | Read::MoreLayout { path, .. }
             | Read::Pieces { path, .. }
             | Read::Fate { path, .. }
+            | Read::AnyVoid { path, .. }
             | Read::SizeAfter { path, .. }
             | Read::Tenure { path, .. }
             | Read::LastChange { path, .. }

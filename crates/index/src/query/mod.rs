@@ -6,6 +6,7 @@ mod list;
 mod page;
 mod size;
 mod tenure;
+mod voids;
 
 use std::sync::Arc;
 
@@ -25,7 +26,7 @@ use crate::history::Reader;
 use crate::recent::Recent;
 use crate::record::Sight;
 use crate::table::Cursor;
-use crate::{key, late, voided};
+use crate::{key, late};
 
 /// It stops early, once the answers have as much metadata as a reply may.
 pub fn answer(
@@ -78,7 +79,11 @@ pub fn answer(
                 };
                 Found::EntryTimes(dirs.iter().map(entries).collect::<Result<_>>()?)
             }
-            Query::Voided => Found::Voided(voided::list(now.table, now.sight)?),
+            Query::Voided => Found::Voided(voids::list(now)?),
+            Query::AnyVoid { path, fills } => {
+                let name = key::name(container, path.as_bytes());
+                Found::AnyVoid(voids::any(now, &name, fills, &mut decided_by)?)
+            }
             &Query::Fate { ref path, born, write } => Found::Fate(late::fate(
                 now,
                 &key::name(container, path.as_bytes()),

@@ -1,9 +1,11 @@
 //! Writes that may be void, in every order of arrival.
 
 use plait_model::change::{Amends, Verb};
+use plait_model::late::{Departure, Fills};
 use plait_model::query::{Detail, Found, Query};
 use plait_model::{Attrs, Change, Kind, LaneId, Moved, OrderKey, codec};
 
+use super::reclaim::{ids, retained};
 use super::rig::{self, Script, append, data, put};
 use crate::Replica;
 
@@ -107,6 +109,67 @@ fn an_end_that_no_cut_has_lists_no_write_as_void() {
         script.write(2, 3, "f", Change::Delete);
         assert_eq!(voided(&script), 1);
     }
+}
+
+/// Of session 1's writes at an offset from `first` to `last`, which names `born`.
+fn is_any_void(script: &Script, first: u64, last: u64, born: OrderKey) -> bool {
+    let fills = Fills { first: key(first, 1), last: key(last, 1), born, has_offset: true, is_shared: false };
+    script.now().ask(Query::AnyVoid { path: rig::path("f"), fills }).found == Found::AnyVoid(true)
+}
+
+fn departure(script: &Script) -> Change {
+    let file = script.now().file("f", Detail::Layout).0.unwrap();
+    let (began, opening) = file.stat.lineage.born.zip(file.stat.lineage.opening()).unwrap();
+    Change::Departed(Departure { moved: file.moved, began, opening, is_last: true }.into())
+}
+
+#[test]
+fn what_becomes_of_a_file_makes_no_earlier_write_void_or_good() {
+    let ends: [fn(&Script) -> Change; 4] =
+        [departure, |_| Change::Delete, |_| put(Vec::new()), |_| Change::Rewrite];
+    for (first, second) in ends.into_iter().flat_map(|first| ends.map(|second| (first, second))) {
+        let (born, rewritten, mut script) = (key(1, 0), key(3, 0), Script::new(Replica::in_memory()));
+        script.write(0, 1, "f", put(Vec::new()));
+        script.write(1, 2, "f", write_at(0, 10).to_file(born));
+        script.write(1, 4, "f", write_at(0, 11).to_file(born));
+        script.write(0, 3, "f", Change::Rewrite);
+        script.write(1, 5, "f", write_at(0, 12).to_file(rewritten));
+        for (time, end) in [(6, first), (8, second)] {
+            script.write(2, time, "f", end(&script));
+            script.write(3, time + 1, "f", append(20 + time, 4));
+            for _ in 0..2 {
+                let spans = [(2, 2, born), (2, 4, born), (2, 5, rewritten), (5, 5, rewritten)];
+                let found = spans.map(|(first, last, born)| is_any_void(&script, first, last, born));
+                assert_eq!((found, voided(&script)), ([false, true, true, false], 1));
+                ids(&script, &retained(&script.cut, &[]));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_write_that_a_rename_took_is_not_void_by_an_end_that_the_rename_never_saw() {
+    for end in [Change::Delete, put(Vec::new()), Change::Rewrite] {
+        let (born, mut script) = (key(1, 0), Script::new(Replica::in_memory()));
+        script.write(0, 1, "f", put(Vec::new()));
+        script.write(1, 3, "f", write_at(0, 10).to_file(born));
+        let rename = departure(&script);
+        script.write(2, 2, "f", end);
+        assert_eq!((is_any_void(&script, 3, 3, born), voided(&script)), (true, 1));
+        script.write(0, 4, "f", rename);
+        assert_eq!((is_any_void(&script, 3, 3, born), voided(&script)), (false, 0));
+    }
+}
+
+#[test]
+fn a_write_is_void_in_a_view_that_lacks_the_beginning_of_its_file() {
+    let (born, mut script) = (key(1, 0), Script::new(Replica::in_memory()));
+    script.write(0, 1, "f", put(Vec::new()));
+    script.write(1, 2, "f", write_at(0, 10).to_file(born));
+    script.write(2, 3, "f", Change::Delete);
+    assert!(!is_any_void(&script, 2, 2, born));
+    script.cut.lanes.remove(&LaneId(0));
+    assert!(is_any_void(&script, 2, 2, born));
 }
 
 #[test]

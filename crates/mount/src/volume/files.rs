@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -13,8 +13,8 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use plait_client::{Attrs, Error, Kind, Path};
 use plait_model::late::Fate;
-use plait_model::limits;
 use plait_model::query::Lineage;
+use plait_model::{OrderKey, limits};
 use rustix::fs::OFlags;
 
 use super::fence::Intent;
@@ -41,8 +41,12 @@ pub struct OpenFile {
     appends: bool,
     /// The inode's takeovers when it was opened. After another, its offsets mean nothing.
     takeovers: u64,
-    /// It has written at an offset.
+    /// The key of the inode's last write by then.
+    since: Option<OrderKey>,
+    /// It has written at an offset, or set the size.
     has_placed: AtomicBool,
+    /// Its last write at an offset, unless it [shares](Self::shares) the file. The highest number once one was refused.
+    placed: AtomicU64,
     ahead: Mutex<ReadAhead>,
     /// When the site last showed nothing beyond the kernel's end of the file.
     pub(super) end_asked: Mutex<Option<Asked>>,
@@ -92,7 +96,8 @@ impl Volume {
     fn hold(self: &Arc<Self>, ino: u64, inode: &mut Inode, flags: OFlags) -> OpenFile {
         let writes = access_of(flags).contains(AccessFlags::W_OK);
         if inode.writers == 0 && inode.written <= self.progress.borrow().acknowledged {
-            (inode.refused, inode.is_amended, inode.last_fill) = (None, false, None);
+            (inode.refused, inode.is_amended) = (None, false);
+            (inode.fills, inode.is_filled_late, inode.is_shared) = Default::default();
         }
         if inode.writers == 0 {
             inode.taken.clear();
@@ -108,7 +113,9 @@ impl Volume {
             truncates,
             appends: flags.contains(OFlags::APPEND),
             takeovers,
+            since: inode.last_write.as_ref().map(|&(.., key)| key),
             has_placed: false.into(),
+            placed: 0.into(),
             ahead: Mutex::default(),
             end_asked: Mutex::default(),
             bookmark: Mutex::default(),
@@ -328,28 +335,28 @@ impl Volume {
         Ok(())
     }
 
-    /// Whether a rename took all of the file's writes, or a delete came after its last byte had been handed over. One
-    /// that was given no bytes, as a lock file, loses nothing unless it lives on under another name.
+    /// Whether no write of bytes to the file is void, and a rename took its last change or its bytes had been handed
+    /// over. One that was given no bytes, as a lock file, loses nothing unless it lives on under another name.
     async fn has_ended_whole(&self, ino: u64) -> Result<bool> {
-        let (last_write, last_fill, is_linked) = {
+        let (last_write, may_end) = {
             let inodes = &mut self.state.lock().inodes;
             let inode = inodes.get(ino)?;
-            let last_fill = if inode.filled > inode.handed_over { UNSTAMPED } else { inode.last_fill };
-            (inode.last_write.clone(), last_fill, inode.linked_at.is_some())
+            let is_handed_over = inode.filled <= inode.handed_over && !inode.is_filled_late;
+            (inode.last_write.clone(), is_handed_over && inode.linked_at.is_none())
         };
         let Some((path, born, key)) = last_write else { return Ok(false) };
         let fate = self.session.fate(&path, born, Some(key)).await.map_err(errno)?;
-        if !matches!(fate, Fate::Stays | Fate::Replaced) || is_linked {
-            return Ok(fate == Fate::Carried);
-        }
-        let Some(last_fill) = last_fill else { return Ok(true) };
-        let (at_last_fill, fate, until) = futures::try_join!(
-            self.session.fate(&path, born, Some(last_fill)),
-            self.session.fate(&path, born, None),
-            self.session.occupied_until(&path, born)
-        )
-        .map_err(errno)?;
-        Ok(at_last_fill == Fate::Stays && fate == Fate::Deleted && until > last_fill)
+        Ok((fate == Fate::Carried || (fate == Fate::Stays && may_end))
+            && !self.has_void_fill(ino, None).await?)
+    }
+
+    /// Whether a write of bytes after `since` is void. What became of the file after that write makes no difference.
+    async fn has_void_fill(&self, ino: u64, since: Option<OrderKey>) -> Result<bool> {
+        let (fills, written) =
+            self.state.lock().inodes.get(ino).map(|it| (it.fills_after(since), it.written))?;
+        self.acknowledged(written).await;
+        let asks: Vec<_> = fills.iter().map(|(path, fills)| self.session.is_any_void(path, *fills)).collect();
+        Ok(try_join_all(asks).await.map_err(errno)?.contains(&true))
     }
 
     /// Makes the next look at the file show the renames that its announced writes came too late for. Any other
@@ -448,9 +455,12 @@ impl OpenFile {
         let _paths = volume.paths.read().await;
         let state = &mut *volume.state.lock();
         for edit in edits {
-            if !shares && matches!(edit, Edit::WriteAt(..) | Edit::Patch(..)) {
-                self.has_placed.store(true, Relaxed);
-                self.check_takeovers(state)?;
+            let places = matches!(edit, Edit::WriteAt(..) | Edit::Patch(..));
+            if places {
+                self.note_placing(state, shares)?;
+            }
+            if places && !shares {
+                self.check_not_taken(state).inspect_err(|_| self.placed.store(u64::MAX, Relaxed))?;
             }
             let inode = state.inodes.get(self.ino)?;
             let end = match &edit {
@@ -464,7 +474,11 @@ impl OpenFile {
             } else {
                 inode.edit_nameless(edit, volume.scratch.as_ref())?;
             }
-            state.inodes.get(self.ino)?.kernel_size = end;
+            let inode = state.inodes.get(self.ino)?;
+            inode.kernel_size = end;
+            if places && !shares {
+                self.placed.fetch_max(inode.written, Relaxed);
+            }
         }
         let inode = state.inodes.get(self.ino)?;
         if inode.is_amended && inode.check_at.take_if(|at| *at <= Instant::now()).is_some() {
@@ -478,9 +492,16 @@ impl OpenFile {
         self.truncates && self.volume.locks.has_any(self.ino)
     }
 
+    fn note_placing(&self, state: &mut State, shares: bool) -> Result<()> {
+        self.has_placed.store(true, Relaxed);
+        state.inodes.get(self.ino).map(|inode| *inode.is_shared.get_or_insert(true) &= shares)
+    }
+
     /// A writer whose next write would be refused must not cut the contents that took the place of its own.
     pub async fn check_truncation(&self) -> Result<()> {
-        if self.appends || self.shares() {
+        let shares = self.shares();
+        self.note_placing(&mut self.volume.state.lock(), shares)?;
+        if self.appends || shares {
             return Ok(());
         }
         let _paths = self.volume.paths.read().await;
@@ -489,8 +510,16 @@ impl OpenFile {
         self.check_not_taken(&mut self.volume.state.lock())
     }
 
-    fn check_takeovers(&self, state: &mut State) -> Result<()> {
-        if self.has_placed.load(Relaxed) { self.check_not_taken(state) } else { Ok(()) }
+    /// Fails if someone else has started the file over, before its writes at an offset were made or handed over.
+    async fn check_takeovers(&self) -> Result<()> {
+        let volume = &self.volume;
+        let (takeovers, handed_over) =
+            volume.state.lock().inodes.get(self.ino).map(|it| (it.takeovers, it.handed_over))?;
+        let has_lost = takeovers != self.takeovers
+            && self.has_placed.load(Relaxed)
+            && (self.placed.load(Relaxed) > handed_over
+                || volume.has_void_fill(self.ino, self.since).await?);
+        if has_lost { self.check_not_taken(&mut volume.state.lock()) } else { Ok(()) }
     }
 
     fn check_not_taken(&self, state: &mut State) -> Result<()> {
@@ -527,7 +556,7 @@ impl OpenFile {
             self.volume.confirm(self.ino).await?;
         }
         self.volume.state.lock().inodes.get(self.ino)?.refused.map_or(Ok(()), Err)?;
-        self.check_takeovers(&mut self.volume.state.lock())?;
+        self.check_takeovers().await?;
         if self.writes { self.volume.confirm_saved(self.ino, self.written()?).await } else { Ok(()) }
     }
 }

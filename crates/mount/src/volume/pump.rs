@@ -180,6 +180,7 @@ impl Volume {
 
     async fn send(&self, series: &Session, op: Op) -> Sent {
         let (begins_file, changes_names, fills) = (op.begins_file(), op.changes_names(), op.edit.fills());
+        let has_offset = matches!(op.edit, Edit::WriteAt(..) | Edit::Patch(..) | Edit::Truncate(1..));
         let stopped = {
             let State { inodes, fence, .. } = &mut *self.state.lock();
             // What was accepted for a file that someone else has ended is void or late, and no loss that stops others.
@@ -214,7 +215,9 @@ impl Volume {
                         && inode.twins.iter().all(|twin| twin.path != path)
                     {
                         inode.last_write = Some((path.clone(), born.unwrap_or(key), key));
-                        inode.last_fill = inode.last_fill.max(fills.then_some(key));
+                        if fills {
+                            inode.note_fill(&path, born.unwrap_or(key), has_offset, key);
+                        }
                     }
                     if changes_names {
                         cache.name_changed(&path, key.time);

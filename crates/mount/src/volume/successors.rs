@@ -100,7 +100,7 @@ impl Volume {
         let (fate, (has_lasted, tenant)) = futures::try_join!(fate, lasted)?;
         let stays = fate == Fate::Stays && has_lasted && !was_missing;
         let has_gone = match fate {
-            Fate::Renamed | Fate::Carried | Fate::Replaced => true,
+            Fate::Renamed | Fate::Carried => true,
             _ if stays => false,
             // A removal does not end a directory in which this mount has made names meanwhile.
             Fate::Deleted | Fate::Stays => found.last.is_some() || !self.has_own_below(&found.path).await?,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use plait_model::access::{Allowance, KeyId, Policy, Quota, SessionKey, Shown, Usage, Voucher};
 use plait_model::change::Payload;
 use plait_model::cut::EVERY_LOG;
-use plait_model::late::Fate;
+use plait_model::late::{Fate, Fills};
 use plait_model::page::Pages;
 use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat, Voided};
 use plait_model::retained::Claim;
@@ -230,6 +230,11 @@ pub enum Read {
         below: bool,
         since: plait_model::OrderKey,
     },
+    /// Whether any of these writes is void.
+    AnyVoid {
+        path: Path,
+        fills: Fills,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -451,4 +456,5 @@ pub enum Value {
     AskFewer(u32),
     /// The members that were canvassed, each with its key if it has the policy on disk.
     Keys(BTreeMap<NodeId, Option<KeyId>>),
+    AnyVoid(bool),
 }

@@ -74,6 +74,7 @@ fn of_read(read: &Read) -> Need {
         | Read::Growth { .. }
         | Read::Written
         | Read::Fate { .. }
+        | Read::AnyVoid { .. }
         | Read::SizeAfter { .. }
         | Read::Tenure { .. }
         | Read::LastChange { .. }

@@ -1,0 +1,127 @@
+//! Which writes through open files are void in a view. Their writer and the status go by one rule: the view has a
+//! record that [voids](crate::voided) the write, and no rename that took it to another path all the same.
+
+use std::collections::BTreeMap;
+
+use plait_model::change::Verb;
+use plait_model::ids::DAY;
+use plait_model::late::Fills;
+use plait_model::query::Voided;
+use plait_model::tenure::NEVER;
+use plait_model::{OrderKey, Position, Time};
+
+use crate::absent::Absent;
+use crate::error::Result;
+use crate::history::Reader;
+use crate::late::{self, Rename, has_record};
+use crate::table::Cursor;
+use crate::voided::{self, CAUSES, Reason};
+use crate::{key, record};
+
+/// An answer tells of the last so many writes, in so many files, for so long.
+const LISTED: (usize, usize, Time) = (16 << 10, 64, 7 * DAY);
+
+struct Notes<'a> {
+    now: Reader<'a>,
+    /// The renames that took each file, by its name and beginning.
+    renames: BTreeMap<(Vec<u8>, OrderKey), Vec<Rename>>,
+}
+
+impl Notes<'_> {
+    /// Whether the write in this row is void.
+    fn counts(&mut self, row: &[u8], value: &[u8]) -> Result<bool> {
+        if key::partner(row).is_some_and(|cause| !self.now.sight.has(cause)) {
+            return Ok(false);
+        }
+        // A write that no rewrite has voided was in the file, even if one erased it before the rename.
+        let Some(Reason { born, is_rewrite }) = voided::reason(value)? else { return Ok(true) };
+        Ok(!self.was_carried(voided::name(value)?, born, is_rewrite, key::parse_record(row)?.0)?)
+    }
+
+    fn was_carried(
+        &mut self,
+        name: &[u8],
+        born: OrderKey,
+        has_offset: bool,
+        write: OrderKey,
+    ) -> Result<bool> {
+        let file = (name.to_vec(), born);
+        if !self.renames.contains_key(&file) {
+            let mut renames = late::renames(self.now, name, born)?;
+            renames.retain(|rename| rename.took(born));
+            self.renames.insert(file.clone(), renames);
+        }
+        Ok(self.renames[&file].iter().any(|rename| rename.carries(born, has_offset, write)))
+    }
+
+    /// Judges the last write by its path's records. A note can be missing, and none tells of a beginning that is lost.
+    fn is_last_void(&mut self, name: &[u8], fills: &Fills, decided_by: &mut Vec<Position>) -> Result<bool> {
+        let (now @ Reader { table, sight, .. }, &Fills { born, last, .. }) = (self.now, fills);
+        let has_offset = fills.has_offset && !fills.is_shared;
+        let ends = &[Verb::Put, Verb::Delete, Verb::Rewrite][..2 + usize::from(has_offset)];
+        if self.was_carried(name, born, has_offset, last)? {
+            return Ok(false);
+        } else if has_record(now, name, ends, born..last, decided_by)? {
+            return Ok(true);
+        }
+        let has_beginning = |lost, counts: &dyn Fn(Position) -> bool| {
+            record::has_beginning(table, name, born, Absent::declared(lost), counts).map(|(has, _)| has)
+        };
+        if has_beginning(&[], &|_| true)? {
+            return Ok(!has_beginning(sight.lost, &|position| sight.has(position))?);
+        }
+        // Only under one of these can it have been pruned.
+        Ok(!has_record(now, name, &[Verb::Put, Verb::Delete, Verb::MovedAway], born..NEVER, decided_by)?)
+    }
+}
+
+pub fn any(now: Reader, name: &[u8], fills: &Fills, decided_by: &mut Vec<Position>) -> Result<bool> {
+    let (mut notes, mut from) = (Notes { now, renames: BTreeMap::new() }, key::VOIDED.to_vec());
+    key::push_order(&mut from, fills.last);
+    let mut cursor = Cursor::name_from(now.table, key::VOIDED, &from)?;
+    while let Some((row, value)) = cursor.row() {
+        let ((write, position), cause) = (key::parse_record(row)?, key::partner(row));
+        if write < fills.first {
+            break;
+        } else if write.session == fills.last.session && voided::name(value)? == name {
+            let is_by_waiter = fills.is_shared
+                && voided::reason(value)?.is_some_and(|reason| reason.is_rewrite)
+                && cause.is_some_and(|cause| cause.lane.author().site == position.lane.author().site);
+            if !is_by_waiter && notes.counts(row, value)? {
+                decided_by.extend(cause);
+                return Ok(true);
+            }
+        }
+        cursor.advance()?;
+    }
+    let is_void = notes.is_last_void(name, fills, decided_by)?;
+    decided_by.extend(notes.renames.values().flatten().map(|rename| rename.position));
+    Ok(is_void)
+}
+
+/// The files of all containers that lost writes lately, the latest first.
+pub fn list(now: Reader) -> Result<Vec<Voided>> {
+    let (mut cursor, mut last) = (Cursor::name(now.table, key::VOIDED)?, None);
+    let (mut files, mut places) = (Vec::new(), BTreeMap::new());
+    let mut notes = Notes { now, renames: BTreeMap::new() };
+    for _ in 0..LISTED.0 * CAUSES {
+        let Some((row, value)) = cursor.row() else { break };
+        let (key, name) = (key::parse_record(row)?.0, voided::name(value)?);
+        if key.time < now.sight.view.cut.time.saturating_sub(LISTED.2) {
+            break;
+        } else if !notes.counts(row, value)? {
+            cursor.advance()?;
+            continue;
+        }
+        let place = *places.entry(name.to_vec()).or_insert(files.len());
+        if place == files.len() {
+            let [container, path] =
+                [key::container_of(name), key::path_of(name)].map(|it| String::from_utf8_lossy(it).into());
+            files.push(Voided { container, path, writes: 0, time: key.time });
+        }
+        files[place].writes += u64::from(last.replace(key) != Some(key));
+        cursor.advance()?;
+    }
+    files.truncate(LISTED.1);
+    Ok(files)
+}
