@@ -11,4 +11,4 @@ Only a rewrite at its own site is passed over.
 
 **Cost.** One read at each such call. Jobs at two sites that write their process ids to one lock file at once can now fail.
 
-**Test.** The case of this name.
+**Test.** The case of this name. `waiters_that_truncate_a_lock_file_fail_no_holder` guards the exception.
