@@ -8,39 +8,58 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use plait_model::LaneId;
-use plait_model::status::{HeldBack, Status};
+use plait_model::topology::Site;
 
 use super::cluster::Cluster;
+use super::proof;
 use crate::show;
 
-/// The containers of the logs that are in `lane`, or wait for it or for one of those.
-fn containers(status: &Status, lane: LaneId) -> BTreeSet<&str> {
-    let (lane, mut containers) = (lane.to_string(), BTreeSet::new());
-    let (mut lanes, mut logs) = (vec![&lane], Vec::from_iter(&status.held_back));
-    while let Some(lane) = lanes.pop() {
-        for log in logs.extract_if(.., |log: &mut &HeldBack| log.lane == *lane || log.awaits(lane)) {
-            containers.extend(log.container.as_deref());
-            lanes.push(&log.lane);
-        }
-    }
-    containers
-}
-
-/// Takes a snapshot of each container in which a loss in `lane` may let logs in. Unless `force`, it must succeed.
+/// Takes snapshots of each container that has a held-back log, or records beyond a gap in `lane`. Unless `force`, they
+/// must have all that any site shows.
 pub async fn keep(cluster: &Cluster, lane: LaneId, force: bool) -> Result<()> {
-    for status in cluster.statuses().await? {
-        match keep_at(cluster, &status, lane).await {
-            Err(error) if force => eprintln!("plait: {error:#}"),
-            kept => kept
-                .context("nothing was declared lost: try again, or save what can be read and pass --force")?,
+    let insist = |outcome: Result<()>| match outcome {
+        Err(error) if force => {
+            eprintln!("plait: {error:#}");
+            Ok(())
         }
+        _ => {
+            outcome.context("nothing was declared lost: try again, or save what can be read and pass --force")
+        }
+    };
+    let (mut containers, mut takers, mut others) = (BTreeSet::new(), Vec::new(), Vec::new());
+    let inventories = proof::inventories(cluster, None).await?;
+    for (site, inventory) in
+        cluster.written().live_sites().zip(&inventories).filter(|it| !it.1.nodes.is_empty())
+    {
+        let beyond = inventory.nodes.values().flat_map(|holdings| &holdings.beyond_gaps);
+        containers.extend(beyond.filter(|it| it.0 == lane).map(|it| it.1.to_string()));
+        insist(cluster.status(&site.name).await.map(|status| {
+            containers.extend(status.held_back.into_iter().filter_map(|log| log.container));
+            match status.waiting.is_none() && cluster.session(&site.name).is_ok() {
+                true => takers.push(site),
+                false => others.push((site, &*inventory.cut)),
+            }
+        }))?;
+    }
+    if containers.is_empty() {
+        return Ok(());
+    }
+    for (site, cut) in others {
+        insist(proof::shown_elsewhere(cluster, site, cut, &takers).await)?;
+    }
+    for site in takers {
+        insist(keep_at(cluster, site, &containers).await)?;
     }
     Ok(())
 }
 
-async fn keep_at(cluster: &Cluster, status @ Status { site, .. }: &Status, lane: LaneId) -> Result<()> {
+async fn keep_at(
+    cluster: &Cluster,
+    Site { name: site, .. }: &Site,
+    containers: &BTreeSet<String>,
+) -> Result<()> {
     let name = format!("before-loss-{}", SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros());
-    for container in containers(status, lane) {
+    for container in containers {
         let create = async {
             let session = cluster.session_in(site, container).await?;
             session.create_snapshot(&name).await?;

@@ -13,7 +13,7 @@ use super::census::{self, Census};
 use super::late::Late;
 use super::roster::Roster;
 use super::sites::{OtherSite, Sites};
-use super::stragglers::{self, Stragglers};
+use super::stragglers::{self, Hold, Stragglers};
 use crate::node::context::Context;
 use crate::wire::round::{Listing, Need, NeedKind, OPEN, Presence, Seal, Standing};
 
@@ -275,6 +275,40 @@ fn unshown(cx: &Context, first_needs: &Needs<'_>, barred: &BTreeSet<Position>) -
     first_needs.iter().filter_map(describe).collect()
 }
 
+/// What `need` names and `cut` lacks.
+fn unmet(need: &Need, cut: &Cut) -> impl Iterator<Item = (LaneId, Offset)> {
+    let positions = need.deps.positions.iter().filter(|&&position| !cut.contains(position));
+    let lanes = need.deps.whole.iter().flat_map(|whole| &whole.lanes);
+    let lanes = lanes.filter(|&(lane, theirs)| cut.lanes.get(lane).is_none_or(|ours| !ours.covers(theirs)));
+    positions.map(|it| (it.lane, it.end)).chain(lanes.map(|(&lane, theirs)| (lane, theirs.upto)))
+}
+
+/// The part of that which is in no other held-back log.
+fn unarrived(need: &Need, cut: &Cut) -> impl Iterator<Item = (LaneId, Offset)> {
+    unmet(need, cut).filter(|&(lane, end)| end > cut.upto(lane))
+}
+
+/// Keeps the oldest, but before those one of each container, and for each lane the one that awaits most of it. A loss is
+/// found and declared by them.
+fn shorten(held: &mut Vec<Hold>, first_needs: &Needs<'_>, cut: &Cut) {
+    if held.len() <= MOST_LISTED {
+        return;
+    }
+    let (mut of_container, mut of_lane) = (BTreeMap::new(), BTreeMap::new());
+    for &hold @ (lane, log, _) in held.iter() {
+        let Some(need) = first_needs.get(&(lane, log)) else { continue };
+        of_container.entry(&need.container).or_insert(hold);
+        for (lane, end) in unarrived(need, cut) {
+            let furthest = of_lane.entry(lane).or_insert((end, hold));
+            *furthest = (end, hold).max(*furthest);
+        }
+    }
+    let telling = of_lane.into_values().map(|(_, hold)| hold).chain(of_container.into_values());
+    let mut kept = BTreeSet::new();
+    telling.chain(held.iter().copied()).filter(|&hold| kept.insert(hold)).take(MOST_LISTED).for_each(drop);
+    held.retain(|hold| kept.contains(hold));
+}
+
 fn held_back(
     cx: &Context,
     first_needs: &Needs<'_>,
@@ -282,21 +316,13 @@ fn held_back(
     cut: &Cut,
 ) -> Vec<HeldBack> {
     let awaited = |need: &Need| {
-        let positions = need
-            .deps
-            .positions
-            .iter()
-            .filter(|&&position| !cut.contains(position))
-            .map(|it| (it.lane, it.end));
-        let lanes = need.deps.whole.iter().flat_map(|whole| &whole.lanes);
-        let lanes =
-            lanes.filter(|&(lane, theirs)| cut.lanes.get(lane).is_none_or(|ours| !ours.covers(theirs)));
         let awaited = |(lane, offset): (LaneId, _)| Awaited {
             node: cx.topology.node_name(lane.author()),
             lane: lane.to_string(),
             offset,
         };
-        positions.chain(lanes.map(|(&lane, theirs)| (lane, theirs.upto))).take(8).map(awaited).collect()
+        let held_too = unmet(need, cut).filter(|&(lane, end)| end <= cut.upto(lane));
+        unarrived(need, cut).chain(held_too).take(8).map(awaited).collect()
     };
     let held = stragglers::holds(cut).filter(|&(lane, log, _)| {
         first_needs.get(&(lane, log)).is_none_or(|need| !late.is_given_up(lane, log, need))
@@ -314,7 +340,8 @@ fn held_back(
     };
     let mut held: Vec<_> = held.collect();
     held.sort_by_cached_key(|&hold| stragglers.since(cx.now, hold));
-    held.into_iter().take(MOST_LISTED).map(describe).collect()
+    shorten(&mut held, first_needs, cut);
+    held.into_iter().map(describe).collect()
 }
 
 /// How far each lane is known to go. `written` says how far the site's disks have it, and `goals` are what the site
