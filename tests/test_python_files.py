@@ -650,3 +650,42 @@ def test_only_its_own_write_lets_an_except_block_save(fs, name, how, reports):
             file.close()
             raise
     assert read(fs, name, how) == b"half failed" if reports else fs.cat(name) == OLD
+
+
+@every_opener
+@pytest.mark.parametrize("reports", [False, True])
+def test_each_block_of_one_function_saves_by_its_own_write(fs, name, how, reports):
+    file = OPENERS[how](fs, name).__enter__()
+    with pytest.raises(KeyError):
+        try:
+            try:
+                raise KeyError
+            except KeyError:
+                write(file, "half")
+                raise
+        except KeyError:
+            if reports:
+                write(file, " failed")
+            file.close()
+            raise
+    assert read(fs, name, how) == b"half failed" if reports else fs.cat(name) == OLD
+
+
+@pytest.mark.parametrize("end, left", [(StopAsyncIteration, b"new"), (KeyError, OLD)])
+def test_a_waiting_tasks_exception_decides_a_close_in_another(fs, name, end, left):
+    async def rows():
+        file = await asyncio.to_thread(fs.open, name, "wb")
+        try:
+            await asyncio.to_thread(file.write, b"new")
+            yield
+            raise end
+        except end:
+            await close_in_a_task(file)
+
+    async def main():
+        async for _ in rows():
+            pass
+
+    with pytest.raises(plait.Error, match="not saved") if left == OLD else contextlib.nullcontext():
+        asyncio.run(main())
+    assert fs.cat(name) == left

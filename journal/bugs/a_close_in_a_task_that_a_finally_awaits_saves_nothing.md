@@ -9,7 +9,6 @@
 **Fix.** A file remembers the task that last wrote to it, or its opener once that one has ended. If that task waits in a handler, in a coroutine that has used the file,
 a close from elsewhere saves nothing and raises. Wrapping the making of tasks, as is done for pools, would have kept the exception for the task's whole life.
 
-The exception itself is out of reach, so a whole file fails too if its writer has left it to a background task and waits in an unrelated handler just then.
-A file whose writes all ran on other threads has no such task, and is still saved.
+**Cost.** A whole file fails too if its writer has left it to a background task and waits in an unrelated handler just then.
 
 **Test.** The case of this name, and `test_a_close_in_another_task_saves_only_a_good_write`.

@@ -54,12 +54,12 @@ def _came_from_outside(error: BaseException, frame: FrameType, handler: int) -> 
     return trace is not None
 
 
-def handled_in(frame: FrameType, latest: BaseException | None) -> Iterator[tuple[BaseException, bool]]:
-    """The contexts of `latest` that `frame` still handles, and whether an `except` has caught each."""
+def handled_in(frame: FrameType, latest: BaseException | None) -> Iterator[tuple[BaseException, bool, int]]:
+    """The contexts of `latest` that `frame` still handles, whether an `except` has caught each, and where."""
     if latest is None or not frame.f_code.co_exceptiontable:
         return
     for handler, is_caught in handlers_at(frame.f_code, frame.f_lasti).items():
         for error in contexts(latest):
             if _came_from_outside(error, frame, handler):
-                yield error, is_caught
+                yield error, is_caught, handler
                 break

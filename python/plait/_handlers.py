@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from types import CodeType, FrameType
 from typing import NamedTuple
 
-from ._blocks import handled_in, is_in_handler
+from ._blocks import handled_in, handlers_at, is_in_handler
 
 IS_KNOWN = sys.implementation.name == "cpython" and sys.version_info < (3, 16)
 """Whether the tests have held this module to this Python's compiler."""
@@ -42,14 +42,18 @@ def stack(frame: FrameType | None) -> Iterator[FrameType]:
 
 
 def _handler(error: BaseException | None) -> FrameType | None:
-    """The last frame that `error` has met, apart from those that have caught it again and returned."""
+    """The last frame that `error` has met, apart from those that have caught it again and gone on."""
     running = set(stack(sys._getframe(1)))
+
+    def handles(frame: FrameType) -> bool:
+        return frame in running and (not IS_KNOWN or is_in_handler(frame))
+
     met = (frame for frame, _ in traceback.walk_tb(error.__traceback__ if error else None))
-    if (last := next(met, None)) is None or last in running or not last.f_code.co_exceptiontable:
+    if (last := next(met, None)) is None or not last.f_code.co_exceptiontable or handles(last):
         return last
     # An asyncio future raises it with the traceback that it has stored, which lacks the handler.
     in_handlers = (frame for frame in stack(sys._getframe(1)) if is_in_handler(frame))
-    return next((frame for frame in met if frame in running), None) or next(in_handlers, None)
+    return next(filter(handles, met), None) or next(in_handlers, None)
 
 
 def _ends(error: BaseException) -> set[str]:
@@ -58,6 +62,10 @@ def _ends(error: BaseException) -> set[str]:
         return {"POP_EXCEPT"}
     if not frame.f_code.co_exceptiontable:
         return {"RERAISE"}  # It stands in for compiled code.
+    return _ends_in(frame)
+
+
+def _ends_in(frame: FrameType) -> set[str]:
     steps, start = _steps(frame.f_code, frame.f_lasti)
     index = {step.offset: number for number, step in enumerate(steps)}
     ahead, seen = [start], set()
@@ -73,6 +81,26 @@ def _ends(error: BaseException) -> set[str]:
     return {steps[at].opname for at in seen} & _ENDS_HANDLER
 
 
+def always_raises(frame: FrameType) -> bool:
+    """Of the frame's present handler."""
+    return _ends_in(frame) == {"RAISE_VARARGS"}
+
+
+Block = tuple[int, int]
+"""Identifies a running handler by its frame and its place in the code."""
+
+
+def _blocks(frame: FrameType | None) -> list[Block]:
+    """From the inside out."""
+    if not (IS_KNOWN and frame and frame.f_code.co_exceptiontable):
+        return []
+    return [(id(frame), place) for place in handlers_at(frame.f_code, frame.f_lasti)]
+
+
+def block_of(error: BaseException) -> Block | None:
+    return next(iter(_blocks(_handler(error))), None)
+
+
 class Failure(NamedTuple):
     error: BaseException
     is_passing: bool
@@ -82,8 +110,9 @@ class Failure(NamedTuple):
     thread: int
     is_hidden: bool = False
     """A later exception is being handled inside its handler."""
-    handler: int | None = None
-    """Identifies the frame that handles it."""
+    handler: Block | None = None
+    within: frozenset[Block] = frozenset()
+    """All the handlers that were running."""
 
 
 Routines = dict[tuple[int, CodeType], int]
@@ -145,8 +174,11 @@ def at_hand(owners: Routines | None = None) -> Failure | None:
     if error is None:
         return None
     ends = _ends(error)
-    will_raise, handler = ends == {"RAISE_VARARGS"}, id(frames[-1]) if is_in_sight else None
-    return Failure(error, "RERAISE" in ends, will_raise, threading.get_ident(), handler=handler)
+    will_raise, handler = ends == {"RAISE_VARARGS"}, block_of(error) if is_in_sight else None
+    within = frozenset(block for frame in stack(sys._getframe(1)) for block in _blocks(frame))
+    return Failure(
+        error, "RERAISE" in ends, will_raise, threading.get_ident(), handler=handler, within=within
+    )
 
 
 def all_at_hand(owners: Routines | None = None) -> list[Failure]:
@@ -158,11 +190,11 @@ def all_at_hand(owners: Routines | None = None) -> list[Failure]:
     seen = {id(latest), *(id(it.error) for it in failures)}
     is_swallowed = False
     for frame in stack(sys._getframe(1)):
-        for error, is_caught in handled_in(frame, latest):
+        for error, is_caught, place in handled_in(frame, latest):
             if id(error) not in seen and not is_swallowed:
                 thread = threading.get_ident()
                 failures.append(
-                    Failure(error, not is_caught, False, thread, is_hidden=True, handler=id(frame))
+                    Failure(error, not is_caught, False, thread, is_hidden=True, handler=(id(frame), place))
                 )
             seen.add(id(error))
             is_swallowed = False

@@ -113,6 +113,7 @@ class Attempt:
         self._written_in: list[Failure] = []
         self._written_at: object = None
         self._opening_task = self._writing_task = _tasks.current()
+        self._senders = dict(_tasks.senders())
         self._users: _handlers.Routines = {}
         self._last_user: object = None
         self.dropped = self.is_handed_over = False
@@ -126,7 +127,9 @@ class Attempt:
     def _is_noted(self, error: BaseException) -> bool:
         """Whether the present handler of `error` is known to have written."""
         may_have_left = self._written_in and (
-            self._written_in[0].is_passing or error.__traceback__ is not self._written_at
+            self._written_in[0].is_passing
+            or error.__traceback__ is not self._written_at
+            or self._written_in[0].handler not in (None, _handlers.block_of(error))
         )
         return error is self._written_during and not may_have_left
 
@@ -141,6 +144,8 @@ class Attempt:
         error = self._handled()
         if (task := _tasks.current()) is not self._writing_task and writes(caller, error):
             self._writing_task, self._last_user = task, None
+        if not (senders := _tasks.senders()).items() <= self._senders.items() and writes(caller, error):
+            self._senders.update(senders)
         if error is None:
             if (user := (id(caller), caller.f_code)) != self._last_user:
                 self._last_user = user
@@ -225,9 +230,10 @@ class Attempt:
         task = self._writing_task
         if task and _tasks.has_ended(task):
             task = self._opening_task
-        if not task or task is _tasks.current() or self._older or not _handlers.IS_KNOWN:
+        if not task or task is _tasks.current() or not _handlers.IS_KNOWN:
             return False
-        return _tasks.is_cleaning_up(task, self._openers | self._users)
+        users, older = self._openers | self._users, [it.error for it, _ in self._older]
+        return _tasks.is_cleaning_up(task, [users, self._senders], older)
 
     def _may_have_cut(self, failure: Failure) -> bool:
         error = failure.error
@@ -242,7 +248,8 @@ class Attempt:
         by_another = (
             it.is_passing or it.handler != failure.handler for it in self._written_in if it.error is error
         )
-        if any(it is error for it in written) and not any(by_another):
+        by_its_callee = any(failure.handler in it.within for it in self._written_in)
+        if any(it is error for it in written) and (by_its_callee or not any(by_another)):
             return False
         return failure.will_raise or not isinstance(error, StopIteration | StopAsyncIteration)
 

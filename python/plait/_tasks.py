@@ -1,19 +1,52 @@
 """What a suspended asyncio task is doing. Its exception is hidden from the tasks that it waits for."""
 
 import contextlib
+import functools
+import gc
 import sys
+import threading
 import weakref
 from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
 from ._blocks import handlers_at
-from ._handlers import Routines, has_swallowed
+from ._handlers import Routines, always_raises, has_swallowed, routines
 
 Task = weakref.ref[Any]
 
 
+class _Sender(threading.local):
+    task: Task | None = None
+    routines: Routines | None = None
+
+
+_sender = _Sender()
+
+
+def _run_as(task: Task, sent_by: Routines, call: Any, /, *args: Any, **options: Any) -> Any:
+    _sender.task, _sender.routines = task, sent_by
+    try:
+        return call(*args, **options)
+    finally:
+        _sender.task = _sender.routines = None
+
+
+def on_behalf(call: Any) -> Any:
+    """For a pool's thread, where it then counts as a call of the present task."""
+    return functools.partial(_run_as, task, routines(), call) if (task := _running()) else call
+
+
+def senders() -> Routines:
+    """The coroutines that have given this thread its call."""
+    return _sender.routines or {}
+
+
 def current() -> Task | None:
+    return _running() or _sender.task
+
+
+def _running() -> Task | None:
     if asyncio := sys.modules.get("asyncio"):
         with contextlib.suppress(RuntimeError, AttributeError):
             if task := asyncio.current_task():
@@ -25,21 +58,41 @@ def has_ended(task: Task) -> bool:
     return (it := task()) is None or it.done()
 
 
-def _frames(task: Task) -> Iterator[FrameType]:
+def _chain(task: Task) -> Iterator[tuple[Any, FrameType]]:
+    """What the task is running, from the outside in."""
     routine = it.get_coro() if (it := task()) else None
-    while frame := getattr(routine, "cr_frame", None):
-        yield frame
-        routine = getattr(routine, "cr_await", None)
+    while True:
+        if type(routine).__name__ in ("async_generator_asend", "async_generator_athrow", "anext_awaitable"):
+            routine = gc.get_referents(routine)[0]
+        elif frame := getattr(routine, "cr_frame", None) or getattr(routine, "ag_frame", None):
+            yield routine, frame
+            routine = getattr(routine, "cr_await", None) or getattr(routine, "ag_await", None)
+        else:
+            return
 
 
-def is_cleaning_up(task: Task, users: Routines) -> bool:
-    """Whether one of `users` is in a handler of that task, other than an `except` block that it stood in."""
-    frames = list(_frames(task))
-    if any(map(has_swallowed, frames)):
+def _handled_by(routine: Any) -> object:
+    """Of one that waits in a handler. No attribute has its exception, but the collector lists it last."""
+    return gc.get_referents(routine)[-1]
+
+
+def is_cleaning_up(task: Task, users: list[Routines], older: list[BaseException]) -> bool:
+    """Whether one of `users` is in a handler of that task, other than an `except` block that it stood in.
+
+    The `older` exceptions are no failure, and nor is the end of a stream.
+    """
+    chain = list(_chain(task))
+    if any(has_swallowed(frame) for _, frame in chain):
         return False
-    for frame in frames:
-        if (then := users.get((id(frame), frame.f_code))) is not None:
-            before = handlers_at(frame.f_code, then)
-            if any(not before.get(it) for it in handlers_at(frame.f_code, frame.f_lasti)):
-                return True
+    for routine, frame in chain:
+        code, key = frame.f_code, (id(frame), frame.f_code)
+        before = [handlers_at(code, it[key]) for it in users if key in it]
+        now = handlers_at(code, frame.f_lasti)
+        if not before or not (new := [it for it in now if not any(then.get(it) for then in before)]):
+            continue
+        error = _handled_by(routine)
+        was_there = any(error is it for it in older) and all(any(it in then for then in before) for it in new)
+        has_run_out = isinstance(error, StopIteration | StopAsyncIteration) and not always_raises(frame)
+        if not was_there and not (has_run_out and len(new) == 1 and now[new[0]]):
+            return True
     return False

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar, cast
 
 from ._handlers import IS_KNOWN, Failure, Routines, all_at_hand, routines
+from ._tasks import on_behalf
 
 Method = TypeVar("Method", bound=Callable[..., object])
 
@@ -87,8 +88,8 @@ def _hand_on_in_pools() -> None:
     def submit(self: Any, fn: Any, /, *args: Any, **options: Any) -> Any:
         # This subclass pickles its calls, and shares no files.
         isolated = getattr(sys.modules.get("concurrent.futures.interpreter"), "InterpreterPoolExecutor", ())
-        if not isinstance(self, isolated) and (handed := _to_hand_on()):
-            fn = functools.partial(_run_for, handed, fn)
+        if not isinstance(self, isolated):
+            fn = on_behalf(functools.partial(_run_for, handed, fn) if (handed := _to_hand_on()) else fn)
         return plain_submit(self, fn, *args, **options)
 
     ThreadPoolExecutor.submit = submit  # type: ignore[method-assign]

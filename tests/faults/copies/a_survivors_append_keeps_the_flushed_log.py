@@ -1,12 +1,13 @@
 # also: rm
 # also: put
+# also: rm by-path; xfail
 """Arden flushes `log`, appends to it, renames it, and is lost before a slow link has carried the append.
 The operator retires Arden. At Brisk the rename is held back, and `log` shows its flushed part. The job is
 run again there, appends a line, reads both parts back, and flushes. Then the operator declares lost what
 the status lists. Nobody has made a new file at `log`, so its flushed part must be readable. With `rm`,
 there is no append at Brisk, but Arden's job ends with `plait rm c/log`, which is missing by then, and with
 `put` it finds no log and begins one. The declaration lets that write in, so the flushed part may instead
-be in a snapshot that it has named. Control: none of those."""
+be in a snapshot that it has named, except with `by-path`. Control: none of those."""
 
 import os
 import re
@@ -49,7 +50,9 @@ time.sleep(4)
 for site in "brisk", "corvel":
     s = at(site)
     files = {it.path: attempt(lambda: s.get(it.path)) for it in s.list("", recursive=True)}
-    for name in re.findall(r"^c@(\S+)", said, re.MULTILINE) if RM or PUT else []:
+    for name in (
+        re.findall(r"^c@(\S+)", said, re.MULTILINE) if (RM or PUT) and "by-path" not in sys.argv else []
+    ):
         files[f"@{name}/log"] = attempt(lambda: s.snapshot(name).get("log"))
     check(site, any(not refused(it) and it.startswith(b"flushed\n") for it in files.values()), files)
 verdict("the flushed part in some readable file")

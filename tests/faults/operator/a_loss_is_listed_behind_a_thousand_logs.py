@@ -1,7 +1,8 @@
+# also: quiet backlog
 """At Arden a step reads a large new file and writes `summary`. Then 1,100 tasks read that, and each writes a result.
 Arden is lost before a slow link has carried the large file, and is retired. Each survivor's nodes are restarted, one at a
 time. The status must list the lost range, and `declare-lost` must let the results in.
-Control: 900 tasks. With `quiet` no survivor restarts."""
+Control: 900 tasks. With `quiet` no survivor restarts. With `backlog` the results cross before `summary` does."""
 
 import os
 import sys
@@ -46,6 +47,9 @@ for node in A[:2]:
 (_, first), (_, last) = sorted(order)
 with at_node(last) as s:
     s.put("large", os.urandom(48 << 20))
+for k in range(60 if "backlog" in sys.argv else 0):
+    with at_node(last) as s:
+        s.put(f"other/{k}", os.urandom(64 << 10))
 with at_node(last) as s:
     s.put("summary", b"%d" % s.stat("large").size)
 
@@ -57,7 +61,7 @@ def tasks(k):
 
 
 threads(tasks, 10)
-time.sleep(3)
+time.sleep(20 if "backlog" in sys.argv else 3)
 [os.kill(pid_of(node), 9) for node in A]
 kill(*A)
 run("plait", "admin", "retire", "--yes", CLUSTER, "arden", check=True)
