@@ -19,6 +19,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - `ftruncate` can cut another mount's rewrite that is not yet closed, or that comes from another site.
 - A directory's rename can raise `ExpiredError` though it took effect, if most of its site loses power meanwhile. It was seen once.
 - Nodes of a new or restarted site log "a record names bytes that no holder has", with no file unreadable.
+- While an emptied node seeks a lost range, the status can leave it out of `missing` for about 5 s. It does not say "caught up" meanwhile.
 
 ## Progress
 

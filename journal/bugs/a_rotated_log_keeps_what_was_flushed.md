@@ -7,12 +7,12 @@ declared lost. No path showed the flushed part. If the new name was free, that p
 
 **Cause.** The old path has the new file, so the rename cannot be undone. Its put does not say which pieces were appends, so it cannot leave out the lost one.
 
-**Fix.** In part. `declare-lost` first takes a snapshot of each container in which logs wait for the lane, directly or through others, and prints its name (`admin/last_views.rs`).
+**Fix.** In part. `declare-lost` first takes a snapshot of each container in which logs are held back, and prints its name (`admin/last_views.rs`).
 The flushed version is there, also if the rename's own record is lost, or the file was copied and then deleted. For that, a need and the status name a held-back log's container,
 which changes the wire. The snapshot keeps the whole container's data until someone deletes it. If it cannot be taken, as at a full site, the command takes `--force`.
 
 **Still open** where the survivors show the new file before the declaration: at a full site, which has published the records without their bytes, and if the new file's writer had
-not seen the rename. Nor is there a snapshot for a log beyond the 1,000 that a status lists, or one whose container the site has yet to read.
+not seen the rename. Nor is there a snapshot for a log whose container no site has read yet, or beyond the 1,000 containers that a status lists.
 
 Three files want two paths: the flushed log, the flushed file that it was renamed over, and the new log. Five other designs failed on paper:
 
@@ -28,5 +28,5 @@ No rule of the index can end it. If the rename's own record is among the lost, t
 replace the flushed file. Only dropping the logs that wait for the range would, and the guarantees promise to show those. It takes several
 sessions, or one that moves to the bulk lane, since each log arrives in order.
 
-**Test.** `a_survivors_append_keeps_the_flushed_log` with `rm` and with `put`, which accept a snapshot that the command has named. The test of this name in
+**Test.** `a_survivors_append_keeps_the_flushed_log` with `rm` and with `put`, which accept a snapshot that the command has named. With `by-path` it accepts none, and is expected to fail. The test of this name in
 `crates/sim/tests/sim/known_issues.rs` has a full survivor, and is expected to fail.

@@ -1,7 +1,7 @@
 //! What a site's disks hold, as each of its nodes has just said. The commands that destroy go by this, since a status
 //! has only what a cutter last heard.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Testimony;
 use crate::ranges::LaneRanges;
 use crate::topology::Lost;
-use crate::{Container, Cut, LaneId, NodeId, Offset, Ranges, SiteId, Topology};
+use crate::{Cut, LaneId, NodeId, Offset, Ranges, SiteId, Topology};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holdings {
@@ -18,8 +18,6 @@ pub struct Holdings {
     pub is_closed: bool,
     /// It has read what its batches beyond a gap say of the seal, and this is the furthest for each lane.
     pub sealed: BTreeMap<LaneId, Offset>,
-    /// The containers that those batches write.
-    pub beyond_gaps: BTreeSet<(LaneId, Container)>,
     /// How far it has sealed the lanes that it is the author of. While it is closed it seals no more.
     pub authored: BTreeMap<LaneId, Offset>,
     /// All that is on its disk.

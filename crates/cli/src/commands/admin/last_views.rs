@@ -7,16 +7,15 @@ use std::collections::BTreeSet;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use plait_model::LaneId;
 use plait_model::topology::Site;
 
 use super::cluster::Cluster;
 use super::proof;
 use crate::show;
 
-/// Takes snapshots of each container that has a held-back log, or records beyond a gap in `lane`. Unless `force`, they
+/// Takes snapshots of each container that has a held-back log. Unless `force`, they
 /// must have all that any site shows.
-pub async fn keep(cluster: &Cluster, lane: LaneId, force: bool) -> Result<()> {
+pub async fn keep(cluster: &Cluster, force: bool) -> Result<()> {
     let insist = |outcome: Result<()>| match outcome {
         Err(error) if force => {
             eprintln!("plait: {error:#}");
@@ -31,8 +30,6 @@ pub async fn keep(cluster: &Cluster, lane: LaneId, force: bool) -> Result<()> {
     for (site, inventory) in
         cluster.written().live_sites().zip(&inventories).filter(|it| !it.1.nodes.is_empty())
     {
-        let beyond = inventory.nodes.values().flat_map(|holdings| &holdings.beyond_gaps);
-        containers.extend(beyond.filter(|it| it.0 == lane).map(|it| it.1.to_string()));
         insist(cluster.status(&site.name).await.map(|status| {
             containers.extend(status.held_back.into_iter().filter_map(|log| log.container));
             match status.waiting.is_none() && cluster.session(&site.name).is_ok() {

@@ -42,13 +42,12 @@ pub(super) fn answer(
     id: RequestId,
     with_cut: bool,
 ) {
-    let Some((sealed, beyond_gaps)) = cx.stated_seals().zip(cx.containers_beyond_gaps()) else { return };
+    let Some(sealed) = cx.stated_seals() else { return };
     let batches = cx.disk.held.iter().flat_map(|(&lane, held)| held.iter().map(move |range| (lane, range)));
     let holdings = Holdings {
         is_in_doubt: cx.doubt.is_some(),
         is_closed: cx.is_closed() && cx.saved_topology == cx.topology_stamp,
         sealed,
-        beyond_gaps,
         authored: writes.lanes().into_iter().zip(writes.sealed()).collect(),
         batches: batches.collect(),
         hollow: cx.disk.uncounted(),
