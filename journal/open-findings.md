@@ -8,6 +8,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A batch is not mended if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
 - After a declared loss, the status can list writes to a restored file as void, though they count.
 - An added node's first disk can go unnoticed. See [witnesses](witnesses.md).
+- A restored site's rename does not count as late if all of its own blocks lie above the floor. A sweep that is under way can then free the deleted writes that its late file brings back.
 - A limited session has no proof of what an early view showed beyond its node's cut, nor of more than 1,024 waits between two writes. After a move and its site's loss, its write could wait behind a revoked user's log.
 
 ## Answers
@@ -57,7 +58,6 @@ in [bugs](bugs). These are left:
 
 | Seed | What fails |
 | --- | --- |
-| 1000201876 at `7c61a0f`, 302002 at `d43f68d` | "freed" or "same bytes": a restored site's rename [makes a late file](bugs/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) of a write that is gone. |
 | 1000031030 at `6ba0434` | A read times out at a site with room, of a file that [a full site has relayed](bugs/a_site_with_room_reads_what_a_full_one_has_relayed.md). |
 | 303107 at `d43f68d` | After restores, flushes fail while one node is paused. Not traced. |
 | 303392 at `d43f68d` | A read of a session's own writes times out at a full site. Not traced. |
@@ -72,5 +72,4 @@ A node goes on listing a hollow batch as in doubt if its disk had no room for it
 - An early session's `write_at`, at a path whose lost rename it saw, may mix with the restored file.
 - A long rename whose later record is lost still replaces its target, and that part fails as "lost".
 - A buffered Arrow stream that is dropped on a return saves what it has.
-- A writer with `O_TRUNC` and a lock may exit with 0 though another site's rewrite made its writes void.
 - Removing a dead node by force undoes an earlier `vouch`.

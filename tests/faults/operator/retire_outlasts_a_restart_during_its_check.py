@@ -3,7 +3,8 @@
 """A job writes at Corvel while `plait admin retire corvel --yes` runs, and the link has a backlog of about three seconds.
 One of Corvel's nodes crashes and restarts during the check. Either the command refuses, or every write that was acknowledged
 reaches Arden. In the control no node restarts. With `closed` it restarts once the command has closed the site. With `killed`
-the command is killed then, and `plait admin apply` must open the site again."""
+the command is killed then, and `plait admin apply` must open the site again. On a busy machine the kill can come after
+the retirement is written, and then nothing may be lost."""
 
 import os
 import subprocess
@@ -57,6 +58,7 @@ print(
 )
 if code:
     check("apply", run("plait", "admin", "apply", "--yes", CLUSTER).returncode == 0, "")
+if code > 0 or (code and "retired = true" not in (CLUSTER / "topology.toml").read_text()):
     put = attempt(lambda: at("corvel").put("later", b"x"))
     check("a write after a retirement that did not happen", not refused(put), put)
 else:
