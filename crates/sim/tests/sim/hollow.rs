@@ -1,6 +1,7 @@
 //! A record without its bytes is no copy, and takes the place of no version that has its own.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use plait_model::SiteId;
@@ -374,4 +375,57 @@ fn a_refill_does_not_wait_out_the_rest_after_a_slow_survey() {
         sim.sleep(AGES * 2).await;
         assert_eq!(sim.status_of(SMALL).await.unwrap().short_of_copies_bytes, 0);
     });
+}
+
+#[test]
+fn a_late_answer_makes_no_search_wait_for_a_dead_holder() {
+    for restarts in [false, true] {
+        case(&[BRIEF, BRIEF, BRIEF], async move |sim| {
+            let client = flush_and_fill(sim).await;
+            client.put("g", "hollow").await.unwrap();
+            sim.sleep(SOON).await;
+            let first_answers = Rc::new(RefCell::new(BTreeMap::new()));
+            let held = first_answers.clone();
+            let unanswered = sim.world().lose(move |from, to, it| {
+                let has_data =
+                    matches!(it, Message::Sweep(Sweep::Refill(refill)) if !refill.batches.is_empty());
+                if has_data {
+                    held.borrow_mut().entry(to).or_insert((from, it.clone()));
+                }
+                has_data
+            });
+            fill(sim, SMALL.0, Fullness::Roomy);
+            sim.sleep(AGES * 3).await;
+            sim.world().heal([unanswered]);
+            sim.sleep(AGES).await;
+            first_answers
+                .take()
+                .into_iter()
+                .for_each(|(to, (from, it))| sim.world().deliver_late(from, to, it));
+
+            fill(sim, SMALL.0, Fullness::Small);
+            sim.sleep(SOON).await;
+            client.put("h", "hollow").await.unwrap();
+            sim.sleep(SOON).await;
+            let holders = Rc::new(RefCell::new(Vec::new()));
+            let asked = holders.clone();
+            let unasked = sim.world().lose(move |_, to, it| {
+                let is_seek = to.site != SMALL && matches!(it, Message::Sweep(Sweep::Seek { .. }));
+                asked.borrow_mut().extend(is_seek.then_some(to));
+                is_seek
+            });
+            fill(sim, SMALL.0, Fullness::Roomy);
+            sim.sleep(SOON).await;
+            assert!(!holders.borrow().is_empty());
+            for holder in holders.take() {
+                sim.world().end_process(holder, Crash::Kill);
+                if restarts {
+                    sim.world().start(holder);
+                }
+            }
+            sim.world().heal([unasked]);
+            sim.sleep(AGES * 2).await;
+            assert_eq!(sim.status_of(SMALL).await.unwrap().short_of_copies_bytes, 0);
+        });
+    }
 }

@@ -32,12 +32,18 @@ struct Search {
     sees_all: bool,
 }
 
+/// The question to a search's present holder.
+struct Asked {
+    at: Now,
+    holder: NodeId,
+    process: Option<u64>,
+}
+
 #[derive(Default)]
 pub struct Seeker {
     /// What is not sought yet, the first last, and until when a search for it may begin.
     waiting: (Vec<Lack>, Now),
-    /// Each with when its holder was asked.
-    searches: BTreeMap<RequestId, (Search, Now)>,
+    searches: BTreeMap<RequestId, (Search, Asked)>,
     /// How many more than one may be under way.
     window: usize,
     /// What the last answer took.
@@ -104,7 +110,7 @@ impl Seeker {
             let id = cx.next_id();
             let seek = Sweep::Seek { id, asked: cx.now, lack: search.lack.clone() };
             cx.send_on(holder, Channel::Bulk, Message::Sweep(seek));
-            self.searches.insert(id, (search, cx.now));
+            self.searches.insert(id, (search, Asked { at: cx.now, holder, process: process_of(cx, holder) }));
         } else if search.is_thorough
             && (search.sees_all || was_sought_in_vain(cx, &search.lack))
             && !is_gone(cx, &search.lack)
@@ -148,14 +154,23 @@ impl Seeker {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        let patience = LEAST_PATIENCE.max(self.latency * 3);
-        let overdue: Vec<_> = self.searches.extract_if(.., |_, it| it.1 + patience <= cx.now).collect();
+        // The last answer may have waited out a whole partition, so only a process that can still answer gets that long.
+        let is_overdue = |asked: &Asked| {
+            let is_gone = process_of(cx, asked.holder) != asked.process;
+            cx.now >= asked.at + LEAST_PATIENCE && (is_gone || cx.now >= asked.at + self.latency * 3)
+        };
+        let overdue: Vec<_> = self.searches.extract_if(.., |_, it| is_overdue(&it.1)).collect();
         for (_, (search, _)) in overdue {
             self.window /= 2;
             self.go_on(cx, Search { is_thorough: false, ..search });
         }
         self.begin_some(cx);
     }
+}
+
+/// The incarnation of a node that is up.
+fn process_of(cx: &Context, node: NodeId) -> Option<u64> {
+    cx.directory.listings().get(&node).filter(|_| cx.directory.is_up(node)).map(|it| it.card.incarnation)
 }
 
 /// Whether a live holder says that it has the bytes.

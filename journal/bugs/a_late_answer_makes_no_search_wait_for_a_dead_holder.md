@@ -1,0 +1,16 @@
+# After one late answer, a search for bytes waited long for a dead holder
+
+**Found by.** The simulator.
+
+**How it showed.** A site stayed short of copies for over 20 s after all faults had healed.
+
+**Cause.** A search waits three times as long as the last answer took. That one had waited out a partition of 7.5 s, and the next
+question went to a site that had just been destroyed. A longer partition or pause would have stopped refills, and so flushes, for longer.
+
+**Fix.** It waits only the least time, 3 s, for a holder that is no longer up or has restarted.
+
+**Cost.** A holder that only seemed down may be asked again. Its first answer is still kept.
+
+**What is left.** A question that is lost on its way to a live process still costs the whole wait.
+
+**Test.** The simulator's test of this name.
