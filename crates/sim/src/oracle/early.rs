@@ -69,9 +69,26 @@ impl Oracle {
     /// Whether any early session of the site has a write that the site cannot publish on its own.
     pub fn has_written_ahead(&self, site: SiteId) -> bool {
         let is_ahead = |(number, session): (_, &Session)| {
-            session.site == site && session.early && self.lacks_a_cause(number, false, &self.newest_cut(site))
+            session.site == site
+                && session.early
+                && (self.lacks_a_cause(number, false, &self.newest_cut(site))
+                    || self.has_stored_ahead(number))
         };
         self.sessions.iter().enumerate().any(is_ahead)
+    }
+
+    /// The same for a write that is on two machines, and whose session has not heard so. Its site cannot know that.
+    fn has_stored_ahead(&self, number: SessionNumber) -> bool {
+        let Session { site, own, viewed, .. } = &self.sessions[number];
+        let (shown, ops) = (self.within(&self.newest_cut(*site).into()), &self.history.ops);
+        let is_stored = |op: OpId| {
+            let mut records = ops[op].attempts.iter().flat_map(|it| &it.records);
+            records.any(|it| !it.lost && self.is_stored(*site, it.at.lane, it.at.end - 1))
+        };
+        let is_awaited =
+            |op: OpId| self.sessions[ops[op].session].site != *site && !shown.has(op) && !ops[op].is_lost();
+        (0..ops.len()).any(|op| ops[op].session == number && !own.has(op) && !shown.has(op) && is_stored(op))
+            && viewed.iter().any(is_awaited)
     }
 
     /// Whether an early session wrote it, and a site that it may have read from is gone. It is due again

@@ -126,6 +126,6 @@ impl Oracle {
     /// The time that a write has to exceed which started at `began`, at a site that has been sound since.
     pub(super) fn time_to_beat(&self, site: SiteId, began: Now) -> Option<Time> {
         let before = began.checked_sub(WINS_AFTER).filter(|_| !self.has_held(Excuse::Reads(site), began))?;
-        self.freshness.published(site, before).map(|op| self.history.ops[op].key.time).max()
+        self.freshness.published(site, before).filter_map(|op| self.history.ops[op].time_to_beat()).max()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::batch::{Batch, Part};
 use plait_model::topology::Lost;
-use plait_model::{Block, Change, Deps, Offset, OrderKey, Path, Piece, Position, SessionId, codec};
+use plait_model::{Block, Change, Deps, Offset, OrderKey, Path, Piece, Position, SessionId, Time, codec};
 use plait_protocol::Now;
 use plait_protocol::wire::client::Seq;
 
@@ -112,6 +112,12 @@ impl Op {
 
     pub fn is_lost(&self) -> bool {
         self.attempts.iter().any(|attempt| attempt.lost)
+    }
+
+    /// Its stamp, unless all of its records are declared lost. No write can lose to those.
+    pub fn time_to_beat(&self) -> Option<Time> {
+        let is_gone = self.is_lost() && self.attempts.iter().flat_map(|it| &it.records).all(|it| it.lost);
+        (!is_gone).then_some(self.key.time)
     }
 }
 

@@ -56,10 +56,18 @@ pub struct Session {
     acknowledged: wire::Seq,
     /// Where its acknowledged chunks end. One that only names its reads has no operation.
     pub end: Option<Position>,
+    /// The same for its ancestors, when it was forked.
+    inherited_end: Option<Position>,
     /// When a site that gives no views last refused a rename or the like of it.
     refused_a_rename: Option<Now>,
     /// The view of the last answer to a follower.
     pub followed: Option<Sight>,
+}
+
+impl Session {
+    fn last_chunk(&self) -> Option<Position> {
+        self.end.or(self.inherited_end)
+    }
 }
 
 fn blocks_of(op: &wire::Op) -> impl Iterator<Item = plait_model::Block> {
@@ -99,6 +107,7 @@ impl Oracle {
             last_time: 0,
             acknowledged: 0,
             end: None,
+            inherited_end: parent.and_then(|it| self.sessions[it].last_chunk()),
             refused_a_rename: None,
             followed,
         });
@@ -132,20 +141,25 @@ impl Oracle {
 
     /// Whether its site has lately lacked a second copy of a write of its own that the session has made or seen.
     pub fn follows_a_loss(&self, session: SessionNumber) -> bool {
-        let Session { site, own, viewed, end, .. } = &self.sessions[session];
+        let session @ Session { site, own, viewed, .. } = &self.sessions[session];
         let attempts = own.iter().chain(viewed.iter()).flat_map(|op| &self.history.ops[op].attempts);
         let since = self.now.saturating_sub(LATELY);
-        attempts.map(|it| it.last).chain(*end).filter(|at| at.lane.author().site == *site).any(|at| {
-            let last = at.end - 1..at.end;
-            self.disks.holders_since(at.lane, &last, since).filter(|it| it.site == *site).count() < 2
-        })
+        attempts
+            .map(|it| it.last)
+            .chain(session.last_chunk())
+            .filter(|at| at.lane.author().site == *site)
+            .any(|at| {
+                let last = at.end - 1..at.end;
+                self.disks.holders_since(at.lane, &last, since).filter(|it| it.site == *site).count() < 2
+            })
     }
 
     pub fn opened(&mut self, session: SessionNumber) {
         let Session { site, opened, .. } = self.sessions[session];
         if !self.has_held(Excuse::Reads(site), opened) {
             let session = &mut self.sessions[session];
-            session.above = session.fresh.iter().map(|op| self.history.ops[op].key.time).max().unwrap_or(0);
+            session.above =
+                session.fresh.iter().filter_map(|op| self.history.ops[op].time_to_beat()).max().unwrap_or(0);
         }
     }
 

@@ -109,10 +109,15 @@ impl Oracle {
             && !self.history.records().any(is_since)
     }
 
-    /// Whether it has a record in a late file that is declared lost, as a part of the rename that made it.
+    /// Whether it is declared lost, or injected faults have taken every copy of it.
+    fn is_gone(&self, &Record { at, lost, .. }: &Record) -> bool {
+        lost || (self.disks.damaged.is_some() && !self.exists(at.lane, &(at.end - 1..at.end)))
+    }
+
+    /// Whether it has a record in a late file that is gone, as a part of the rename that made it.
     fn has_a_lost_late_record(&self, op: OpId, record: &Record) -> bool {
         let attempts = self.files.renames_that_missed(op).flat_map(|it| &self.history.ops[it].attempts);
-        attempts.flat_map(|it| &it.records).any(|it| it.lost && it.path == record.path)
+        attempts.flat_map(|it| &it.records).any(|it| it.path == record.path && self.is_gone(it))
     }
 
     /// Data that a disk still has, once every file and snapshot is deleted. Records may keep theirs if
@@ -121,12 +126,10 @@ impl Oracle {
         let withheld = self.may_be_withheld();
         let kept = self.history.records().filter(|&(op, record @ Record { at, .. })| {
             let is_unshown = self.sites.iter().any(|&site| !self.newest_cut(site).contains(*at));
-            let is_gone = self.disks.damaged.is_some() && !self.exists(at.lane, &(at.end - 1..at.end));
             let is_lost = self.history.ops[op].is_lost();
             (is_unshown && (withheld.has(op) || is_lost))
-                || record.lost
+                || self.is_gone(record)
                 || self.has_a_lost_late_record(op, record)
-                || is_gone
                 || self.is_orphaned(op, record)
         });
         let blocks: Vec<_> = kept.flat_map(|(_, it)| it.blocks()).map(|it| (it.lane, it.range())).collect();

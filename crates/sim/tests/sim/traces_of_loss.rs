@@ -204,3 +204,68 @@ fn a_drain_that_waits_for_a_retirement_without_need_is_caught() {
         futures::join!(sim.drain(node(0, 0)), end_with_the_retirement);
     });
 }
+
+#[test]
+fn a_write_counts_though_a_lost_one_had_a_later_stamp() {
+    case(&[THREE, THREE], async |sim| {
+        let disks = back_up(sim, 0);
+        (0..3).for_each(|number| sim.world().end_process(node(1, number), Crash::Kill));
+        publish(sim, node(0, 0), "f", "lost").await;
+        assert_eq!(read(sim, node(0, 0), "f").await.unwrap(), "lost");
+        for (node, disk) in back_up(sim, 0) {
+            disk.sound().for_each(|place| sim.world().damage_the_batch(node, place));
+        }
+        restart_site(sim, HERE);
+        (0..3).for_each(|number| sim.world().start(node(1, number)));
+        sim.sleep(AGES * 2).await;
+        (0..2).for_each(|site| set_clocks(sim, site, -1));
+        restore(sim, disks);
+        restart_site(sim, SiteId(1));
+        sim.settle().await;
+        sim.sleep(AGES).await;
+        publish(sim, node(0, 0), "f", "new").await;
+        assert_eq!(read(sim, node(0, 0), "f").await.unwrap(), "new");
+    });
+}
+
+/// The restore takes a chunk that only names what the parent had read.
+#[test]
+fn a_fork_waits_with_its_parent_for_what_a_restore_took() {
+    case(&[THREE, THREE], async |sim| {
+        publish(sim, node(1, 0), "f", "read").await;
+        sim.sleep(SOON).await;
+        let (disks, parent) = (back_up(sim, 0), open(sim, node(0, 0)).await);
+        sees(sim, &parent, "f", "read").await;
+        parent.flush(SOON).await.unwrap();
+        let apart = sim.world().isolate(HERE);
+        restore(sim, disks);
+        sim.sleep(AGES).await;
+        let (child, began) = (parent.fork().await.unwrap(), sim.now());
+        assert!(matches!(child.put("g", "waits").await, Err(Error::Unavailable(_))));
+        assert!(parent.may_fail_to_write(began) && child.may_fail_to_write(began));
+        assert!(!open(sim, node(0, 0)).await.may_fail_to_write(began));
+        sim.world().heal(apart);
+        sim.sleep(AGES * 2).await;
+        assert_eq!(read(sim, node(1, 0), "g").await.unwrap(), "waits");
+    });
+}
+
+/// Nothing tells the site that the writer never heard back.
+#[test]
+fn a_site_token_waits_for_the_cause_of_a_killed_early_sessions_write() {
+    case(&[THREE, THREE], async |sim| {
+        stop_shipping(sim, |lane| lane.author().site != HERE);
+        publish(sim, node(1, 0), "input", "1").await;
+        let (early, other) = (sim.open_early(node(0, 0)).await.unwrap(), open(sim, node(0, 1)).await);
+        sees(sim, &early, "input", "1").await;
+        other.site_token(SOON).await.unwrap();
+        assert!(!other.site_awaits_a_backlog());
+        assert!(sim.within(ms(1), early.put("output", "2")).await.is_none());
+        early.kill();
+        sim.sleep(SOON).await;
+        assert!(matches!(other.site_token(SOON).await, Err(Error::Unavailable(_))));
+        assert!(other.site_awaits_a_backlog());
+        sim.settle().await;
+        assert_eq!(read(sim, node(1, 0), "output").await.unwrap(), "2");
+    });
+}
