@@ -133,6 +133,8 @@ pub struct Borrowed {
     pub is_uncleared: bool,
     /// Its keeper has yet to read a stretch that may clear it.
     pub is_undecided: bool,
+    /// The first place that its keeper has not read, where a batch may clear them. `None` if there is none.
+    pub may_clear_at: Option<Offset>,
     /// Their earliest stamp, if they take something from a path. That uncovers the writes there which they had not seen.
     pub departs: Option<Time>,
 }

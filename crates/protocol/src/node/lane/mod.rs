@@ -18,6 +18,7 @@ pub mod scout;
 pub mod sealer;
 pub mod seals;
 pub mod shipper;
+mod stretches;
 pub mod tracker;
 mod transit;
 

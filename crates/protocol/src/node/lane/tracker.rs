@@ -12,6 +12,7 @@ use plait_model::batch::{BatchIndex, Opener, Part};
 use plait_model::{Container, Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time};
 
 use super::borrowed::borrowed_by;
+use super::stretches::Stretches;
 use crate::wire::round::{Need, NeedKind, Offer};
 use crate::wire::roundup::Exempt;
 
@@ -129,12 +130,13 @@ impl Queue {
                 .all(|it| it.kind != NeedKind::Unknown)
     }
 
-    fn offered(&self, need: &Need) -> Need {
+    fn offered(&self, need: &Need, read: &Stretches) -> Need {
         let mut offered = need.clone();
         if let Some(borrowed) = &mut offered.borrowed {
             let awaits_clearing = borrowed.is_uncleared && self.cleared < need.end;
             borrowed.is_uncleared = self.is_uncleared(need);
             borrowed.is_undecided = awaits_clearing && !borrowed.is_uncleared;
+            borrowed.may_clear_at = read.may_clear_at(need.end).filter(|_| awaits_clearing);
         }
         offered
     }
@@ -194,11 +196,13 @@ pub struct Tracker {
     /// The logs that brief offers leave out, and the next of them to look at.
     resting: BTreeMap<LogId, Queue>,
     turn: LogId,
+    pub read: Stretches,
 }
 
 impl Tracker {
     pub fn new(lane: LaneId) -> Self {
-        Self { lane, upto: 0, time: 0, logs: BTreeMap::new(), resting: BTreeMap::new(), turn: 0 }
+        let (logs, resting, read) = Default::default();
+        Self { lane, upto: 0, time: 0, logs, resting, turn: 0, read }
     }
 
     /// Wakes the log if it rests.
@@ -209,6 +213,8 @@ impl Tracker {
     /// Takes in the next sealed batch.
     pub fn record(&mut self, index: &BatchIndex<'_>, range: Range<Offset>, cut: &Cut) {
         self.upto = range.end;
+        let sealed = index.sealed.unwrap_or(0);
+        self.read.add(range.clone(), sealed..sealed);
         self.time = index.chunks.iter().fold(self.time, |time, chunk| time.max(chunk.time));
         needs_of(index, (self.lane, range), cut).for_each(|(log, need)| self.queue(log).push(need));
         self.clear(&index.cleared);
@@ -300,6 +306,7 @@ impl Tracker {
 
     /// What the lane has beyond `cut`, which the cutter must join before it uses the offer.
     pub fn offer(&mut self, cut: &Cut, is_brief: bool) -> Option<Offer> {
+        self.read.forget_below(cut.lanes.get(&self.lane).map_or(0, LaneCut::lowest));
         if is_brief {
             self.wake_some(cut)
         } else {
@@ -349,7 +356,7 @@ impl Tracker {
             let shown = if queue.is_stuck() { 1 } else { MOST_PER_LOG + 1 };
             let small = |need: &&Need| need.deps.entries() <= MOST_OFFERED;
             let shown = queue.needs.iter().take(shown).take_while(small).count();
-            needs.extend(queue.needs.iter().take(shown).map(|need| (log, queue.offered(need))));
+            needs.extend(queue.needs.iter().take(shown).map(|need| (log, queue.offered(need, &self.read))));
             let rest =
                 |next: &Need| Need { container: next.container.clone(), ..unknown(next.from..self.upto) };
             needs.extend(queue.needs.get(shown).map(|next| (log, rest(next))));

@@ -69,14 +69,16 @@ impl Late {
                 cuts.any(|cut| cut.contains(position))
                     || (is_retired && was_read(offers, position, need.session))
             };
+            let was_given_up =
+                given_up.contains(&position) || cx.floor.pledge.retained.is_abandoned(position);
+            let is_clearing_lost =
+                borrowed.may_clear_at.is_some_and(|at| cx.topology.lost_at(lane, at).is_some());
             let is_unwanted = may_be_uncleared
-                && !may_have_been_cleared(cx, position)
+                && (was_given_up || !is_clearing_lost)
                 && !had_shown(position)
                 && !cx.cuts.elsewhere.0.values().any(|cut| cut.contains(position))
                 && !was_read(offers, position, need.session);
             // Sweeps no longer seek the bytes of one that was given up, so they say nothing of them.
-            let was_given_up =
-                given_up.contains(&position) || cx.floor.pledge.retained.is_abandoned(position);
             if is_unwanted && (is_overtaken || was_given_up) {
                 self.waiting.insert(position);
                 self.given_up.extend((was_given_up || borrowed.is_uncleared).then_some(position));
@@ -133,11 +135,6 @@ impl Late {
             checks.doubt(cx.next_id());
         }
     }
-}
-
-/// Whether the batch that cleared this chunk may be declared lost.
-fn may_have_been_cleared(cx: &Context, Position { lane, end, .. }: Position) -> bool {
-    cx.topology.lost.iter().any(|lost| lost.lane == lane && lost.range.end > end)
 }
 
 /// Whether another session depends on this chunk, which must then have been published. Its own session's next log,

@@ -1,5 +1,6 @@
 //! Renames that were never acknowledged, and come after the floor has passed a write that they missed.
 
+use plait_model::topology::Lost;
 use plait_protocol::wire::peer::Run;
 
 use super::*;
@@ -21,7 +22,7 @@ async fn strand_a_rename(sim: &Sim, dies: bool) {
 }
 
 /// `meanwhile` runs once another session has opened "f". That one later appends, and deletes the file.
-async fn brings_nothing_back(sim: &Sim, dies: bool, meanwhile: impl AsyncFnOnce()) {
+async fn overtake_a_rename(sim: &Sim, dies: bool, meanwhile: impl AsyncFnOnce()) {
     let writer = open(sim, node(0, 1)).await;
     let born = writer.session.latest().stat("f").await.unwrap().lineage.born.unwrap();
     meanwhile().await;
@@ -30,6 +31,10 @@ async fn brings_nothing_back(sim: &Sim, dies: bool, meanwhile: impl AsyncFnOnce(
     writer.write("f", Effect::Delete).await.unwrap();
     writer.session.close().await.unwrap();
     sim.sleep(AGES * 2).await;
+}
+
+async fn brings_nothing_back(sim: &Sim, dies: bool, meanwhile: impl AsyncFnOnce()) {
+    overtake_a_rename(sim, dies, meanwhile).await;
     for _ in 0..2 {
         sim.heal_everything();
         sim.sleep(AGES).await;
@@ -86,6 +91,74 @@ fn a_late_rename_whose_own_bytes_are_above_the_floor_brings_back_no_freed_write(
             brings_nothing_back(sim, dies, append_unshipped).await;
         });
     }
+}
+
+async fn list_no_files(sim: &Sim) {
+    sim.sleep(AGES).await;
+    let sites = sim.world().sites();
+    for site in sites {
+        let client = open(sim, node(site.0, 1)).await;
+        assert_eq!(client.list(&client.session.latest(), "", true).await.unwrap(), []);
+        client.flush(AGES).await.unwrap();
+    }
+}
+
+/// While a view holds the floor below the rename, no disk says that it was given up.
+#[test]
+fn a_dropped_rename_stays_dropped_when_a_later_range_is_declared_lost() {
+    for is_forgotten in [false, true] {
+        case(&[BRIEF, BRIEF, BRIEF], async move |sim| {
+            publish(sim, node(0, 1), "f", "").await;
+            overtake_a_rename(sim, false, async || ()).await;
+            let reader = open(sim, node(1, 0)).await;
+            let view = Some(reader.session.view().await.unwrap()).filter(|_| is_forgotten);
+            sim.heal_everything();
+            sim.sleep(AGES).await;
+            stop_shipping(sim, |lane| lane.author() == node(0, 0));
+            publish(sim, node(0, 0), "unrelated", "data").await;
+            let remover = open(sim, node(0, 1)).await;
+            sees(sim, &remover, "unrelated", "data").await;
+            remover.write("unrelated", Effect::Delete).await.unwrap();
+            remover.session.close().await.unwrap();
+            sim.sleep(ms(1000)).await;
+            sim.world().destroy_site(SiteId(0));
+            sim.retire(SiteId(0)).await;
+            sim.sleep(AGES).await;
+            sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
+            assert!(!sim.world().topology.lost.is_empty());
+            (0..3).for_each(|number| sim.world().end_process(node(2, number), Crash::Kill));
+            sim.heal_everything();
+            sim.sleep(SOON).await;
+            drop(view);
+            list_no_files(sim).await;
+        });
+    }
+}
+
+#[test]
+fn a_dropped_rename_stays_dropped_when_the_batch_that_did_not_clear_it_is_declared_lost() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        publish(sim, node(0, 1), "f", "").await;
+        overtake_a_rename(sim, false, async || ()).await;
+        let empty = Rc::new(RefCell::new(None));
+        let noted = empty.clone();
+        sim.heal_everything();
+        let listening = sim.world().lose(move |from, _, message| {
+            if let (Message::Copy { run, .. }, true) = (message, from == node(0, 0)) {
+                for batch in run.verify().iter().filter(|it| it.outline().decode().unwrap().chunks.is_empty())
+                {
+                    let range = batch.header.start..batch.header.end();
+                    noted.replace(Some(Lost { lane: run.lane, range, time: Lost::NEVER_SHOWN }));
+                }
+            }
+            false
+        });
+        sim.sleep(AGES * 2).await;
+        sim.world().heal([listening]);
+        sim.reconfigure(|topology| topology.lost.push(empty.take().expect("a batch follows the rename")))
+            .await;
+        list_no_files(sim).await;
+    });
 }
 
 /// One survivor has the rename without the batch that clears it, and the other its cause. They meet after the floor has passed.
