@@ -7,6 +7,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use plait_client::{Error, LockKey, LockKind, Path, Span};
 use plait_model::SiteId;
+use plait_model::topology::MemberState;
 use plait_protocol::wire::locks::{LEASE, LockMessage, MOST_LOCKS};
 use plait_protocol::wire::peer::Message;
 use plait_sim::{Crash, node};
@@ -245,6 +246,37 @@ fn when_a_whole_site_restarts_with_a_node_dead_its_holders_are_refused_and_locks
         assert_eq!(text(&rival, "f").await.unwrap(), "before");
         assert_eq!(holder.put("f", "after").await, Err(Error::LockLost));
     });
+}
+
+/// The operator's word is true, and yet the name's only copies are on the absent nodes.
+#[test]
+fn a_name_has_one_creator_after_a_vouch_beside_two_absent_nodes() {
+    for is_one_removed in [false, true] {
+        case(&[Shape::of(5)], async move |sim| {
+            let (creator, absent) = (open(sim, node(0, 4)).await, [node(0, 3), node(0, 4)]);
+            let claim = creator.session.claim("new").await.unwrap();
+            let apart = sim.world().lose(move |from, to, message| {
+                absent.contains(&from) != absent.contains(&to) && !matches!(message, Message::Locks(_))
+            });
+            creator.put("new", "first").await.unwrap();
+            (0..5).for_each(|number| sim.world().end_process(node(0, number), Crash::PowerLoss));
+            creator.kill();
+            drop(claim);
+            sim.world().heal([apart]);
+            (0..3).for_each(|number| sim.world().start(node(0, number)));
+            sim.sleep(SOON * 2).await;
+            let rival = open(sim, node(0, 0)).await;
+            rival.session.vouch().await.unwrap();
+            if is_one_removed {
+                sim.set_state(absent[0], MemberState::Removed).await;
+            }
+            assert_eq!(text(&rival, "new").await, None);
+            assert!(matches!(rival.session.claim("new").await, Err(Error::Unavailable(_))));
+            sim.world().start(absent[1]);
+            sim.sleep(LEASE * 2).await;
+            assert!(matches!(rival.session.claim("new").await, Err(Error::Exists(_))));
+        });
+    }
 }
 
 /// Takes the lock and reads `f`, while all faults heal after a few leases.

@@ -22,7 +22,7 @@ pub fn size(ranges: &LaneRanges) -> ByteSize {
     ByteSize(ranges.iter().map(|(_, range)| range.end - range.start).sum())
 }
 
-fn names(topology: &Topology, nodes: &[NodeId]) -> String {
+pub fn names(topology: &Topology, nodes: &[NodeId]) -> String {
     nodes.iter().map(|&node| topology.node_name(node)).collect::<Vec<_>>().join(", ")
 }
 

@@ -1,13 +1,14 @@
 //! Changes to whole sites, and giving up data.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use plait_model::ranges::LaneRanges;
-use plait_model::status::{HeldBack, Status};
+use plait_model::status::{HeldBack, Status, Testimony};
 use plait_model::topology::Site;
-use plait_model::{LaneId, Ranges, SiteId, Topology};
+use plait_model::{LaneId, NodeId, Ranges, SiteId, Topology};
 use plait_net::deploy::Deployment;
 
 use super::cluster::{self, Cluster};
@@ -34,14 +35,30 @@ pub async fn vouch(dir: &Path, name: &str) -> Result<()> {
     drop(deployment);
     let site = find(&mut topology, name)?.clone();
     let vouched = match cluster::connect(dir, &site).await {
-        Ok(session) => session.vouch_with(revocations).await,
+        Ok(session) => session.vouch_with(revocations).await.map(|()| session),
         Err(error) => match async { Cluster::open(dir).await?.way_to(&site).await }.await {
-            Ok(session) => session.vouch_for(site.id, revocations).await,
+            Ok(session) => session.vouch_for(site.id, revocations).await.map(|()| session),
             Err(_) => return Err(error),
         },
     };
-    vouched.with_context(|| format!("{name} needs a majority of its nodes to give views"))?;
+    let session = vouched.with_context(|| format!("{name} needs a majority of its nodes to give views"))?;
+    let awaited = session.status_of(site.id).await.map_or(Vec::new(), |it| awaited(&topology, &site, &it));
+    if !awaited.is_empty() {
+        eprintln!(
+            "plait: {} may hold both copies of a write, so locks, exclusive creation, `plait flush` and `plait token` can \
+             still fail. Start or remove nodes until at most one machine is absent, and vouch again",
+            proof::names(&topology, &awaited)
+        );
+    }
     show::line(format_args!("{name} gives views"))
+}
+
+/// The absent nodes that the site needs even if all others' disks are current.
+fn awaited(topology: &Topology, site: &Site, status: &Status) -> Vec<NodeId> {
+    let up: BTreeSet<_> = status.nodes.iter().filter(|node| node.up).map(|node| &node.name).collect();
+    site.hiding(
+        |node| if up.contains(&topology.node_name(node)) { Testimony::Witness } else { Testimony::Silent },
+    )
 }
 
 pub async fn retire(mut cluster: Cluster, name: &str, force: bool, confirm: &Confirm) -> Result<()> {
