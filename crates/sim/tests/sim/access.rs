@@ -8,7 +8,7 @@ use plait_model::query::Query;
 use plait_protocol::node::Principal;
 use plait_protocol::wire::client::Call;
 use plait_protocol::wire::peer::Message;
-use plait_sim::{node, users};
+use plait_sim::{Crash, node, users};
 
 use crate::restarts::{restart, restart_site};
 use crate::*;
@@ -347,6 +347,20 @@ fn an_idle_node_without_a_majority_goes_by_the_sites_last_count() {
             assert!(is_taken_without_a_majority(sim).await, "a write that fits was refused");
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "a write passed the quota")]
+fn a_full_quota_holds_at_a_node_that_starts_without_a_majority() {
+    case(&[Shape::of(5)], async |sim| {
+        limit_bytes(sim, node(0, 0), 5).await;
+        publish(sim, node(0, 0), "f", "full").await;
+        let client = open(sim, node(0, 0)).await;
+        sim.sleep(ms(15_000)).await;
+        (0..5).for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
+        (0..2).for_each(|number| sim.world().start(node(0, number)));
+        assert!(client.put("g", "more").await.is_err(), "a write passed the quota");
+    });
 }
 
 #[test]
