@@ -14,4 +14,4 @@ A late rename also waits until every holder has swept by a revision that has it.
 **Cost.** The shard's replicas are rebuilt at every site that had pruned, and its reads wait meanwhile. If the write was already freed everywhere, the late file cannot be read, flushes fail, and the status lists the bytes as
 missing, until an operator declares them lost. A rename whose own blocks all lie above the floor does not count as late. Its late file is the same everywhere, but a sweep that is under way may still free it.
 
-**Test.** `old_disks::late_files` in the simulator, and `late::only_a_rename_that_comes_after_its_file_was_pruned_asks_for_a_rebuild` in the index.
+**Test.** The case of this name, `old_disks::late_files` in the simulator, and `late::only_a_rename_that_comes_after_its_file_was_pruned_asks_for_a_rebuild` in the index.
