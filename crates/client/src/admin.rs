@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use plait_model::access::Policy;
 use plait_model::status::{Inventory, Status};
-use plait_model::{SiteId, Topology};
+use plait_model::{LaneId, Offset, SiteId, Topology};
 use plait_protocol::wire::client::{At, Call, Read, Value};
 
 use crate::port::{Machine, unexpected};
@@ -90,7 +90,13 @@ impl Session {
 
     /// What the nodes of any site say that they hold. It takes administrative credentials.
     pub async fn inventory(&self, site: SiteId) -> Result<Inventory> {
-        match self.call(Call::Inventory { site }).await?.value {
+        self.inventory_with(site, None).await
+    }
+
+    /// Like [`Self::inventory`], with the containers that a lane writes from an offset on. A node that is still reading that
+    /// is left out, and goes on for the next call.
+    pub async fn inventory_with(&self, site: SiteId, survey: Option<(LaneId, Offset)>) -> Result<Inventory> {
+        match self.call(Call::Inventory { site, survey }).await?.value {
             Value::Inventory(inventory) => Ok(*inventory),
             _ => Err(unexpected()),
         }

@@ -1,7 +1,7 @@
 //! What a site's disks hold, as each of its nodes has just said. The commands that destroy go by this, since a status
 //! has only what a cutter last heard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Testimony;
 use crate::ranges::LaneRanges;
 use crate::topology::Lost;
-use crate::{Cut, LaneId, NodeId, Offset, Ranges, SiteId, Topology};
+use crate::{Container, Cut, LaneId, NodeId, Offset, Ranges, SiteId, Topology};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holdings {
@@ -20,6 +20,8 @@ pub struct Holdings {
     pub sealed: BTreeMap<LaneId, Offset>,
     /// How far it has sealed the lanes that it is the author of. While it is closed it seals no more.
     pub authored: BTreeMap<LaneId, Offset>,
+    /// What the part of a lane that it was asked about writes to.
+    pub containers: BTreeSet<Container>,
     /// All that is on its disk.
     pub batches: LaneRanges,
     /// The batches that may lack bytes which records name and another node has.

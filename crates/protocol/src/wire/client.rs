@@ -14,8 +14,8 @@ use plait_model::retained::Claim;
 use plait_model::status::{Inventory, Status};
 use plait_model::topology::Lost;
 use plait_model::{
-    Change, Container, Cut, CutName, Deps, LaneCut, NodeId, Path, Piece, Position, SiteId, Time, Topology,
-    View,
+    Change, Container, Cut, CutName, Deps, LaneCut, LaneId, NodeId, Offset, Path, Piece, Position, SiteId,
+    Time, Topology, View,
 };
 use serde::{Deserialize, Serialize};
 
@@ -283,6 +283,8 @@ pub enum Call {
     /// What each node of a site holds.
     Inventory {
         site: SiteId,
+        /// Each also tells the containers that this lane writes from here on, and is silent until it has read that.
+        survey: Option<(LaneId, Offset)>,
     },
     /// The status of any site.
     StatusOf(SiteId),

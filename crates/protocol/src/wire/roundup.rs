@@ -61,6 +61,7 @@ pub enum Roundup {
     Count {
         id: RequestId,
         with_cut: bool,
+        survey: Option<(LaneId, Offset)>,
     },
     Counted {
         id: RequestId,

@@ -12,7 +12,7 @@ use futures::future::{join_all, select_ok, try_join_all};
 use plait_client::{Direct, Error, Session};
 use plait_model::status::{Inventory, Status};
 use plait_model::topology::Site;
-use plait_model::{NodeId, SiteId, Topology};
+use plait_model::{LaneId, NodeId, Offset, SiteId, Topology};
 use plait_net::config::ClientConfig;
 use plait_net::deploy::{self, Deployment};
 use tokio::time::timeout;
@@ -221,14 +221,18 @@ impl Cluster {
         Ok(self.way_to(site).await?.status_of(site.id).await?)
     }
 
-    /// Asks through the site itself, or else through the others, which may reach it by its gateways.
     pub async fn inventory(&self, site: SiteId) -> Result<Inventory> {
+        self.inventory_with(site, None).await
+    }
+
+    /// Asks through the site itself, or else through the others, which may reach it by its gateways.
+    pub async fn inventory_with(&self, site: SiteId, survey: Option<(LaneId, Offset)>) -> Result<Inventory> {
         let name = self.written().site(site).map(|site| &site.name);
         let askers = match self.sites.iter().find(|reached| Some(&reached.name) == name) {
             Some(own) => vec![own],
             None => self.sites.iter().collect(),
         };
-        let all = try_join_all(askers.iter().map(|asker| asker.session.inventory(site))).await?;
+        let all = try_join_all(askers.iter().map(|asker| asker.session.inventory_with(site, survey))).await?;
         all.into_iter().max_by_key(|inventory| inventory.nodes.len()).context("no site answered")
     }
 

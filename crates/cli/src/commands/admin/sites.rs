@@ -161,7 +161,7 @@ pub async fn declare_lost(
         cluster.agreed()?;
     }
     let lost = proof::loss(&cluster, ranges.iter().map(|range| (lane, range)).collect(), force).await?;
-    last_views::keep(&cluster, force).await?;
+    last_views::keep(&cluster, &lost, force).await?;
     topology.lost.extend(lost.iter().cloned());
     let lost: LaneRanges = lost.into_iter().map(|lost| (lane, lost.range)).collect();
     cluster.change(topology).await?;

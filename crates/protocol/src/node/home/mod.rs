@@ -27,11 +27,12 @@ mod referrals;
 mod share;
 mod shortcut;
 mod stocktaking;
+mod survey;
 mod writes;
 
 use std::collections::BTreeMap;
 
-use plait_model::{Container, LaneId, NodeId, SessionId};
+use plait_model::{Container, LaneId, NodeId, Offset, SessionId};
 
 use self::bereaved::Bereaved;
 use self::errands::Errands;
@@ -45,6 +46,7 @@ use self::reads::Reads;
 use self::referrals::Referrals;
 pub use self::shortcut::{Local, Shortcut, Taken, Unfinished};
 use self::stocktaking::Stocktaking;
+use self::survey::Surveyor;
 use self::writes::Writes;
 use super::caller::{self, Caller};
 use super::context::Context;
@@ -79,6 +81,7 @@ pub struct Home {
     gatherings: Gatherings,
     doubts: Doubts,
     stocktaking: Stocktaking,
+    pub surveyor: Surveyor,
     proxies: Proxies,
     pub locks: Locks,
     bereaved: Bereaved,
@@ -101,6 +104,7 @@ impl Home {
             gatherings: Gatherings::default(),
             doubts: Doubts::new(cx),
             stocktaking: Stocktaking::default(),
+            surveyor: Surveyor::default(),
             proxies: Proxies::default(),
             locks: Locks::new(cx),
             bereaved,
@@ -252,7 +256,7 @@ impl Home {
                 self.errands.vouch(cx, voter, caller)
             }
             Call::VouchFor(site, _) => self.proxies.begin(cx, caller, site),
-            Call::Inventory { site } => self.stocktaking.begin(cx, caller, site),
+            Call::Inventory { site, survey } => self.stocktaking.begin(cx, caller, site, survey),
             Call::Status => self.errands.status(cx, voter, caller, cx.me.site),
             Call::StatusOf(site) => self.errands.status(cx, voter, caller, site),
             Call::Topology => self.errands.topology(cx, voter, caller),
@@ -263,8 +267,20 @@ impl Home {
     }
 
     /// Tells another node what this one holds.
-    pub fn count(&self, cx: &mut Context, keepers: &Keepers, to: NodeId, id: u64, with_cut: bool) {
-        stocktaking::answer(cx, &self.writes, keepers, to, id, with_cut);
+    pub fn count(
+        &mut self,
+        cx: &mut Context,
+        keepers: &Keepers,
+        to: NodeId,
+        id: u64,
+        with_cut: bool,
+        survey: Option<(LaneId, Offset)>,
+    ) {
+        if let Some(containers) =
+            survey.map_or(Some(Default::default()), |start| self.surveyor.ask(cx, start))
+        {
+            stocktaking::answer(cx, &self.writes, keepers, to, id, with_cut, containers);
+        }
     }
 
     /// Takes the answer to something that this node asked on a session's behalf.

@@ -1,12 +1,12 @@
 //! Asks every node of a site what its disk holds, for an operator who is about to destroy something.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::status::{Holdings, Inventory};
-use plait_model::{NodeId, SiteId};
+use plait_model::{Container, LaneId, NodeId, Offset, SiteId};
 
 use super::writes::Writes;
 use crate::node::caller::Caller;
@@ -27,6 +27,7 @@ const CUTS: usize = 5;
 struct Count {
     id: RequestId,
     inventory: Inventory,
+    survey: Option<(LaneId, Offset)>,
     since: Now,
     asking: Every,
 }
@@ -41,6 +42,7 @@ pub(super) fn answer(
     to: NodeId,
     id: RequestId,
     with_cut: bool,
+    containers: BTreeSet<Container>,
 ) {
     let Some(sealed) = cx.stated_seals() else { return };
     let batches = cx.disk.held.iter().flat_map(|(&lane, held)| held.iter().map(move |range| (lane, range)));
@@ -48,6 +50,7 @@ pub(super) fn answer(
         is_in_doubt: cx.doubt.is_some(),
         is_closed: cx.is_closed() && cx.saved_topology == cx.topology_stamp,
         sealed,
+        containers,
         authored: writes.lanes().into_iter().zip(writes.sealed()).collect(),
         batches: batches.collect(),
         hollow: cx.disk.uncounted(),
@@ -61,12 +64,18 @@ pub(super) fn answer(
 }
 
 impl Stocktaking {
-    pub fn begin(&mut self, cx: &mut Context, caller: Caller, site: SiteId) {
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        site: SiteId,
+        survey: Option<(LaneId, Offset)>,
+    ) {
         if cx.topology.site(site).is_none() {
             return cx.finish(caller, Err(Error::Invalid("the cluster has no such site".into())));
         }
         let inventory = Inventory { site, nodes: BTreeMap::new(), cut: Arc::default() };
-        let count = Count { id: cx.next_id(), inventory, since: cx.now, asking: Every::default() };
+        let count = Count { id: cx.next_id(), inventory, survey, since: cx.now, asking: Every::default() };
         self.0.insert(caller, count);
     }
 
@@ -97,7 +106,10 @@ impl Stocktaking {
             } else if count.asking.due(cx.now, ASK_EVERY) {
                 silent.sort_by_key(|&node| !cx.directory.is_up(node));
                 for (at, node) in silent.into_iter().enumerate() {
-                    cx.send(node, Message::Roundup(Roundup::Count { id, with_cut: at < CUTS }));
+                    cx.send(
+                        node,
+                        Message::Roundup(Roundup::Count { id, with_cut: at < CUTS, survey: count.survey }),
+                    );
                 }
             }
             !is_done
