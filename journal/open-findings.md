@@ -20,6 +20,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - `ftruncate` can cut another mount's rewrite that is not yet closed, or that comes from another site.
 - A directory's rename can raise `ExpiredError` though it took effect, if most of its site loses power meanwhile. It was seen once.
 - Nodes of a new or restarted site log "a record names bytes that no holder has", with no file unreadable.
+- A dropped rename can get in if the very next batch of its lane is declared lost and the cutter changes, before the floor has passed it.
 - While an emptied node seeks a lost range, the status can leave it out of `missing` for about 5 s. It does not say "caught up" meanwhile.
 
 ## Progress
@@ -62,14 +63,14 @@ in [bugs](bugs). These are left:
 | 303107 at `d43f68d` | After restores, flushes fail while one node is paused. Not traced. |
 | 303392 at `d43f68d` | A read of a session's own writes times out at a full site. Not traced. |
 | 900464 at `676e4f1` | After several faults of whole sites, a read times out on a block that its holders lack. Why they lack it is not traced. |
+| 1000702376 at `e0f3c3e` | A read times out. Not traced. |
 
 A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it needs to.
 
 ## Leads from the tests of 0.7.0
 
-- `declare-lost` may let in a dropped rename, as [a retirement did](bugs/a_dropped_rename_stays_dropped_when_its_site_is_retired.md).
 - A worker's `close` may not end its hold on an inherited view that it has not read.
-- An early session's `write_at`, at a path whose lost rename it saw, may mix with the restored file.
 - A long rename whose later record is lost still replaces its target, and that part fails as "lost".
 - A buffered Arrow stream that is dropped on a return saves what it has.
-- Removing a dead node by force undoes an earlier `vouch`.
+- Half a Python file is saved by a thread that `atexit` stops after a crash, or by a call that was given to a pool before the failure.
+- A whole Python file is refused if an `except` block has it written in one asyncio task and closed in another.

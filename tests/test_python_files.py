@@ -192,10 +192,17 @@ def test_a_process_that_leaves_a_file_unsaved_fails(fs, name, program, code):
 
 
 @pytest.mark.parametrize("handler", ["atexit.register(", "weakref.finalize(fs, "])
-@pytest.mark.parametrize("end, code, left", [("1 / 0", 1, OLD), ("sys.exit()", 0, b"new")])
+@pytest.mark.parametrize(
+    "end, code, left",
+    [
+        ("1 / 0", 1, OLD),
+        ("sys.exit()", 0, b"new"),
+        ("code.InteractiveInterpreter().runsource('1 / 0')", 0, b"new"),
+    ],
+)
 def test_a_close_at_exit_after_a_crash_leaves_the_old_file(fs, name, handler, end, code, left):
     program = f"""if True:
-        import atexit, fsspec, sys, weakref
+        import atexit, code, fsspec, sys, weakref
         fs = fsspec.filesystem("plait")
         file = fs.open({name!r}, "w")
         {handler}file.close)
@@ -282,6 +289,13 @@ def test_a_refused_compressed_append_is_kept_once(cluster, fs, container, codec)
                 file.write(part)
     assert refusals == 1
     assert fs.cat_file(f"{container}/log", compression=codec) == b"".join(parts)
+
+
+def test_a_compressed_append_sends_its_full_blocks(fs, name):
+    with fs.open(name, "ab", block_size=8000, compression="bz2") as file:
+        file.write(noise(2 << 20))
+        file.flush()
+        assert fs.size(name) > 1 << 20
 
 
 def test_nothing_passes_an_append_that_may_be_missing(fs, name):
@@ -689,3 +703,60 @@ def test_a_waiting_tasks_exception_decides_a_close_in_another(fs, name, end, lef
     with pytest.raises(plait.Error, match="not saved") if left == OLD else contextlib.nullcontext():
         asyncio.run(main())
     assert fs.cat(name) == left
+
+
+@pytest.mark.parametrize("wrapper", [io.TextIOWrapper, io.BufferedWriter])
+@pytest.mark.parametrize(
+    "send", [asyncio.to_thread, lambda it: asyncio.get_running_loop().run_in_executor(None, it)]
+)
+def test_a_wrappers_close_in_a_pool_saves_no_half(fs, name, wrapper, send):
+    async def main():
+        file = wrapper(fs.open(name, "wb"))
+        try:
+            write(file, "half")
+            raise KeyError
+        except KeyError:
+            await send(file.close)
+            raise
+
+    with pytest.raises(KeyError):
+        asyncio.run(main())
+    assert fs.cat(name) == OLD
+
+
+def test_a_clean_up_saves_its_own_report_by_a_shielded_close(fs, name):
+    async def report():
+        file = fs.open(name, "wb")
+        file.write(b"whole")
+        await close_in_a_task(file)
+
+    async def main():
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(report)
+            await stack.enter_async_context(asyncio.timeout(0))
+            await asyncio.sleep(60)
+
+    with pytest.raises(TimeoutError):
+        asyncio.run(main())
+    assert fs.cat(name) == b"whole"
+
+
+def test_a_pools_pool_saves_a_file_while_their_task_handles_an_exception(fs, name):
+    def job():
+        file = fs.open(name, "wb")
+        file.write(b"whole")
+        go.get()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(file.close).result()
+
+    async def main():
+        running = asyncio.get_running_loop().run_in_executor(None, job)
+        try:
+            raise TimeoutError
+        except TimeoutError:
+            go.put(None)
+            await running
+
+    go = queue.Queue()
+    asyncio.run(main())
+    assert fs.cat(name) == b"whole"

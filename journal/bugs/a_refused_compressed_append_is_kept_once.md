@@ -6,8 +6,8 @@
 
 **Cause.** The file below gave up the refused bytes, so that its caller could repeat them. That caller was a compressor, whose state had moved on.
 
-**Fix.** A full block is sent before the compressor gets the next write, so a refusal changes nothing. What the compressor hands down is never refused.
+**Fix.** What a compressor hands down is kept if it is refused. It is tried again before the compressor gets the next write, so that one's refusal changes nothing.
 
-**Cost.** A full block of a compressed file goes out at the next call, not at once.
+**Cost.** The error comes one call later.
 
 **Test.** The test of this name in `tests/test_python_files.py`.

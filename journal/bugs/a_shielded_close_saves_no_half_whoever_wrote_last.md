@@ -6,11 +6,11 @@
 
 **Cause.** [The first fix](a_close_in_a_task_that_a_finally_awaits_saves_nothing.md) asked one task, followed only coroutines, and gave up if any exception was at hand at the opening.
 
-**Fix.** A call that a task gives to a pool counts as that task's. A close by any but the last writer asks that one, through generators too, and spares only the very exceptions that were there at the opening.
+**Fix.** A call that a task gives to a pool counts as that task's. A close by any but the last writer asks that one, through generators too, and spares only the handlers in which the file was opened.
 
 **Cost.** Each `submit` from a task walks its stack.
 
 **Still open.** The footer and the sibling. Each does just what a task does that is given a file to finish while its opener handles something else, and that file is whole.
-Asking the opener too was built. It mended the sibling, and refused those whole files, so it was undone.
+Asking the opener too was built. It mended the sibling, and refused those whole files, so it was undone. Nor is anybody asked if the opening and the writes all had tasks that have ended.
 
-**Test.** The case of this name. With `footer` or `sibling` it is expected to fail.
+**Test.** The case of this name. With `footer`, `sibling` or `all-in-tasks` it is expected to fail.

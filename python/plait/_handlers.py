@@ -1,6 +1,7 @@
 """What the code that handles an exception is doing, as far as its bytecode tells."""
 
 import contextlib
+import contextvars
 import dis
 import functools
 import inspect
@@ -8,7 +9,7 @@ import sys
 import threading
 import traceback
 from collections.abc import Iterator
-from types import CodeType, FrameType
+from types import BuiltinMethodType, CodeType, FrameType
 from typing import NamedTuple
 
 from ._blocks import handled_in, handlers_at, is_in_handler
@@ -259,6 +260,14 @@ def _cleans_up(frame: FrameType) -> bool:
         or [step.argrepr for step in before] == ["None"] * 3
         or callee(frame) in _CLEAN_UP
     )
+
+
+def is_clean_up(call: object) -> bool:
+    """Whether this is a compiled method such as `close`, which gets no frame, also under `to_thread`."""
+    while isinstance(call, functools.partial):
+        is_in_context = isinstance(getattr(call.func, "__self__", None), contextvars.Context)
+        call = call.args[0] if is_in_context and call.args else call.func
+    return isinstance(call, BuiltinMethodType) and call.__name__ in _CLEAN_UP
 
 
 def _up_to_handler(frame: FrameType | None, error: BaseException | None) -> Iterator[FrameType]:

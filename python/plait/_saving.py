@@ -68,7 +68,10 @@ def _closer() -> FrameType | None:
 
 def _uncaught() -> object:
     """The last exception that nothing has caught. At a prompt, it ends no program."""
-    return None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
+    error = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
+    # pytest and the `code` module leave exceptions there that they have caught.
+    trace = getattr(error, "__traceback__", None)
+    return error if trace and not trace.tb_frame.f_back else None
 
 
 def _is_exit_handler() -> bool:
@@ -113,7 +116,7 @@ class Attempt:
         self._written_in: list[Failure] = []
         self._written_at: object = None
         self._opening_task = self._writing_task = _tasks.current()
-        self._senders = dict(_tasks.senders())
+        self._senders, self._opened_in = dict(_tasks.senders()), self._openers | _tasks.senders()
         self._users: _handlers.Routines = {}
         self._last_user: object = None
         self.dropped = self.is_handed_over = False
@@ -203,11 +206,11 @@ class Attempt:
                 f"{type(failures[0].error).__name__} cut it short; if it is whole, close the file "
                 "outside any handler"
             )
-        if not failures and self._has_a_failed_task():
+        if not failures and (cause := self._tasks_failure()) is not None:
             raise Error(
                 f"the write to {self._name!r} was not saved, since its task is handling an exception; "
                 "if it is whole, close the file after that block"
-            )
+            ) from cause
         if not (failure := next(filter(self._may_have_cut, failures), None)):
             return True
         error = failure.error
@@ -225,15 +228,14 @@ class Attempt:
         self.fail(error)
         return False
 
-    def _has_a_failed_task(self) -> bool:
+    def _tasks_failure(self) -> BaseException | None:
         """`shield`, `gather` and `wait_for` run a handler's clean-up in a task of its own."""
         task = self._writing_task
         if task and _tasks.has_ended(task):
             task = self._opening_task
         if not task or task is _tasks.current() or not _handlers.IS_KNOWN:
-            return False
-        users, older = self._openers | self._users, [it.error for it, _ in self._older]
-        return _tasks.is_cleaning_up(task, [users, self._senders], older)
+            return None
+        return _tasks.cleans_up_for(task, [self._openers | self._users, self._senders], self._opened_in)
 
     def _may_have_cut(self, failure: Failure) -> bool:
         error = failure.error

@@ -8,7 +8,7 @@ import threading
 import weakref
 from collections.abc import Iterator
 from types import FrameType
-from typing import Any
+from typing import Any, cast
 
 from ._blocks import handlers_at
 from ._handlers import Routines, always_raises, has_swallowed, routines
@@ -34,7 +34,7 @@ def _run_as(task: Task, sent_by: Routines, call: Any, /, *args: Any, **options: 
 
 def on_behalf(call: Any) -> Any:
     """For a pool's thread, where it then counts as a call of the present task."""
-    return functools.partial(_run_as, task, routines(), call) if (task := _running()) else call
+    return functools.partial(_run_as, task, senders() | routines(), call) if (task := current()) else call
 
 
 def senders() -> Routines:
@@ -71,28 +71,28 @@ def _chain(task: Task) -> Iterator[tuple[Any, FrameType]]:
             return
 
 
-def _handled_by(routine: Any) -> object:
+def _handled_by(routine: Any) -> BaseException:
     """Of one that waits in a handler. No attribute has its exception, but the collector lists it last."""
-    return gc.get_referents(routine)[-1]
+    return cast(BaseException, gc.get_referents(routine)[-1])
 
 
-def is_cleaning_up(task: Task, users: list[Routines], older: list[BaseException]) -> bool:
-    """Whether one of `users` is in a handler of that task, other than an `except` block that it stood in.
+def cleans_up_for(task: Task, users: list[Routines], openers: Routines) -> BaseException | None:
+    """The exception for which one of a file's `users` waits in a handler of that task.
 
-    The `older` exceptions are no failure, and nor is the end of a stream.
+    A handler that opened the file does not count, nor an `except` block that wrote or caught a stream's end.
     """
     chain = list(_chain(task))
     if any(has_swallowed(frame) for _, frame in chain):
-        return False
+        return None
     for routine, frame in chain:
         code, key = frame.f_code, (id(frame), frame.f_code)
         before = [handlers_at(code, it[key]) for it in users if key in it]
+        opened_in = handlers_at(code, openers[key]) if key in openers else {}
         now = handlers_at(code, frame.f_lasti)
-        if not before or not (new := [it for it in now if not any(then.get(it) for then in before)]):
-            continue
-        error = _handled_by(routine)
-        was_there = any(error is it for it in older) and all(any(it in then for then in before) for it in new)
-        has_run_out = isinstance(error, StopIteration | StopAsyncIteration) and not always_raises(frame)
-        if not was_there and not (has_run_out and len(new) == 1 and now[new[0]]):
-            return True
-    return False
+        new = [it for it in now if it not in opened_in and not any(then.get(it) for then in before)]
+        if before and new:
+            error = _handled_by(routine)
+            has_run_out = isinstance(error, StopIteration | StopAsyncIteration) and not always_raises(frame)
+            if not (has_run_out and len(new) == 1 and now[new[0]]):
+                return error
+    return None

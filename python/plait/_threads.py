@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar, cast
 
-from ._handlers import IS_KNOWN, Failure, Routines, all_at_hand, routines
+from ._handlers import IS_KNOWN, Failure, Routines, all_at_hand, is_clean_up, routines
 from ._tasks import on_behalf
 
 Method = TypeVar("Method", bound=Callable[..., object])
@@ -89,7 +89,9 @@ def _hand_on_in_pools() -> None:
         # This subclass pickles its calls, and shares no files.
         isolated = getattr(sys.modules.get("concurrent.futures.interpreter"), "InterpreterPoolExecutor", ())
         if not isinstance(self, isolated):
-            fn = on_behalf(functools.partial(_run_for, handed, fn) if (handed := _to_hand_on()) else fn)
+            if handed := _to_hand_on():
+                fn = functools.partial(_open_or_close if is_clean_up(fn) else _run_for, handed, fn)
+            fn = on_behalf(fn)
         return plain_submit(self, fn, *args, **options)
 
     ThreadPoolExecutor.submit = submit  # type: ignore[method-assign]

@@ -235,7 +235,7 @@ class AppendFile(AbstractBufferedFile):
     _debt: int | None = None
     """For the bytes that nobody has tried to send. Not every file that is left open is finalised."""
     is_compressed = False
-    """A compressor cannot repeat a write, so none is refused. Its caller first calls `send_full_block`."""
+    """A compressor cannot repeat a write, so refused bytes are kept for the next `send_full_block`."""
 
     def __init__(self, fs: Base, name: str, **options: Any) -> None:
         self._lock = _forks.Lock()
@@ -256,17 +256,22 @@ class AppendFile(AbstractBufferedFile):
             self._check_sure()
             held = self.buffer.tell()
             count = self.buffer.write(_args.contiguous(data))
-            if count and self._debt is None:
-                self._debt = _native.owe(repr(self.path))
-            if not self.is_compressed:
-                try:
-                    self.send_full_block()
-                except (NoSpaceError, QuotaError):
+            if count:
+                self._owe()
+            try:
+                self.send_full_block()
+            except (NoSpaceError, QuotaError):
+                if self._is_in_doubt or not self.is_compressed:
                     # A write that is refused has changed nothing, and the caller may repeat it.
                     self.buffer.truncate(self.buffer.seek(held))
                     raise
+                self._owe()
             self.loc += count
             return count
+
+    def _owe(self) -> None:
+        if self._debt is None:
+            self._debt = _native.owe(repr(self.path))
 
     def send_full_block(self) -> None:
         with self._lock():

@@ -1,8 +1,9 @@
 # also: footer; xfail
 # also: sibling; xfail
+# also: all-in-tasks; xfail
 """A coroutine fails halfway through a file, and its `finally` awaits the close under `shield`. The old file must stay.
 With `footer` the clean-up writes too, and with `sibling` a task that still runs wrote last.
-In the control the close is awaited directly."""
+With `all-in-tasks` the opening and the write have tasks of their own too. In the control the close is awaited directly."""
 
 import sys
 
@@ -14,7 +15,6 @@ import asyncio, sys, fsspec
 fs, name = fsspec.filesystem("plait"), f"c/{sys.argv[1]}"
 guard = (lambda it: it) if "control" in sys.argv else asyncio.shield
 def fail():
-    print("failing")
     raise RuntimeError("the input broke")
 async def close(file):
     await asyncio.to_thread(file.close)
@@ -81,6 +81,15 @@ async def main():
     finally:
         await guard(close(file))
 """,
+    "all-in-tasks": """
+async def main():
+    file = await guard(asyncio.to_thread(fs.open, name, "wb"))
+    try:
+        await guard(asyncio.to_thread(file.write, b"half"))
+        fail()
+    finally:
+        await guard(close(file))
+""",
     "footer": """
 async def finish(file):
     file.write(b"]")
@@ -94,11 +103,11 @@ async def main():
         await guard(finish(file))
 """,
 }
-for name in JOBS.keys() & sys.argv or JOBS.keys() - {"footer", "sibling"}:
+for name in JOBS.keys() & sys.argv or JOBS.keys() - {"footer", "sibling", "all-in-tasks"}:
     with at() as session:
         session.put(name, b"the old, whole file")
     job = run(sys.executable, "-c", START + JOBS[name] + "asyncio.run(main())", name, *sys.argv[1:])
-    assert (job.returncode, job.stdout) == (1, "failing\n"), job.stderr
+    assert "the input broke" in job.stderr, job.stderr
     data = at().get(name)
     check(name, data == b"the old, whole file", data)
 verdict("the old file")
