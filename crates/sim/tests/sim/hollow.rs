@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use plait_model::SiteId;
 use plait_protocol::wire::peer::Message;
-use plait_protocol::wire::sweep::Sweep;
+use plait_protocol::wire::sweep::{Refill, Sweep};
 use plait_sim::{Conditions, Crash, Fullness, node, noise};
 
 use crate::freeing::{SIZE, freed, frees, put_all};
@@ -428,4 +428,70 @@ fn a_late_answer_makes_no_search_wait_for_a_dead_holder() {
             assert_eq!(sim.status_of(SMALL).await.unwrap().short_of_copies_bytes, 0);
         });
     }
+}
+
+/// Waits until an answer with bytes is sent, and gives its sender, its receiver and itself. Unless `arrives`, all such are lost.
+async fn first_refill(sim: &Sim, arrives: bool) -> (NodeId, NodeId, Refill) {
+    let first = Rc::new(RefCell::new(None));
+    let seen = first.clone();
+    let watch = sim.world().lose(move |from, to, it| match it {
+        Message::Sweep(Sweep::Refill(refill)) if !refill.batches.is_empty() => {
+            seen.borrow_mut().get_or_insert((from, to, refill.clone()));
+            !arrives
+        }
+        _ => false,
+    });
+    assert!(sim.comes_true(AGES, |_| first.borrow().is_some()).await);
+    sim.world().heal([watch]);
+    first.take().unwrap()
+}
+
+#[test]
+fn an_answer_that_waited_out_a_partition_delays_no_later_search() {
+    case(&[BRIEF, Shape { remote_copies: 1, ..BRIEF }], async |sim| {
+        let client = flush_and_fill(sim).await;
+        client.put("g", "hollow").await.unwrap();
+        sim.sleep(SOON).await;
+        fill(sim, SMALL.0, Fullness::Roomy);
+        let (from, to, refill) = first_refill(sim, false).await;
+        let apart = sim.world().isolate(SMALL);
+        sim.sleep(AGES * 4).await;
+        sim.world().heal(apart);
+        sim.sleep(ms(1000)).await;
+        sim.world().deliver_late(from, to, Message::Sweep(Sweep::Refill(refill)));
+
+        fill(sim, SMALL.0, Fullness::Small);
+        sim.sleep(SOON).await;
+        client.put("h", "hollow").await.unwrap();
+        sim.sleep(SOON).await;
+        let unasked = sim.world().lose(|_, _, it| matches!(it, Message::Sweep(Sweep::Seek { .. })));
+        fill(sim, SMALL.0, Fullness::Roomy);
+        sim.sleep(SOON).await;
+        sim.world().heal([unasked]);
+        client.flush(AGES * 2).await.unwrap();
+    });
+}
+
+#[test]
+fn a_refill_of_a_batch_that_has_rotted_since_takes_no_room() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let (client, nodes) = (flush_and_fill(sim).await, sim.world().nodes_of(SMALL));
+        client.put("g", "hollow").await.unwrap();
+        sim.sleep(SOON).await;
+        stop_pulling(sim, |_| true);
+        // A scrub comes before the sweep that would store the answer.
+        nodes.iter().for_each(|&node| sim.world().change(node, |it| it.index = ms(1200)));
+        fill(sim, SMALL.0, Fullness::Roomy);
+        let (_, holder, refill) = first_refill(sim, true).await;
+        let place = (refill.lane, refill.batches[0].0);
+        sim.sleep(ms(150)).await;
+        sim.world().damage_the_batch(holder, place);
+        sim.sleep(AGES).await;
+        let inventory = client.session.inventory(SMALL).await.unwrap();
+        assert!(!inventory.nodes[&holder].batches.of(place.0).covers(&(place.1..place.1 + 1)));
+        assert!(
+            sim.world().back_up(holder).sound().all(|it| it != place),
+            "room: no sweep knows of this batch"
+        );
+    });
 }

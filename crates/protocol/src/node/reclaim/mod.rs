@@ -67,7 +67,7 @@ impl Reclaimer {
             }
             Sweep::Answer { id, shard, finding } => self.sweeper.answered(cx, id, shard, finding),
             Sweep::Seek { id, asked, lack } => self.supplier.asked(cx, from, (id, asked), lack),
-            Sweep::Refill(refill) => self.sweeper.seeker.answered(cx, refill),
+            Sweep::Refill(refill) => self.sweeper.seeker.answered(cx, from, refill),
             Sweep::Prove { id, copy } => self.surplus.asked(cx, from, id, copy),
             Sweep::Proved { id, is_whole } => self.surplus.proved(cx, from, id, is_whole),
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use plait_model::batch::Batch;
 use plait_model::disk::Lack;
-use plait_model::{LaneId, NodeId, Ranges};
+use plait_model::{LaneId, NodeId, Ranges, SiteId};
 
 use crate::node::context::Context;
 use crate::wire::peer::{Channel, Message, RequestId};
@@ -46,8 +46,10 @@ pub struct Seeker {
     searches: BTreeMap<RequestId, (Search, Asked)>,
     /// How many more than one may be under way.
     window: usize,
-    /// What the last answer took.
+    /// What the last answer took, but for any partition that it waited out.
     latency: Duration,
+    /// When each other site was last out of reach.
+    silent: BTreeMap<SiteId, Now>,
     /// Thinned batches that wait for the next sweep to store them, and their size.
     found: (BTreeMap<LaneId, Vec<Batch>>, usize),
     /// Bytes have been found, or found to be gone, since the last sweep.
@@ -60,9 +62,12 @@ impl Seeker {
         now >= self.waiting.1 || (self.waiting.0.is_empty() && self.searches.is_empty())
     }
 
-    pub fn take_found(&mut self) -> BTreeMap<LaneId, Vec<Batch>> {
+    /// Leaves out the batches that the disk has lost since they came. No sweep would know of them, or free them.
+    pub fn take_found(&mut self, cx: &Context) -> BTreeMap<LaneId, Vec<Batch>> {
         self.has_news = false;
-        std::mem::take(&mut self.found).0
+        let mut found = std::mem::take(&mut self.found).0;
+        found.values_mut().for_each(|batches| batches.retain(|it| is_held(cx, it)));
+        found
     }
 
     /// Those that are known to be gone come last, and the rest take turns, so that none keeps another out.
@@ -121,11 +126,16 @@ impl Seeker {
         }
     }
 
-    pub fn answered(&mut self, cx: &mut Context, Refill { id, asked, lane, batches, is_all }: Refill) {
+    pub fn answered(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        Refill { id, asked, lane, batches, is_all }: Refill,
+    ) {
         let mut search = self.searches.remove(&id).map(|(search, _)| search);
         // Only an answer with data says anything of the link. One to an earlier process may seem to be from later.
         if !batches.is_empty() && asked <= cx.now {
-            self.latency = cx.now - asked;
+            self.latency = cx.now - self.silent.get(&from.site).map_or(asked, |&until| until.max(asked));
         }
         self.window = match cx.now < asked + PROMPTLY {
             true => (self.window + 1).min(MOST_AT_ONCE - 1),
@@ -139,9 +149,8 @@ impl Seeker {
                     .iter()
                     .for_each(|it| search.lack.bytes = search.lack.bytes.without(&it.remains().ranges));
             }
-            let is_wanted = |it: &Batch| cx.disk.holds(lane, &(it.header.start..it.header.end()));
             if let Some(batch) =
-                batch.filter(|it| is_wanted(it) && cx.disk.takes_foreign(self.found.1 as u64))
+                batch.filter(|it| is_held(cx, it) && cx.disk.takes_foreign(self.found.1 as u64))
             {
                 (self.found.1, self.has_news) = (self.found.1 + bytes.len(), true);
                 add(self.found.0.entry(lane).or_default(), batch);
@@ -154,7 +163,9 @@ impl Seeker {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        // The last answer may have waited out a whole partition, so only a process that can still answer gets that long.
+        let silent = cx.directory.contacts().iter().filter(|(_, contact)| !contact.reachable);
+        self.silent.extend(silent.map(|(&site, _)| (site, cx.now)));
+        // Only a process that can still answer gets the time that a slow link needs.
         let is_overdue = |asked: &Asked| {
             let is_gone = process_of(cx, asked.holder) != asked.process;
             cx.now >= asked.at + LEAST_PATIENCE && (is_gone || cx.now >= asked.at + self.latency * 3)
@@ -166,6 +177,10 @@ impl Seeker {
         }
         self.begin_some(cx);
     }
+}
+
+fn is_held(cx: &Context, Batch { header, .. }: &Batch) -> bool {
+    cx.disk.holds(header.lane, &(header.start..header.end()))
 }
 
 /// The incarnation of a node that is up.

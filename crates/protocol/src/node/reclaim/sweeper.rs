@@ -368,7 +368,7 @@ impl Sweeper {
                     .insert(range.start.max(floor.upto(lane))..range.end);
             }
         }
-        for (lane, refills) in self.seeker.take_found() {
+        for (lane, refills) in self.seeker.take_found(cx) {
             // They may have died while they were on their way.
             refills.iter().for_each(|batch| self.unsettle(lane, batch.header.start..batch.header.end()));
             lanes.entry(lane).or_insert_with(|| new(lane)).refills = refills;
