@@ -8,6 +8,7 @@ use std::time::Instant;
 use fuser::{AccessFlags, Errno, RenameFlags};
 use plait_client::{Attrs, Claim, Error, Kind, Path, Stat};
 use plait_model::OrderKey;
+use tokio::sync::OwnedRwLockWriteGuard;
 
 use super::fence::Intent;
 use super::{NAME, Node, State, Volume};
@@ -178,34 +179,33 @@ impl Volume {
         ensure(is_same_kind, if is_dir { Errno::ENOTDIR } else { Errno::EISDIR }).map(|()| claim)
     }
 
-    pub async fn unlink(&self, parent: u64, name: &OsStr) -> Result<()> {
+    pub async fn unlink(self: &Arc<Self>, parent: u64, name: &OsStr) -> Result<()> {
         self.outwait_early(parent, name).await?;
         let shared = self.paths.read().await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
         let claim = self.reserve_existing(&path, false).await?;
         self.admit_removal(parent, &path).await?;
         let (removed, path) = if self.open_at(&path).is_none() {
-            let removed = self.remove(&dir, &path, claim);
+            let removed = self.remove(&dir, &path, claim, None);
             drop(shared);
             (removed, path)
         } else {
             // Whoever has the paths may be waiting for the claim.
             drop((claim, shared));
-            let _alone = self.paths.write().await;
+            let alone = self.paths.clone().write_owned().await;
             let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
             let claim = self.reserve_existing(&path, false).await?;
-            // An open file must keep its name if the removal is going to be refused.
             self.drain().await;
             self.admit_removal(parent, &path).await?;
             self.preserve(&path).await?;
-            (self.remove(&dir, &path, claim), path)
+            (self.remove(&dir, &path, claim, Some(alone)), path)
         };
         removed?.await?;
         self.free_lost_names().await;
         self.announce_entry(&path).await
     }
 
-    pub async fn rmdir(&self, parent: u64, name: &OsStr) -> Result<()> {
+    pub async fn rmdir(self: &Arc<Self>, parent: u64, name: &OsStr) -> Result<()> {
         self.outwait_early(parent, name).await?;
         let _paths = self.paths.read().await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
@@ -215,21 +215,42 @@ impl Volume {
         self.admit_removal(parent, &path).await?;
         // A file's listing is empty too, and other interfaces put one there without a claim.
         ensure(self.stat(&path).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
-        self.remove(&dir, &path, claim)?.await?;
+        self.remove(&dir, &path, claim, None)?.await?;
         futures::try_join!(self.announce_dir(&path), self.announce_entry(&path)).map(drop)
     }
 
-    /// The release of the claim announces it.
+    /// The release of the claim announces it. With the paths held `alone`, the inode keeps its name until the site has
+    /// taken the delete.
     fn remove(
-        &self,
+        self: &Arc<Self>,
         dir: &Stat,
         path: &Path,
         claim: Claim,
+        alone: Option<OwnedRwLockWriteGuard<()>>,
     ) -> Result<impl Future<Output = Result<()>> + use<>> {
         let state = &mut *self.state.lock();
         self.make_explicit(state, dir)?;
-        state.inodes.unlink(path);
-        Ok(release_after(self.commit(state, path, None, Edit::Delete), claim))
+        let ino = state.inodes.at(path);
+        if alone.is_none() {
+            state.inodes.unlink(path);
+        }
+        let (deleted, volume, path) =
+            (self.commit(state, path, None, Edit::Delete), self.clone(), path.clone());
+        let removal = async move {
+            let outcome = deleted.await;
+            let inodes = &mut volume.state.lock().inodes;
+            if outcome.is_ok() && alone.is_some() {
+                inodes.unlink(&path);
+            } else if let Err(errno) = outcome
+                && let Some(inode) = ino.and_then(|ino| inodes.get(ino).ok())
+                && matches!(inode.link, Link::Unlinked(_))
+            {
+                // The file lives on, and a program may have opened it meanwhile.
+                (inode.link, inode.refused) = (Link::Stale, Some(errno));
+            }
+            outcome
+        };
+        Ok(release_after(removal, claim))
     }
 
     pub async fn rename(
@@ -255,10 +276,10 @@ impl Volume {
         let (_, from, to) = ends(&self).await?;
         futures::try_join!(self.catch_up(&from, async {}), self.catch_up(&to, async {}))?;
         let is_dir = self.stat(&from).await?.ok_or(Errno::ENOENT)?.is_dir();
-        // Of two that move one name, the second must find it gone, and of two directories that move to one name, the
-        // second must find the first there. All take their claims in one order.
+        // Of two that move one name, the second must find it gone, and whoever makes the target next must find
+        // it taken. All take their claims in one order.
         let (mut claims, mut is_taken) = (Vec::new(), false);
-        for name in BTreeSet::from([&from, if is_dir || is_exclusive { &to } else { &from }]) {
+        for name in BTreeSet::from([&from, &to]) {
             if !is_exclusive || *name != to {
                 claims.push(self.reserve(name).await?.0);
                 continue;
@@ -324,11 +345,7 @@ impl Volume {
                 }
             }
             self.free_lost_names().await;
-            let announced = match (is_dir, is_exclusive) {
-                (true, _) => self.announce_dir(&to).await,
-                (false, true) => Ok(()),
-                (false, false) => self.announce(&to).await,
-            };
+            let announced = if is_dir { self.announce_dir(&to).await } else { Ok(()) };
             let listed = futures::try_join!(self.announce_entry(&from), self.announce_entry(&to));
             listed.and(announced).and(left)
         });
