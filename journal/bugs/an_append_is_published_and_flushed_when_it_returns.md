@@ -10,4 +10,5 @@ lost with the site.
 **Fix.** Each `flush()` that has appended waits, as other writes do. That costs it a publication, and with `flush=True` a
 wide-area round trip.
 
-**Test.** The case of this name. Its reader shares the writer's node, since another may hear of a publication later.
+**Test.** The case of this name. After each append it reads in an open session at the writer's node, and in a new one at another node.
+A session that is already open there may hear of the publication later.

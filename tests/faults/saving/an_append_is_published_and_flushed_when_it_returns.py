@@ -1,7 +1,7 @@
 """With fsspec, each write is published before it returns, and `flush=True` also puts it on another site's
-disk. In mode "ab", each `flush()` is one write. So once it has returned, another session at that node must see
-the line, and the line must outlast the loss of the site; cut off from the others, it must raise. The control
-closes the file after each line."""
+disk. In mode "ab", each `flush()` is one write. So once it has returned, an open session at that node and a
+new one at another must see the line, and the line must outlast the loss of the site; cut off from the others,
+it must raise. The control closes the file after each line."""
 
 import shutil
 import sys
@@ -14,7 +14,7 @@ from routes import at_node
 CONTROL = "control" in sys.argv
 up(sites="arden,brisk", nodes=3)
 # A session that is open already sees a publication only once its node has heard, so both use one node.
-other, unseen = at_node(A[0]), 0
+other, unseen, unseen_elsewhere = at_node(A[0]), 0, 0
 fs = fsspec.filesystem("plait", config=str(CLUSTER / f"only-{A[0]}.toml"))
 file = fs.open("c/progress", "ab")
 for k in range(1, 51):
@@ -24,8 +24,15 @@ for k in range(1, 51):
         file.close()
         file = fs.open("c/progress", "ab")
     unseen += attempt(lambda: other.get("progress")) != b"x" * k
+    with at_node(A[1 + k % 2]) as later:
+        unseen_elsewhere += attempt(lambda: later.get("progress")) != b"x" * k
 file.close()
 check("appends that another session did not see on return", not unseen, f"{unseen} of 50")
+check(
+    "appends that a new session at another node did not see",
+    not unseen_elsewhere,
+    f"{unseen_elsewhere} of 50",
+)
 
 fs = fsspec.filesystem("plait", flush=True, timeout=5)
 fs.pipe("c/journal", b"start\n")
