@@ -8,7 +8,7 @@ local disk missed none.
 **Cause.** The index compared two cuts, and said only that the file had been replaced.
 
 **Fix.** On that answer the follower leases its old cut, and asks for the appends that the put, delete or rename took. Each
-restart costs two more round trips, and a read of the old file's records. A file that began and ended between two answers is
-skipped, as by `tail -F`. So are the last appends in an early session, which has no cut to lease.
+restart costs two more round trips, and a read of the old file's records. A file that began and ended between two answers took
+[another fix](a_follow_gives_a_log_between_two_rotations.md). An early session skips the last appends, since it has no cut to lease.
 
 **Test.** The case of this name.

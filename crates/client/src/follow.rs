@@ -24,7 +24,7 @@ pub enum Followed {
     Data(Bytes),
 }
 
-/// The last appends to a file that has ended between two answers.
+/// The appends to the files that have ended between two answers.
 struct Remainder {
     path: Path,
     since: Reached,
@@ -66,7 +66,10 @@ impl Follow {
     pub async fn next(&mut self, quiet: Option<Duration>) -> Result<Option<Followed>> {
         let deadline = self.session.quiet_until(quiet);
         loop {
-            if self.remainder.is_some() {
+            if let Some(rest) = &mut self.remainder {
+                if std::mem::take(&mut rest.from.starts_over) && std::mem::take(&mut self.has_given) {
+                    return Ok(Some(Followed::Restart));
+                }
                 match self.next_remaining().await? {
                     data if data.is_empty() => continue,
                     data => {

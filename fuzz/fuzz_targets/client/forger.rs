@@ -247,8 +247,15 @@ impl<'a> Forger<'a> {
                 path: self.path()?,
                 since: self.maybe(Self::cut)?,
                 from: self.maybe(|it| {
-                    let end = it.maybe(|it| Ok(FileEnd { last: it.key()?, is_rename: it.flag()? }))?;
-                    Ok(GrowthCursor { key: it.key()?, skip: it.number()?, has_ended: it.flag()?, end })
+                    let end =
+                        it.maybe(|it| Ok(FileEnd { last: it.key()?, shortened: it.maybe(|it| it.key())? }))?;
+                    Ok(GrowthCursor {
+                        key: it.key()?,
+                        skip: it.number()?,
+                        has_ended: it.flag()?,
+                        end,
+                        starts_over: it.flag()?,
+                    })
                 })?,
                 wait: self.wait()?,
             },

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use plait_model::query::{FileEnd, Growth, GrowthCursor};
-use plait_model::{Change, Cut, OrderKey, Piece, Position};
+use plait_model::{Change, Cut, Kind, OrderKey, Piece, Position};
 
 use crate::error::Result;
 use crate::fold;
@@ -100,14 +100,14 @@ fn gains(
     name: &[u8],
     version: &Version,
     start: GrowthCursor,
-    counts: impl Fn(OrderKey) -> bool,
+    counts: impl Fn(&Record) -> bool,
     decided_by: &mut Vec<Position>,
 ) -> Result<Growth> {
     let mut page = Gains { reader: now, pieces: Vec::new(), room: now.tuning.growth_bytes };
     let mut next = None;
     now.replay(name, version, Wanted::KeysFrom(start.key), |record, edit, _| {
         let is_new = record.key >= start.key && !record.is_in(&before.sight.view.cut);
-        let Some(edit) = edit.filter(|_| is_new && counts(record.key)) else { return Ok(Continue(())) };
+        let Some(edit) = edit.filter(|_| is_new && counts(record)) else { return Ok(Continue(())) };
         let skip = if record.key == start.key { start.skip } else { 0 };
         let (hole, gain) = (edit.written.start.saturating_sub(edit.was), edit.size.saturating_sub(edit.was));
         let reached = page.add(name, record, (hole, gain), skip)?;
@@ -116,7 +116,7 @@ fn gains(
             decided_by.extend(record.positions());
         }
         if reached < gain {
-            next = Some(GrowthCursor { key: record.key, skip: reached, ..start });
+            next = Some(GrowthCursor { key: record.key, skip: reached, starts_over: false, ..start });
             return Ok(Break(()));
         }
         Ok(Continue(()))
@@ -124,7 +124,7 @@ fn gains(
     Ok(Growth::Grew { pieces: page.pieces, next })
 }
 
-/// What the earlier cut's file gained before it ended.
+/// What the files that have ended since the earlier cut had gained. An answer stays within one run of writes.
 fn last_gains(
     now: Reader,
     before: Reader,
@@ -135,15 +135,31 @@ fn last_gains(
     decided_by: &mut Vec<Position>,
 ) -> Result<Growth> {
     decided_by.extend(&version.positions);
-    let start = if from.end.is_some() { from } else { first_of_last_gains(now, before, name, from)? };
-    let gained = match start.end {
-        Some(end) => {
-            let is_taken = |key| !end.is_rename || version.floor > Some(key) || version.mask.hides(key);
-            gains(now, before, name, &*now.version_through(name, end.last)?, start, is_taken, decided_by)
+    let start = if from.end.is_some() { Some(from) } else { next_run(now, before, name, version, None)? };
+    // The follower must hear that it starts over before it gets the bytes.
+    let end = from.end.or(start.filter(|start| !start.starts_over).and_then(|start| start.end));
+    let mut page = || {
+        let Some((start, end)) = start.zip(end) else {
+            return Ok(Growth::Grew { pieces: Vec::new(), next: start });
+        };
+        let counts = |record: &Record| is_gone(record, version, end.shortened);
+        let mut gained =
+            gains(now, before, name, &*now.version_through(name, end.last)?, start, counts, decided_by)?;
+        if let Growth::Grew { next: next @ None, .. } = &mut gained {
+            *next = next_run(now, before, name, version, Some(end))?;
         }
-        None => Ok(Growth::Grew { pieces: Vec::new(), next: None }),
+        Ok(gained)
     };
-    if may_be_freed(now, before, name, start.end, bar)? { Ok(Growth::Expired) } else { gained }
+    let gained = page();
+    if may_be_freed(now, before, name, end, bar)? { Ok(Growth::Expired) } else { gained }
+}
+
+/// Whether a follower that starts over on `version` may not find the write there.
+fn is_gone(record: &Record, version: &Version, shortened: Option<OrderKey>) -> bool {
+    Some(record.key) < shortened
+        || version.has_ended(record.key)
+        || record.to_file.is_some_and(|born| version.has_ended(born))
+        || version.emptied.iter().any(|(key, seen)| record.key < *key && record.is_among(seen))
 }
 
 /// Whether the bar, or the floor that has pruned the table, has a new record that supersedes the last gains. If none
@@ -177,41 +193,100 @@ fn may_be_freed(
     Ok(false)
 }
 
-/// They end before the first new record that does more than extend the file. There are none unless a put, a delete,
-/// a rename or a truncation has followed, since a follower that starts over then finds them in the file.
-fn first_of_last_gains(now: Reader, before: Reader, name: &[u8], from: GrowthCursor) -> Result<GrowthCursor> {
-    let (old, agreed) = (before.version(name)?, now.agrees_through(name, before.sight.view));
+/// The start of the next run of new writes that only extended a file, and of which some [are gone](is_gone). Unless
+/// it carries on from the earlier cut, a run needs an append: a file that is only ever replaced leaves no backlog.
+fn next_run(
+    now: Reader,
+    before: Reader,
+    name: &[u8],
+    version: &Version,
+    after: Option<FileEnd>,
+) -> Result<Option<GrowthCursor>> {
     let is_new = |record: &Record| !record.is_in(&before.sight.view.cut);
-    // The highest and the lowest new record below the lowest that ends the file.
-    let (mut span, mut is_ended, mut is_rename) = (None, false, false);
-    let mut cursor = Cursor::name(now.table, name)?;
-    let mut records = Records::new(&mut cursor, name, now.sight)?;
-    while let Some(record) = records.next()?.filter(|it| Some(it.key) > old.floor.max(agreed)) {
-        now.spend(1)?;
-        let moves = matches!(record.change, Change::MovedAway(_));
-        if !is_new(&record) || (!moves && old.mask.hides(record.key)) {
-        } else if moves || (fold::resets(&record.change) && !record.is_hollow) {
-            (span, is_ended, is_rename) = (None, true, moves);
-        } else {
-            span = Some((span.map_or(record.key, |(highest, _)| highest), record.key));
+    let spans = spans(now, before, name, after.map(|it| it.last))?;
+    let mut shortened = after.and_then(|it| it.shortened);
+    if let Some(oldest) = spans.last().filter(|_| after.is_none() && version.overwrites > 0) {
+        now.replay(name, version, Wanted::KeysFrom(oldest.lowest), |record, edit, _| {
+            if is_new(record) && edit.is_some_and(|edit| edit.size < edit.was) {
+                shortened = Some(record.key);
+            }
+            Ok(Continue(()))
+        })?;
+    }
+    for Span { lowest, highest, follows_an_end, has_append } in spans.into_iter().rev() {
+        let (mut starts_over, mut carries_on) = (follows_an_end, after.is_none() && !follows_an_end);
+        if !carries_on && !has_append {
+            continue;
+        }
+        let (mut run, mut is_owed) = (None, false);
+        now.replay(
+            name,
+            &*now.version_through(name, highest)?,
+            Wanted::KeysFrom(lowest),
+            |record, edit, _| {
+                let Some(edit) = edit.filter(|_| record.key >= lowest && is_new(record)) else {
+                    return Ok(Continue(()));
+                };
+                let is_no_file =
+                    matches!(&record.change, Change::Put { attrs, .. } if attrs.kind != Kind::File);
+                if edit.only_extends() && record.stencil.is_none() && !is_no_file {
+                    run = Some((run.map_or(record.key, |(first, _)| first), record.key));
+                    is_owed |= (carries_on || matches!(record.change, Change::Append { .. }))
+                        && edit.size > edit.was
+                        && is_gone(record, version, shortened);
+                } else if is_owed {
+                    return Ok(Break(()));
+                } else {
+                    (run, carries_on) = (None, false);
+                    starts_over |= edit.size < edit.was;
+                }
+                Ok(Continue(()))
+            },
+        )?;
+        if let Some((key, last)) = run.filter(|_| is_owed) {
+            let end = Some(FileEnd { last, shortened });
+            return Ok(Some(GrowthCursor { key, skip: 0, has_ended: true, end, starts_over }));
         }
     }
-    let Some((highest, lowest)) = span else { return Ok(from) };
-    let (mut last, mut only_grew) = (None, true);
-    now.replay(name, &*now.version_through(name, highest)?, Wanted::KeysFrom(lowest), |record, edit, _| {
-        let Some(edit) = edit.filter(|_| is_new(record)) else { return Ok(Continue(())) };
-        if edit.size < edit.was {
-            (is_ended, is_rename) = (true, false);
-            return Ok(Break(()));
+    Ok(None)
+}
+
+/// New records with no delete or rename between them. Only the lowest may be a put.
+struct Span {
+    lowest: OrderKey,
+    highest: OrderKey,
+    follows_an_end: bool,
+    has_append: bool,
+}
+
+/// Those above `after`, newest first.
+fn spans(now: Reader, before: Reader, name: &[u8], after: Option<OrderKey>) -> Result<Vec<Span>> {
+    let (old, agreed) = (before.version(name)?, now.agrees_through(name, before.sight.view));
+    let (mut spans, mut open) = (Vec::new(), None);
+    let mut cursor = Cursor::name(now.table, name)?;
+    let mut records = Records::new(&mut cursor, name, now.sight)?;
+    while let Some(record) = records.next()?.filter(|it| Some(it.key) > old.floor.max(agreed).max(after)) {
+        now.spend(1)?;
+        let (key, moves) = (record.key, matches!(record.change, Change::MovedAway(_)));
+        if record.is_in(&before.sight.view.cut) || (!moves && old.mask.hides(key)) {
+            continue;
         }
-        only_grew &= edit.only_extends() && record.stencil.is_none();
-        if only_grew {
-            last = Some(record.key);
+        if !moves {
+            let span = open.get_or_insert(Span {
+                lowest: key,
+                highest: key,
+                follows_an_end: false,
+                has_append: false,
+            });
+            span.lowest = key;
+            span.has_append |= matches!(record.change, Change::Append { .. });
         }
-        Ok(Continue(()))
-    })?;
-    let end = last.filter(|_| is_ended).map(|last| FileEnd { last, is_rename });
-    Ok(GrowthCursor { key: lowest, end, ..from })
+        if moves || (fold::resets(&record.change) && !record.is_hollow) {
+            spans.extend(open.take().map(|span| Span { follows_an_end: true, ..span }));
+        }
+    }
+    spans.extend(open);
+    Ok(spans)
 }
 
 struct Gains<'a> {

@@ -243,7 +243,9 @@ impl Asker<'_> {
                     if next.is_none() {
                         return (Some(gained), positions);
                     }
-                    assert!(!pieces.is_empty(), "growth must advance");
+                    let finds_a_file =
+                        from.zip(next).is_some_and(|(from, next)| from.end.is_none() && next.starts_over);
+                    assert!(!pieces.is_empty() || finds_a_file, "growth must advance");
                     from = next;
                 }
                 other => panic!("{other:?}"),

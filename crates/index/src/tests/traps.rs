@@ -199,6 +199,52 @@ fn an_append_that_a_rename_left_is_not_among_the_last_gains() {
 }
 
 #[test]
+fn a_follower_gets_each_append_once_however_many_files_have_ended() {
+    const STEPS: u32 = 5;
+    for history in 0..7u64.pow(STEPS) {
+        let (mut s, mut appended) = (Script::new(Replica::in_memory_tuned(rig::tiny())), Vec::new());
+        s.write(0, 1, "f", put(1));
+        let before = s.cut.clone();
+        for step in 0..STEPS {
+            let time = 10 * u64::from(step + 2);
+            match history / 7u64.pow(step) % 7 {
+                // The second writer's append lands below the step before, which has not seen it.
+                writer @ (0 | 1) => {
+                    appended.push(time);
+                    s.write(writer, time - 15 * writer, "f", append(time, 4))
+                }
+                2 => s.write(0, time, "f", put(time)),
+                3 => s.write(0, time, "f", Change::Truncate { size: 0 }),
+                4 => s.write(0, time, "f", Change::Rewrite),
+                5 if s.now().blocks("f").is_some() => s.rename_away(0, time, "f"),
+                _ => s.write(0, time, "f", Change::Delete),
+            };
+        }
+        let asker = s.since(&before);
+        let given = match asker.growth("f").0 {
+            Some(gained) => blocks(&gained),
+            None => [blocks(&asker.last_gains("f")), s.now().blocks("f").unwrap_or_default()].concat(),
+        };
+        let is_once = |id| given.iter().filter(|it| *it == id).count() == 1;
+        assert!(appended.iter().chain(&given).all(is_once), "{history}: {given:?} for {appended:?}");
+    }
+}
+
+#[test]
+fn a_follower_gets_a_file_in_between_only_if_it_had_an_append() {
+    let mut s = script();
+    s.write(0, 1, "f", put(1));
+    let before = s.cut.clone();
+    let at_start = |id| Change::WriteAt { offset: 0, pieces: vec![data(id, 4)] };
+    let replaced = [put(2), Change::Rewrite, at_start(3)];
+    let log = [put(4), append(5, 4), at_start(6), append(7, 4), put(8)];
+    for (time, change) in (2..).zip(replaced.into_iter().chain(log)) {
+        s.write(0, time, "f", change);
+    }
+    assert_eq!(blocks(&s.since(&before).last_gains("f")), [4, 5, 7]);
+}
+
+#[test]
 fn sizes_stop_at_the_limit() {
     for tuning in [rig::tiny(), Default::default()] {
         let mut s = Script::new(Replica::in_memory_tuned(tuning));
