@@ -58,7 +58,7 @@ pub use plait_protocol::Error;
 pub use plait_protocol::early::EarlyCut;
 pub use plait_protocol::session::{Horizon, Past};
 pub use plait_protocol::wire::client::Content;
-pub use plait_protocol::wire::locks::{Busy, LockKey, LockKind, Span};
+pub use plait_protocol::wire::locks::{Busy, LockKey, LockKind, MOST_SPANS, Span};
 pub use port::{Port, Signal};
 pub use read::{Download, Listing, Reader};
 pub use session::{Options, Session};

@@ -7,7 +7,7 @@ use plait_model::change::Payload;
 use plait_model::{Change, Cut, CutName, LaneId, Path, Position, View};
 use plait_protocol::session::{Draft, Event, Past, Series, Session};
 use plait_protocol::wire::client::{At, Call, Edit, Read, Reply, Request, Response, Seq, Value, Welcome};
-use plait_protocol::wire::locks::{LockKey, LockKind, Ruling, Span};
+use plait_protocol::wire::locks::{LockCall, LockKey, LockKind, MOST_SPANS, Ruling, Span};
 use plait_protocol::{Error, Now};
 
 const DEADLINE: Now = Duration::from_secs(30);
@@ -208,4 +208,22 @@ fn a_holder_leaves_the_node_on_its_own_machine_once_before_it_writes() {
     connect_beside(&mut rig);
     rig.append("more");
     assert_eq!(rig.sent().len(), 3);
+}
+
+#[test]
+fn an_unlock_leaves_no_more_ranges_than_a_node_takes() {
+    let key = LockKey::new(LockKind::Bytes, &Path::file("lock").unwrap());
+    for (parts, told) in [(MOST_SPANS - 1, MOST_SPANS - 1), (MOST_SPANS + 1, 1)] {
+        let mut rig = Rig::open();
+        let (id, _) = rig.0.lock(Now::ZERO, key, Span::whole(true), DEADLINE, "lock").unwrap();
+        let result = Ok(Value::Lock(Ruling::Yes { enough: Vec::new() }).into());
+        rig.0.receive(Now::ZERO, Reply::Done { id, result });
+        let keep = (0..parts as u64).map(|part| Span::new(2 * part, 2 * part, true)).collect();
+        rig.0.unlock(Now::ZERO, key, keep, DEADLINE, "unlock");
+        let held = |request| match request {
+            Request::Call { call: Call::Lock(LockCall::Tell(_, telling)), .. } => Some(telling.held.len()),
+            _ => None,
+        };
+        assert_eq!(std::iter::from_fn(|| rig.0.next_request()).filter_map(held).last(), Some(told));
+    }
 }

@@ -5,14 +5,14 @@ mod held;
 mod keys;
 mod losses;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use parking_lot::Mutex;
-use plait_client::{Busy, Claim, LockKey, LockKind, Path, Span};
+use plait_client::{Busy, Claim, LockKey, LockKind, MOST_SPANS, Path, Span};
 use tokio::sync::{Notify, watch};
 
 use self::closing::Patience;
@@ -82,6 +82,15 @@ impl Locks {
 
     fn is_held(&self, target: Target, test: impl Fn(Owner, Span) -> bool) -> bool {
         self.held.lock().get(&target).is_some_and(|held| held.owners.any(test))
+    }
+
+    /// Whether the site can be told of both halves of each range that an unlock splits, beside the ranges so far.
+    fn has_room_to_split(&self, target: Target, whose: impl Fn(Owner) -> bool, gone: Span) -> bool {
+        let all = self.held.lock();
+        let splits = |owner, span: Span| whose(owner) && span.first < gone.first && gone.last < span.last;
+        let Some(held) = all.get(&target).filter(|held| held.owners.any(splits)) else { return true };
+        let count = |key| all.values().flat_map(|held| held.spans_at(key)).collect::<BTreeSet<_>>().len();
+        held.keys().into_iter().all(|key| count(key) + 2 <= MOST_SPANS)
     }
 
     /// Gives the keys under which the site may now have more of the lock than its owners.
@@ -273,8 +282,12 @@ impl Volume {
         span: Span,
     ) -> impl Future<Output = Result<()>> + use<F> {
         let is_affected = self.locks.is_held(target, |owner, held| whose(owner) && held.overlaps(&span));
-        let unlocking = is_affected.then(|| self.give_up(target, move |owners| owners.remove(whose, span)));
-        async { futures::future::OptionFuture::from(unlocking).await.unwrap_or(Ok(())) }
+        let has_room = self.locks.has_room_to_split(target, &whose, span);
+        let unlocking =
+            (is_affected && has_room).then(|| self.give_up(target, move |owners| owners.remove(whose, span)));
+        async move {
+            futures::future::OptionFuture::from(unlocking).await.unwrap_or(ensure(has_room, Errno::ENOLCK))
+        }
     }
 
     /// Saves what has been written, makes the change, and gives back to the site what no owner has any more.
@@ -368,6 +381,27 @@ impl Volume {
         let claim = self.locks.claims.lock().get(&ino).cloned();
         if let Some(mut ended) = claim {
             let _ = ended.changed().await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::keys::Key;
+    use super::*;
+
+    #[test]
+    fn an_unlock_splits_no_range_at_the_limit() {
+        let (target, owner) = ((LockKind::Bytes, 2), Owner { id: 1, pid: 0, handle: 0 });
+        let key = Key::name(LockKey::new(target.0, &Path::file("f").unwrap()));
+        for ranges in [MOST_SPANS - 2, MOST_SPANS] {
+            let (locks, mut held) = (Locks::default(), Held::default());
+            held.owners.set(owner, Span::new(0, 7, true));
+            (0..ranges as u64).for_each(|at| _ = held.note(key, Span::new(10 * at, 10 * at + 7, true)));
+            locks.held.lock().insert(target, held);
+            let fits =
+                |(first, last)| locks.has_room_to_split(target, |_| true, Span::new(first, last, false));
+            assert_eq!([(3, 4), (0, 4), (0, 7)].map(fits), [ranges < MOST_SPANS, true, true]);
         }
     }
 }

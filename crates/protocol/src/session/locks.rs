@@ -131,6 +131,21 @@ impl<W> Locks<W> {
         }
     }
 
+    /// `keep`, or the held spans that it is part of, if new ones would make a telling so long that nodes refuse it.
+    fn within_limit(&self, key: LockKey, mut keep: Vec<Span>) -> Vec<Span> {
+        let Some(holding) = self.holdings.get(&key) else { return keep };
+        let told = self.telling(key).held;
+        if told.len() + keep.iter().filter(|span| told.binary_search(span).is_err()).count() <= MOST_SPANS {
+            return keep;
+        }
+        keep.sort_unstable();
+        let is_needed = |held: &Span| {
+            keep.binary_search(held).is_ok()
+                || keep.iter().any(|it| it.overlaps(held) && it.of.meets(&held.of))
+        };
+        holding.held.iter().copied().filter(is_needed).collect()
+    }
+
     /// Moves on to a state that overrides all earlier ones, and any want among them.
     fn revise(&mut self, key: LockKey) -> &mut Holding {
         self.last_version += 1;
@@ -201,6 +216,7 @@ impl<W> Session<W> {
 
     /// Gives up all of a lock but `keep`, which it holds, once the writes so far are settled.
     pub fn unlock(&mut self, now: Now, key: LockKey, keep: Vec<Span>, deadline: Now, waiter: W) {
+        let keep = self.locks.within_limit(key, keep);
         let Some(holding) = self.locks.holdings.get_mut(&key) else {
             let result = self.ended.clone().map_or(Ok(Outcome::Acknowledged(None)), Err);
             return self.events.push_back(Event::Done(waiter, result));
