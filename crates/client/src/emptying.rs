@@ -10,4 +10,9 @@ impl Session {
     pub async fn start_emptying(&self, path: &Path, born: OrderKey) -> Result<Pending> {
         self.start_change(path, Change::ToFile { born, amendment: Amendment::Clear }).await
     }
+
+    /// Likewise for a writer at offsets. A rewrite that makes its writes void spares the file this truncation too.
+    pub async fn start_over(&self, path: &Path, born: OrderKey) -> Result<Pending> {
+        self.start_change(path, Change::ToFile { born, amendment: Amendment::StartOver { seen: None } }).await
+    }
 }

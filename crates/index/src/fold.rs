@@ -92,8 +92,12 @@ impl Shape {
     pub fn admits(&self, born: OrderKey, change: &Change, mask: &Mask) -> bool {
         self.born.is_some_and(|began| began <= born)
             && !mask.hides(born)
-            && (self.rewritten <= Some(born) || !change.has_offset())
+            && !(self.is_rewritten_since(born) && change.has_offset())
             && (self.regular || matches!(change, Change::SetAttrs { .. }))
+    }
+
+    pub fn is_rewritten_since(&self, born: OrderKey) -> bool {
+        self.rewritten > Some(born)
     }
 
     pub fn began_at(&self, key: OrderKey) -> bool {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use plait_model::{Change, OrderKey, Position, Ranges, View};
 
+use crate::emptying::Truncations;
 use crate::error::{Error, Result};
 use crate::fold::{self, Edit, Mask, Shape};
 use crate::key;
@@ -64,7 +65,8 @@ impl Descent {
         most_rows: usize,
         tuning: &Tuning,
     ) -> Result<Option<Self>> {
-        let (mut found, mut truncations, mut sequel) = (Self::default(), Vec::new(), Sequel::default());
+        let (mut found, mut truncations, mut sequel) =
+            (Self::default(), Truncations::default(), Sequel::default());
         let (mut top, mut repairs) = (summary.map(|summary| summary.top), Repairs::default());
         while let Some(row @ (key, _)) = records.peek()? {
             if Some(key) <= found.start.floor {
@@ -104,9 +106,8 @@ impl Descent {
                 if fold::resets(&record.change) && (!record.is_hollow || repairs.uphold(&record)) {
                     found.start.floor = Some(key);
                 }
-                if let Some((born, seen)) = record.to_file.zip(record.seen.clone()) {
-                    top.take_if(|_| summary.is_some_and(|summary| summary.version.has_ended(born)));
-                    truncations.push((born, (key, seen)));
+                if truncations.pass(&record, summary.map(|summary| &*summary.version)) {
+                    top = None;
                 }
                 found.hold(record, tuning);
             }
@@ -114,9 +115,8 @@ impl Descent {
         if records.rows > most_rows {
             return Ok(None);
         }
-        let void = truncations.into_iter().filter(|(born, _)| found.start.has_ended(*born));
-        found.start.emptied = void.map(|(_, truncation)| truncation).collect();
-        found.last_rename = found.last_rename.max(found.start.emptied.first().map(|(key, _)| *key));
+        found.start.emptied = truncations.into_void(&found.start);
+        found.last_rename = found.last_rename.max(found.start.emptied.first().map(|emptying| emptying.key));
         Ok(Some(found))
     }
 

@@ -7,6 +7,7 @@
 mod absent;
 mod activity;
 mod content;
+mod emptying;
 mod error;
 mod fold;
 mod folders;

@@ -78,6 +78,8 @@ pub struct Record {
     pub seen: Option<Arc<Vec<Position>>>,
     /// It is an [`Amendment::Clear`].
     pub clears: bool,
+    /// It is an [`Amendment::StartOver`].
+    pub starts_over: bool,
     /// The mode of the file, if this begins one and is no put.
     pub mode: Option<u16>,
     /// What a rename names at the new path.
@@ -115,6 +117,7 @@ impl Record {
             Arc::new(seen)
         });
         let clears = matches!(change, Change::ToFile { amendment: Amendment::Clear, .. });
+        let starts_over = change.starts_over();
         let mode = if let Change::RewriteAs { mode } = change { Some(mode) } else { None };
         let freight = change.freight().cloned().map(Box::new);
         let (change, to_file) = change.split_file();
@@ -125,6 +128,7 @@ impl Record {
             stencil,
             seen,
             clears,
+            starts_over,
             mode,
             freight,
             freight_lost: None,

@@ -7,6 +7,7 @@ use plait_model::change::meta_bytes;
 use plait_model::cut::condense;
 use plait_model::{Change, Cut, OrderKey, Position, Ranges, Time};
 
+use crate::emptying::{Emptying, is_overtaken};
 use crate::fold::{Mask, Shape, State};
 use crate::record::Record;
 use crate::tuning::Tuning;
@@ -92,8 +93,8 @@ pub struct Version {
     /// The first record that may have left a hole. It is known only while something is lost.
     pub first_hole: Option<OrderKey>,
     pub mask: Mask,
-    /// The key and the [`Record::seen`] of each truncation that has one and is void.
-    pub emptied: Vec<(OrderKey, Arc<Vec<Position>>)>,
+    /// The void truncations that take bytes all the same, newest first.
+    pub emptied: Vec<Emptying>,
     /// The records that decided it. After [`Version::settle`], in order, the highest of each log, and condensed.
     pub positions: Vec<Position>,
     /// How many records were applied.
@@ -117,10 +118,11 @@ impl Version {
             self.undated_put = record.undated_loss.and(self.hollow_put).or(self.undated_put);
         }
         if self.is_void(&record, &self.state.shape) {
-            if record.seen.is_some() || self.undated_put.is_some() {
+            let takes_bytes = record.seen.is_some() || is_overtaken(&record, &self.state.shape);
+            if takes_bytes || self.undated_put.is_some() {
                 self.positions.extend(record.positions());
             }
-            if record.seen.is_some() {
+            if takes_bytes {
                 self.state.inode.iter_mut().for_each(|inode| inode.note(record.key));
             }
             return;
@@ -149,7 +151,7 @@ impl Version {
 
     /// Takes the record's bytes, if a void truncation has seen them.
     pub fn empty(&self, record: &mut Record) {
-        if self.emptied.iter().any(|(key, seen)| record.key < *key && record.is_among(seen)) {
+        if self.emptied.iter().any(|emptying| emptying.takes(record)) {
             record.change.pieces_mut().into_iter().for_each(Vec::clear);
             record.in_parts = false;
         }
@@ -168,6 +170,7 @@ impl Version {
             || record.change.has_offset() && self.first_hole.is_some_and(|hole| hole < record.key);
         let is_astray = |born| record.is_orphan && !shape.began_at(born);
         record.to_file.is_some_and(|born| !shape.admits(born, &record.change, &self.mask) || is_astray(born))
+            || is_overtaken(record, shape)
             || (record.is_hollow && shape.is_replaced_by(&record.change) && !may_bare_a_hole())
     }
 

@@ -218,6 +218,12 @@ pub enum Amendment {
     /// Truncates to nothing, and asks the home node to follow that with an [`Self::Empty`]. Releases 0.5.0 to 0.7.0
     /// stored it as it is, which lets appends by path be freed unless a record is known that makes it void.
     Clear,
+    /// Truncates to nothing for a writer at offsets, so a later rewrite makes it void along with that one's writes.
+    /// The earlier appends that name the same `born` lose their bytes even then. A node follows it with a copy that
+    /// has `seen`, as in [`Self::Empty`].
+    StartOver {
+        seen: Option<Vec<Position>>,
+    },
 }
 
 impl From<Amendment> for Change {
@@ -229,7 +235,9 @@ impl From<Amendment> for Change {
             }
             Amendment::Truncate { size } => Change::Truncate { size },
             Amendment::SetAttrs { mode, mtime, meta } => Change::SetAttrs { mode, mtime, meta },
-            Amendment::Empty { .. } | Amendment::Clear => Change::Truncate { size: 0 },
+            Amendment::Empty { .. } | Amendment::Clear | Amendment::StartOver { .. } => {
+                Change::Truncate { size: 0 }
+            }
         }
     }
 }
@@ -258,7 +266,15 @@ impl Change {
 
     /// See [`Amendment::Empty`].
     pub fn seen(&self) -> Option<&[Position]> {
-        if let Change::ToFile { amendment: Amendment::Empty { seen }, .. } = self { Some(seen) } else { None }
+        match self {
+            Change::ToFile { amendment: Amendment::Empty { seen }, .. } => Some(seen),
+            Change::ToFile { amendment: Amendment::StartOver { seen }, .. } => seen.as_deref(),
+            _ => None,
+        }
+    }
+
+    pub fn starts_over(&self) -> bool {
+        matches!(self, Change::ToFile { amendment: Amendment::StartOver { .. }, .. })
     }
 
     /// The same change, for only the file that began at `born`. One that only a path can take stays as it is.

@@ -36,6 +36,7 @@ pub enum Amends {
     Patch,
     Empty,
     Clear,
+    StartOver,
 }
 
 impl Verb {
@@ -56,6 +57,6 @@ impl Verb {
 impl Amends {
     /// See [`Change::has_offset`](crate::Change::has_offset).
     pub fn has_offset(self) -> bool {
-        matches!(self, Amends::WriteAt | Amends::Patch | Amends::Truncate { size: 1.. })
+        matches!(self, Amends::WriteAt | Amends::Patch | Amends::Truncate { size: 1.. } | Amends::StartOver)
     }
 }

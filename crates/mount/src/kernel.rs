@@ -263,12 +263,13 @@ impl Filesystem for Kernel {
         reply: ReplyAttr,
     ) {
         let (mode, allowed) = (set.mode.map(|mode| mode.bits()), self.owner.allows_chown(set.uid, set.gid));
-        let changes = Changes { size: set.size, mode, mtime: set.mtime, ..Changes::default() };
+        let mut changes = Changes { size: set.size, mode, mtime: set.mtime, ..Changes::default() };
         let truncated = fh.filter(|_| set.size.is_some()).map(|fh| self.files.get(fh));
         serve!(self, request, reply, |volume| {
             ensure(allowed, Errno::EPERM)?;
-            if let Some(file) = truncated {
-                file?.check_truncation().await?;
+            if let Some(file) = truncated.transpose()? {
+                file.check_truncation().await?;
+                changes.is_by_placer = !file.appends;
             }
             volume.setattr(ino.0, changes, fh.is_none()).await
         });

@@ -129,7 +129,11 @@ impl World {
     fn empty(&mut self, path: &str, born: OrderKey) -> Change {
         let seen = self.written.iter().filter(|record| record.path == path && self.rng.random_bool(0.2));
         let seen = seen.map(|record| record.position).collect();
-        Change::ToFile { born, amendment: Amendment::Empty { seen } }
+        let amendment = match self.rng.random_range(0..3) {
+            0 => Amendment::Empty { seen },
+            kind => Amendment::StartOver { seen: (kind == 1).then_some(seen) },
+        };
+        Change::ToFile { born, amendment }
     }
 
     fn block(&self, id: u64) -> Piece {
@@ -166,7 +170,7 @@ impl World {
                 let change = self.change(path, key);
                 let change = match self.opened(path, key, position) {
                     Some(born) if self.rng.random_bool(0.2) => self.patch(path, born),
-                    Some(born) if self.rng.random_bool(0.05) && self.began_a_file(born) => {
+                    Some(born) if self.rng.random_bool(0.15) && self.began_a_file(born) => {
                         self.empty(path, born)
                     }
                     Some(born) => change.to_file(born),
@@ -463,7 +467,7 @@ proptest! {
         (0..40).for_each(|_| world.write_batch());
         // The records get new positions, so a truncation can only have seen all below it.
         for record in &mut world.written {
-            if let Change::ToFile { amendment: Amendment::Empty { seen }, .. } = &mut record.change {
+            if let Change::ToFile { amendment: Amendment::Empty { seen } | Amendment::StartOver { seen: Some(seen) }, .. } = &mut record.change {
                 *seen = (0..9).map(|lane| Position { lane: LaneId(lane), log: EVERY_LOG, end: u64::MAX }).collect();
             }
         }

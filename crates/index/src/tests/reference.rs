@@ -36,7 +36,13 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             |(&key, change): (_, &&Change)| born < key && key < by && resets(change) && !is_moved(key);
         is_moved(born) || changes.iter().any(resets)
     };
-    let is_emptied = |key| {
+    let is_overtaken = |by: OrderKey| {
+        let Change::ToFile { born, .. } = *changes[&by] else { return false };
+        let mut below = changes.range(..by).rev().filter(|(key, _)| !is_moved(**key));
+        let last = below.find(|(_, change)| resets(change) || ***change == Change::Rewrite);
+        changes[&by].starts_over() && last.is_some_and(|(&key, change)| key > born && !resets(change))
+    };
+    let is_emptied = |key, to_file| {
         let copies = || records.iter().filter(|record| record.key == key).map(|record| record.position);
         let is_seen = |seen: &Position| {
             copies().any(|at| {
@@ -44,8 +50,10 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             })
         };
         changes.range(key..).any(|(&by, change)| match (change, change.seen()) {
+            _ if is_moved(by) => false,
+            (&&Change::ToFile { born, .. }, _) if to_file == Some(born) && is_overtaken(by) => true,
             (Change::ToFile { born, .. }, Some(seen)) => {
-                !is_moved(by) && is_ended(*born, by) && seen.iter().any(is_seen)
+                (is_ended(*born, by) || is_overtaken(by)) && seen.iter().any(is_seen)
             }
             _ => false,
         })
@@ -64,7 +72,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             change => Change::clone(change).split_file(),
         };
         if let Change::Append { pieces } = &mut change
-            && is_emptied(key)
+            && is_emptied(key, to_file)
         {
             pieces.clear();
         }
@@ -76,9 +84,9 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                         && matches!(change, Change::WriteAt { .. } | Change::Truncate { size: 1.. }))
                     && (stat.kind == Kind::File || matches!(change, Change::SetAttrs { .. }))
             };
-            if is_moved(born) || !file.stat.as_ref().is_some_and(is_it) {
-                file.emptied.extend((has_seen && is_ended(born, key)).then_some(key));
-                if let Some(stat) = file.stat.as_mut().filter(|_| has_seen) {
+            if is_moved(born) || is_overtaken(key) || !file.stat.as_ref().is_some_and(is_it) {
+                file.emptied.extend(((has_seen && is_ended(born, key)) || is_overtaken(key)).then_some(key));
+                if let Some(stat) = file.stat.as_mut().filter(|_| has_seen || is_overtaken(key)) {
                     stat.lineage.digest = digest(stat.lineage.digest, key);
                     file.evident.push(key);
                 }

@@ -17,6 +17,8 @@ use crate::times;
 #[derive(Default)]
 pub struct Changes {
     pub size: Option<u64>,
+    /// The size is set through an open file that writes at offsets.
+    pub is_by_placer: bool,
     pub mode: Option<u16>,
     pub mtime: Option<TimeOrNow>,
     pub meta: BTreeMap<String, Option<String>>,
@@ -24,8 +26,10 @@ pub struct Changes {
 
 impl Changes {
     fn into_edits(self, stat: &Stat, now: i64) -> Vec<Edit> {
-        let Self { size, mode, mtime, meta } = self;
-        let mut edits = Vec::from_iter(size.map(Edit::Truncate));
+        let Self { size, is_by_placer, mode, mtime, meta } = self;
+        let truncation =
+            |size| if size == 0 && is_by_placer { Edit::StartOver } else { Edit::Truncate(size) };
+        let mut edits = Vec::from_iter(size.map(truncation));
         let mtime = match mtime {
             Some(TimeOrNow::SpecificTime(time)) => Some(times::nanoseconds(time)),
             // An empty append takes the site's time, which is never before a cause, as this machine's may be.
@@ -113,19 +117,33 @@ impl Volume {
     /// `by_path` is false if the caller came through an open file, which has shown its rights.
     pub async fn setattr(&self, ino: u64, changes: Changes, by_path: bool) -> Result<Node> {
         let _paths = self.paths.read().await;
-        let node = self.node_to_change(ino).await?;
         if by_path && changes.size.is_some() {
-            self.permit(&node.stat, AccessFlags::W_OK)?;
+            return self.truncate_by_path(ino, changes).await;
         }
+        let node = self.node_to_change(ino).await?;
         let stat = self.change(&node, changes).await?;
+        Ok(Node { stat, ..node })
+    }
+
+    /// Its caller has opened nothing and will close nothing, even if another program has the file open for writing.
+    async fn truncate_by_path(&self, ino: u64, changes: Changes) -> Result<Node> {
+        self.catch_up_names(ino).await?;
+        let node = self.node(ino).await?;
+        self.permit(&node.stat, AccessFlags::W_OK)?;
+        let before = self.state.lock().inodes.get(ino)?.written;
+        let stat = self.change(&node, changes).await?;
+        let written = self.state.lock().inodes.get(ino)?.written;
+        if written > before {
+            let ((), announced) = futures::join!(self.acknowledged(written), self.announce_file(ino));
+            self.state.lock().inodes.get(ino)?.refused.map_or(announced, Err)?;
+        }
         Ok(Node { stat, ..node })
     }
 
     /// A change to a file that another mount has replaced would be void. One that is open for writing has asked.
     pub(super) async fn node_to_change(&self, ino: u64) -> Result<Node> {
         if self.state.lock().inodes.get(ino)?.writers == 0 {
-            self.catch_up_inode(ino).await?;
-            self.check_twins(ino).await?;
+            self.catch_up_names(ino).await?;
         }
         self.node(ino).await
     }

@@ -38,7 +38,7 @@ pub struct OpenFile {
     /// It was opened with `O_TRUNC`.
     pub(super) truncates: bool,
     /// It was opened with `O_APPEND`.
-    appends: bool,
+    pub appends: bool,
     /// The inode's takeovers when it was opened. After another, its offsets mean nothing.
     takeovers: u64,
     /// The key of the inode's last write by then.
@@ -450,6 +450,7 @@ impl OpenFile {
         volume.room().await;
         let shares = self.shares();
         if shares {
+            self.meet_rewrites().await?;
             volume.confirm(self.ino).await?;
         }
         let _paths = volume.paths.read().await;
@@ -501,13 +502,15 @@ impl OpenFile {
     pub async fn check_truncation(&self) -> Result<()> {
         let shares = self.shares();
         self.note_placing(&mut self.volume.state.lock(), shares)?;
-        if self.appends || shares {
-            return Ok(());
-        }
+        self.meet_rewrites().await?;
+        if self.appends || shares { Ok(()) } else { self.check_not_taken(&mut self.volume.state.lock()) }
+    }
+
+    /// Makes its next change name the last rewrite that another mount has closed, which would otherwise void that.
+    async fn meet_rewrites(&self) -> Result<()> {
         let _paths = self.volume.paths.read().await;
-        self.volume.catch_up_inode(self.ino).await?;
-        self.volume.node_or_last(self.ino).await?;
-        self.check_not_taken(&mut self.volume.state.lock())
+        self.volume.catch_up_names(self.ino).await?;
+        self.volume.node_or_last(self.ino).await.map(drop)
     }
 
     /// Fails if someone else has started the file over, before its writes at an offset were made or handed over.

@@ -263,6 +263,9 @@ impl Volume {
             }
             Edit::Truncate(0) if let Some(born) = born => session.start_emptying(path, born).await,
             Edit::Truncate(size) => change(Change::Truncate { size }).await,
+            Edit::StartOver => {
+                session.start_over(path, born.ok_or_else(|| Error::NotFound(path.clone()))?).await
+            }
             Edit::SetAttrs { mode, mtime, meta } => change(Change::SetAttrs { mode, mtime, meta }).await,
             Edit::Rewrite => change(Change::Rewrite).await,
             Edit::Delete => change(Change::Delete).await,

@@ -17,6 +17,12 @@ impl Volume {
         try_join_all(twins.iter().map(check).collect::<Vec<_>>()).await.map(drop)
     }
 
+    /// Makes the next look at the inode show what other mounts have closed under any of its names.
+    pub(super) async fn catch_up_names(&self, ino: u64) -> Result<()> {
+        self.catch_up_inode(ino).await?;
+        self.check_twins(ino).await
+    }
+
     /// Whether someone else has renamed one of the names of a linked file, without its last write.
     pub(super) async fn has_left_twin(&self, ino: u64) -> Result<bool> {
         let (names, write) = {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use plait_model::access::Bearer;
 use plait_model::change::Amendment;
+use plait_model::query::Lineage;
 use plait_model::{Change, Container, Deps, OrderKey, Path, Position, limits};
 
 use crate::ms;
@@ -25,9 +26,14 @@ const LOOK_EVERY: Duration = ms(500);
 
 type File = (Container, Path);
 
-struct Clearing {
+pub struct Truncation {
     key: OrderKey,
     born: OrderKey,
+    starts_over: bool,
+}
+
+struct Clearing {
+    truncation: Truncation,
     position: Position,
     principal: Arc<Bearer>,
 }
@@ -43,13 +49,20 @@ pub struct Clearings {
     asked: Option<File>,
 }
 
-/// Turns the clearings of `op` into plain truncations. Gives the path of each, with its key and where its file began.
-pub fn make_plain(log: &Log, op: &mut Op) -> Vec<(Path, OrderKey, OrderKey)> {
+/// Turns the clearings of `op` into plain truncations. Gives all that are to get a copy, each with its path.
+pub fn make_plain(log: &Log, op: &mut Op) -> Vec<(Path, Truncation)> {
     let key = OrderKey { time: op.time, session: log.session.wrapping_add(op.part.into()) };
     let plain = |edit: &mut Edit| {
-        let Change::ToFile { born, amendment: Amendment::Clear } = edit.change else { return None };
-        edit.change = Change::Truncate { size: 0 }.to_file(born);
-        Some((edit.path.clone(), key, born))
+        let Change::ToFile { born, amendment: Amendment::Clear | Amendment::StartOver { seen: None } } =
+            edit.change
+        else {
+            return None;
+        };
+        let starts_over = edit.change.starts_over();
+        if !starts_over {
+            edit.change = Change::Truncate { size: 0 }.to_file(born);
+        }
+        Some((edit.path.clone(), Truncation { key, born, starts_over }))
     };
     op.edits.iter_mut().filter_map(plain).collect()
 }
@@ -66,9 +79,9 @@ impl Clearing {
 
 impl Clearings {
     /// Takes one that `log` has just appended.
-    pub fn note(&mut self, author: &Author, log: &Log, (path, key, born): (Path, OrderKey, OrderKey)) {
+    pub fn note(&mut self, author: &Author, log: &Log, (path, truncation): (Path, Truncation)) {
         let position = Position { lane: author.lane, log: log.id, end: author.appended() };
-        let clearing = Clearing { key, born, position, principal: log.principal.clone() };
+        let clearing = Clearing { truncation, position, principal: log.principal.clone() };
         let file = (log.container.clone(), path);
         if let Some((_, latest)) = self.waiting.get_mut(&file) {
             *latest = Some(clearing);
@@ -111,16 +124,20 @@ fn may_write(cx: &Context) -> bool {
     cx.is_caught_up() && !cx.is_draining() && !cx.is_closed() && cx.disk.space().free > 0
 }
 
-/// Does nothing if `response` shows another file.
+/// Does nothing if `response` shows another file, or a rewrite that may have made it void.
 fn store_again(cx: &mut Context, author: &mut Author, file: &File, clearing: Clearing, response: Response) {
     let Response { value: Value::Stats(stats), decided_by: mut seen, .. } = response else { return };
-    let (deps, Clearing { key, born, principal, .. }) = (clearing.deps(), clearing);
-    if !stats.iter().flatten().any(|stat| !stat.is_dir() && stat.lineage.continues(born)) {
+    let (deps, Clearing { truncation, principal, .. }) = (clearing.deps(), clearing);
+    let Truncation { key, born, starts_over } = truncation;
+    let is_same = |now: Lineage| now.continues(born) && (!starts_over || now.rewritten <= Some(born));
+    if !stats.iter().flatten().any(|stat| !stat.is_dir() && is_same(stat.lineage)) {
         return;
     }
     seen.truncate(limits::PIECES);
     let (container, path) = file.clone();
-    let edit = Edit { path, change: Change::ToFile { born, amendment: Amendment::Empty { seen } } };
+    let amendment =
+        if starts_over { Amendment::StartOver { seen: Some(seen) } } else { Amendment::Empty { seen } };
+    let edit = Edit { path, change: Change::ToFile { born, amendment } };
     let mut log = Log::new(caller::OWN, author.new_log(), key.session, container, principal);
     let op = Op { time: key.time, deps, edits: vec![edit], ..Op::default() };
     if let Err(error) = author.append(cx, &mut log, op, &Claims::default()) {

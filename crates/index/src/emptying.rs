@@ -1,0 +1,73 @@
+//! A truncation through an open file lets the appends under it be freed, so they must not show again if it turns void.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use plait_model::{Change, OrderKey, Position};
+
+use crate::fold::Shape;
+use crate::record::Record;
+use crate::version::Version;
+
+/// A truncation through an open file that takes the bytes of some earlier appends even if it is void.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Emptying {
+    pub key: OrderKey,
+    born: OrderKey,
+    seen: Option<Arc<Vec<Position>>>,
+    /// It starts over a file that has been rewritten since `born`.
+    is_overtaken: bool,
+}
+
+impl Emptying {
+    pub fn takes(&self, record: &Record) -> bool {
+        let is_of_its_file =
+            record.to_file == Some(self.born) && matches!(record.change, Change::Append { .. });
+        record.key < self.key
+            && ((self.is_overtaken && is_of_its_file)
+                || self.seen.as_ref().is_some_and(|seen| record.is_among(seen)))
+    }
+}
+
+/// Whether the record starts over a file that has been rewritten meanwhile.
+pub fn is_overtaken(record: &Record, shape: &Shape) -> bool {
+    record.starts_over && record.to_file.is_some_and(|born| shape.is_rewritten_since(born))
+}
+
+/// Gathers them on the way down a path's records.
+#[derive(Default)]
+pub struct Truncations {
+    all: Vec<Emptying>,
+    /// The places of those that start a file over, by where that began, until a rewrite turns up below them.
+    starts: BTreeMap<OrderKey, Vec<usize>>,
+}
+
+impl Truncations {
+    /// Takes a record that is neither masked nor a rename. True if it shows one to be void, so that the bytes of
+    /// `below` may not stand.
+    pub fn pass(&mut self, record: &Record, below: Option<&Version>) -> bool {
+        if matches!(record.change, Change::Rewrite) {
+            let overtaken = self.starts.extract_if(..record.key, |_, _| true).flat_map(|(_, places)| places);
+            let places: Vec<_> = overtaken.collect();
+            places.iter().for_each(|&place| self.all[place].is_overtaken = true);
+            return !places.is_empty();
+        }
+        let Some(born) = record.to_file else { return false };
+        // Without `seen`, an earlier one of the same file takes nothing more.
+        if record.seen.is_some() || (record.starts_over && !self.starts.contains_key(&born)) {
+            if record.starts_over {
+                self.starts.entry(born).or_default().push(self.all.len());
+            }
+            self.all.push(Emptying { key: record.key, born, seen: record.seen.clone(), is_overtaken: false });
+        }
+        below.is_some_and(|below| {
+            (record.seen.is_some() && below.has_ended(born)) || is_overtaken(record, &below.state.shape)
+        })
+    }
+
+    /// `start` has the floor and the mask that the way down has ended with.
+    pub fn into_void(mut self, start: &Version) -> Vec<Emptying> {
+        self.all.retain(|it| it.is_overtaken || (it.seen.is_some() && start.has_ended(it.born)));
+        self.all
+    }
+}
