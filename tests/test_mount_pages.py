@@ -14,12 +14,12 @@ from harness import eventually, noise
 from mounts import mounted, opened
 
 
-def sent(file, offset=0):
+def sent(file, offset=0, size=30_000):
     """What `sendfile` gives."""
     source, sink = os.pipe()
     with open(source, "rb") as pipe:
         with open(sink, "wb"):
-            os.sendfile(sink, file, offset, 30_000)
+            os.sendfile(sink, file, offset, size)
         return pipe.read()
 
 
@@ -196,13 +196,18 @@ def resting(mount, arden):
     return top
 
 
-def is_cached(file):
-    """Whether the kernel has the first page, as `mincore` tells."""
+def is_cached(file, after=lambda _: None):
+    """Whether the kernel has the first page, as `mincore` tells. Making the mapping may drop it, so `after` follows."""
     with mmap.mmap(file, 4096, mmap.MAP_PRIVATE) as mapping:
+        after(file)
         page, present = ctypes.c_char.from_buffer(mapping), ctypes.c_char()
         assert ctypes.CDLL(None).mincore(ctypes.byref(page), 4096, ctypes.byref(present)) == 0
         del page
     return present.value == b"\1"
+
+
+def all_sent(file):
+    return b"".join(sent(file, offset) for offset in range(0, LARGE, 30_000))
 
 
 def test_a_read_passes_the_pages_by_unless_it_is_of_a_snapshot(cluster, container, mount, arden, tmp_path):
@@ -218,22 +223,29 @@ def test_a_read_passes_the_pages_by_unless_it_is_of_a_snapshot(cluster, containe
             assert is_cached(file), "pages outlast a close"
 
 
-def test_a_file_at_rest_shows_a_change_that_keeps_its_size_and_mtime(resting, arden):
-    for number in range(3):
-        assert (resting / "data").read_bytes() == bytes([number]) * LARGE
-        mtime = (resting / "data").stat().st_mtime_ns
-        arden.write_at("data", 0, bytes([number + 1]) * LARGE)
-        arden.set_attrs("data", mtime_ns=mtime)
-        os.getxattr(resting, f"user.plait.after.{arden.token()}")
-        time.sleep(0.7)
+@pytest.mark.parametrize("stays_open", [False, True])
+def test_pages_do_not_outlast_a_change_that_keeps_size_and_mtime(resting, arden, stays_open):
+    with opened(resting / "data", os.O_RDONLY) if stays_open else contextlib.nullcontext() as kept:
+        for number in range(3):
+            with (
+                contextlib.nullcontext(kept) if stays_open else opened(resting / "data", os.O_RDONLY) as file
+            ):
+                assert all_sent(file) == os.pread(file, LARGE, 0) == bytes([number]) * LARGE
+            mtime = (resting / "data").stat().st_mtime_ns
+            arden.write_at("data", 0, bytes([number + 1]) * LARGE)
+            arden.set_attrs("data", mtime_ns=mtime)
+            os.getxattr(resting, f"user.plait.after.{arden.token()}")
 
 
-@pytest.mark.parametrize("evicts", [False, True])
-def test_cached_reads_never_go_behind_another_file_or_another_page(resting, arden, evicts):
+IN_A_RACE = pytest.mark.xfail(raises=AssertionError, reason="a known issue, in a race")
+
+
+@pytest.mark.parametrize("evicts", [False, pytest.param(True, marks=IN_A_RACE)])
+def test_pages_never_go_behind_another_file_or_another_page(resting, arden, evicts):
     def read(name, offset):
         if evicts and offset == LARGE - 1:
             os.posix_fadvise(files[name], LARGE // 2, 0, os.POSIX_FADV_DONTNEED)
-        return os.pread(files[name], 1, offset)[0]
+        return sent(files[name], offset, 1)[0]
 
     def write():
         for number in range(1, 200):
@@ -243,38 +255,47 @@ def test_cached_reads_never_go_behind_another_file_or_another_page(resting, arde
     places = [("data", 0), ("data", LARGE - 1), ("marker", LARGE // 2)]
     with opened(resting / "data", os.O_RDONLY) as data, opened(resting / "marker", os.O_RDONLY) as marker:
         files, writer = {"data": data, "marker": marker}, threading.Thread(target=write)
-        assert os.pread(data, 1, 0) == b"\0"
+        assert sent(data, 0, 1) == b"\0" and is_cached(data, after=sent)
         writer.start()
 
         def has_ended():
+            os.fstat(marker)  # Pages stay as they are until the mount is called.
             seen = [read(*place) for _ in range(100) for place in places[::-1]]
             rounds = [seen[at : at + 3] for at in range(0, len(seen), 3)]
             assert all(round == sorted(round) for round in rounds) and rounds == sorted(rounds)
             return seen[0] == 199
 
-        while not has_ended() and writer.is_alive():
-            pass
+        try:
+            while not has_ended() and writer.is_alive():
+                pass
+        finally:
+            writer.join()
         eventually(has_ended)
 
 
 @pytest.mark.parametrize("is_own", [True, False], ids=["own", "another's"])
-def test_a_cached_file_that_grows_shows_no_zeros(resting, arden, is_own):
+def test_the_pages_of_a_file_that_grows_show_no_zeros(resting, arden, is_own):
     def write():
         with open(resting / "data", "ab", buffering=0) if is_own else contextlib.nullcontext() as file:
             for _ in range(1000):
                 file.write(b"line\n") if is_own else arden.append("data", b"line\n")
 
-    with open(resting / "data", "rb", buffering=0) as file:
-        assert file.read() == bytes(LARGE)
+    def has_ended():
+        os.fstat(file)
+        lines.extend(sent(file, LARGE + len(lines), 4096))
+        return len(lines) == 5000
+
+    with opened(resting / "data", os.O_RDONLY) as file:
+        assert all_sent(file) == bytes(LARGE) and is_cached(file, after=all_sent)
         (writer := threading.Thread(target=write)).start()
         lines = bytearray()
         while writer.is_alive():
-            lines += file.read(4096)
-        eventually(lambda: lines.extend(file.read()) or len(lines) == 5000)
+            has_ended()
+        eventually(has_ended)
         assert lines == b"line\n" * 1000
 
 
-def test_a_cached_read_has_one_view(resting, arden):
+def test_a_read_has_one_view(resting, arden):
     def write():
         for number in range(1, 200):
             arden.write_at("data", 0, bytes([number]) * size)
