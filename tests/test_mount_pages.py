@@ -197,7 +197,7 @@ def resting(mount, arden):
 
 
 def is_cached(file, after=lambda _: None):
-    """Whether the kernel has the first page, as `mincore` tells. Making the mapping may drop it, so `after` follows."""
+    """Whether the kernel has the first page, as `mincore` tells. Mapping may drop it, so `after` follows."""
     with mmap.mmap(file, 4096, mmap.MAP_PRIVATE) as mapping:
         after(file)
         page, present = ctypes.c_char.from_buffer(mapping), ctypes.c_char()
