@@ -93,11 +93,29 @@ fn a_late_rename_whose_own_bytes_are_above_the_floor_brings_back_no_freed_write(
     }
 }
 
-async fn list_no_files(sim: &Sim) {
+/// The first site is lost with a later write in the rename's lane, which is declared lost. The third then restarts.
+async fn lose_the_rest_of_its_lane(sim: &Sim) {
+    stop_shipping(sim, |lane| lane.author() == node(0, 0));
+    publish(sim, node(0, 0), "unrelated", "data").await;
+    let remover = open(sim, node(0, 1)).await;
+    sees(sim, &remover, "unrelated", "data").await;
+    remover.write("unrelated", Effect::Delete).await.unwrap();
+    remover.session.close().await.unwrap();
+    sim.sleep(ms(1000)).await;
+    sim.world().destroy_site(SiteId(0));
+    sim.retire(SiteId(0)).await;
     sim.sleep(AGES).await;
-    let sites = sim.world().sites();
-    for site in sites {
-        let client = open(sim, node(site.0, 1)).await;
+    sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
+    assert!(!sim.world().topology.lost.is_empty());
+    (0..3).for_each(|number| sim.world().end_process(node(2, number), Crash::Kill));
+    sim.heal_everything();
+    sim.sleep(SOON).await;
+}
+
+async fn survivors_list_no_files(sim: &Sim) {
+    sim.sleep(AGES).await;
+    for home in [node(1, 1), node(2, 1)] {
+        let client = open(sim, home).await;
         assert_eq!(client.list(&client.session.latest(), "", true).await.unwrap(), []);
         client.flush(AGES).await.unwrap();
     }
@@ -114,50 +132,32 @@ fn a_dropped_rename_stays_dropped_when_a_later_range_is_declared_lost() {
             let view = Some(reader.session.view().await.unwrap()).filter(|_| is_forgotten);
             sim.heal_everything();
             sim.sleep(AGES).await;
-            stop_shipping(sim, |lane| lane.author() == node(0, 0));
-            publish(sim, node(0, 0), "unrelated", "data").await;
-            let remover = open(sim, node(0, 1)).await;
-            sees(sim, &remover, "unrelated", "data").await;
-            remover.write("unrelated", Effect::Delete).await.unwrap();
-            remover.session.close().await.unwrap();
-            sim.sleep(ms(1000)).await;
-            sim.world().destroy_site(SiteId(0));
-            sim.retire(SiteId(0)).await;
-            sim.sleep(AGES).await;
-            sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
-            assert!(!sim.world().topology.lost.is_empty());
-            (0..3).for_each(|number| sim.world().end_process(node(2, number), Crash::Kill));
-            sim.heal_everything();
-            sim.sleep(SOON).await;
+            lose_the_rest_of_its_lane(sim).await;
             drop(view);
-            list_no_files(sim).await;
+            survivors_list_no_files(sim).await;
         });
     }
 }
 
 #[test]
 fn a_dropped_rename_stays_dropped_when_the_batch_that_did_not_clear_it_is_declared_lost() {
-    case(&[BRIEF, BRIEF], async |sim| {
+    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
         publish(sim, node(0, 1), "f", "").await;
         overtake_a_rename(sim, false, async || ()).await;
-        let empty = Rc::new(RefCell::new(None));
-        let noted = empty.clone();
         sim.heal_everything();
-        let listening = sim.world().lose(move |from, _, message| {
-            if let (Message::Copy { run, .. }, true) = (message, from == node(0, 0)) {
-                for batch in run.verify().iter().filter(|it| it.outline().decode().unwrap().chunks.is_empty())
-                {
-                    let range = batch.header.start..batch.header.end();
-                    noted.replace(Some(Lost { lane: run.lane, range, time: Lost::NEVER_SHOWN }));
-                }
-            }
-            false
+        let follows =
+            |run: &Run| run.verify().iter().any(|it| it.outline().decode().unwrap().chunks.is_empty());
+        // The rename is shipped by itself.
+        let uncopied =
+            sim.world().lose(move |_, _, it| matches!(it, Message::Copy { run, .. } if follows(run)));
+        sim.world().lose(move |_, _, it| {
+            matches!(it, Message::Shipped { run, .. } if run.lane.author() == node(0, 0) && follows(run))
         });
-        sim.sleep(AGES * 2).await;
-        sim.world().heal([listening]);
-        sim.reconfigure(|topology| topology.lost.push(empty.take().expect("a batch follows the rename")))
-            .await;
-        list_no_files(sim).await;
+        sim.sleep(ms(1000)).await;
+        sim.world().heal([uncopied]);
+        sim.sleep(AGES).await;
+        lose_the_rest_of_its_lane(sim).await;
+        survivors_list_no_files(sim).await;
     });
 }
 
