@@ -17,7 +17,9 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - After most of a site restarts with nodes absent, a look-up in a mount can miss a closed, unpublished write whose two disks are both absent.
 - A site of two that grows while cut off from the others can [serve a stale view](bugs/a_grown_site_does_not_trust_an_emptied_newcomer.md) after three more faults.
 - At a vouched site, a lock's next holder can miss a write that an unchecked revocation hides, and that shows once it is undone.
-- `ftruncate` can cut another mount's rewrite that is not yet closed, or that comes from another site.
+- An appender's `ftruncate(0)` can cut another mount's rewrite that is not yet closed, or that comes from another site.
+- `chmod` of a file that its mount has open for writing is only queued, and can beat another mount's later one.
+- A synced append just after another mount's synced `O_TRUNC` was missing, once. Their clocks may have put it first.
 - A directory's rename can raise `ExpiredError` though it took effect, if most of its site loses power meanwhile. It was seen once.
 - Nodes of a new or restarted site log "a record names bytes that no holder has", with no file unreadable.
 - A dropped rename can get in if the very next batch of its lane is declared lost and the cutter changes, before the floor has passed it.
@@ -63,7 +65,9 @@ in [bugs](bugs). These are left:
 | 303107 at `d43f68d` | After restores, flushes fail while one node is paused. Not traced. |
 | 303392 at `d43f68d` | A read of a session's own writes times out at a full site. Not traced. |
 | 900464 at `676e4f1` | After several faults of whole sites, a read times out on a block that its holders lack. Why they lack it is not traced. |
-| 1000702376 at `e0f3c3e` | A read times out. Not traced. |
+| 1000702376 at `1ecec54` | A read times out after flipped bits and faults of links. Not traced. |
+| 1000501534 at `89d1606` | With one stream between two sites 8 s slow, one site's flushes take 6 s or time out. Not traced. |
+| 2012726, 2013420 at `e1157bb` | [Mistakes of the simulation](simulation.md#seeds-of-070). |
 
 A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it needs to.
 
