@@ -159,7 +159,7 @@ fn is_gone(record: &Record, version: &Version, shortened: Option<OrderKey>) -> b
     Some(record.key) < shortened
         || version.has_ended(record.key)
         || record.to_file.is_some_and(|born| version.has_ended(born))
-        || version.emptied.iter().any(|(key, seen)| record.key < *key && record.is_among(seen))
+        || version.emptied.iter().any(|emptying| emptying.takes(record))
 }
 
 /// Whether the bar, or the floor that has pruned the table, has a new record that supersedes the last gains. If none
