@@ -9,7 +9,7 @@ use std::ops::Range;
 use plait_model::change::Verb;
 use plait_model::late::{Departure, Fate, Writes};
 use plait_model::tenure::NEVER;
-use plait_model::{Change, Cut, Moved, OrderKey, Piece, Position, Time, codec};
+use plait_model::{Change, Moved, OrderKey, Piece, Position, Time, codec};
 use rustc_hash::FxHashMap;
 
 use crate::error::Result;
@@ -17,8 +17,9 @@ use crate::fold::{self, Mask};
 use crate::history::Reader;
 use crate::key;
 use crate::reclaim::Pruned;
-use crate::record::{self, Record};
+use crate::record::{self, Record, Records, Sight};
 use crate::table::{Cursor, Rows, Table};
+use crate::undoing::Sequel;
 
 /// A record that is not in the table yet.
 pub struct Incoming<'a> {
@@ -111,22 +112,24 @@ impl Rename {
             }
     }
 
-    /// Whether writes that it leaves may be dead by `floor`. What supersedes them is pruned only under another such record.
-    fn is_overtaken(&self, table: &dyn Table, name: &[u8], floor: &Cut) -> Result<bool> {
-        let mut cursor = Cursor::name(table, name)?;
-        while let Some((row, value)) = cursor.row() {
-            if key::is_record(row) {
-                let (key, position) = key::parse_record(row)?;
-                if key <= self.began {
-                    break;
-                } else if matches!(record::verb(value), Some(Verb::Put | Verb::Delete | Verb::MovedAway))
-                    && floor.contains(position)
-                    && Record::decode(key, position, value).is_some_and(|end| self.is_overtaken_by(&end))
-                {
+    /// Whether writes that it leaves may have been pruned. What supersedes them is pruned only under another such record.
+    /// A record that is lost, or a rename that is undone, has superseded nothing.
+    fn is_overtaken(&self, table: &dyn Table, name: &[u8], pruned: &Pruned) -> Result<bool> {
+        if self.mask.highest().is_none() {
+            return Ok(false);
+        }
+        let (view, lost) = (&pruned.by().floor.clone().into(), &pruned.lost());
+        let (mut cursor, mut sequel) = (Cursor::name(table, name)?, Sequel::default());
+        let mut records = Records::new(&mut cursor, name, Sight { view, lost })?;
+        while let Some(row) = records.peek()?.filter(|(key, _)| *key > self.began) {
+            if let Some(record) = records.take(row)?
+                && !record.freight_lost.is_some_and(|declared| sequel.lets_undo(declared))
+            {
+                if self.is_overtaken_by(&record) {
                     return Ok(true);
                 }
+                sequel.pass(&record);
             }
-            cursor.advance()?;
         }
         Ok(false)
     }
@@ -268,7 +271,7 @@ impl Finder<'_> {
             }
             if number < new && was_written {
                 self.keep_stored(name, &rename)?;
-                if rename.is_overtaken(self.table, name, &self.pruned.by().floor)? {
+                if rename.is_overtaken(self.table, name, self.pruned)? {
                     self.pruned.note_unmet(self.rows, rename.position);
                 }
             }

@@ -16,18 +16,25 @@ use crate::table::{Cursor, Rows, Table};
 /// The key of the row that says by what the table has been pruned. It sorts before all others.
 pub const PRUNED_BY: &[u8] = &[0, 0];
 
-/// Ends that row. Releases before 0.6.0 lack it, and some of them pruned what a put with lost bytes had replaced.
+/// A part of that row. Releases before 0.6.0 lack it, and some of them pruned what a put with lost bytes had replaced.
 const RULES: u8 = 1;
 
-/// By what a table has been pruned, and so which views it can no longer answer at; and how many ranges had been
-/// declared lost by then; and where the [unmet](key::UNMET) renames are.
+/// By what a table has been pruned, and so which views it can no longer answer at.
 #[derive(Default)]
-pub struct Pruned(RwLock<(Arc<Retained>, Weak<Cut>)>, AtomicUsize, RwLock<Vec<Position>>);
+pub struct Pruned {
+    by: RwLock<(Arc<Retained>, Weak<Cut>)>,
+    /// How many ranges had been declared lost by then.
+    losses: AtomicUsize,
+    /// Which ones. A table from before 0.8.0 learns that from the first check.
+    lost: RwLock<Vec<Lost>>,
+    /// Where the [unmet](key::UNMET) renames are.
+    unmet: RwLock<Vec<Position>>,
+}
 
 impl Pruned {
     pub fn of(table: &dyn Table) -> Result<Self> {
         let scan = table.scan(PRUNED_BY, &key::past(PRUNED_BY), None)?;
-        let decode = |(_, value)| {
+        let unlisted = |(_, value)| {
             // Tables of 0.3.0 lack the count too. By earlier rules, no loss counts as known.
             let what = "floor of the index";
             let earlier = || codec::decode(value, what).map(|(retained, _): (_, usize)| retained);
@@ -35,34 +42,50 @@ impl Pruned {
                 .map(|(retained, losses, _): (_, _, u8)| (retained, losses))
                 .or_else(|_| earlier().or_else(|_| codec::decode(value, what)).map(|retained| (retained, 0)))
         };
-        let (retained, losses) = scan.row().map(decode).transpose()?.unwrap_or_default();
+        let decode = |row @ (_, value)| {
+            codec::decode(value, "floor of the index")
+                .map(|(retained, losses, _, lost): (_, _, u8, _)| ((retained, losses), lost))
+                .or_else(|_| unlisted(row).map(|by| (by, Vec::new())))
+        };
+        let ((retained, losses), lost) = scan.row().map(decode).transpose()?.unwrap_or_default();
         let (mut cursor, mut unmet) = (Cursor::range(table, key::UNMET, key::past(key::UNMET))?, Vec::new());
         while let Some((row, _)) = cursor.row() {
             unmet.push(key::parse_record(row)?.1);
             cursor.advance()?;
         }
-        Ok(Self(RwLock::new((retained, Weak::new())), AtomicUsize::new(losses), RwLock::new(unmet)))
+        let by = RwLock::new((retained, Weak::new()));
+        Ok(Self { by, losses: AtomicUsize::new(losses), lost: lost.into(), unmet: unmet.into() })
     }
 
     /// The value for [`PRUNED_BY`].
     pub fn row(retained: &Retained, lost: &[Lost]) -> Vec<u8> {
-        codec::encode(&(retained, lost.len(), RULES))
+        codec::encode(&(retained, lost.len(), RULES, lost))
     }
 
     pub fn by(&self) -> Arc<Retained> {
-        self.0.read().0.clone()
+        self.by.read().0.clone()
+    }
+
+    pub fn lost(&self) -> Vec<Lost> {
+        self.lost.read().clone()
     }
 
     /// Must come before the rows go.
     pub fn raise(&self, retained: &Arc<Retained>, lost: &[Lost]) {
-        self.1.store(lost.len(), SeqCst);
-        *self.0.write() = (retained.clone(), Weak::new());
+        *self.lost.write() = lost.into();
+        self.losses.store(lost.len(), SeqCst);
+        *self.by.write() = (retained.clone(), Weak::new());
     }
 
     /// A range that is declared lost afterwards may have had the records that superseded the pruned ones.
     pub fn check_losses(&self, lost: &[Lost]) -> Result<()> {
-        let mut later = lost.iter().skip(self.1.load(SeqCst));
-        if later.any(|it| it.range.start < self.0.read().0.floor.upto(it.lane)) {
+        let losses = self.losses.load(SeqCst);
+        if (1..=lost.len()).contains(&losses) && self.lost.read().len() < losses {
+            let known = &mut *self.lost.write();
+            known.extend_from_slice(&lost[known.len().min(losses)..losses]);
+        }
+        let mut later = lost.iter().skip(losses);
+        if later.any(|it| it.range.start < self.by.read().0.floor.upto(it.lane)) {
             Err(Error::Revived)
         } else {
             Ok(())
@@ -73,12 +96,12 @@ impl Pruned {
         let mut row = key::UNMET.to_vec();
         key::push_record(&mut row, OrderKey::default(), rename);
         rows.push(&row, &[&[record::NO_CHANGE]]);
-        self.2.write().push(rename);
+        self.unmet.write().push(rename);
     }
 
     /// Fails if a loss or a rename in `sight` may need pruned records. A rename that is given up is never in sight.
     pub fn check_revived(&self, sight: Sight) -> Result<()> {
-        if self.2.read().iter().any(|&rename| sight.has(rename)) {
+        if self.unmet.read().iter().any(|&rename| sight.has(rename)) {
             return Err(Error::Revived);
         }
         self.check_losses(sight.lost)
@@ -86,12 +109,12 @@ impl Pruned {
 
     /// Must come after the rows are read. The last cut to cover the floor is remembered.
     pub fn check(&self, view: &View, asks: &[Ask]) -> Result<()> {
-        if self.0.read().1.as_ptr() == Arc::as_ptr(&view.cut) {
+        if self.by.read().1.as_ptr() == Arc::as_ptr(&view.cut) {
             return Ok(());
         }
         let retained = self.by();
         if view.cut.covers(&retained.floor) {
-            let (latest, covering) = &mut *self.0.write();
+            let (latest, covering) = &mut *self.by.write();
             if Arc::ptr_eq(latest, &retained) {
                 *covering = Arc::downgrade(&view.cut);
             }
@@ -126,6 +149,10 @@ mod tests {
             Pruned::of(&MemoryTable::holding(rows)).unwrap()
         };
         assert!(opened(&Pruned::row(&retained, &lost)).check_losses(&lost).is_ok());
+        assert_eq!(opened(&Pruned::row(&retained, &lost)).lost(), lost);
+        let unlisted = opened(&codec::encode(&(&retained, lost.len(), RULES)));
+        assert!(unlisted.check_losses(&lost).is_ok());
+        assert_eq!(unlisted.lost(), lost);
         for earlier in [codec::encode(&(&retained, lost.len())), codec::encode(&retained)] {
             assert!(opened(&earlier).check_losses(&[]).is_ok());
             assert!(matches!(opened(&earlier).check_losses(&lost).unwrap_err(), Error::Revived));

@@ -158,6 +158,17 @@ fn only_a_rename_that_comes_after_its_file_was_pruned_asks_for_a_rebuild() {
 }
 
 #[test]
+fn a_departure_that_takes_nothing_asks_for_no_rebuild() {
+    let mut script = Script::new(Replica::in_memory());
+    script.write(0, 1, "f", append(100, 4));
+    script.write(0, 2, "f", append(200, 4).to_file(BORN));
+    script.write(0, 3, "f", Change::Delete);
+    assert_eq!(ids(&script, &retained(&script.cut, &[])), [0; 0]);
+    script.write(0, 4, "f", Change::Departed(Departure { is_last: true, ..Departure::default() }.into()));
+    assert!(!is_revived(&script, &script.cut));
+}
+
+#[test]
 fn a_write_is_carried_only_if_the_rename_of_its_file_took_it() {
     let mut script = Script::new(Replica::in_memory());
     let fate = |script: &Script, born, write| match script

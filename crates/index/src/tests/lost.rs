@@ -11,7 +11,7 @@ use plait_model::{Change, LaneId, OrderKey, Piece, limits};
 
 use super::reclaim::retained;
 use super::rig::*;
-use crate::Replica;
+use crate::{Error, Replica};
 
 fn script() -> Script {
     Script::new(Replica::in_memory())
@@ -188,14 +188,19 @@ fn a_long_rename_of_lost_bytes_spares_its_target() {
     }
 }
 
-/// Renames "f" to `to` as a session would that knows of these losses.
-fn rename(s: &mut Script, time: u64, to: &str, lost: &[Lost]) {
+/// How a session that knows of these losses takes "f" from its path, and the pieces that it takes.
+fn departure(s: &Script, lost: &[Lost]) -> (Change, Vec<Piece>) {
     let file = Asker { lost, ..s.now() }.file("f", Detail::Layout).0.unwrap();
     let (began, opening) = (file.stat.lineage.born.unwrap(), file.stat.lineage.opening().unwrap());
     let departure = Departure { moved: file.moved, began, opening, is_last: true }.into();
     let freight = Freight::of(&file.pieces, lost.len() as u32).into();
-    s.write(0, time, to, put(file.pieces));
-    s.write(0, time, "f", Change::DepartedWith { departure, freight });
+    (Change::DepartedWith { departure, freight }, file.pieces)
+}
+
+fn rename(s: &mut Script, time: u64, to: &str, lost: &[Lost]) {
+    let (departure, pieces) = departure(s, lost);
+    s.write(0, time, to, put(pieces));
+    s.write(0, time, "f", departure);
 }
 
 /// Block 100 of "f" is followed by a change with block 200, and a rename to "g" at time 3.
@@ -229,6 +234,36 @@ fn a_rename_of_lost_bytes_leaves_the_file_where_it_was() {
         rename(&mut s, 6, "h", &lost);
         let asker = Asker { lost: &lost, ..s.now() };
         assert_eq!((asker.blocks("f"), asker.blocks("h").unwrap()), (None, vec![100, 300, 400]));
+    }
+}
+
+#[test]
+fn only_a_late_rename_of_a_restored_file_asks_for_a_rebuild() {
+    let endings: [fn(&mut Script); 3] = [
+        |s| _ = s.write(2, 20, "f", Change::Delete),
+        |s| _ = s.write(2, 20, "f", put(vec![data(400, 4)])),
+        |s| {
+            for time in [20, 22] {
+                s.write(3, time, "f", append(200, 4));
+                let departure = departure(s, &[]).0;
+                s.write(time, time + 1, "f", departure);
+            }
+        },
+    ];
+    let lost = [Lost { lane: LaneId(2), range: 0..1, time: 29 }, Lost { time: 29, ..loss_of(200) }];
+    for (end, is_late) in endings.into_iter().flat_map(|end| [(end, false), (end, true)]) {
+        let mut s = script();
+        (1..10).for_each(|time| _ = s.write(0, time, "f", put(vec![data(100, 4)])));
+        s.write(0, 10, "f", append(300, 4).to_file(key(9, 0)));
+        end(&mut s);
+        let (departure, pieces) = departure(&s, &lost);
+        assert_eq!(pieces, [data(100, 4), data(300, 4)]);
+        is_late.then(|| s.write(4, 30, "f", Change::Delete));
+        kept(&s, &[], &lost);
+        s.replica = s.replica.checkpoint_copy();
+        s.write(5, 31, "f", departure);
+        let answer = s.replica.answer(&s.now().view, None, &lost, &[]);
+        assert_eq!(matches!(answer, Err(Error::Revived)), is_late);
     }
 }
 

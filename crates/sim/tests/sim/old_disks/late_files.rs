@@ -25,13 +25,16 @@ async fn forget_a_rename(sim: &Sim) -> Vec<(NodeId, Disk)> {
     after
 }
 
-/// Requires that both sites show the rename, and a late file of this size.
+/// Requires that both sites show the rename, and the same late file of this size.
 async fn all_show(sim: &Sim, size: usize) {
+    let mut listings = Vec::new();
     for home in [HOME, OTHER] {
         let reader = open(sim, home).await;
         let files = reader.list(&reader.session.latest(), "", true).await.unwrap();
         assert_eq!(files.iter().map(|file| file.size).collect::<Vec<_>>(), [size as u64, 0]);
+        listings.push(files);
     }
+    assert_eq!(listings[0], listings[1]);
 }
 
 #[test]
