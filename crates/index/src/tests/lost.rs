@@ -139,20 +139,39 @@ fn a_resent_operation_has_the_bytes_of_the_copy_that_is_left() {
     }
 }
 
-#[test]
-fn a_lost_part_of_a_long_rename_is_neither_zeros_nor_part_of_another_file() {
-    let (mut s, born, first) = (script(), OrderKey { time: 2, session: 7 }, limits::PIECES as u64 - 1);
-    s.write(0, 1, "f", put(vec![data(100, 4)]));
-    let beginning = (0..first).map(|at| data(1000 + 2 * at, 1)).chain([Piece::Zeros(8)]).collect();
+/// Where the first part of a long rename ends.
+const FIRST_PART: u64 = limits::PIECES as u64 - 1;
+
+/// A rename to "f" in three parts, of which the later two have the blocks 200 and 300.
+fn long_rename(has_target: bool, to_file: fn(Change, OrderKey) -> Change) -> Script {
+    let (mut s, born) = (script(), key(2, 7));
+    has_target.then(|| s.write(0, 1, "f", put(vec![data(100, 4)])));
+    let beginning = (0..FIRST_PART).map(|at| data(1000 + 2 * at, 1)).chain([Piece::Zeros(8)]).collect();
     s.try_write(0, born, "f", &put(beginning)).unwrap();
     for (part, id) in [(1, 200), (2, 300)] {
-        let write = Change::WriteAt { offset: first + 4 * (part - 1), pieces: vec![data(id, 4)] };
-        s.try_write(0, OrderKey { session: 7 + part, ..born }, "f", &write.to_file(born)).unwrap();
+        let write = to_file(write_at(FIRST_PART + 4 * (part - 1), id), born);
+        s.try_write(0, key(2, 7 + part), "f", &write).unwrap();
     }
-    assert_eq!(pieces(&s.now(), first), [data(200, 4), data(300, 4)]);
+    s
+}
+
+#[test]
+#[should_panic(expected = "the target is replaced")]
+fn a_long_rename_with_a_lost_record_spares_its_target() {
+    let (s, lost) = (long_rename(true, Change::to_file), [Lost { lane: LaneId(0), range: 2..3, time: 3 }]);
+    let file = Asker { lost: &lost, ..s.now() }.file("f", Detail::Stat).0.unwrap();
+    assert_eq!(file.stat.size, 4, "the target is replaced");
+}
+
+#[test]
+fn a_lost_part_of_a_long_rename_is_neither_zeros_nor_part_of_another_file() {
+    let s = long_rename(true, Change::to_file);
+    assert_eq!(pieces(&s.now(), FIRST_PART), [data(200, 4), data(300, 4)]);
 
     let lost = [Lost { lane: LaneId(0), range: 2..3, time: 0 }];
-    let [missing, last] = pieces(&Asker { lost: &lost, ..s.now() }, first)[..] else { panic!("two pieces") };
+    let [missing, last] = pieces(&Asker { lost: &lost, ..s.now() }, FIRST_PART)[..] else {
+        panic!("two pieces")
+    };
     assert_eq!(missing.block().map(|it| (it.lane, it.offset, missing.size())), Some((LaneId(0), 2, 4)));
     assert_eq!(last, data(300, 4));
 
@@ -162,19 +181,7 @@ fn a_lost_part_of_a_long_rename_is_neither_zeros_nor_part_of_another_file() {
 
 #[test]
 fn a_long_rename_of_lost_bytes_spares_its_target() {
-    let (born, first) = (key(2, 7), limits::PIECES as u64 - 1);
-    let renamed = |has_target: bool, to_file: fn(Change, OrderKey) -> Change| {
-        let mut s = script();
-        has_target.then(|| s.write(0, 1, "f", put(vec![data(100, 4)])));
-        let beginning = (0..first).map(|at| data(1000 + at, 1)).chain([Piece::Zeros(8)]).collect();
-        s.try_write(0, born, "f", &put(beginning)).unwrap();
-        for (part, id) in [(1, 200), (2, 300)] {
-            let write = to_file(write_at(first + 4 * (part - 1), id), born);
-            s.try_write(0, key(2, 7 + part), "f", &write).unwrap();
-        }
-        s
-    };
-    let s = renamed(true, Change::to_file);
+    let s = long_rename(true, Change::to_file);
     for lost in [1000, 300] {
         let asker = Asker { lost: &[loss_of(lost)], ..s.now() };
         assert_eq!(asker.file("f", Detail::Stat).0.unwrap().stat.size, 4);
@@ -183,8 +190,11 @@ fn a_long_rename_of_lost_bytes_spares_its_target() {
     assert!(kept(&s, &[300], &[]).contains(&100) && !kept(&s, &[], &[]).contains(&100));
 
     // It yields to no empty path. Nor may the parts that 0.4.0 wrote, which name no put, land in the target.
-    for s in [renamed(false, Change::to_file), renamed(true, |change, _| change)] {
-        assert_eq!(pieces(&Asker { lost: &[loss_of(300)], ..s.now() }, first), [data(200, 4), data(300, 4)]);
+    for s in [long_rename(false, Change::to_file), long_rename(true, |change, _| change)] {
+        assert_eq!(
+            pieces(&Asker { lost: &[loss_of(300)], ..s.now() }, FIRST_PART),
+            [data(200, 4), data(300, 4)]
+        );
     }
 }
 

@@ -108,3 +108,20 @@ fn a_lost_append_that_was_filled_in_outlasts_the_upgrade() {
     let blocks = Asker { lost: &lost(0), ..s.now() }.blocks("f").unwrap();
     assert_eq!(blocks, [100, 400, 300], "the repair has overwritten a later append");
 }
+
+/// What an append by path makes of a repaired file. Every release writes these same records.
+fn repaired_and_appended() -> Vec<u64> {
+    let changes = [emptying().to_file(HOLLOW), append(300, 4).to_file(HOLLOW), append(400, 4)];
+    after(&changes.map(|change| (SURVIVOR, change)), &lost(0))
+}
+
+#[test]
+fn an_append_by_path_keeps_a_repair() {
+    assert_eq!(repaired_and_appended(), [300, 400]);
+}
+
+#[test]
+#[should_panic(expected = "the bytes under the append have changed")]
+fn an_upgrade_keeps_what_0_7_0_showed_after_an_early_loss() {
+    assert_eq!(repaired_and_appended(), [100, 400], "the bytes under the append have changed");
+}
