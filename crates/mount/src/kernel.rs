@@ -489,7 +489,7 @@ impl Filesystem for Kernel {
         let file = self.files.get(fh);
         serve!(self, request, reply, |_volume| {
             let file = file?;
-            file.telling(file.sync().await)
+            file.telling(file.fsync().await)
         });
     }
 

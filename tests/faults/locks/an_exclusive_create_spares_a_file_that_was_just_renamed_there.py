@@ -1,4 +1,3 @@
-# xfail sometimes
 """One mount saves a result with `mv tmp x` while another makes a default with O_EXCL, link or RENAME_NOREPLACE. No fault.
 
 In either order the result is what stays. With `control`, both use one mount."""

@@ -3,13 +3,14 @@
 //! That lasts until the file is removed or started over, or else until it is closed, a program has had the error, and
 //! the site has room. Meanwhile a program that has had the error may still make room.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::sync::Arc;
 
 use fuser::Errno;
 use plait_client::{Error, Path};
 use plait_model::OrderKey;
+use plait_model::late::Fate;
 
 use super::{OpenFile, State, Volume};
 use crate::backlog::{Edit, Op, Seq, Witness};
@@ -31,6 +32,10 @@ pub struct Loss {
 #[derive(Default)]
 pub struct Fence {
     losses: BTreeMap<Path, Loss>,
+    /// Those of them whose files someone else has renamed. They live on without their writes.
+    moved: BTreeSet<Path>,
+    /// By inode, the losses that no call on that file has reported. They outlast the fence, for its next `fsync`.
+    unreported: BTreeMap<u64, Loss>,
     /// The operations after this one may make room.
     clearing_after: Option<Seq>,
 }
@@ -49,6 +54,8 @@ pub enum Intent<'a> {
 impl Fence {
     pub fn raise(&mut self, path: &Path, loss: Loss) {
         if !self.losses.contains_key(path) {
+            self.moved.remove(path);
+            self.unreported.insert(loss.ino, loss.clone());
             self.losses.insert(path.clone(), loss);
             self.clearing_after = None;
         }
@@ -57,6 +64,19 @@ impl Fence {
     /// A program has had the error of this file.
     pub fn tell(&mut self, ino: u64) {
         self.losses.values_mut().filter(|loss| loss.ino == ino).for_each(|loss| loss.is_told = true);
+        self.unreported.remove(&ino);
+    }
+
+    /// Whether no program has had the error, and the file has another name by now.
+    fn is_astray(&self, path: &Path) -> bool {
+        self.moved.contains(path) && self.losses.get(path).is_some_and(|loss| !loss.is_told)
+    }
+
+    /// The file has been removed or started over.
+    fn forget(&mut self, path: &Path) {
+        if let Some(loss) = self.losses.remove(path) {
+            self.unreported.remove(&loss.ino);
+        }
     }
 
     /// The error of an operation that may not be sent.
@@ -84,8 +104,11 @@ impl Volume {
                 (Some(path), lacks_files || self.stat(path).await?.is_some_and(|found| found.size > 0))
             }
         };
-        let is_own = |path: &Path| own.is_some_and(|own| path == own || path.below(own).is_some());
         let State { fence, backlog, .. } = &mut *self.state.lock();
+        let is_there = |path: &&Path| own.is_some_and(|own| *path == own || path.below(own).is_some());
+        let ended: BTreeSet<_> =
+            fence.losses.keys().filter(is_there).filter(|path| !fence.is_astray(path)).cloned().collect();
+        let is_own = |path: &Path| ended.contains(path);
         let mut others = fence.losses.iter().filter(|(path, _)| !is_own(path));
         if let Some((path, loss)) = others.clone().next() {
             // To remove what is empty makes no room, and is how some programs say that they are done.
@@ -101,7 +124,7 @@ impl Volume {
             }
             fence.clearing_after.get_or_insert(backlog.last());
         }
-        fence.losses.retain(|path, _| !is_own(path));
+        ended.iter().for_each(|path| fence.forget(path));
         Ok(())
     }
 
@@ -134,9 +157,11 @@ impl Volume {
             return;
         }
         let path = self.path_in(parent, name);
-        let is_lost = |path: &Path| self.state.lock().fence.losses.contains_key(path);
+        // One that had a name may be missing because it was renamed.
+        let may_end = |loss: &Loss| loss.born.is_none() || loss.is_told;
+        let is_lost = |path: &Path| self.state.lock().fence.losses.get(path).is_some_and(may_end);
         if let Some(path) = path.filter(|path| is_lost(path) && unlinks()) {
-            self.state.lock().fence.losses.remove(&path);
+            self.state.lock().fence.forget(&path);
         }
     }
 
@@ -154,7 +179,11 @@ impl Volume {
         let bytes_left = quota.and_then(|(quota, has)| Some(quota.bytes?.saturating_sub(has.bytes)));
         let mut is_hopeless = false;
         for ((path, loss), found) in losses.iter().zip(found) {
-            let is_gone = loss.born.is_some() && found.is_none_or(|now| now.lineage.opening() > loss.born);
+            let is_gone =
+                match loss.born.filter(|_| found.is_none_or(|now| now.lineage.opening() > loss.born)) {
+                    Some(born) => !self.has_moved(path, born).await?,
+                    None => false,
+                };
             let holds_refusal = |inode: &mut Inode| inode.writers > 0 && inode.refused.is_some();
             let is_open = self.state.lock().inodes.get(loss.ino).is_ok_and(holds_refusal);
             if !is_gone {
@@ -164,11 +193,21 @@ impl Volume {
                     || bytes_left.is_some_and(|left| left < loss.len as u64)
                     || self.session.try_room(loss.len).await.is_err();
             }
-            if is_gone || !is_hopeless {
+            if is_gone {
+                self.state.lock().fence.forget(path);
+            } else if !is_hopeless {
                 self.state.lock().fence.losses.remove(path);
             }
         }
         Ok(lacks_files)
+    }
+
+    /// Whether a rename has taken the file that began at `born`, which has lost a write.
+    async fn has_moved(&self, path: &Path, born: OrderKey) -> Result<bool> {
+        if self.session.fate(path, born, Some(born)).await.map_err(errno)? != Fate::Stays {
+            self.state.lock().fence.moved.insert(path.clone());
+        }
+        Ok(self.state.lock().fence.moved.contains(path))
     }
 }
 
@@ -176,6 +215,21 @@ impl OpenFile {
     /// Comes before a `write`.
     pub async fn admit(&self) -> Result<()> {
         self.volume.admit_to(self.ino, |_| Intent::Change).await
+    }
+
+    /// Like [`Self::sync`], but also fails for a write that the file lost before it was opened.
+    pub async fn fsync(&self) -> Result<()> {
+        self.sync().await?;
+        if self.volume.state.lock().fence.losses.values().any(|loss| !loss.is_told) {
+            self.volume.review_losses().await?;
+        }
+        let State { inodes, fence, .. } = &mut *self.volume.state.lock();
+        let inode = inodes.get(self.ino)?;
+        let is_its_own = |loss: &&Loss| loss.born.is_none() || loss.born == inode.stat.lineage.opening();
+        let own = fence.unreported.get(&self.ino).filter(is_its_own);
+        // Any file may be the one that was renamed.
+        let astray = fence.losses.iter().find(|(path, _)| fence.is_astray(path)).map(|(_, loss)| loss);
+        own.or(astray).map_or(Ok(()), |loss| Err(loss.errno))
     }
 
     /// A write that fails since someone else has ended the file fails its `close` and the mount's end too.

@@ -136,6 +136,20 @@ impl Volume {
         let _paths = self.paths.read().await;
         let path = self.vacancy(parent, name).await?;
         let claim = if flags.contains(OFlags::EXCL) { Some(self.claim(&path).await?) } else { None };
+        let (node, file) = self.begin_file(&path, mode, flags)?;
+        // Its first operation goes to whatever has the path, so what is put there after this call must sort above it.
+        if let Some(claim) = claim {
+            self.keep_claim(claim, path, node.ino, file.written()?);
+            self.stamped(file.written()?).await;
+        } else {
+            self.announce_file(node.ino)
+                .await
+                .inspect_err(|_| self.state.lock().inodes.forget(node.ino, 1))?;
+        }
+        Ok((node, file))
+    }
+
+    fn begin_file(self: &Arc<Self>, path: &Path, mode: u16, flags: OFlags) -> Result<(Node, OpenFile)> {
         let edits = if flags.intersects(OFlags::EXCL | OFlags::TRUNC) {
             vec![Edit::Put(Attrs { mode: Some(mode), ..Attrs::default() }, Vec::new())]
         } else {
@@ -148,17 +162,14 @@ impl Volume {
         };
         let state = &mut *self.state.lock();
         ensure(!state.closed, Errno::EIO)?;
-        let mut stat = state.cache.predict(&path, &edits[0]).stat.ok_or(Errno::EIO)?;
+        let mut stat = state.cache.predict(path, &edits[0]).stat.ok_or(Errno::EIO)?;
         stat.mode = mode;
         let node = Self::adopt(state, stat);
         for (edit, born) in edits.into_iter().zip([None, UNSTAMPED]) {
-            self.queue(state, &path, born, Witness::File(node.ino), edit)?;
+            self.queue(state, path, born, Witness::File(node.ino), edit)?;
         }
         if access_of(flags) != AccessFlags::W_OK {
             state.pages.entry(node.ino).or_default();
-        }
-        if let Some(claim) = claim {
-            self.keep_claim(claim, path, node.ino, state.backlog.last());
         }
         state.inodes.get(node.ino)?.is_new = true;
         // Creating is a write, for which `close` waits.
@@ -222,6 +233,10 @@ impl Volume {
             } else {
                 inode.edit_nameless(Edit::Rewrite, self.scratch.as_ref())?;
             }
+        }
+        if truncates {
+            // As in `create`.
+            self.announce_file(ino).await?;
         }
         Ok(file)
     }
