@@ -1,19 +1,26 @@
-# A crashed node's unacknowledged delete voids what was flushed since
+# A crashed node's unacknowledged delete voided what was flushed since
 
-**Open.** **Found by** an independent test's reading of the code, and shown in the simulator.
+**Found by** an independent test's reading of the code, and shown in the simulator.
 
-**How it shows.** A node crashes with the only copy of a delete. Others go on appending to that file through open files, and flush. When the node returns, long after the retention window,
-the delete shows, and the appends are void. By reading, a put does the same.
+**How it showed.** A node crashed with the only copy of a delete. Others went on appending to that file through open files, and flushed. When the node returned, the delete showed, and the appends were void.
 
-**Cause.** The delete sorts below the appends, like one from across a partition. That it was never acknowledged is recorded nowhere.
+**Cause.** The delete sorts below the appends, like one from across a partition. That it was never acknowledged was recorded nowhere, and one copy looks the same when the partner's disk has been lost.
 
-**Why it is open.** A rename can be [given up](a_hung_machines_rename_brings_back_no_freed_write.md) because a later batch clears each one that is acknowledged. A put or delete has no such batch, and one copy looks
-the same when the partner's disk has been lost. So giving it up could drop an acknowledged write. Clearing every put and delete would double their syncs.
-The first of two designs was ruled out by argument, and the second was built:
+**Fix.** Each node asks the author of each new lane of its site how far that is written. Every later batch is made while the asking process runs, so that process knows whether its node ever had a copy.
+A node that starts with batches of its own beyond its cut first asks all nodes of the other machines, and stands still meanwhile. What they all rule out was never sealed, and it truncates that. If one cannot tell,
+the batches stay. Being a [witness](../witnesses.md) would not do as proof: a doubt also ends on an operator's word, or when the author answers from an empty disk.
 
-| Design | Outcome |
-| --- | --- |
-| Keep such appends in a [late file](../late-files.md) | Unsafe. They may have been deleted and freed before the late delete comes. One crash would then leave an unreadable file at some replicas, and fail flushes. |
-| A starting node discards the end of its old lanes that no other node has | It worked, but is not merged. Each node asks the author of a new lane how far that is written, so it knows of every later batch whether it had a copy. A starting node truncates what all nodes of the other machines rule out. The test below passed, as did one with real processes, and one in which the partner's disk is lost or restored. But its messages change every simulated run, and seed 76 of the fixed seeds then meets [another open bug](an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md). It does not help after a second fault, or with a node that only hung. |
+**Cost.** Such a start takes a round trip more, or 1.5 s if a node is silent and no other says so. Each start costs two messages for each node of the site, and a change of the topology two for each pair. No write costs more.
 
-**Test.** `known_issues::a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since` in the simulator.
+**Still open.** The delete shows as before in these cases:
+
+- Another node of the site has restarted since the delete, or is silent when the node returns.
+- The topology has [changed](a_moved_node_keeps_the_last_copy.md) since the delete, in any way.
+- The node only hung, or the delete's copy was still in a paused partner's socket.
+- The delete came before the others had asked about its lane, just after the node's start.
+- The site has more than 24 nodes. The questions would connect every pair of them.
+
+**Rejected.** Keeping such appends in a [late file](../late-files.md) is unsafe, since they may have been freed before the delete comes. Clearing every put and delete, as is done for
+[renames](a_hung_machines_rename_brings_back_no_freed_write.md), would double their syncs.
+
+**Test.** `old_disks::tails` in the simulator. What is open has `known_issues::an_unacknowledged_delete_spares_what_was_flushed_after_a_second_restart`. The tests of late records now restart a second node, or drop these messages, so that their record stays.

@@ -111,6 +111,11 @@ pub enum Job {
         lane: LaneId,
         range: Range<Offset>,
     },
+    /// Discards the lane's batches from the boundary `from` on, but for thinned ones.
+    Truncate {
+        lane: LaneId,
+        from: Offset,
+    },
     /// Replaces the stored cut, atomically. Each covers the last, so one may stand in for earlier ones.
     SaveCut {
         id: JobId,
@@ -180,6 +185,11 @@ pub enum Outcome {
     },
     /// Answers each [`Job::Release`] with the batches that are no longer held.
     Released {
+        lane: LaneId,
+        ranges: Ranges,
+    },
+    /// Answers each [`Job::Truncate`] likewise.
+    Truncated {
         lane: LaneId,
         ranges: Ranges,
     },

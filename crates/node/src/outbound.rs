@@ -11,6 +11,7 @@ use plait_net::frame::Writer;
 use plait_net::tls;
 use plait_protocol::wire::patcher::Patcher;
 use plait_protocol::wire::peer::{Channel, Message};
+use plait_protocol::wire::tails::Tails;
 use plait_protocol::wire::{self, Opening, Route, lasting};
 use prometheus_client::metrics::counter::Counter;
 use rustc_hash::FxHashMap;
@@ -50,6 +51,25 @@ struct Link {
     queued: Arc<AtomicUsize>,
 }
 
+impl Link {
+    /// Once dropped, it ends when it has sent what is queued.
+    fn open(router: &Arc<Router>, threads: &Threads, to: NodeId, channel: Channel) -> Self {
+        let ((messages, receiver), queued) = (mpsc::unbounded_channel(), Arc::new(AtomicUsize::new(0)));
+        let (way, sent) =
+            (Way::to(to, router), (to.site != router.me.site).then(|| COUNTERS.wan_bytes(to.site)));
+        let queue = Queue { receiver, queued: queued.clone(), sent };
+        threads.spawn_link(to, channel, deliver(router.clone(), to, way.hops.clone(), queue));
+        Self { way, messages, queued }
+    }
+
+    fn send(&self, message: Message) {
+        if self.queued.load(Relaxed) < MOST_QUEUED {
+            self.queued.fetch_add(message.weight(), Relaxed);
+            drop(self.messages.send(message));
+        }
+    }
+}
+
 pub struct Peers {
     router: Arc<Router>,
     links: FxHashMap<(NodeId, Channel), Link>,
@@ -78,20 +98,12 @@ impl Peers {
         if channel == Channel::Bulk && matches!(message, Message::Fetched { .. }) && self.is_crowded(to) {
             return;
         }
-        let link = self.links.entry((to, channel)).or_insert_with(|| {
-            let ((messages, receiver), queued) = (mpsc::unbounded_channel(), Arc::new(AtomicUsize::new(0)));
-            let (way, sent) = (
-                Way::to(to, &self.router),
-                (to.site != self.router.me.site).then(|| COUNTERS.wan_bytes(to.site)),
-            );
-            let queue = Queue { receiver, queued: queued.clone(), sent };
-            threads.spawn_link(to, channel, deliver(self.router.clone(), to, way.hops.clone(), queue));
-            Link { way, messages, queued }
-        });
-        if link.queued.load(Relaxed) < MOST_QUEUED {
-            link.queued.fetch_add(message.weight(), Relaxed);
-            drop(link.messages.send(message));
+        let open = || Link::open(&self.router, threads, to, channel);
+        // After a machine's reset, the link may lead to its dead process for longer than the new one waits for this.
+        if let Message::Tails(answer @ Tails::Copied { .. }) = &message {
+            open().send(Message::Tails(answer.clone()));
         }
+        self.links.entry((to, channel)).or_insert_with(open).send(message);
     }
 }
 

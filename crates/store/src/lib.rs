@@ -28,6 +28,7 @@ mod scrap;
 mod segment;
 mod space;
 mod stall;
+mod truncate;
 mod upkeep;
 mod verify;
 mod write;
@@ -96,6 +97,7 @@ impl Store {
             }
             Job::Free { id, lanes, permitted } => pack::free::submit(disk, id, lanes, permitted),
             Job::Release { lane, range } => release::submit(disk, lane, range),
+            Job::Truncate { lane, from } => truncate::submit(disk, lane, from),
             Job::Write { batches } => write::submit(disk, batches),
             Job::ReadBlocks { id, blocks } => return read::blocks(disk, id, blocks),
             Job::ReadBatches { id, lane, range, budget } => read::batches(disk, id, lane, range, budget),

@@ -53,6 +53,7 @@ use self::floor::Member;
 use self::home::Home;
 pub use self::home::{Local, Shortcut, Taken, Unfinished};
 pub use self::io::*;
+use self::lane::tails::{Copies, Inquest};
 use self::lane::{holder::Holder, keeper::Keepers, repair::Repairer, shipper::Shipper};
 use self::reclaim::Reclaimer;
 use self::round::relay::Relay;
@@ -74,6 +75,8 @@ pub struct Node {
     keepers: Keepers,
     shipper: Shipper,
     holder: Holder,
+    copies: Copies,
+    inquest: Option<Inquest>,
     repairer: Repairer,
     shards: Shards,
     reclaimer: Reclaimer,
@@ -98,6 +101,8 @@ impl Node {
             keepers,
             shipper: Shipper::default(),
             holder: Holder::default(),
+            copies: Copies::default(),
+            inquest: Inquest::new(&cx),
             repairer: Repairer::default(),
             shards,
             reclaimer: Reclaimer::new(&cx),
@@ -208,7 +213,14 @@ impl Node {
     }
 
     pub fn handle(&mut self, clocks: Clocks, input: Input) {
-        self.set_clocks(clocks);
+        let input = match &mut self.inquest {
+            Some(inquest) => inquest.take(&mut self.cx, input),
+            None => {
+                self.set_clocks(clocks);
+                Some(input)
+            }
+        };
+        let Some(input) = input else { return };
         let cx = &mut self.cx;
         match input {
             Input::Peer(from, message) => {
@@ -247,6 +259,12 @@ impl Node {
 
     /// Does all that is due.
     pub fn advance(&mut self, clocks: Clocks) {
+        if let Some(inquest) = self.inquest.take_if(|inquest| inquest.advance(&mut self.cx, clocks.now)) {
+            self.cx.wake_now();
+            inquest.deferred.into_iter().for_each(|input| self.handle(clocks, input));
+        } else if self.inquest.is_some() {
+            return;
+        }
         self.set_clocks(clocks);
         while self.cx.wake <= self.cx.now {
             if self.cx.now >= self.next_tick {
@@ -282,6 +300,7 @@ impl Node {
             cutter.tick(cx);
         }
         self.keepers.tick(cx);
+        self.copies.tick(cx);
         self.shards.tick(cx, quorate);
         self.reclaimer.tick(cx, &self.shards.advertised());
         self.guard.tick(cx, &self.voter);

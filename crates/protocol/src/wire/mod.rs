@@ -12,6 +12,7 @@ pub mod round;
 pub mod roundup;
 pub mod side;
 pub mod sweep;
+pub mod tails;
 pub mod wan;
 
 use plait_model::NodeId;

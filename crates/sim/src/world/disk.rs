@@ -227,6 +227,14 @@ impl Disk {
         self.keep(&thinned);
     }
 
+    fn delete(&mut self, lane: LaneId, range: Range<Offset>) -> Ranges {
+        let within = (lane, range.start)..(lane, range.end);
+        let gone = self.batches.extract_if(within, |_, batch| batch.header.end() <= range.end);
+        let ranges = gone.map(|(_, it)| it.header.start..it.header.end()).collect();
+        self.rotten.retain(|place| self.batches.contains_key(place));
+        ranges
+    }
+
     /// Does any job but a write. Reads of runs stop after `budget` bytes, if that is less than they ask.
     pub(super) fn run(&mut self, job: Job, most: usize) -> Vec<Outcome> {
         let mut outcomes = Vec::new();
@@ -260,11 +268,10 @@ impl Disk {
                 Some(Outcome::Freed { id, put_off: Vec::new(), total: self.freed, lacking })
             }
             Job::Release { lane, range } => {
-                let within = (lane, range.start)..(lane, range.end);
-                let gone = self.batches.extract_if(within, |_, batch| batch.header.end() <= range.end);
-                let ranges: Ranges = gone.map(|(_, it)| it.header.start..it.header.end()).collect();
-                self.rotten.retain(|place| self.batches.contains_key(place));
-                Some(Outcome::Released { lane, ranges })
+                Some(Outcome::Released { lane, ranges: self.delete(lane, range) })
+            }
+            Job::Truncate { lane, from } => {
+                Some(Outcome::Truncated { lane, ranges: self.delete(lane, from..Offset::MAX) })
             }
             Job::SaveCut { id, cut } => {
                 if self.cut.as_ref().is_none_or(|&(newest, _)| newest < id) {

@@ -17,6 +17,11 @@ pub fn stop_pulling(sim: &Sim, stopped: impl Fn(LaneId) -> bool + 'static) -> u6
         .lose(move |_, _, message| matches!(message, Message::Shipped { run, .. } if stopped(run.lane)))
 }
 
+/// Nobody tells a starting node that its last batches were never sealed, so it keeps them.
+pub fn keep_tails(sim: &Sim) {
+    sim.world().lose(|_, _, message| matches!(message, Message::Tails(_)));
+}
+
 /// Gives the node an older disk, or an empty one.
 pub fn restart_with(sim: &Sim, node: NodeId, disk: Option<Disk>) {
     sim.world().replace_disk(node, disk);

@@ -279,6 +279,7 @@ fn the_last_part_of_an_abandoned_rename_shows_nothing_without_its_bytes() {
         delete_large_dir(sim).await;
         sim.sleep(AGES * 2).await;
         assert_eq!(freed(sim, 1).await, 2 * 9 * "data".len() as u64);
+        keep_tails(sim);
         sim.world().start(node(0, 0));
         sim.sleep(AGES * 2).await;
         for file in 0..9 {

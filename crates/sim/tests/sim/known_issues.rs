@@ -125,31 +125,11 @@ fn bytes_that_a_withheld_record_names_are_freed() {
     });
 }
 
-/// Only the disk of a crashed node has the delete, which was never acknowledged.
+/// Its file is a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since.
 #[test]
 #[should_panic(expected = "a flushed append is in no file")]
-fn a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since() {
-    unsettled_case(&[BRIEF, BRIEF], async |sim| {
-        publish(sim, node(0, 1), "log", "first").await;
-        let deleter = open(sim, HOME).await;
-        let disk =
-            crate::old_disks::one_disk::stored_once(sim, &deleter, deleter.write("log", Effect::Delete))
-                .await;
-        sim.world().end_process(HOME, Crash::Kill);
-        sim.sleep(AGES).await;
-        let writer = open(sim, node(0, 1)).await;
-        let born = writer.session.latest().stat("log").await.unwrap().lineage.born.unwrap();
-        writer.write("log", Effect::ToFile(born, append(" flushed").into())).await.unwrap();
-        writer.flush(AGES).await.unwrap();
-        sim.sleep(AGES * 2).await;
-        restart_with(sim, HOME, Some(disk));
-        sim.sleep(AGES).await;
-        let log = read(sim, node(1, 0), "log").await;
-        assert!(
-            log.as_ref().is_some_and(|it| it.ends_with("flushed")),
-            "a flushed append is in no file: {log:?}"
-        );
-    });
+fn an_unacknowledged_delete_spares_what_was_flushed_after_a_second_restart() {
+    crate::old_disks::tails::a_crashed_node_returns_with_a_delete(true);
 }
 
 #[test]

@@ -190,7 +190,7 @@ async fn write_halfway(sim: &Sim, holder: &Client) -> u64 {
 
 #[test]
 fn a_write_that_was_on_its_way_when_its_holder_and_node_fell_silent_does_not_show_behind_the_next_holder() {
-    for restarts in [false, true] {
+    for (restarts, is_kept) in [(false, true), (true, true), (true, false)] {
         case(&[THREE], async move |sim| {
             let (holder, rival) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
             let uncopied = write_halfway(sim, &holder).await;
@@ -203,13 +203,19 @@ fn a_write_that_was_on_its_way_when_its_holder_and_node_fell_silent_does_not_sho
             let heal = async {
                 sim.sleep(LEASE * 3).await;
                 sim.heal_everything();
+                if is_kept {
+                    keep_tails(sim);
+                }
                 sim.sleep(SOON * 2).await;
             };
             let take_over = async {
                 lock(&rival, "lock").await;
                 text(&rival, "f").await
             };
-            assert_eq!(futures::join!(heal, take_over).1.as_deref(), Some("halfway"));
+            // A node that starts discards what was never sealed.
+            let expected = is_kept.then_some("halfway");
+            assert_eq!(futures::join!(heal, take_over).1.as_deref(), expected);
+            assert_eq!(read(sim, node(0, 0), "f").await.as_deref(), expected);
         });
     }
 }

@@ -23,6 +23,7 @@ fn a_restarted_author_seals_the_tail_that_only_it_holds() {
         client.kill();
         sim.world().end_process(node(0, 0), Crash::Kill);
         sim.world().heal([uncopied]);
+        keep_tails(sim);
         sim.world().start(node(0, 0));
         sees(sim, &open(sim, node(0, 1)).await, "f", "tail").await;
     });

@@ -332,6 +332,7 @@ fn a_late_rename_that_its_node_did_not_acknowledge_needs_no_operator() {
             sim.sleep(AGES * 2).await;
             for _ in 0..2 {
                 sim.heal_everything();
+                keep_tails(sim);
                 sim.sleep(AGES).await;
                 let other = open(sim, node(0, 2)).await;
                 assert!(published(sim, home).await.cut.lanes.values().any(|lane| !lane.held.is_empty()));

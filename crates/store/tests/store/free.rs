@@ -346,3 +346,23 @@ fn a_release_deletes_only_the_files_that_lie_within_its_range() {
     rig.write(&batches);
     assert_eq!(rig.ship(0..spans(&batches).end()).len(), batches.len());
 }
+
+#[test]
+fn a_truncation_discards_the_last_batches_for_good() {
+    let (dir, batches) = (tempdir().unwrap(), lane(&[100_000; 50]));
+    let mut rig = Rig::open(dir.path(), options(SEGMENT));
+    batches.chunks(1).for_each(|batch| rig.write(batch));
+    let from = batches[17].header.start;
+    assert!(segments(dir.path()).iter().all(|&(start, _)| start != from));
+    rig.send(Job::Truncate { lane: LANE, from });
+    let gone = rig.wait(|outcome| match outcome {
+        Outcome::Truncated { lane: LANE, ranges } => Some(ranges.clone()),
+        _ => None,
+    });
+    assert_eq!(gone, spans(&batches[17..]));
+    rig.close();
+    let mut rig = Rig::open(dir.path(), options(SEGMENT));
+    assert_eq!(rig.held(), spans(&batches[..17]));
+    rig.write(&batches[17..]);
+    assert_eq!(rig.ship(0..spans(&batches).end()).len(), batches.len());
+}

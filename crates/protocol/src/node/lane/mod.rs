@@ -19,6 +19,7 @@ pub mod sealer;
 pub mod seals;
 pub mod shipper;
 mod stretches;
+pub mod tails;
 pub mod tracker;
 mod transit;
 

@@ -37,6 +37,7 @@ async fn brings_nothing_back(sim: &Sim, dies: bool, meanwhile: impl AsyncFnOnce(
     overtake_a_rename(sim, dies, meanwhile).await;
     for _ in 0..2 {
         sim.heal_everything();
+        keep_tails(sim);
         sim.sleep(AGES).await;
         for site in [SiteId(0), SiteId(1)] {
             let status = sim.status_of(site).await.unwrap();

@@ -4,6 +4,7 @@ mod flushes;
 mod late_files;
 pub mod one_disk;
 mod restored;
+pub mod tails;
 mod wiped;
 
 use std::cell::{Cell, RefCell};

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Lets `write` reach only the disk of [`HOME`], and gives that disk. The node goes on with an empty one.
-pub async fn stored_once<T>(sim: &Sim, client: &Client, write: impl Future<Output = T>) -> Disk {
+pub async fn stored_unsealed<T>(sim: &Sim, client: &Client, write: impl Future<Output = T>) -> Disk {
     let unheard = sim.world().lose(|from, _, it| from == HOME && matches!(it, Message::Copy { .. }));
     let before = sim.world().stored_bytes(HOME);
     assert!(sim.within(ms(100), write).await.is_none() && sim.world().stored_bytes(HOME) > before);
@@ -11,6 +11,15 @@ pub async fn stored_once<T>(sim: &Sim, client: &Client, write: impl Future<Outpu
     let disk = sim.world().back_up(HOME);
     restart_with(sim, HOME, None);
     sim.world().heal([unheard]);
+    disk
+}
+
+/// Then another node restarts, so that nobody can prove that the write was never sealed, and the disk keeps it.
+pub async fn stored_once<T>(sim: &Sim, client: &Client, write: impl Future<Output = T>) -> Disk {
+    let disk = stored_unsealed(sim, client, write).await;
+    sim.sleep(ms(600)).await;
+    cut_power(sim, &[node(0, 2)]);
+    sim.sleep(ms(600)).await;
     disk
 }
 
