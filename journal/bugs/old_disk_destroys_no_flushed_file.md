@@ -25,6 +25,7 @@ only the forsaken cut knew of is no longer listed as missing, unless something w
 
 **Open.** If no disk that answers has a later cut, as when the others are emptied at the same time, the site shows all of the old one.
 The replaced file is then unreadable until the bytes are declared lost, which [brings it back](../hollow-copies.md).
+The rule also [misses two cases](an_old_disk_stops_no_reads_beside_sound_ones.md) beside sound disks.
 
 **Test.** The case of this name. In the simulator, `one_old_disk_brings_no_rename_over_a_file_without_its_bytes`, and
 `nor_does_an_old_disk_beside_empty_ones`, which is marked.
