@@ -260,8 +260,10 @@ fn a_site_token_waits_for_the_cause_of_a_killed_early_sessions_write() {
         sees(sim, &early, "input", "1").await;
         other.site_token(SOON).await.unwrap();
         assert!(!other.site_awaits_a_backlog());
-        assert!(sim.within(ms(1), early.put("output", "2")).await.is_none());
+        let uncopied = sim.world().lose(|_, _, it| matches!(it, Message::Copy { .. }));
+        assert!(sim.within(ms(50), early.put("output", "2")).await.is_none());
         early.kill();
+        sim.world().heal([uncopied]);
         sim.sleep(SOON).await;
         assert!(matches!(other.site_token(SOON).await, Err(Error::Unavailable(_))));
         assert!(other.site_awaits_a_backlog());
