@@ -8,6 +8,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A batch is not mended if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
 - After a declared loss, the status can list writes to a restored file as void, though they count.
 - An added node's first disk can go unnoticed. See [witnesses](witnesses.md).
+- `plait mv` and Python's rename of a file do not claim their target, so an exclusive creation at that moment can replace it.
 - A restored site's rename does not count as late if all of its own blocks lie above the floor. A sweep that is under way can then free the deleted writes that its late file brings back.
 - A limited session has no proof of what an early view showed beyond its node's cut, nor of more than 1,024 waits between two writes. After a move and its site's loss, its write could wait behind a revoked user's log.
 
@@ -74,7 +75,6 @@ A node goes on listing a hollow batch as in doubt if its disk had no room for it
 ## Leads from the tests of 0.7.0
 
 - A worker's `close` may not end its hold on an inherited view that it has not read.
-- A long rename whose later record is lost still replaces its target, and that part fails as "lost".
 - A buffered Arrow stream that is dropped on a return saves what it has.
 - Half a Python file is saved by a thread that `atexit` stops after a crash, or by a call that was given to a pool before the failure.
 - A whole Python file is refused if an `except` block has it written in one asyncio task and closed in another.
