@@ -1,6 +1,5 @@
 //! Renames that were never acknowledged, and come after the floor has passed a write that they missed.
 
-use plait_model::topology::Lost;
 use plait_protocol::wire::peer::Run;
 
 use super::*;
