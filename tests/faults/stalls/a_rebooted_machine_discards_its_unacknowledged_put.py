@@ -35,7 +35,7 @@ def boot():
     within = ["nsenter", "-t", str(holder.pid), "-n"]
     ip(f"link add port type veth peer name eth0 address 02:00:00:00:00:10 netns {holder.pid}")
     ip("link set port master switch up")
-    for command in "link set lo up", "addr add 10.77.0.10/24 dev eth0", "link set eth0 up":
+    for command in "link set lo up", "addr add 192.0.2.10/24 dev eth0", "link set eth0 up":
         ip(command, within)
     return holder, within
 
@@ -63,7 +63,7 @@ ip("link add idle0 type veth peer name idle1")
 for command in "idle0 master switch up", "idle1 up", "switch up":
     ip(f"link set {command}")
 for host in 11, 12:
-    ip(f"addr add 10.77.0.{host}/24 dev switch")
+    ip(f"addr add 192.0.2.{host}/24 dev switch")
 kernel, machine = boot()
 run(
     "plait",
@@ -72,14 +72,14 @@ run(
     "--threads",
     "1",
     "--site",
-    "arden=10.77.0.10:7401,10.77.0.11:7402,10.77.0.12:7403",
+    "arden=192.0.2.10:7401,192.0.2.11:7402,192.0.2.12:7403",
     check=True,
 )
 node = start("arden-0", machine)
 start("arden-1"), start("arden-2")
 everyone = DIR / "arden.toml"
 run("plait", "--config", everyone, "health", "--strict", "--wait", "40", check=True)
-for name, address in ("near", "10.77.0.10:7401"), ("far", "10.77.0.11:7402"):
+for name, address in ("near", "192.0.2.10:7401"), ("far", "192.0.2.11:7402"):
     (DIR / name).write_text(
         re.sub(r"nodes = \[.*?\]", f'nodes = ["{address}"]', everyone.read_text(), count=1, flags=re.S)
     )
@@ -97,8 +97,8 @@ job.stdout.readline()
 time.sleep(2)
 
 # The copy never leaves the machine.
-ip("route add blackhole 10.77.0.11/32", machine)
-ip("route add blackhole 10.77.0.12/32", machine)
+ip("route add blackhole 192.0.2.11/32", machine)
+ip("route add blackhole 192.0.2.12/32", machine)
 began = now()
 job.stdin.write(b"\n")
 job.stdin.flush()
