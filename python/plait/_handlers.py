@@ -19,8 +19,8 @@ IS_KNOWN = sys.implementation.name == "cpython" and sys.version_info < (3, 16)
 
 _ENDS_HANDLER = {"POP_EXCEPT", "RAISE_VARARGS", "RERAISE"}
 _ALWAYS_JUMPS = {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT"}
-_CLEAN_UP = {"close", "flush", "detach", "tell", "__exit__", "__del__", "_open_or_close"}
-_WRITES = {"write", "writelines", "writerow", "writerows", "print"}
+CLEAN_UP = {"close", "flush", "detach", "tell", "__exit__", "__del__", "_open_or_close"}
+WRITES = {"write", "writelines", "writerow", "writerows", "print"}
 _STACK_EXITS = (contextlib.ExitStack.__exit__.__code__, contextlib.AsyncExitStack.__aexit__.__code__)
 _AWAITS = inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _YIELDS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
@@ -255,19 +255,19 @@ def _cleans_up(frame: FrameType) -> bool:
     steps, at = _steps(frame.f_code, frame.f_lasti)
     before = steps[max(at - 3, 0) : at]
     return (
-        frame.f_code.co_name in _CLEAN_UP
+        frame.f_code.co_name in CLEAN_UP
         or steps[at].opname == "WITH_EXCEPT_START"
         or [step.argrepr for step in before] == ["None"] * 3
-        or callee(frame) in _CLEAN_UP
+        or callee(frame) in CLEAN_UP
     )
 
 
-def is_clean_up(call: object) -> bool:
-    """Whether this is a compiled method such as `close`, which gets no frame, also under `to_thread`."""
+def compiled_name(call: object) -> str | None:
+    """The name of a compiled method such as `close`, which gets no frame, also under `to_thread`."""
     while isinstance(call, functools.partial):
         is_in_context = isinstance(getattr(call.func, "__self__", None), contextvars.Context)
         call = call.args[0] if is_in_context and call.args else call.func
-    return isinstance(call, BuiltinMethodType) and call.__name__ in _CLEAN_UP
+    return call.__name__ if isinstance(call, BuiltinMethodType) else None
 
 
 def _up_to_handler(frame: FrameType | None, error: BaseException | None) -> Iterator[FrameType]:
@@ -285,4 +285,4 @@ def brings_data(caller: FrameType, error: BaseException | None) -> bool:
 
 def writes(caller: FrameType, error: BaseException | None) -> bool:
     """Like `brings_data`, for a call that may be anything: only the usual ways to write text count."""
-    return callee(caller) in _WRITES and brings_data(caller, error)
+    return callee(caller) in WRITES and brings_data(caller, error)

@@ -67,11 +67,10 @@ def _closer() -> FrameType | None:
 
 
 def _uncaught() -> object:
-    """The last exception that nothing has caught. At a prompt, it ends no program."""
-    error = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
-    # pytest and the `code` module leave exceptions there that they have caught.
-    trace = getattr(error, "__traceback__", None)
-    return error if trace and not trace.tb_frame.f_back else None
+    """Identifies the last exception that nothing has caught. At a prompt, it ends no program."""
+    trace = None if hasattr(sys, "ps1") else getattr(sys, "last_traceback", None)
+    # pytest and the `code` module set that for exceptions which they have caught.
+    return trace if trace and not trace.tb_frame.f_back else None
 
 
 def _is_exit_handler() -> bool:
@@ -150,6 +149,8 @@ class Attempt:
         if not (senders := _tasks.senders()).items() <= self._senders.items() and writes(caller, error):
             self._senders.update(senders)
         if error is None:
+            if self._opened_in and task is self._opening_task and writes(caller, None):
+                self._opened_in = {}  # It has left that handler, and may enter it for another exception.
             if (user := (id(caller), caller.f_code)) != self._last_user:
                 self._last_user = user
                 self._users.update(_handlers.routines())

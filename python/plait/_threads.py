@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar, cast
 
-from ._handlers import IS_KNOWN, Failure, Routines, all_at_hand, is_clean_up, routines
+from ._handlers import CLEAN_UP, IS_KNOWN, WRITES, Failure, Routines, all_at_hand, compiled_name, routines
 from ._tasks import on_behalf
 
 Method = TypeVar("Method", bound=Callable[..., object])
@@ -62,6 +62,11 @@ def _open_or_close(handed: Handed | None, method: Any, /, *args: Any, **options:
     return _run_for(handed, method, *args, **options)
 
 
+def _as_write(write: Any, /, *args: Any, **options: Any) -> Any:
+    """By the name that it calls, `_handlers` knows of a write that a wrapper only buffers."""
+    return write(*args, **options)
+
+
 class _AcrossThreads:
     def __init__(self, method: Any) -> None:
         self._method = method
@@ -90,7 +95,9 @@ def _hand_on_in_pools() -> None:
         isolated = getattr(sys.modules.get("concurrent.futures.interpreter"), "InterpreterPoolExecutor", ())
         if not isinstance(self, isolated):
             if handed := _to_hand_on():
-                fn = functools.partial(_open_or_close if is_clean_up(fn) else _run_for, handed, fn)
+                if (name := compiled_name(fn)) in WRITES:
+                    fn = functools.partial(_as_write, fn)
+                fn = functools.partial(_open_or_close if name in CLEAN_UP else _run_for, handed, fn)
             fn = on_behalf(fn)
         return plain_submit(self, fn, *args, **options)
 
