@@ -8,6 +8,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A batch is not mended if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
 - After a declared loss, the status can list writes to a restored file as void, though they count.
 - An added node's first disk can go unnoticed. See [witnesses](witnesses.md).
+- No snapshot from `declare-lost` has what only a site without views shows.
 - `plait mv` and Python's rename of a file do not claim their target, so an exclusive creation at that moment can replace it.
 - A restored site's rename does not count as late if all of its own blocks lie above the floor. A sweep that is under way can then free the deleted writes that its late file brings back.
 - A limited session has no proof of what an early view showed beyond its node's cut, nor of more than 1,024 waits between two writes. After a move and its site's loss, its write could wait behind a revoked user's log.
@@ -23,6 +24,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A synced append just after another mount's synced `O_TRUNC` was missing, once. Their clocks may have put it first.
 - A directory's rename can raise `ExpiredError` though it took effect, if most of its site loses power meanwhile. It was seen once.
 - Nodes of a new or restarted site log "a record names bytes that no holder has", with no file unreadable.
+- A follower of a link that moves twice between two reads skips the log in between.
 - A dropped rename can get in if the very next batch of its lane is declared lost and the cutter changes, before the floor has passed it.
 - While an emptied node seeks a lost range, the status can leave it out of `missing` for about 5 s. It does not say "caught up" meanwhile.
 

@@ -240,13 +240,17 @@ def test_pages_do_not_outlast_a_change_that_keeps_size_and_mtime(resting, arden,
 IN_A_RACE = pytest.mark.xfail(raises=AssertionError, reason="a known issue, in a race")
 
 
-@IN_A_RACE
+def plainly_read(file, offset, size):
+    return os.pread(file, size, offset)
+
+
+@pytest.mark.parametrize("take", [plainly_read, pytest.param(sent, marks=IN_A_RACE)])
 @pytest.mark.parametrize("evicts", [False, True])
-def test_pages_never_go_behind_another_file_or_another_page(resting, arden, evicts):
+def test_pages_never_go_behind_another_file_or_another_page(resting, arden, evicts, take):
     def read(name, offset):
         if evicts and offset == LARGE - 1:
             os.posix_fadvise(files[name], LARGE // 2, 0, os.POSIX_FADV_DONTNEED)
-        return sent(files[name], offset, 1)[0]
+        return take(files[name], offset, 1)[0]
 
     def write():
         for number in range(1, 200):
@@ -260,7 +264,8 @@ def test_pages_never_go_behind_another_file_or_another_page(resting, arden, evic
         writer.start()
 
         def has_ended():
-            os.fstat(marker)  # Pages stay as they are until the mount is called.
+            if take is sent:
+                os.fstat(marker)  # Pages stay as they are until the mount is called.
             seen = [read(*place) for _ in range(100) for place in places[::-1]]
             rounds = [seen[at : at + 3] for at in range(0, len(seen), 3)]
             assert all(round == sorted(round) for round in rounds) and rounds == sorted(rounds)
@@ -274,16 +279,20 @@ def test_pages_never_go_behind_another_file_or_another_page(resting, arden, evic
         eventually(has_ended)
 
 
-@pytest.mark.parametrize("is_own", [pytest.param(True, marks=IN_A_RACE), False], ids=["own", "another's"])
-def test_the_pages_of_a_file_that_grows_show_no_zeros(resting, arden, is_own):
+@pytest.mark.parametrize(
+    "is_own, take",
+    [(True, plainly_read), (False, plainly_read), pytest.param(True, sent, marks=IN_A_RACE), (False, sent)],
+)
+def test_the_pages_of_a_file_that_grows_show_no_zeros(resting, arden, is_own, take):
     def write():
         with open(resting / "data", "ab", buffering=0) if is_own else contextlib.nullcontext() as file:
             for _ in range(1000):
                 file.write(b"line\n") if is_own else arden.append("data", b"line\n")
 
     def has_ended():
-        os.fstat(file)
-        lines.extend(sent(file, LARGE + len(lines), 4096))
+        if take is sent:
+            os.fstat(file)
+        lines.extend(take(file, LARGE + len(lines), 4096))
         return len(lines) == 5000
 
     with opened(resting / "data", os.O_RDONLY) as file:

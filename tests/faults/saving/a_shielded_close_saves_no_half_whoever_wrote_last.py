@@ -107,7 +107,7 @@ for name in JOBS.keys() & sys.argv or JOBS.keys() - {"footer", "sibling", "all-i
     with at() as session:
         session.put(name, b"the old, whole file")
     job = run(sys.executable, "-c", START + JOBS[name] + "asyncio.run(main())", name, *sys.argv[1:])
-    assert "the input broke" in job.stderr, job.stderr
+    assert job.returncode == 1 and "the input broke" in job.stderr, job.stderr
     data = at().get(name)
     check(name, data == b"the old, whole file", data)
 verdict("the old file")
