@@ -1,5 +1,6 @@
 //! Follow: what a file gains from cut to cut.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +17,8 @@ use crate::{Download, Last, Reader, Result, Session};
 
 /// A link on the way to a followed file is looked at this often.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A read of more bytes is a long one, which keeps its leases between calls.
+const READ_AHEAD: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Followed {
@@ -51,6 +54,8 @@ pub struct Follow {
     replay: Option<(Reader, u64)>,
     download: Option<Download>,
     remainder: Option<Box<Remainder>>,
+    /// Read, and not yet given.
+    ahead: VecDeque<Result<Followed>>,
     has_given: bool,
     was_replaced: bool,
 }
@@ -64,7 +69,33 @@ struct Target {
 impl Follow {
     /// The next bytes; `None` if nothing changed for `quiet`.
     pub async fn next(&mut self, quiet: Option<Duration>) -> Result<Option<Followed>> {
-        let deadline = self.session.quiet_until(quiet);
+        if self.ahead.is_empty() {
+            let item = self.read(Some(self.session.quiet_until(quiet))).await?;
+            self.ahead.extend(item.map(Ok));
+            if self.was_replaced {
+                self.read_ahead().await;
+            }
+        }
+        self.ahead.pop_front().transpose()
+    }
+
+    /// Reads on from a file that has ended until the leases are gone, since the caller may be slow to come back.
+    async fn read_ahead(&mut self) {
+        let mut room = READ_AHEAD;
+        while room > 0
+            && let Some(item) = self.read(None).await.transpose()
+        {
+            room = match &item {
+                Ok(Followed::Data(data)) => room.saturating_sub(data.len()),
+                Ok(Followed::Restart) => room,
+                Err(_) => 0,
+            };
+            self.ahead.push_back(item);
+        }
+    }
+
+    /// Without a deadline it does not move on to a later view.
+    async fn read(&mut self, deadline: Option<Now>) -> Result<Option<Followed>> {
         loop {
             if let Some(rest) = &mut self.remainder {
                 if std::mem::take(&mut rest.from.starts_over) && std::mem::take(&mut self.has_given) {
@@ -84,9 +115,10 @@ impl Follow {
                 let target = Self::look(self.name.as_ref(), self.session.latest()).await?;
                 self.turn_to(target);
             }
-            let data = match self.next_replayed().await? {
-                Some(data) => data,
-                None => match self.step(deadline).await? {
+            let data = match (self.next_replayed().await?, deadline) {
+                (Some(data), _) => data,
+                (None, None) => return Ok(None),
+                (None, Some(deadline)) => match self.step(deadline).await? {
                     data if data.is_empty() && self.was_replaced => continue,
                     data => data,
                 },
@@ -94,7 +126,7 @@ impl Follow {
             if !data.is_empty() {
                 self.has_given = true;
                 return Ok(Some(Followed::Data(data)));
-            } else if self.partway.is_none() && self.session.port().now() >= deadline {
+            } else if self.partway.is_none() && deadline.is_some_and(|it| self.session.port().now() >= it) {
                 return Ok(None);
             }
         }
@@ -230,6 +262,7 @@ impl Session {
             replay: None,
             download: None,
             remainder: None,
+            ahead: VecDeque::new(),
             has_given: false,
             was_replaced: false,
         })

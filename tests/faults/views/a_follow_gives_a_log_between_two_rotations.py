@@ -28,6 +28,7 @@ echo = shell("echo {line} >> {name}; sync {name}")
 for name, write, rotate in [
     ("rename", append, lambda name, line: writer.rename(name, f"{name}.{line}")),
     ("truncate", append, lambda name, _: writer.truncate(name, 0)),
+    ("empty put", append, lambda name, _: writer.put(name, b"")),
     ("delete", append, lambda name, _: writer.delete(name)),
     ("mv", echo, shell("mv {name} {name}.{line}")),
     ("empty", echo, shell(": > {name}")),

@@ -259,10 +259,12 @@ struct Span {
     has_append: bool,
 }
 
-/// Those above `after`, newest first.
+/// Those above `after`, newest first. A put of some bytes, with only appends up to the next put, is a version and
+/// not a log, and is left out.
 fn spans(now: Reader, before: Reader, name: &[u8], after: Option<OrderKey>) -> Result<Vec<Span>> {
     let (old, agreed) = (before.version(name)?, now.agrees_through(name, before.sight.view));
     let (mut spans, mut open) = (Vec::new(), None);
+    let mut is_below_put = false;
     let mut cursor = Cursor::name(now.table, name)?;
     let mut records = Records::new(&mut cursor, name, now.sight)?;
     while let Some(record) = records.next()?.filter(|it| Some(it.key) > old.floor.max(agreed).max(after)) {
@@ -280,6 +282,16 @@ fn spans(now: Reader, before: Reader, name: &[u8], after: Option<OrderKey>) -> R
             });
             span.lowest = key;
             span.has_append |= matches!(record.change, Change::Append { .. });
+        }
+        match &record.change {
+            Change::Put { pieces, .. } if !record.is_hollow => {
+                if is_below_put && !pieces.is_empty() {
+                    open = None;
+                }
+                is_below_put = true;
+            }
+            Change::Append { .. } => {}
+            _ => is_below_put = false,
         }
         if moves || (fold::resets(&record.change) && !record.is_hollow) {
             spans.extend(open.take().map(|span| Span { follows_an_end: true, ..span }));
