@@ -13,4 +13,4 @@ in 3 of 20 runs of 1,000 appends. 0.7.0 has it too (1 of 60 runs of a release bu
 **Not tried.** With `--cache-reads`, 0.7.0 dropped the written pages before it answered a write, and it passes 70 runs of 70 that way. That drop went with the option's effect.
 It makes a thread that cannot be killed wait for reads under way, and [such a wait has hung a mount](pages_never_go_behind_another_page.md). Nor can it take back a page that `sendfile` already holds.
 
-**Test.** `test_the_pages_of_a_file_that_grows_show_no_zeros[own]` in `tests/test_mount_pages.py`, marked as expected to fail.
+**Test.** `test_the_pages_of_a_file_that_grows_show_no_zeros[True-sent]` in `tests/test_mount_pages.py`, marked as expected to fail.

@@ -92,6 +92,13 @@ pub struct Disks {
 }
 
 impl Oracle {
+    /// A starting node has discarded batches, which are no copies any more.
+    pub fn truncated(&mut self, node: NodeId, lane: LaneId, ranges: &Ranges) {
+        if let Some(disk) = self.disks.present.get_mut(&node) {
+            disk.release(lane, ranges);
+        }
+    }
+
     /// The node, whose disk has `cut`, has given up these batches. Enough other machines must have them, with the live
     /// bytes that it had, unless injected faults took those.
     pub fn released(&mut self, node: NodeId, lane: LaneId, ranges: &Ranges, cut: Option<&Cut>) {
