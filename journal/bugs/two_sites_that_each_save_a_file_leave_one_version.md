@@ -7,7 +7,7 @@
 **Cause.** An unseen rewrite made a descriptor's writes at offsets void, but not its truncation to nothing. That rule suits only an appender, whose writes stay.
 
 **Fix.** A descriptor without `O_APPEND` empties its file with a new kind of record, *starting over*, which a rewrite voids along with the writes. Stored truncations keep their meaning.
-The appends under it may have been freed before the rewrite arrives, so they lose their bytes even then, as if they and the truncation had both come first.
+The appends that its second copy has seen may have been freed before the rewrite arrives, so they lose their bytes even then.
 
 **Cost.** A new record in format 8. `truncate -s 0` uses such a descriptor too, so it yields to another site's rewrite that it has not seen, and the status lists it as void.
 

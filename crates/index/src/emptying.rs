@@ -14,18 +14,14 @@ use crate::version::Version;
 pub struct Emptying {
     pub key: OrderKey,
     born: OrderKey,
-    seen: Option<Arc<Vec<Position>>>,
+    seen: Arc<Vec<Position>>,
     /// It starts over a file that has been rewritten since `born`.
     is_overtaken: bool,
 }
 
 impl Emptying {
     pub fn takes(&self, record: &Record) -> bool {
-        let is_of_its_file =
-            record.to_file == Some(self.born) && matches!(record.change, Change::Append { .. });
-        record.key < self.key
-            && ((self.is_overtaken && is_of_its_file)
-                || self.seen.as_ref().is_some_and(|seen| record.is_among(seen)))
+        record.key < self.key && record.is_among(&self.seen)
     }
 }
 
@@ -52,22 +48,17 @@ impl Truncations {
             places.iter().for_each(|&place| self.all[place].is_overtaken = true);
             return !places.is_empty();
         }
-        let Some(born) = record.to_file else { return false };
-        // Without `seen`, an earlier one of the same file takes nothing more.
-        if record.seen.is_some() || (record.starts_over && !self.starts.contains_key(&born)) {
-            if record.starts_over {
-                self.starts.entry(born).or_default().push(self.all.len());
-            }
-            self.all.push(Emptying { key: record.key, born, seen: record.seen.clone(), is_overtaken: false });
+        let Some((born, seen)) = record.to_file.zip(record.seen.clone()) else { return false };
+        if record.starts_over {
+            self.starts.entry(born).or_default().push(self.all.len());
         }
-        below.is_some_and(|below| {
-            (record.seen.is_some() && below.has_ended(born)) || is_overtaken(record, &below.state.shape)
-        })
+        self.all.push(Emptying { key: record.key, born, seen, is_overtaken: false });
+        below.is_some_and(|below| below.has_ended(born) || is_overtaken(record, &below.state.shape))
     }
 
     /// `start` has the floor and the mask that the way down has ended with.
     pub fn into_void(mut self, start: &Version) -> Vec<Emptying> {
-        self.all.retain(|it| it.is_overtaken || (it.seen.is_some() && start.has_ended(it.born)));
+        self.all.retain(|it| it.is_overtaken || start.has_ended(it.born));
         self.all
     }
 }

@@ -63,6 +63,8 @@ struct Last {
     /// Where its file began, if it says so.
     born: Option<OrderKey>,
     is_seen: bool,
+    /// A rewrite can make it void and leave the appends under it.
+    starts_over: bool,
 }
 
 impl Descent {
@@ -72,9 +74,9 @@ impl Descent {
                 self.take_seen(record, last.counts);
                 return self.last.insert(Last { is_seen: record.is_among(&self.seen), ..last }).applies;
             }
-            Some(Last { decides, born, .. }) if !decides.is_empty() => match born {
+            Some(Last { decides, born, starts_over, .. }) if !decides.is_empty() => match born {
                 Some(born) => {
-                    self.emptied.extend((decides == (0..u64::MAX)).then_some(born));
+                    self.emptied.extend((decides == (0..u64::MAX) && !starts_over).then_some(born));
                     self.decided_in.entry(born).or_default().insert(decides)
                 }
                 None => self.decided.insert(decides),
@@ -117,7 +119,8 @@ impl Descent {
         }
         let begins = matches!(change, Change::Put { attrs, .. } if attrs.kind == Kind::File);
         let (born, is_seen) = (record.to_file.or(begins.then_some(*key)), record.is_among(&self.seen));
-        self.last = Some(Last { key: *key, applies, counts, decides, born, is_seen });
+        let starts_over = record.starts_over;
+        self.last = Some(Last { key: *key, applies, counts, decides, born, is_seen, starts_over });
         if record.clears && counts {
             self.clearing = record.to_file.map(|born| (born, *key));
         }

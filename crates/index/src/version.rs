@@ -118,7 +118,7 @@ impl Version {
             self.undated_put = record.undated_loss.and(self.hollow_put).or(self.undated_put);
         }
         if self.is_void(&record, &self.state.shape) {
-            let takes_bytes = record.seen.is_some() || is_overtaken(&record, &self.state.shape);
+            let takes_bytes = record.seen.is_some();
             if takes_bytes || self.undated_put.is_some() {
                 self.positions.extend(record.positions());
             }

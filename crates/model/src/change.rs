@@ -219,8 +219,7 @@ pub enum Amendment {
     /// stored it as it is, which lets appends by path be freed unless a record is known that makes it void.
     Clear,
     /// Truncates to nothing for a writer at offsets, so a later rewrite makes it void along with that one's writes.
-    /// The earlier appends that name the same `born` lose their bytes even then. A node follows it with a copy that
-    /// has `seen`, as in [`Self::Empty`].
+    /// It frees no append until a node follows it with a copy that has `seen`, as in [`Self::Empty`].
     StartOver {
         seen: Option<Vec<Position>>,
     },

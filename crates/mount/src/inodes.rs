@@ -101,6 +101,8 @@ pub struct Inode {
     pub last_write: Option<(Path, OrderKey, OrderKey)>,
     /// Those of them that gave it bytes, for each path that it had.
     pub fills: Vec<(Path, Fills)>,
+    /// Likewise, with those that started it over. A file that is removed or replaced loses nothing by these.
+    pub fills_and_starts: Vec<(Path, Fills)>,
     /// It was offered bytes after someone else had ended it.
     pub is_filled_late: bool,
     /// Whether all its writes at an offset, if it has had any, were those of a lock file's holder.
@@ -145,6 +147,7 @@ impl Inode {
             check_at: Some(Instant::now() + CHECK_EVERY),
             last_write: None,
             fills: Vec::new(),
+            fills_and_starts: Vec::new(),
             is_filled_late: false,
             is_shared: None,
             anchor: None,
@@ -163,19 +166,30 @@ impl Inode {
         self.handed_over = written.max(self.handed_over);
     }
 
-    pub fn note_fill(&mut self, path: &Path, born: OrderKey, has_offset: bool, key: OrderKey) {
+    pub fn note_fill(
+        &mut self,
+        path: &Path,
+        born: OrderKey,
+        has_offset: bool,
+        key: OrderKey,
+        starts_over: bool,
+    ) {
         let new = Fills { first: key, last: key, born, has_offset, is_shared: false };
-        match self.fills.last_mut() {
-            Some((same, fills)) if same == path => *fills = Fills { first: fills.first, ..new },
-            _ => self.fills.push((path.clone(), new)),
+        for list in (!starts_over).then_some(&mut self.fills).into_iter().chain([&mut self.fills_and_starts])
+        {
+            match list.last_mut() {
+                Some((same, fills)) if same == path => *fills = Fills { first: fills.first, ..new },
+                _ => list.push((path.clone(), new)),
+            }
         }
     }
 
     /// Its fills after the write with the key `since`, or all.
-    pub fn fills_after(&self, since: Option<OrderKey>) -> Vec<(Path, Fills)> {
+    pub fn fills_after(&self, since: Option<OrderKey>, with_starts: bool) -> Vec<(Path, Fills)> {
+        let list = if with_starts { &self.fills_and_starts } else { &self.fills };
         let first = since.map(|key| OrderKey { time: key.time + 1, ..key }).unwrap_or_default();
         let is_shared = self.is_shared == Some(true);
-        (self.fills.iter().filter(|(_, fills)| first <= fills.last))
+        (list.iter().filter(|(_, fills)| first <= fills.last))
             .map(|(path, fills)| (path.clone(), Fills { first: first.max(fills.first), is_shared, ..*fills }))
             .collect()
     }

@@ -194,17 +194,24 @@ fn emptying_an_open_file_frees_the_appends_that_it_saw_which_no_late_put_brings_
 
 #[test]
 fn starting_over_spares_a_late_rewrite_and_brings_no_freed_append_back() {
-    let mut script = Script::new(Replica::in_memory());
-    let [born, rewritten] = [(1, 0), (2, 2)].map(|(time, session)| OrderKey { time, session });
-    script.write(0, 1, "f", put(vec![data(100, 4)]));
-    script.write(0, 4, "f", append(200, 4).to_file(born));
-    script.write(1, 5, "f", Change::ToFile { born, amendment: Amendment::StartOver { seen: None } });
-    script.write(1, 6, "f", write_at(0, 300, 4).to_file(born));
-    assert_eq!(ids(&script, &retained(&script.cut, &[])), [300]);
-    script.write(2, 2, "f", Change::Rewrite);
-    script.write(2, 3, "f", write_at(0, 400, 4).to_file(rewritten));
-    assert_eq!(script.now().blocks("f"), Some(vec![400]));
-    assert!(ids(&script, &retained(&script.cut, &[])).contains(&400));
+    for (is_copied, kept, shown) in [(false, vec![200, 300], vec![400, 200]), (true, vec![300], vec![400])] {
+        let mut script = Script::new(Replica::in_memory());
+        let [born, rewritten] = [(1, 0), (2, 2)].map(|(time, session)| OrderKey { time, session });
+        let start_over = |seen| Change::ToFile { born, amendment: Amendment::StartOver { seen } };
+        script.write(0, 1, "f", put(vec![data(100, 4)]));
+        let seen = vec![script.write(0, 4, "f", append(200, 4).to_file(born))];
+        script.write(1, 5, "f", start_over(None));
+        script.write(1, 6, "f", write_at(0, 300, 4).to_file(born));
+        if is_copied {
+            script.write(1, 5, "f", start_over(Some(seen)));
+        }
+        assert_eq!(ids(&script, &retained(&script.cut, &[])), kept);
+        script.write(2, 2, "f", Change::Rewrite);
+        script.write(2, 3, "f", write_at(0, 400, 4).to_file(rewritten));
+        let kept = ids(&script, &retained(&script.cut, &[]));
+        assert!(shown.iter().all(|id| kept.contains(id)));
+        assert_eq!(script.now().blocks("f"), Some(shown));
+    }
 }
 
 #[test]

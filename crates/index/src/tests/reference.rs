@@ -42,7 +42,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         let last = below.find(|(_, change)| resets(change) || ***change == Change::Rewrite);
         changes[&by].starts_over() && last.is_some_and(|(&key, change)| key > born && !resets(change))
     };
-    let is_emptied = |key, to_file| {
+    let is_emptied = |key| {
         let copies = || records.iter().filter(|record| record.key == key).map(|record| record.position);
         let is_seen = |seen: &Position| {
             copies().any(|at| {
@@ -51,7 +51,6 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         };
         changes.range(key..).any(|(&by, change)| match (change, change.seen()) {
             _ if is_moved(by) => false,
-            (&&Change::ToFile { born, .. }, _) if to_file == Some(born) && is_overtaken(by) => true,
             (Change::ToFile { born, .. }, Some(seen)) => {
                 (is_ended(*born, by) || is_overtaken(by)) && seen.iter().any(is_seen)
             }
@@ -72,7 +71,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             change => Change::clone(change).split_file(),
         };
         if let Change::Append { pieces } = &mut change
-            && is_emptied(key, to_file)
+            && is_emptied(key)
         {
             pieces.clear();
         }
@@ -85,8 +84,8 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                     && (stat.kind == Kind::File || matches!(change, Change::SetAttrs { .. }))
             };
             if is_moved(born) || is_overtaken(key) || !file.stat.as_ref().is_some_and(is_it) {
-                file.emptied.extend(((has_seen && is_ended(born, key)) || is_overtaken(key)).then_some(key));
-                if let Some(stat) = file.stat.as_mut().filter(|_| has_seen || is_overtaken(key)) {
+                file.emptied.extend((has_seen && (is_ended(born, key) || is_overtaken(key))).then_some(key));
+                if let Some(stat) = file.stat.as_mut().filter(|_| has_seen) {
                     stat.lineage.digest = digest(stat.lineage.digest, key);
                     file.evident.push(key);
                 }

@@ -34,8 +34,9 @@ pub struct Fence {
     losses: BTreeMap<Path, Loss>,
     /// Those of them whose files someone else has renamed. They live on without their writes.
     moved: BTreeSet<Path>,
-    /// By inode, the losses that no call on that file has reported. They outlast the fence, for its next `fsync`.
-    unreported: BTreeMap<u64, Loss>,
+    /// The losses that no call on their file has reported, by inode and beginning, which differs for each of its names.
+    /// They outlast the fence, for its next `fsync`.
+    unreported: BTreeMap<u64, BTreeMap<Option<OrderKey>, Loss>>,
     /// The operations after this one may make room.
     clearing_after: Option<Seq>,
 }
@@ -55,7 +56,7 @@ impl Fence {
     pub fn raise(&mut self, path: &Path, loss: Loss) {
         if !self.losses.contains_key(path) {
             self.moved.remove(path);
-            self.unreported.insert(loss.ino, loss.clone());
+            self.unreported.entry(loss.ino).or_default().insert(loss.born, loss.clone());
             self.losses.insert(path.clone(), loss);
             self.clearing_after = None;
         }
@@ -64,6 +65,11 @@ impl Fence {
     /// A program has had the error of this file.
     pub fn tell(&mut self, ino: u64) {
         self.losses.values_mut().filter(|loss| loss.ino == ino).for_each(|loss| loss.is_told = true);
+        self.drop_unreported(ino);
+    }
+
+    /// No later `fsync` of this file fails for what it has lost so far.
+    pub fn drop_unreported(&mut self, ino: u64) {
         self.unreported.remove(&ino);
     }
 
@@ -226,7 +232,7 @@ impl OpenFile {
         let State { inodes, fence, .. } = &mut *self.volume.state.lock();
         let inode = inodes.get(self.ino)?;
         let is_its_own = |loss: &&Loss| loss.born.is_none() || loss.born == inode.stat.lineage.opening();
-        let own = fence.unreported.get(&self.ino).filter(is_its_own);
+        let own = fence.unreported.get(&self.ino).and_then(|losses| losses.values().find(is_its_own));
         // Any file may be the one that was renamed.
         let astray = fence.losses.iter().find(|(path, _)| fence.is_astray(path)).map(|(_, loss)| loss);
         own.or(astray).map_or(Ok(()), |loss| Err(loss.errno))

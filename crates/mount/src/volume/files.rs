@@ -97,7 +97,7 @@ impl Volume {
         let writes = access_of(flags).contains(AccessFlags::W_OK);
         if inode.writers == 0 && inode.written <= self.progress.borrow().acknowledged {
             (inode.refused, inode.is_amended) = (None, false);
-            (inode.fills, inode.is_filled_late, inode.is_shared) = Default::default();
+            (inode.fills, inode.fills_and_starts, inode.is_filled_late, inode.is_shared) = Default::default();
         }
         if inode.writers == 0 {
             inode.taken.clear();
@@ -362,13 +362,13 @@ impl Volume {
         let Some((path, born, key)) = last_write else { return Ok(false) };
         let fate = self.session.fate(&path, born, Some(key)).await.map_err(errno)?;
         Ok((fate == Fate::Carried || (fate == Fate::Stays && may_end))
-            && !self.has_void_fill(ino, None).await?)
+            && !self.has_void_fill(ino, None, false).await?)
     }
 
     /// Whether a write of bytes after `since` is void. What became of the file after that write makes no difference.
-    async fn has_void_fill(&self, ino: u64, since: Option<OrderKey>) -> Result<bool> {
+    async fn has_void_fill(&self, ino: u64, since: Option<OrderKey>, with_starts: bool) -> Result<bool> {
         let (fills, written) =
-            self.state.lock().inodes.get(ino).map(|it| (it.fills_after(since), it.written))?;
+            self.state.lock().inodes.get(ino).map(|it| (it.fills_after(since, with_starts), it.written))?;
         self.acknowledged(written).await;
         let asks: Vec<_> = fills.iter().map(|(path, fills)| self.session.is_any_void(path, *fills)).collect();
         Ok(try_join_all(asks).await.map_err(errno)?.contains(&true))
@@ -536,7 +536,7 @@ impl OpenFile {
         let has_lost = takeovers != self.takeovers
             && self.has_placed.load(Relaxed)
             && (self.placed.load(Relaxed) > handed_over
-                || volume.has_void_fill(self.ino, self.since).await?);
+                || volume.has_void_fill(self.ino, self.since, true).await?);
         if has_lost { self.check_not_taken(&mut volume.state.lock()) } else { Ok(()) }
     }
 

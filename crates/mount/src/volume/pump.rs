@@ -53,6 +53,9 @@ impl Volume {
         }
         let changes_bytes = !matches!(edit, Edit::SetAttrs { .. });
         let fills = edit.fills();
+        if let (Some(ino), Edit::StartOver | Edit::Truncate(0)) = (witness.ino(), &edit) {
+            state.fence.drop_unreported(ino);
+        }
         let prediction = match born {
             Some(born) => state.cache.predict_in(path, born, &edit),
             None => state.cache.predict(path, &edit),
@@ -180,7 +183,9 @@ impl Volume {
 
     async fn send(&self, series: &Session, op: Op) -> Sent {
         let (begins_file, changes_names, fills) = (op.begins_file(), op.changes_names(), op.edit.fills());
-        let has_offset = matches!(op.edit, Edit::WriteAt(..) | Edit::Patch(..) | Edit::Truncate(1..));
+        let starts_over = op.edit == Edit::StartOver;
+        let has_offset =
+            starts_over || matches!(op.edit, Edit::WriteAt(..) | Edit::Patch(..) | Edit::Truncate(1..));
         let stopped = {
             let State { inodes, fence, .. } = &mut *self.state.lock();
             // What was accepted for a file that someone else has ended is void or late, and no loss that stops others.
@@ -215,8 +220,8 @@ impl Volume {
                         && inode.twins.iter().all(|twin| twin.path != path)
                     {
                         inode.last_write = Some((path.clone(), born.unwrap_or(key), key));
-                        if fills {
-                            inode.note_fill(&path, born.unwrap_or(key), has_offset, key);
+                        if fills || starts_over {
+                            inode.note_fill(&path, born.unwrap_or(key), has_offset, key, starts_over);
                         }
                     }
                     if changes_names {
