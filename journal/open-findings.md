@@ -24,7 +24,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A synced append just after another mount's synced `O_TRUNC` was missing, once. Their clocks may have put it first.
 - A directory's rename can raise `ExpiredError` though it took effect, if most of its site loses power meanwhile. It was seen once.
 - Nodes of a new or restarted site log "a record names bytes that no holder has", with no file unreadable.
-- A follower of a link that moves twice between two reads skips the log in between.
+- A follower of a link that moves twice between two reads skips the log in between. So does one of a log that a put of its heading began and another put ended.
 - A dropped rename can get in if the very next batch of its lane is declared lost and the cutter changes, before the floor has passed it.
 - While an emptied node seeks a lost range, the status can leave it out of `missing` for about 5 s. It does not say "caught up" meanwhile.
 
@@ -34,6 +34,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.
 - A mount's call that waits for a dead client's claim, for 10 s at most, holds up a rename, and that holds up all other calls.
 - Two processes in one mount can keep a `flock` from another mount for seconds.
+- A slow follower falls behind a status file that is emptied and appended to again and again, and can fail as expired.
 - Surplus copies are given up only below the floor, so a site that an outage has filled stays full for the retention window.
 - A restart waits for the backlog of an early session that began to write in its last half second.
 - Deleting many very deep paths can delay other sessions' deep puts in that container past their time-out. One rename of many such paths is not paced at all.
@@ -71,6 +72,17 @@ in [bugs](bugs). These are left:
 | 1000702376 at `1ecec54` | A read times out after flipped bits and faults of links. Not traced. |
 | 1000501534 at `89d1606` | With one stream between two sites 8 s slow, one site's flushes take 6 s or time out. Not traced. |
 | 2012726, 2013420 at `e1157bb` | [Mistakes of the simulation](simulation.md#seeds-of-070). |
+
+At `9f4043a`, 20 of the 50,000 new seeds from 5,000,000 failed. In 11 the oracle counted a batch that its node had discarded, which is mended. These are left:
+
+| Seed | What fails |
+| --- | --- |
+| 5019781 | Two of three nodes are restored, vouched for, and publish. After a power cut the third brings its disk from before the restore, and their cut is [taken for forsaken](bugs/old_disk_destroys_no_flushed_file.md). One published put, apparently a revoked user's, then stays hidden. |
+| 5036198 | A restored, vouched site publishes a rename whose bytes are freed everywhere. Partly traced. |
+| 5028236 | A put is freed that the oracle wants, perhaps for a late file. Partly traced. |
+| 5043914 | A file's state differs from the oracle's. Not traced. |
+| 5012265, 5019032, 5020874, 5025368 | A call times out. In the two that are partly traced, the site waits, with replaced disks. |
+| 5015888 | Copies stay short after a site is destroyed, probably since the run calls no operator. |
 
 A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it needs to.
 

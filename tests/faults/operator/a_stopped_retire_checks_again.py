@@ -5,6 +5,7 @@ The command goes on. It must refuse, or the files must survive. In the control i
 It saves twice, and with `last` it is stopped at the second time."""
 
 import ctypes
+import fcntl
 import os
 import signal
 import subprocess
@@ -21,15 +22,24 @@ libc = ctypes.CDLL(None)
 watch = libc.inotify_init()
 libc.inotify_add_watch(watch, bytes(CLUSTER), 0x100)  # IN_CREATE
 retire = spawn(
-    ["plait", "admin", "retire", "--yes", CLUSTER, "corvel"],
+    ["sh", "-c", 'read _; exec plait admin retire --yes "$0" corvel', CLUSTER],
+    stdin=subprocess.PIPE,
     stdout=subprocess.PIPE,
     stderr=subprocess.STDOUT,
     start_new_session=True,
 )
 saves = 0 if "control" in sys.argv else 2 if "last" in sys.argv else 1
-while saves > 0:
-    saves -= os.read(watch, 4096).count(b".tmp")
+# The kernel stops it at each new file. A signal from here could come after the save.
+fcntl.fcntl(watch, fcntl.F_SETOWN, retire.pid)
+fcntl.fcntl(watch, fcntl.F_SETSIG, signal.SIGSTOP)
+fcntl.fcntl(watch, fcntl.F_SETFL, os.O_ASYNC)
 retire.send_signal(signal.SIGSTOP)
+retire.stdin.close()
+while saves > 0:
+    retire.send_signal(signal.SIGCONT)
+    os.waitid(os.P_PID, retire.pid, os.WSTOPPED)
+    saves -= os.read(watch, 4096).count(b".tmp")
+os.close(watch)
 time.sleep(65)
 files = {f"results/{k}": os.urandom(1 << 16) for k in range(400)}
 job = attempt(lambda: at("corvel", timeout=10))
