@@ -363,7 +363,7 @@ impl Connection {
     }
 
     fn follow(&self, py: Python<'_>, path: &[u8], quiet: f64) -> PyResult<Py<Follower>> {
-        let source = Source::Follow(block(py, self.0.get(py)?.follow_name(path))?, duration(quiet));
+        let source = Source::Follow(block(py, self.0.get(py)?.follow_name(path))?.into(), duration(quiet));
         Py::new(py, PyClassInitializer::from(Items::new(source)).add_subclass(Follower))
     }
 

@@ -16,7 +16,7 @@ use crate::records;
 pub enum Source {
     Listing(Listing),
     Watch(Watch, Duration),
-    Follow(Follow, Duration),
+    Follow(Box<Follow>, Duration),
     /// After an error it only repeats that error, so that a retry cannot skip bytes.
     Chunks(Result<Download>),
 }
