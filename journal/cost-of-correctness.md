@@ -51,3 +51,25 @@ or below the old range.
 | Rename in a mount | 6.16 (6.15 to 6.83) | 6.08 (5.89 to 6.24) |
 | `flock` and unlock in a mount | 1.22 (1.13 to 1.33) | 1.25 (1.15 to 1.27) |
 | `unlink` in a mount | 3.33 (3.21 to 3.42) | 3.21 (3.07 to 3.55) |
+
+## From 0.4.0 to 0.8.0
+
+`39526aa` and `ff7eee6` ran in the same way. The machine's host was busy during the first five rows, so their ranges are wide.
+
+| | 0.4.0 | 0.8.0 |
+| --- | ---: | ---: |
+| Python `put` of 4 KiB | 1.61 (0.93 to 1.69) | 1.05 (0.79 to 1.91) |
+| Python `rename` | 2.50 (1.56 to 2.61) | 4.32 (3.85 to 5.11) |
+| Create, write 1,000 bytes and close in a mount | 4.52 (3.02 to 5.07) | 8.07 (7.10 to 9.54) |
+| Open, append and close in a mount | 3.85 (3.33 to 4.16) | 5.83 (5.34 to 6.36) |
+| Rename in a mount | 4.16 (4.07 to 6.10) | 9.94 (8.69 to 13.33) |
+| Hand-off: acknowledged, median | 9.0 (8.7 to 9.2) | 8.8 (8.6 to 8.8) |
+| Hand-off: visible elsewhere, p99 | 270 (270 to 274) | 270 (266 to 272) |
+| Hand-off: the nodes' CPU, in seconds | 57.4 (54.5 to 62.7) | 54.1 (53.1 to 54.4) |
+
+The hand-off costs no more, and both kept its rate. Two loads in mounts have slowed far more since 0.7.0. These are two runs each, on a busy machine:
+
+| | 0.7.0 | `cdbe4aa` |
+| --- | ---: | ---: |
+| 5,000 small writes [under a lock](bugs/a_lock_holders_synced_rewrite_is_kept.md), after `O_TRUNC`, in seconds | 0.25 to 0.32 | 2.9 to 3.7 |
+| Saves in 6 s, by eight mounts that [rename to one name](bugs/an_exclusive_create_spares_a_file_that_was_just_renamed_there.md) | 1,112 to 1,262 | 354 to 433 |
