@@ -149,7 +149,7 @@ class Attempt:
         if not (senders := _tasks.senders()).items() <= self._senders.items() and writes(caller, error):
             self._senders.update(senders)
         if error is None:
-            if self._opened_in and task is self._opening_task and writes(caller, None):
+            if self._opened_in and task is self._opening_task and not handed_on() and writes(caller, None):
                 self._opened_in = {}  # It has left that handler, and may enter it for another exception.
             if (user := (id(caller), caller.f_code)) != self._last_user:
                 self._last_user = user
