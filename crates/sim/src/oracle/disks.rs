@@ -94,9 +94,11 @@ pub struct Disks {
 impl Oracle {
     /// A starting node has discarded batches, which are no copies any more.
     pub fn truncated(&mut self, node: NodeId, lane: LaneId, ranges: &Ranges) {
+        let before = self.count_safe();
         if let Some(disk) = self.disks.present.get_mut(&node) {
             disk.release(lane, ranges);
         }
+        assert_eq!(self.count_safe(), before, "kept: {node} discarded an acknowledged write in lane {lane}");
     }
 
     /// The node, whose disk has `cut`, has given up these batches. Enough other machines must have them, with the live

@@ -324,6 +324,13 @@ impl Oracle {
         self.review_confirmed();
     }
 
+    /// How many of the acknowledged writes are safe.
+    pub(super) fn count_safe(&self) -> usize {
+        let mut safe = self.confirmed.acknowledged.clone();
+        safe.retain(self.safe_ones());
+        safe.iter().count()
+    }
+
     /// Takes off the product what an injected fault or an operator has just undone.
     fn review_confirmed(&mut self) {
         let mut confirmed = std::mem::take(&mut self.confirmed);
