@@ -7,7 +7,8 @@ import sys
 import time
 
 import fsspec
-from rig import CLUSTER, at, attempt, check, config, kill, refused, run, start, up, verdict
+from rig import CLUSTER, attempt, check, config, kill, refused, run, start, up, verdict
+from routes import at_node
 
 NODES = [f"arden-{k}" for k in range(5)]
 
@@ -17,7 +18,8 @@ def vouch():
 
 
 up("--threads", "1", nodes=5)
-with at() as session:
+# With both copies on the absent nodes, no index could be rebuilt, whatever the operator says.
+with at_node(NODES[0]) as session:
     session.put("f", b"x")
 kill(*NODES)
 start(*NODES[:3])
