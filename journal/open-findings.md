@@ -36,6 +36,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - Two processes in one mount can keep a `flock` from another mount for seconds.
 - A slow follower falls behind a status file that is emptied and appended to again and again, and can fail as expired.
 - A follower that is 3,000 rotations behind waits 6 s for its first item.
+- If both copies of a write are on absent nodes, reads can fail though `vouch` has had nothing to add.
 - If a node restarts within a window after `truncate -s 0` in a mount, the file's appends stay unfreed until the next truncation.
 - Surplus copies are given up only below the floor, so a site that an outage has filled stays full for the retention window.
 - A restart waits for the backlog of an early session that began to write in its last half second.

@@ -1,11 +1,11 @@
 # xfail
-# also: two-sites; xfail
+# also: two-sites; xfail sometimes
 """Jobs at Arden rename drafts over reports, and a backup is taken. Arden is restored from an earlier backup,
 and the drafts are deleted and freed. Then one node is refilled from the newer backup, while the other two run
 on sound disks. The reports and a file in another container must stay readable.
 
 By default Arden is the only site. With `two-sites`, Brisk deletes the drafts while Arden can only receive, so
-the newer backup has that delete. With `control`, the node gets an empty disk."""
+the newer backup has that delete. It does not always get through. With `control`, the node gets an empty disk."""
 
 import os
 import shutil
