@@ -71,5 +71,5 @@ The hand-off costs no more, and both kept its rate. Two loads in mounts have slo
 
 | | 0.7.0 | `cdbe4aa` |
 | --- | ---: | ---: |
-| 5,000 small writes [under a lock](bugs/a_lock_holders_synced_rewrite_is_kept.md), after `O_TRUNC`, in seconds | 0.25 to 0.32 | 2.9 to 3.7 |
-| Saves in 6 s, by eight mounts that [rename to one name](bugs/an_exclusive_create_spares_a_file_that_was_just_renamed_there.md) | 1,112 to 1,262 | 354 to 433 |
+| 5,000 small writes [under a lock](bugs/locks/a_lock_holders_synced_rewrite_is_kept.md), after `O_TRUNC`, in seconds | 0.25 to 0.32 | 2.9 to 3.7 |
+| Saves in 6 s, by eight mounts that [rename to one name](bugs/locks/an_exclusive_create_spares_a_file_that_was_just_renamed_there.md) | 1,112 to 1,262 | 354 to 433 |

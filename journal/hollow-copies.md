@@ -36,4 +36,4 @@ With those, hollow records are safe enough to take from any site, which ends the
 - After a declared loss, the first read of a file looks at all of its pieces.
 
 ## Still open
-A path shows one file. So a flushed version is still displaced if its path was [used again](bugs/a_rotated_log_keeps_what_was_flushed.md) after a rename of lost bytes.
+A path shows one file. So a flushed version is still displaced if its path was [used again](bugs/operator/a_rotated_log_keeps_what_was_flushed.md) after a rename of lost bytes.

@@ -25,8 +25,8 @@ When a replica has both a write and a rename that missed it, it stores the write
 
 - `HASH` is the old path's, and places the name in the same shard. So nothing is sent, and nobody has to be alive.
 - The copy counts in just the views that have both records. Every replica and every rebuilt index therefore gives the same answer at a cut.
-- From there on it is a plain file. Freeing, snapshots, watches and renames needed no rule for it beyond the second position. A [delete](bugs/deleting_a_late_file_spares_writes_that_it_never_showed.md) takes only what it has seen.
-- It lies at the container's top, and `NAME` is the old path with `%` for `/`. Beside that path it [hid links](bugs/a_late_file_does_not_hide_a_link.md).
+- From there on it is a plain file. Freeing, snapshots, watches and renames needed no rule for it beyond the second position. A [delete](bugs/renames/deleting_a_late_file_spares_writes_that_it_never_showed.md) takes only what it has seen.
+- It lies at the container's top, and `NAME` is the old path with `%` for `/`. Beside that path it [hid links](bugs/renames/a_late_file_does_not_hide_a_link.md).
 - The mode is 600, because the writer's file, or its directory, may have been private.
 - `TIME` is the rename's. At first it was the file's beginning, but of two concurrent renames each would then fetch what only the other had missed.
 
@@ -38,7 +38,7 @@ announced the rename. A writer announces its write, waits until nobody claims it
 finds the write, or the writer finds the rename. The writer then asks the index whether that took its last write, and fails with `ESTALE` if not.
 
 At first the renamer claimed nothing, and afterwards moved what it had missed from the late file to the new name. That
-[mixed versions](bugs/a_rename_does_not_mix_two_versions_of_a_file.md), since a late file knows no truncation or `chmod`.
+[mixed versions](bugs/renames/a_rename_does_not_mix_two_versions_of_a_file.md), since a late file knows no truncation or `chmod`.
 
 The late file is the net under all this. It keeps a confirmed write if the renamer is stopped for longer than its claim lasts, or if Python or `plait mv`
 get no answer from the panel within 2 s and go on. Nothing moves a late file.
@@ -59,4 +59,4 @@ and close, 4.8 ms for a mount's rename and 2.9 ms for Python's. The code from be
 Python's rename first asked the panel and only then read. A silent panel then delayed the rename until its node no longer answered, so the two now run side by side.
 
 ## What is left
-A truncation or a change of attributes that a rename missed is still void: it has no bytes to keep. [An acknowledged rename](bugs/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) that an old disk brings back after the retention window can make a late file whose bytes were freed, if the write's file was also replaced meanwhile. Those need an operator. One that was never acknowledged is [given up](bugs/a_hung_machines_rename_brings_back_no_freed_write.md).
+A truncation or a change of attributes that a rename missed is still void: it has no bytes to keep. [An acknowledged rename](bugs/renames/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) that an old disk brings back after the retention window can make a late file whose bytes were freed, if the write's file was also replaced meanwhile. Those need an operator. One that was never acknowledged is [given up](bugs/renames/a_hung_machines_rename_brings_back_no_freed_write.md).

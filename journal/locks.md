@@ -75,4 +75,4 @@ What is left is one trip from the mount through its node to the panel. To save t
 
 In the simulation, at 333 nodes with four dead, a claim took 2 ms, and 19 messages with its release. The first 20 took 250 ms and 119,000
 messages, because each voter asks every node twice before its first vote. Voters started when they were first asked, until that
-[lost locks in a rolling restart](bugs/a_lock_outlasts_a_rolling_restart.md).
+[lost locks in a rolling restart](bugs/locks/a_lock_outlasts_a_rolling_restart.md).

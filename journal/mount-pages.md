@@ -46,7 +46,7 @@ instead. It does so for every write with an offset, since the kernel may drop a 
 60 µs (43 to 164) against 36 (21 to 93) with `O_APPEND`, which then needed no such look: seven runs of a debug build at a load of 30.
 Keeping the last caller's file open cut the look itself from 13 to 3 µs, timed once from Python.
 
-For `io_submit` it [reads the requests from the caller's memory](bugs/an_asynchronous_append_keeps_what_others_appended.md).
+For `io_submit` it [reads the requests from the caller's memory](bugs/hard/an_asynchronous_append_keeps_what_others_appended.md).
 It cannot see `io_uring`, or a caller that it may not trace. The kernel adds only `O_SYNC` and `O_DSYNC` to a write's flags, so any design
 without the look must guess. A write at the kernel's size, into a file that has grown since, is an append for one program and the first
 rank's share of a file for another. Moving only past others' *appends* misplaces a deliberate overwrite, and still lets two such appenders
@@ -79,7 +79,7 @@ FUSE round trip alone takes tens of times as long as a local read of cached byte
 The lease lasts 10 ms, which also tells a reader of changes without any watch. Pages outlast a close if all are from the file's present state.
 One `read` can now have pages from before and after an overwrite, so small files and those that have just changed stay direct.
 That was the default at first. But every read must come from one cut, and the mount is not told where a `read` of cached pages begins
-or ends. It then took `--cache-reads`, and the figures below are with that. Now [only a snapshot](bugs/a_cached_read_can_mix_two_views.md) has it, and elsewhere repeated reads miss their target.
+or ends. It then took `--cache-reads`, and the figures below are with that. Now [only a snapshot](bugs/posix/a_cached_read_can_mix_two_views.md) has it, and elsewhere repeated reads miss their target.
 
 Files that are open for writing stay direct too. The kernel would split their writes at pages, and hold a page locked while the mount
 tells it a size. So SQLite gains only with `mode=ro`, and within a transaction: otherwise each statement takes a lock from its panel.

@@ -46,7 +46,7 @@ A put that is still on its way may sort between the file's beginning and those a
 | --- | --- |
 | Truncate by path, or name the last write seen as the beginning | Either empties the file of that late put. |
 | Mask the appends, as a rename does | The mask takes a replay of the whole history each time, and would end the file for all who have it open. |
-| **The truncation names the positions that a `stat` of the file rests on, and those appends lose their bytes even if it is void** | Chosen, and [replaced in 0.5.0](bugs/a_void_truncation_destroys_nothing.md). |
+| **The truncation names the positions that a `stat` of the file rests on, and those appends lose their bytes even if it is void** | Chosen, and [replaced in 0.5.0](bugs/renames/a_void_truncation_destroys_nothing.md). |
 
 It costs the mount one round trip. The fold does nothing more unless the truncation is void. Writes at an offset were included at first:
 the model test showed that taking one away uncovers bytes that it had let be freed. So `write_at`'s bytes stay until the path is put, deleted or opened with `O_TRUNC`.

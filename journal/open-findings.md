@@ -17,7 +17,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 
 - A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python or `plait mv` get no answer from the panel for 2 s.
 - After most of a site restarts with nodes absent, a look-up in a mount can miss a closed, unpublished write whose two disks are both absent.
-- A site of two that grows while cut off from the others can [serve a stale view](bugs/a_grown_site_does_not_trust_an_emptied_newcomer.md) after three more faults.
+- A site of two that grows while cut off from the others can [serve a stale view](bugs/views/a_grown_site_does_not_trust_an_emptied_newcomer.md) after three more faults.
 - At a vouched site, a lock's next holder can miss a write that an unchecked revocation hides, and that shows once it is undone.
 - An appender's `ftruncate(0)` can cut another mount's rewrite that is not yet closed, or that comes from another site.
 - `chmod` of a file that its mount has open for writing is only queued, and can beat another mount's later one.
@@ -68,7 +68,7 @@ in [bugs](bugs). These are left:
 
 | Seed | What fails |
 | --- | --- |
-| 1000031030 at `6ba0434` | A read times out at a site with room, of a file that [a full site has relayed](bugs/a_site_with_room_reads_what_a_full_one_has_relayed.md). |
+| 1000031030 at `6ba0434` | A read times out at a site with room, of a file that [a full site has relayed](bugs/stalls/a_site_with_room_reads_what_a_full_one_has_relayed.md). |
 | 303107 at `d43f68d` | After restores, flushes fail while one node is paused. Not traced. |
 | 303392 at `d43f68d` | A read of a session's own writes times out at a full site. Not traced. |
 | 900464 at `676e4f1` | After several faults of whole sites, a read times out on a block that its holders lack. Why they lack it is not traced. |
@@ -80,7 +80,7 @@ At `9f4043a`, 20 of the 50,000 new seeds from 5,000,000 failed. In 11 the oracle
 
 | Seed | What fails |
 | --- | --- |
-| 5019781 | Two of three nodes are restored, vouched for, and publish. After a power cut the third brings its disk from before the restore, and their cut is [taken for forsaken](bugs/old_disk_destroys_no_flushed_file.md). One published put, apparently a revoked user's, then stays hidden. |
+| 5019781 | Two of three nodes are restored, vouched for, and publish. After a power cut the third brings its disk from before the restore, and their cut is [taken for forsaken](bugs/copies/old_disk_destroys_no_flushed_file.md). One published put, apparently a revoked user's, then stays hidden. |
 | 5036198 | A restored, vouched site publishes a rename whose bytes are freed everywhere. Partly traced. |
 | 5028236 | A put is freed that the oracle wants, perhaps for a late file. Partly traced. |
 | 5043914 | A file's state differs from the oracle's. Not traced. |

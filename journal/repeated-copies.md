@@ -23,4 +23,4 @@ One site of three nodes, 10,000 files of 32 KiB, one run of a development build:
 What remains is a record for each directory. Time was not measured.
 
 ## Correction
-Equal checksums proved too little. [A copy now compares the bytes](bugs/a_repeated_copy_sends_a_changed_file.md).
+Equal checksums proved too little. [A copy now compares the bytes](bugs/saving/a_repeated_copy_sends_a_changed_file.md).

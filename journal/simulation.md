@@ -171,12 +171,12 @@ earlier seeds had missed, so `plant.py` now discounts such seeds.
 | Seeds | Cause | Outcome |
 | --- | --- | --- |
 | 600130, 601031 | Two renames of one file had the same stamp, and so the same late file. The oracle put the append that they missed in it twice. | The oracle was wrong. |
-| 2000032, 2004744, 2005504 | A late file [keeps its bytes](bugs/bytes_of_a_late_file_whose_rename_is_lost_are_freed.md) when its rename is lost. | Open. The oracle counts its records as lost. |
-| 600792 | A rename was flushed, its site destroyed, and both others restored to before the batch that cleared it. | [Open](bugs/a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it.md): no disk was left that knew it was published. |
-| 2006012 | A search for bytes waited 23 s for answers to lost questions. | [Fixed](bugs/a_late_answer_makes_no_search_wait_for_a_dead_holder.md). |
+| 2000032, 2004744, 2005504 | A late file [keeps its bytes](bugs/operator/bytes_of_a_late_file_whose_rename_is_lost_are_freed.md) when its rename is lost. | Open. The oracle counts its records as lost. |
+| 600792 | A rename was flushed, its site destroyed, and both others restored to before the batch that cleared it. | [Open](bugs/operator/a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it.md): no disk was left that knew it was published. |
+| 2006012 | A search for bytes waited 23 s for answers to lost questions. | [Fixed](bugs/stalls/a_late_answer_makes_no_search_wait_for_a_dead_holder.md). |
 | 2006911 | A forked session's write waited for a chunk of its parent that a restore had taken. | The oracle was wrong: it handed down only the chunks with records. |
 | 2009197 | With clocks set back, a write sorted before others that were declared lost. | The oracle was wrong: no view has those. |
 | 2010547 | A site token waited for the cause of an early write, which was on two machines but not acknowledged. | The oracle was wrong: the site cannot know that. |
-| 2010812 | Bytes were stored for a batch that a scrub had just discarded, and never freed. | [Fixed](bugs/a_refill_of_a_batch_that_has_rotted_since_takes_no_room.md). |
+| 2010812 | Bytes were stored for a batch that a scrub had just discarded, and never freed. | [Fixed](bugs/store/a_refill_of_a_batch_that_has_rotted_since_takes_no_room.md). |
 | 2012726 | A lost append lay beyond a truncation. The status listed it and flushes waited, but the oracle saw no loss, so its operator never looked. | The simulation's mistake, not yet mended. |
 | 2013420 | A write waited for causes that a restore had taken, and timed out 0.2 s after they came back. | The same: the excuse ends with no time to adapt. |

@@ -12,7 +12,7 @@ never fall, so the cluster would not have recovered.
 | A fixed ceiling | A write just below it pushes every other session over it, for good. |
 | A year past the clock alone | A site whose clock is years behind could not write after reading from the others. |
 | A year past the later of the site's clock and the node's cut | The ceiling rises with whatever it let through, so about 500 writes use up the range. |
-| A year past the clock, or just past the cut | [Chosen](bugs/one_client_cannot_use_up_the_clock.md). |
+| A year past the clock, or just past the cut | [Chosen](bugs/access/one_client_cannot_use_up_the_clock.md). |
 
 The refusal tells the session to try another node and drops nothing, so a node whose cut lags costs only
 time.

@@ -7,8 +7,8 @@ disks, and a node cannot tell a power cut from a restore. `Site::hiding` now has
 unless every node on every other machine is a witness. Roundups, the status and `remove` use it.
 
 A process starts in doubt. The cutter's node runs a roundup once enough nodes could answer. When the cut has all that it found, that ends the doubts
-which the directory listed before it began, [whoever answered](bugs/a_restarted_node_of_two_leaves_doubt.md). A later doubt waits for the next roundup, since a write may have been
-acknowledged after its other holder had answered. No author [counts a copy](bugs/a_lost_partners_confirmation_does_not_count.md) that was confirmed before its answer. A node is in doubt again when an unpublished batch of its disk turns out to be damaged, or when a node that
+which the directory listed before it began, [whoever answered](bugs/stalls/a_restarted_node_of_two_leaves_doubt.md). A later doubt waits for the next roundup, since a write may have been
+acknowledged after its other holder had answered. No author [counts a copy](bugs/store/a_lost_partners_confirmation_does_not_count.md) that was confirmed before its answer. A node is in doubt again when an unpublished batch of its disk turns out to be damaged, or when a node that
 was no witness is removed. The first process of an added node is cleared at once, or a dead machine could never be replaced.
 
 **Cost.** If a node restarts while another machine is silent, `plait flush`, `plait token` and a mount's renames of directories fail until that
@@ -23,8 +23,8 @@ A gap with later batches was taken for lost data if two machines had them. That 
 cut's torn page for a loss. A batch now ends with the offset to which its lane was sealed when it was made. If that is beyond the
 gap's start, the gap was acknowledged. It costs 2 to 6 bytes a batch. Batches of 0.4.0 go by the old rule.
 
-Batches that are under way together cannot say that of each other. So a write in one of them [waits](bugs/a_gap_among_a_lanes_last_batches_raises_an_alarm.md)
-for a later batch, which is empty if no other comes. A record that borrows [waits in the same way](bugs/paused_node_leaves_no_stuck_record.md).
+Batches that are under way together cannot say that of each other. So a write in one of them [waits](bugs/store/a_gap_among_a_lanes_last_batches_raises_an_alarm.md)
+for a later batch, which is empty if no other comes. A record that borrows [waits in the same way](bugs/stalls/paused_node_leaves_no_stuck_record.md).
 
 ## Inventories
 

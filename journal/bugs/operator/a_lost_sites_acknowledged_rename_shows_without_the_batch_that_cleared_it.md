@@ -1,0 +1,13 @@
+# A lost site's acknowledged rename passed for unacknowledged
+
+**Found by** the simulator (seeds 1000020630, 1000020248 and 1000041855 at `a147adc`).
+
+**How it showed.** A site was lost with the batch that cleared a rename. The survivors had the rename, and [gave it up](../renames/a_hung_machines_rename_brings_back_no_freed_write.md). Acknowledged writes that depended on it stayed hidden, with nothing to declare.
+
+**Cause.** The lack of that batch counted as proof, though it may not have shipped. What a retired site had published was ignored, and so was a whole cut that the rename's own session depended on.
+
+**Fix.** Both kinds of cut now show that it was published. Without those it is still given up. Taking every such record of a retired site for
+cleared was built and undone: it [let in renames that had been dropped](../stalls/a_dropped_rename_stays_dropped_when_its_site_is_retired.md), which is worse than losing a
+write that was never flushed. Left to try: store that a rename is given up, so that a retirement can tell the two apart.
+
+**Test.** The test of this name in the simulator. `a_lost_sites_rename_shows_though_no_survivor_knows_that_it_was_published` shows what is left, and is expected to fail.

@@ -1,0 +1,20 @@
+# A new mount hides a directory's late change from `make`
+
+**Found by.** A review of directory times.
+
+**How it showed.** A file from another site arrived after a target was built from its directory. In a mount that started later,
+the directory was older than the target.
+
+**Cause.** No record has its time of arrival, so only a mount that sees the change arrive can date it.
+
+**Fix.** No mtime is right in general. In a partition, let one site add the file at time 1 and build a target from the whole
+directory at 2. The other builds one without the file at 3. After the heal `make` needs an mtime below 2 for the first target, and
+above 3 for the second. To date every change by its arrival would err on the safe side, but a site that receives a finished
+workflow would then redo each step that has a directory as its input. It would also take a stored time of arrival for each record,
+which [a rebuilt replica lacks](../../directory-times.md#changes-that-arrive-late).
+
+A mount's own start was built as the least mtime that a directory's entries give it. This test passed, but `make` then rebuilt a target from an unchanged
+directory in each of three `plait run`s. That is a wrong mtime in every mount, in place of one after a partition.
+`test_a_new_mount_gives_make_nothing_to_do` now shows it.
+
+**Test.** The test of this name in `tests/test_known_issues.py`, expected to fail.

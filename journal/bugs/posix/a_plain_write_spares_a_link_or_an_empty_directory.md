@@ -1,0 +1,31 @@
+# A plain put or append replaces a link or an empty directory
+
+**Found by** a review of the manual, which states it as a limit.
+
+**How it showed.** Python's `put` and `append` at such a name succeed, and leave a file there. The link's target keeps its old bytes.
+
+**Cause.** They read nothing first, which lets them go on at a site that cannot be read.
+
+**Fix.** None keeps the promises. Take a restarted site that gives no view yet. It must acknowledge a put, and no node can say whether the path is
+a link. So the put cannot be refused, and the index must decide later. It has four choices:
+
+| The index | What breaks |
+| --- | --- |
+| ignores the put | An acknowledged write is lost. [That was built, and taken out](../../links-and-kinds.md). |
+| keeps it under another name, or behind the link or directory | The writer's next read of the path does not give its write. |
+| applies it to the link's target | That is on another shard, which would answer without it at the same cut. A link may lead out of the container, and a directory has no target. |
+| lets it replace what was there | This test. |
+
+A session cannot decide from what it knows either: a token names positions, and no paths. `writer`, `create`, fsspec, the commands and mounts look first.
+
+**Failed attempts.** Python's `put` and `append` were made to look first, and run on two sites of three real nodes, with a time-out of 3 s.
+
+| The call looks | At a healthy site | At one that waits |
+| --- | --- | --- |
+| always | The four tests pass. | A put fails as unavailable, where it took 0.01 s. |
+| and writes blindly if that fails | The same. | A put takes 3.05 s and replaces the link, so a fault decides which file a call changes. |
+
+The median put of 4 KiB took 4.46 ms instead of 2.25 (1,500 of each, in turns, on 32 cores with a load average near 25). And the manual has said since 0.3.0
+that a put replaces a link: with the look, a program that relies on that overwrites the link's target instead. Neither was kept.
+
+**Test.** `test_a_plain_write_spares_a_link_or_an_empty_directory` in `tests/test_known_issues.py`, expected to fail.

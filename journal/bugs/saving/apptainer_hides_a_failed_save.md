@@ -1,0 +1,15 @@
+# Under `apptainer --fusemount`, a failed save leaves the exit code 0
+
+**Found by** reading the mount's manual against its promises.
+
+**How it showed.** A job whose last writes the site refused, or never acknowledged, ends with its command's code.
+
+**Cause.** Apptainer signals the mount's process after the command has ended, waits for it, and discards its exit status
+(`stopFuseDrivers`).
+
+**Fix.** None is possible in the mount, which learns of some failures only when the command's code is fixed. What it can do is
+done: an exit [waits for its files](a_file_that_exit_closes_is_saved_before_the_next_step.md), and after a lost write [the
+fence](../refusals/a_marker_never_shows_without_the_data_before_it.md) fails the job's later changes. A job gets a sure answer from
+`--token-file`, or from `plait run` around Apptainer.
+
+**Test.** None: the behaviour is Apptainer's.
