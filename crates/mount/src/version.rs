@@ -84,7 +84,8 @@ mod tests {
             let (mut inodes, path) = (Inodes::new(1), Path::file("f").unwrap());
             let file = |size| Stat { kind: Kind::File, size, ..Stat::implicit_dir(path.clone()) };
             let (ino, inode) = inodes.remember(&file(size));
-            inode.version = Some(Arc::new(Version { stat: file(3), source: Source::Whole("old".into()) }));
+            inode.open.version =
+                Some(Arc::new(Version { stat: file(3), source: Source::Whole("old".into()) }));
             inodes.unlink(&path);
             assert_eq!(inodes.get(ino).unwrap().readable().is_ok(), is_readable);
         }

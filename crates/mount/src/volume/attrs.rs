@@ -6,7 +6,7 @@ use fuser::{AccessFlags, Errno, TimeOrNow};
 use plait_client::{Kind, Stat};
 use plait_model::{OrderKey, limits};
 
-use super::fence::Intent;
+use super::writes::Intent;
 use super::{Node, Volume};
 use crate::backlog::Edit;
 use crate::errors::{Result, ensure, errno};
@@ -51,18 +51,18 @@ impl Changes {
 impl Volume {
     /// The kernel keeps no file's name, so the caller has this one open or found it in the same system call.
     pub async fn getattr(&self, ino: u64) -> Result<Node> {
-        let _paths = self.paths.read().await;
+        let _pin = self.pin(ino).await;
         // Until then a written file's mtime is not known.
-        let written = self.state.lock().inodes.get(ino)?.written;
+        let written = self.state.lock().inodes.get(ino)?.writes.written();
         self.stamped(written).await;
         loop {
-            let saved = self.progress.borrow().acknowledged;
-            let refusals = self.state.lock().refusals;
+            let saved = self.writes.progress().acknowledged;
+            let refusals = self.state.lock().writes.refusals();
             let node = self.node_or_last(ino).await?;
             // It counts the queued writes, and must not be shown if the site refuses one.
-            let filled = self.state.lock().inodes.get(ino)?.filled;
+            let filled = self.state.lock().inodes.get(ino)?.writes.filled();
             self.acknowledged(filled).await;
-            if filled <= saved || self.state.lock().refusals == refusals {
+            if filled <= saved || self.state.lock().writes.refusals() == refusals {
                 return Ok(node);
             }
         }
@@ -70,7 +70,7 @@ impl Volume {
 
     /// Like [`Self::getattr`], for the kernel to keep.
     pub async fn attributes(&self, ino: u64) -> Result<Node> {
-        let is_listed = self.state.lock().inodes.get(ino)?.is_listed();
+        let is_listed = self.state.lock().inodes.get(ino)?.dir.is_listed();
         let mut node = match self.getattr(ino).await {
             // libc's `opendir` ends with an `fstat`, which the kernel does not try again.
             Err(Errno::ESTALE) if is_listed && self.has_just_emptied(ino).await? => {
@@ -78,9 +78,9 @@ impl Volume {
             }
             found => found?,
         };
-        self.state.lock().inodes.get(ino)?.kernel_size = node.stat.size;
+        self.state.lock().inodes.get(ino)?.open.kernel_size = node.stat.size;
         if node.stat.is_dir() && node.links > 0 {
-            let _paths = self.paths.read().await;
+            let _pin = self.pin(ino).await;
             self.catch_up_entries(&node.stat.path, async {}).await?;
             self.follow_entries(&mut node.stat).await?;
             // This gives its ctime.
@@ -116,7 +116,7 @@ impl Volume {
 
     /// `by_path` is false if the caller came through an open file, which has shown its rights.
     pub async fn setattr(&self, ino: u64, changes: Changes, by_path: bool) -> Result<Node> {
-        let _paths = self.paths.read().await;
+        let _pin = self.pin(ino).await;
         if by_path && changes.size.is_some() {
             return self.truncate_by_path(ino, changes).await;
         }
@@ -130,19 +130,19 @@ impl Volume {
         self.catch_up_names(ino).await?;
         let node = self.node(ino).await?;
         self.permit(&node.stat, AccessFlags::W_OK)?;
-        let before = self.state.lock().inodes.get(ino)?.written;
+        let before = self.state.lock().inodes.get(ino)?.writes.written();
         let stat = self.change(&node, changes).await?;
-        let written = self.state.lock().inodes.get(ino)?.written;
+        let written = self.state.lock().inodes.get(ino)?.writes.written();
         if written > before {
             let ((), announced) = futures::join!(self.acknowledged(written), self.announce_file(ino));
-            self.state.lock().inodes.get(ino)?.refused.map_or(announced, Err)?;
+            self.state.lock().inodes.get(ino)?.writes.refused().map_or(announced, Err)?;
         }
         Ok(Node { stat, ..node })
     }
 
     /// A change to a file that another mount has replaced would be void. One that is open for writing has asked.
     pub(super) async fn node_to_change(&self, ino: u64) -> Result<Node> {
-        if self.state.lock().inodes.get(ino)?.writers == 0 {
+        if self.state.lock().inodes.get(ino)?.open.writers() == 0 {
             self.catch_up_names(ino).await?;
         }
         self.node(ino).await
@@ -163,7 +163,7 @@ impl Volume {
         let mut now = 0;
         if stat.kind != Kind::File && changes.mtime == Some(TimeOrNow::Now) {
             // It must come after those of the writes so far.
-            let last = self.state.lock().backlog.last();
+            let last = self.state.lock().writes.last();
             self.stamped(last).await;
             now = self.session.site_time().await.map_err(errno)? as i64;
         }
@@ -171,12 +171,12 @@ impl Volume {
             let state = &mut *self.state.lock();
             let next = predict(&stat.path, Some(stat.clone()), &edit).stat.ok_or(Errno::EIO)?;
             let inode = state.inodes.get(node.ino)?;
-            inode.kernel_size = next.size;
+            inode.open.kernel_size = next.size;
             if node.ino == ROOT {
                 inode.stat = next.clone();
             } else if !inode.is_named() {
-                inode.edit_nameless(edit, self.scratch.as_ref())?;
-            } else if inode.writers > 0 {
+                inode.edit_nameless(edit, self.files.scratch())?;
+            } else if inode.open.writers() > 0 {
                 self.queue_for(state, node.ino, edit)?;
             } else {
                 let targets = inode.targets();
@@ -186,7 +186,7 @@ impl Volume {
                     changed.insert(path);
                 }
                 if matches!(edit, Edit::Truncate(1..)) {
-                    state.inodes.get(node.ino)?.filled = state.backlog.last();
+                    state.inodes.get(node.ino)?.writes.note_filled(state.writes.last());
                 }
             }
             stat = next;

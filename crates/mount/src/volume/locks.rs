@@ -1,4 +1,4 @@
-//! Locks and exclusive creation. The mount decides among its own programs, and the site among mounts.
+//! File locks. The mount decides among its own programs, and the site among mounts.
 
 mod closing;
 mod held;
@@ -8,12 +8,12 @@ mod losses;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::Errno;
 use parking_lot::Mutex;
-use plait_client::{Busy, Claim, LockKey, LockKind, MOST_SPANS, Path, Span};
-use tokio::sync::{Notify, watch};
+use plait_client::{Busy, LockKey, LockKind, MOST_SPANS, Path, Span};
+use tokio::sync::Notify;
 
 use self::closing::Patience;
 use self::held::Held;
@@ -21,12 +21,9 @@ use self::keys::Keys;
 use super::Volume;
 use crate::calls::warn_of_silence;
 use crate::errors::{Result, ensure, errno};
-use crate::inodes::{Inode, Link};
+use crate::inodes::Link;
 use crate::owners::{Owner, Owners};
 use crate::turns::Turns;
-
-/// How long a look-up's claim waits for its create.
-const UNUSED: Duration = Duration::from_millis(50);
 
 /// A kind of lock, and an inode.
 pub type Target = (LockKind, u64);
@@ -38,10 +35,6 @@ pub struct Locks {
     confirmed: AtomicU64,
     /// Which owner each waits for.
     waits: Mutex<BTreeMap<u64, u64>>,
-    /// By inode, a channel for each new file that closes when the claim of its name has ended.
-    claims: Mutex<BTreeMap<u64, watch::Receiver<()>>>,
-    /// The names that look-ups have claimed for the creates that they expect.
-    pub(super) ahead: Mutex<BTreeMap<Path, (Instant, Claim)>>,
     /// For each change to a file's locks. A release keeps it while it saves what has been written.
     files: Turns,
     /// For each call to the site about a key. Whoever has it waits for nothing else, so a rename can take it.
@@ -302,7 +295,7 @@ impl Volume {
             let turn = volume.locks.files.take(&file).await;
             volume.write_back_all().await;
             let last = volume.drain().await;
-            _ = volume.state.lock().inodes.get(target.1).map(|inode| inode.hand_over(last));
+            _ = volume.state.lock().inodes.get(target.1).map(|inode| inode.writes.hand_over(last));
             let keys = volume.locks.change(target, change);
             let unlocked = volume.give_back(keys).await;
             drop(turn);
@@ -328,60 +321,6 @@ impl Volume {
             unlocked.push(self.session.unlock(key, keep));
         }
         unlocked
-    }
-
-    /// The sole right at the site to create `path`, or `EEXIST`.
-    pub(super) async fn claim(&self, path: &Path) -> Result<Claim> {
-        if let Some((_, claim)) = self.locks.ahead.lock().remove(path) {
-            return Ok(claim);
-        }
-        self.session.claim(path).await.map_err(|error| {
-            self.state.lock().cache.doubt_name(path);
-            errno(error)
-        })
-    }
-
-    /// Whether it has claimed `path` for the next call of [`Self::claim`].
-    pub(super) async fn claim_ahead(self: &Arc<Self>, path: &Path) -> bool {
-        let Ok(claim) = self.session.claim(path).await else {
-            self.state.lock().cache.doubt_name(path);
-            return false;
-        };
-        self.locks.ahead.lock().insert(path.clone(), (Instant::now(), claim));
-        let volume = self.clone();
-        tokio::spawn(async move {
-            tokio::time::sleep(UNUSED).await;
-            volume.locks.ahead.lock().retain(|_, (since, _)| since.elapsed() < UNUSED);
-        });
-        true
-    }
-
-    /// Keeps the claim until the operations so far are in the session, without hurrying them.
-    pub(super) fn keep_claim(self: &Arc<Self>, claim: Claim, path: Path, ino: u64, seq: u64) {
-        let (volume, (end, ended)) = (self.clone(), watch::channel(()));
-        self.locks.claims.lock().insert(ino, ended);
-        tokio::spawn(async move {
-            volume.sent_in_time(seq).await;
-            let sent = volume.progress.borrow().sent;
-            match claim.release().await {
-                Ok(()) => {
-                    let inodes = &mut volume.state.lock().inodes;
-                    let is_only_name = |inode: &&mut Inode| inode.stat.path == path && inode.twins.is_empty();
-                    inodes.get(ino).into_iter().filter(is_only_name).for_each(|it| it.announce(sent));
-                }
-                Err(error) => volume.refuse(&path, crate::backlog::Witness::File(ino), error),
-            }
-            volume.locks.claims.lock().remove(&ino);
-            drop(end);
-        });
-    }
-
-    /// Waits to hear whether the claim of a new file has held.
-    pub(super) async fn settle_claim(&self, ino: u64) {
-        let claim = self.locks.claims.lock().get(&ino).cloned();
-        if let Some(mut ended) = claim {
-            let _ = ended.changed().await;
-        }
     }
 }
 

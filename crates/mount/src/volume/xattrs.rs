@@ -9,7 +9,7 @@ use plait_client::Error;
 use plait_model::limits;
 use plait_model::xattr::{NAMESPACE, decode, encode, key_of};
 
-use super::fence::Intent;
+use super::writes::Intent;
 use super::{Changes, Volume};
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::ROOT;
@@ -62,7 +62,7 @@ impl Volume {
         flags: XattrFlags,
     ) -> Result<()> {
         let key = key_of(name).filter(|_| ino != ROOT).ok_or(Errno::ENOTSUP)?;
-        let _paths = self.paths.read().await;
+        let _pin = self.pin(ino).await;
         let node = self.node_to_change(ino).await?;
         self.permit(&node.stat, AccessFlags::W_OK)?;
         let (meta, value) = (&node.stat.meta, value.map(encode));

@@ -63,7 +63,7 @@ impl Volume {
             .lock()
             .inodes
             .get(ino)
-            .map(|it| (it.stat.lineage.born == UNSTAMPED).then_some(it.begun))?;
+            .map(|it| (it.stat.lineage.born == UNSTAMPED).then_some(it.writes.begun()))?;
         self.stamped(begun.unwrap_or(0)).await;
         let held = self.locks.held.lock().get(&target).map(|held| held.name);
         let stat = self.state.lock().inodes.get(ino)?.stat.clone();
@@ -106,9 +106,9 @@ impl Volume {
                     if life.strong_count() == 0 {
                         break;
                     }
-                    let paths = volume.paths.read().await;
+                    let pin = volume.pin(target.1).await;
                     _ = volume.node_or_last(target.1).await;
-                    drop(paths);
+                    drop(pin);
                     _ = volume.follow(target).await;
                 }
             });

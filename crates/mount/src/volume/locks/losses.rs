@@ -31,7 +31,7 @@ impl Volume {
     /// Fails unless the file's own locks stand, and all of the mount's have stood since its writes up to `written`.
     pub(in crate::volume) async fn confirm_saved(&self, ino: u64, written: u64) -> Result<()> {
         if written > self.locks.confirmed.load(Relaxed) {
-            let acknowledged = self.progress.borrow().acknowledged;
+            let acknowledged = self.writes.progress().acknowledged;
             self.session.confirm_locks().await.map_err(errno)?;
             self.locks.confirmed.fetch_max(acknowledged, Relaxed);
             return Ok(());

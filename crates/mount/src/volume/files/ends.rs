@@ -15,13 +15,13 @@ impl OpenFile {
     /// Fails with `EINTR`, once, if `range` starts at the kernel's end of the file and has another writer's bytes.
     pub async fn check_end(&self, range: Range<u64>) -> Result<()> {
         let (volume, ino) = (&self.volume, self.ino);
-        let is_at_end = volume.state.lock().inodes.get(ino)?.kernel_size == range.start;
+        let is_at_end = volume.state.lock().inodes.get(ino)?.open.kernel_size == range.start;
         let Some(path) = volume.path_of(ino)?.filter(|_| is_at_end) else { return Ok(()) };
         if !self.may_go_beyond(&path, range.start).await? {
             return Ok(());
         }
         let (size, is_taken) = {
-            let _paths = volume.paths.read().await;
+            let _pin = volume.pin(self.ino).await;
             let node = volume.node_or_last(ino).await?;
             if node.links == 0 || node.stat.size <= range.start {
                 return Ok(());
@@ -29,7 +29,7 @@ impl OpenFile {
             let is_taken = volume.session.latest().has_data(&node.stat.path, range).await;
             (node.stat.size, is_taken.map_err(errno)?)
         };
-        volume.state.lock().pages.entry(ino).or_default();
+        volume.state.lock().files.pages.entry(ino).or_default();
         volume.showing(async {}).await;
         volume.tell_size(ino, size).await;
         ensure(!is_taken, Errno::EINTR)

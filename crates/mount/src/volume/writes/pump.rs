@@ -12,19 +12,12 @@ use plait_model::{Change, OrderKey};
 use tokio::sync::oneshot;
 
 use super::fence::Loss;
-use super::{State, Volume};
+use super::{Progress, WriteState};
 use crate::backlog::{Edit, Next, Op, Seq, Witness};
-use crate::errors::{Result, ensure, errno};
+use crate::errors::{Result, errno};
 use crate::inodes::Link;
 use crate::predict::UNSTAMPED;
-
-#[derive(Clone, Copy, Default)]
-pub struct Progress {
-    /// The session has stamped the operations up to here.
-    pub sent: Seq,
-    /// And these are acknowledged or refused.
-    pub acknowledged: Seq,
-}
+use crate::volume::{State, Volume};
 
 struct Sent {
     seq: Seq,
@@ -38,7 +31,7 @@ struct Sent {
 
 impl Volume {
     /// Queues an operation, and makes it visible in this mount. With `born`, it is for only the file that began there.
-    pub(super) fn queue(
+    pub(in crate::volume) fn queue(
         &self,
         state: &mut State,
         path: &Path,
@@ -46,35 +39,32 @@ impl Volume {
         witness: Witness,
         edit: Edit,
     ) -> Result<Seq> {
-        ensure(!state.closed, Errno::EIO)?;
+        state.writes.check_open()?;
         let inode = witness.ino().map(|ino| state.inodes.get(ino)).transpose()?;
-        if let Some(refused) = inode.as_ref().and_then(|inode| inode.refused) {
+        if let Some(refused) = inode.as_ref().and_then(|inode| inode.writes.refused()) {
             return Err(refused);
         }
         let changes_bytes = !matches!(edit, Edit::SetAttrs { .. });
         let fills = edit.fills();
         if let (Some(ino), Edit::StartOver | Edit::Truncate(0)) = (witness.ino(), &edit) {
-            state.fence.drop_unreported(ino);
+            state.writes.fence.drop_unreported(ino);
         }
         let prediction = match born {
             Some(born) => state.cache.predict_in(path, born, &edit),
             None => state.cache.predict(path, &edit),
         };
-        let seq = state.backlog.push(path.clone(), born, witness, edit);
+        let seq = state.writes.backlog.push(path.clone(), born, witness, edit);
         state.cache.write(path, seq, prediction);
         if let Some(inode) = inode {
-            inode.written = seq;
-            inode.begun = if born.is_none() { seq } else { inode.begun };
-            inode.is_amended |= seq != inode.begun;
-            inode.filled = if fills { seq } else { inode.filled };
-            inode.version.take_if(|_| changes_bytes);
+            inode.writes.note_queued(seq, born.is_none(), fills);
+            inode.open.version.take_if(|_| changes_bytes);
         }
-        self.queued.notify_one();
+        self.writes.queued.notify_one();
         Ok(seq)
     }
 
     /// Queues a change through an open file, for each of its names.
-    pub(super) fn queue_for(&self, state: &mut State, ino: u64, edit: Edit) -> Result<()> {
+    pub(in crate::volume) fn queue_for(&self, state: &mut State, ino: u64, edit: Edit) -> Result<()> {
         let (mut targets, rewrites) = (state.inodes.get(ino)?.targets(), edit == Edit::Rewrite);
         targets.iter_mut().filter(|_| rewrites).for_each(|(_, born)| *born = None);
         let edits = std::iter::repeat_n(edit, targets.len());
@@ -88,7 +78,7 @@ impl Volume {
     }
 
     /// Queues an operation at once. The future gives its outcome.
-    pub(super) fn commit(
+    pub(in crate::volume) fn commit(
         &self,
         state: &mut State,
         path: &Path,
@@ -96,8 +86,9 @@ impl Volume {
         edit: Edit,
     ) -> impl Future<Output = Result<()>> + use<> {
         let (caller, outcome) = oneshot::channel();
-        let queued =
-            self.queue(state, path, born, Witness::Caller(caller), edit).map(|seq| state.backlog.hurry(seq));
+        let queued = self
+            .queue(state, path, born, Witness::Caller(caller), edit)
+            .map(|seq| state.writes.backlog.hurry(seq));
         async move {
             queued?;
             outcome.await.unwrap_or(Err(Errno::EIO))
@@ -105,46 +96,46 @@ impl Volume {
     }
 
     async fn reach(&self, seq: Seq, stage: impl Fn(&Progress) -> Seq) {
-        if stage(&self.progress.borrow()) < seq {
-            self.state.lock().backlog.hurry(seq);
-            self.queued.notify_one();
-            let _ = self.progress.subscribe().wait_for(|progress| stage(progress) >= seq).await;
+        if stage(&self.writes.progress.borrow()) < seq {
+            self.state.lock().writes.backlog.hurry(seq);
+            self.writes.queued.notify_one();
+            let _ = self.writes.progress.subscribe().wait_for(|progress| stage(progress) >= seq).await;
         }
     }
 
     /// Like [`Self::stamped`], but lets the operation linger.
-    pub(super) async fn sent_in_time(&self, seq: Seq) {
-        let _ = self.progress.subscribe().wait_for(|progress| progress.sent >= seq).await;
+    pub(in crate::volume) async fn sent_in_time(&self, seq: Seq) {
+        let _ = self.writes.progress.subscribe().wait_for(|progress| progress.sent >= seq).await;
     }
 
-    pub(super) async fn stamped(&self, seq: Seq) {
+    pub(in crate::volume) async fn stamped(&self, seq: Seq) {
         self.reach(seq, |progress| progress.sent).await;
     }
 
-    pub(super) async fn acknowledged(&self, seq: Seq) {
+    pub(in crate::volume) async fn acknowledged(&self, seq: Seq) {
         self.reach(seq, |progress| progress.acknowledged).await;
     }
 
-    pub(super) async fn room(&self) {
-        let mut progress = self.progress.subscribe();
-        while !self.state.lock().backlog.has_room() {
+    pub(in crate::volume) async fn room(&self) {
+        let mut progress = self.writes.progress.subscribe();
+        while !self.state.lock().writes.backlog.has_room() {
             let _ = progress.changed().await;
         }
     }
 
     /// Waits for all operations so far, and returns the number of the last.
     pub async fn drain(&self) -> Seq {
-        let last = self.state.lock().backlog.last();
+        let last = self.state.lock().writes.backlog.last();
         self.acknowledged(last).await;
         last
     }
 
     /// Takes no more writes, waits for those so far, and describes the first that was refused.
     pub async fn close(&self) -> Option<String> {
-        let _no_rename = self.paths.read().await;
-        self.state.lock().closed = true;
+        let _no_rename = self.pin_all().await;
+        self.state.lock().writes.closed = true;
         self.drain().await;
-        self.state.lock().refusal.clone()
+        self.state.lock().writes.refusal.clone()
     }
 
     pub async fn pump(self: Arc<Self>) {
@@ -163,7 +154,7 @@ impl Volume {
             while let Some(outcome) = oldest_outcome(&mut sent).now_or_never() {
                 self.settle(&mut sent, outcome);
             }
-            let next = self.state.lock().backlog.next(Instant::now());
+            let next = self.state.lock().writes.backlog.next(Instant::now());
             let until = match next {
                 Next::Send(op) => {
                     sent.push_back(self.send(&series, op).await);
@@ -175,7 +166,7 @@ impl Volume {
             let lingered = async { tokio::time::sleep_until(until?.into()).map(Some).await };
             tokio::select! {
                 outcome = oldest_outcome(&mut sent) => self.settle(&mut sent, outcome),
-                () = self.queued.notified() => {}
+                () = self.writes.queued.notified() => {}
                 Some(()) = lingered => {}
             }
         }
@@ -187,11 +178,11 @@ impl Volume {
         let has_offset =
             starts_over || matches!(op.edit, Edit::WriteAt(..) | Edit::Patch(..) | Edit::Truncate(1..));
         let stopped = {
-            let State { inodes, fence, .. } = &mut *self.state.lock();
+            let State { inodes, writes: WriteState { fence, .. }, .. } = &mut *self.state.lock();
             // What was accepted for a file that someone else has ended is void or late, and no loss that stops others.
             let inode = op.witness.ino().and_then(|ino| inodes.get(ino).ok());
             let inode = inode.filter(|inode| op.born.is_none() || !matches!(inode.link, Link::Stale));
-            inode.and_then(|inode| inode.refused).or(fence.stops(&op))
+            inode.and_then(|inode| inode.writes.refused()).or(fence.stops(&op))
         };
         let Op { seq, path, witness, edit, born, .. } = op;
         let session = if matches!(witness, Witness::Nobody) { &self.session } else { series };
@@ -214,14 +205,15 @@ impl Volume {
             match started {
                 Ok(started) => {
                     let key = sent.pending.insert(started).key();
-                    let State { cache, inodes, backlog, .. } = &mut *self.state.lock();
+                    let State { cache, inodes, writes: WriteState { backlog, .. }, .. } =
+                        &mut *self.state.lock();
                     cache.stamp(&path, seq, key);
                     if let Some(inode) = sent.witness.ino().and_then(|ino| inodes.get(ino).ok())
                         && inode.twins.iter().all(|twin| twin.path != path)
                     {
-                        inode.last_write = Some((path.clone(), born.unwrap_or(key), key));
+                        inode.writes.note_stamped(&path, born.unwrap_or(key), key);
                         if fills || starts_over {
-                            inode.note_fill(&path, born.unwrap_or(key), has_offset, key, starts_over);
+                            inode.writes.note_fill(&path, born.unwrap_or(key), has_offset, key, starts_over);
                         }
                     }
                     if changes_names {
@@ -237,7 +229,7 @@ impl Volume {
                 Err(error) => self.lose(&mut sent, error.to_string(), errno(error)),
             }
         }
-        self.progress.send_modify(|progress| progress.sent = seq);
+        self.writes.progress.send_modify(|progress| progress.sent = seq);
         sent
     }
 
@@ -284,7 +276,7 @@ impl Volume {
         } else if let Witness::Caller(caller) = sent.witness {
             _ = caller.send(Ok(()));
         }
-        self.progress.send_modify(|progress| progress.acknowledged = sent.seq);
+        self.writes.progress.send_modify(|progress| progress.acknowledged = sent.seq);
         self.state.lock().cache.make_room(sent.seq);
     }
 
@@ -293,29 +285,30 @@ impl Volume {
             let born = sent.born.filter(|_| sent.born != UNSTAMPED);
             self.state
                 .lock()
+                .writes
                 .fence
                 .raise(&sent.path, Loss { ino, born, len: sent.len, errno, is_told: false });
         }
         self.report(&sent.path, std::mem::take(&mut sent.witness), cause, errno);
     }
 
-    pub(super) fn refuse(&self, path: &Path, witness: Witness, error: Error) {
+    pub(in crate::volume) fn refuse(&self, path: &Path, witness: Witness, error: Error) {
         self.report(path, witness, error.to_string(), errno(error));
     }
 
     pub(super) fn report(&self, path: &Path, witness: Witness, cause: String, code: Errno) {
-        let acknowledged = self.progress.borrow().acknowledged;
+        let acknowledged = self.writes.progress().acknowledged;
         let mut state = self.state.lock();
         state.cache.clear(acknowledged);
-        state.refusals += 1;
+        state.writes.refusals += 1;
         match witness {
             Witness::Caller(caller) => drop(caller.send(Err(code))),
             Witness::File(ino) => {
                 let refusal = format!("{path:?}: {cause}");
-                if state.inodes.get(ino).ok().is_none_or(|inode| inode.refused.replace(code).is_none()) {
+                if state.inodes.get(ino).ok().is_none_or(|inode| inode.writes.refuse(code)) {
                     tracing::error!("a write was not saved: {refusal}");
                 }
-                state.refusal.get_or_insert(refusal);
+                state.writes.refusal.get_or_insert(refusal);
             }
             Witness::Nobody => {}
         }

@@ -15,8 +15,9 @@ use fuser::Errno;
 use plait_client::Path;
 use plait_model::path::{ancestors, hash};
 
-use super::{Volume, parent_of};
+use crate::cache::parent_of;
 use crate::errors::{Result, errno, warn};
+use crate::volume::Volume;
 
 pub struct Closes {
     /// How long a panel may be silent before the call fails.
@@ -48,7 +49,7 @@ impl Volume {
     where
         F: Future<Output = plait_client::Result<T>> + Send + 'static,
     {
-        let Some(Closes { patience }) = self.closes else { return Ok(T::default()) };
+        let Some(Closes { patience }) = self.names.closes else { return Ok(T::default()) };
         let mut call = std::pin::pin!(call());
         let Ok(answer) = tokio::time::timeout(patience, &mut call).await else {
             let excuse = self.session.excuse().map_or(String::new(), |excuse| format!(" ({excuse})"));
@@ -59,8 +60,8 @@ impl Volume {
     }
 
     /// Makes later answers about `path` show what other mounts have announced. `meanwhile` can fetch them in advance.
-    pub(super) async fn catch_up(&self, path: &Path, meanwhile: impl Future) -> Result<()> {
-        if self.closes.is_none() {
+    pub(in crate::volume) async fn catch_up(&self, path: &Path, meanwhile: impl Future) -> Result<()> {
+        if !self.names.is_close_to_open() {
             return Ok(());
         }
         let asking = self.ask_panel(|| self.session.await_announced_promptly(path));
@@ -83,7 +84,11 @@ impl Volume {
     }
 
     /// Likewise for the names in `dir`. True if what `meanwhile` has listed may lack one.
-    pub(super) async fn catch_up_entries(&self, dir: &Path, meanwhile: impl Future) -> Result<bool> {
+    pub(in crate::volume) async fn catch_up_entries(
+        &self,
+        dir: &Path,
+        meanwhile: impl Future,
+    ) -> Result<bool> {
         let key = entries_of(dir);
         let is_behind =
             futures::join!(self.ask_panel(|| self.session.await_announced_promptly(&key)), meanwhile).0?;
@@ -101,7 +106,7 @@ impl Volume {
 
     /// Makes later answers show all that the site has acknowledged, since no panel knows the names in a directory.
     pub(super) async fn catch_up_everywhere(&self) -> Result<()> {
-        if self.closes.is_some() {
+        if self.names.is_close_to_open() {
             let last = self.drain().await;
             self.session.await_site().await.map_err(errno)?;
             self.state.lock().cache.clear(last);
@@ -112,7 +117,7 @@ impl Volume {
     /// Comes after [`Self::catch_up`], before a rename. Without the panel's word only the whole site can tell
     /// what others have closed.
     pub(super) async fn catch_up_unless_told(&self) -> Result<()> {
-        if self.closes.is_none() {
+        if !self.names.is_close_to_open() {
             self.session.await_site().await.map_err(errno)?;
         }
         Ok(())
@@ -125,7 +130,7 @@ impl Volume {
     }
 
     /// Likewise before an exclusive creation, which can also wait for an absent node.
-    pub(super) async fn outwait_creators(&self, parent: u64, name: &OsStr) -> Result<()> {
+    pub(in crate::volume) async fn outwait_creators(&self, parent: u64, name: &OsStr) -> Result<()> {
         self.outwait(parent, name, |path| self.session.await_creators(path)).await
     }
 
@@ -148,7 +153,7 @@ impl Volume {
         F: Future<Output = plait_client::Result<bool>> + Send + 'static,
     {
         let Some(path) = self.path_in(parent, name) else { return Ok(()) };
-        let is_claimed = self.locks.ahead.lock().contains_key(&path);
+        let is_claimed = self.names.ahead.lock().contains_key(&path);
         if !is_claimed && self.ask_panel(|| ask(&path)).await? {
             self.state.lock().cache.doubt(&path);
         }
@@ -156,13 +161,13 @@ impl Volume {
     }
 
     /// Waits for the renames at or above `path` that may have read before its writes were announced.
-    pub(super) async fn outwait_renames(&self, path: &Path) -> Result<()> {
+    pub(in crate::volume) async fn outwait_renames(&self, path: &Path) -> Result<()> {
         let (session, path) = (self.session.clone(), path.clone());
         self.ask_panel(|| async move { session.outwait_renames(&path).await }).await
     }
 
     /// Covers the writes that the session has taken so far.
-    pub(super) async fn announce(&self, path: &Path) -> Result<()> {
+    pub(in crate::volume) async fn announce(&self, path: &Path) -> Result<()> {
         self.ask_panel(|| self.session.announce(path)).await
     }
 
@@ -177,7 +182,7 @@ impl Volume {
     }
 
     /// Announces the file's names, if it has been written since that was last done.
-    pub(super) async fn announce_file(&self, ino: u64) -> Result<()> {
+    pub(in crate::volume) async fn announce_file(&self, ino: u64) -> Result<()> {
         futures::try_join!(self.announce_bytes(ino), self.announce_new(ino)).map(drop)
     }
 
@@ -187,7 +192,7 @@ impl Volume {
             .lock()
             .inodes
             .get(ino)
-            .map(|it| it.is_new.then(|| (it.stat.path.clone(), it.begun)))?;
+            .map(|it| it.is_new.then(|| (it.stat.path.clone(), it.writes.begun())))?;
         let Some((path, begun)) = new else { return Ok(()) };
         self.stamped(begun).await;
         self.announce_entry(&path).await?;
@@ -199,14 +204,14 @@ impl Volume {
         let (written, names) = {
             let inodes = &mut self.state.lock().inodes;
             let inode = inodes.get(ino)?;
-            if inode.written <= inode.announced || !inode.is_named() {
+            if inode.writes.written() <= inode.writes.announced() || !inode.is_named() {
                 return Ok(());
             }
-            (inode.written, inode.targets())
+            (inode.writes.written(), inode.targets())
         };
         self.stamped(written).await;
         futures::future::try_join_all(names.iter().map(|(path, _)| self.announce(path))).await?;
-        self.state.lock().inodes.get(ino)?.announce(written);
+        self.state.lock().inodes.get(ino)?.writes.announce(written);
         Ok(())
     }
 }

@@ -9,15 +9,15 @@ use plait_model::OrderKey;
 use plait_model::late::Fate;
 use plait_model::tenure::NEVER;
 
-use super::{State, Volume};
 use crate::errors::{Result, errno};
 use crate::inodes::{Anchor, Inode, Link};
 use crate::predict::UNSTAMPED;
+use crate::volume::{State, Volume};
 
 const CHECKS_AT_ONCE: usize = 64;
 const STATS_AT_ONCE: usize = 1000;
 
-pub(super) fn is_implicit(inode: &Inode) -> bool {
+pub(in crate::volume) fn is_implicit(inode: &Inode) -> bool {
     inode.stat.is_dir() && inode.stat.last.is_none() && !inode.stat.path.is_root()
 }
 
@@ -25,9 +25,9 @@ impl Volume {
     /// Notes from when the inode stands for an implicit directory that has just been found. True if that is from now.
     /// Nothing in a snapshot has a successor.
     pub(super) fn anchor(&self, inode: &mut Inode) -> bool {
-        let is_new = is_implicit(inode) && inode.anchor.is_none() && !self.session.is_snapshot();
+        let is_new = is_implicit(inode) && inode.dir.anchor.is_none() && !self.session.is_snapshot();
         if is_new {
-            inode.anchor = Some(Anchor {
+            inode.dir.anchor = Some(Anchor {
                 since: self.session.highest_key(),
                 checked: Some(self.now()),
                 tenant: None,
@@ -40,7 +40,7 @@ impl Volume {
     /// Completes a new anchor.
     pub(super) async fn find_tenant(&self, ino: u64, dir: &Path) -> Result<()> {
         let tenant = self.session.tenant_of(dir).await.map_err(errno)?;
-        if let Some(anchor) = &mut self.state.lock().inodes.get(ino)?.anchor {
+        if let Some(anchor) = &mut self.state.lock().inodes.get(ino)?.dir.anchor {
             anchor.tenant = anchor.tenant.take().or(tenant);
         }
         Ok(())
@@ -51,16 +51,19 @@ impl Volume {
         let born = {
             let inodes = &mut self.state.lock().inodes;
             let child = inodes.get(child)?;
-            let born = child.stat.lineage.born.or_else(|| Some(child.anchor.as_ref()?.tenant.as_ref()?.1));
+            let born =
+                child.stat.lineage.born.or_else(|| Some(child.dir.anchor.as_ref()?.tenant.as_ref()?.1));
             let dir = inodes.get(dir)?;
             let is_news =
                 |anchor: &Anchor| born > anchor.shown && born > anchor.tenant.as_ref().map(|it| it.1);
-            born.filter(|_| born != UNSTAMPED && is_implicit(dir) && dir.anchor.as_ref().is_some_and(is_news))
+            born.filter(|_| {
+                born != UNSTAMPED && is_implicit(dir) && dir.dir.anchor.as_ref().is_some_and(is_news)
+            })
         };
         // It may have been found in a successor.
         if born.is_some() {
             self.node(dir).await?;
-            if let Some(anchor) = &mut self.state.lock().inodes.get(dir)?.anchor {
+            if let Some(anchor) = &mut self.state.lock().inodes.get(dir)?.dir.anchor {
                 anchor.shown = anchor.shown.max(born);
             }
         }
@@ -68,25 +71,25 @@ impl Volume {
     }
 
     /// Whether the inode at `path` may have a successor that looks the same.
-    pub(super) fn may_have_double(&self, state: &mut State, path: &Path) -> bool {
+    pub(in crate::volume) fn may_have_double(&self, state: &mut State, path: &Path) -> bool {
         let inode = state.inodes.at(path).and_then(|ino| state.inodes.get(ino).ok());
-        let anchor = inode.filter(|inode| is_implicit(inode)).and_then(|inode| inode.anchor.as_ref());
+        let anchor = inode.filter(|inode| is_implicit(inode)).and_then(|inode| inode.dir.anchor.as_ref());
         anchor.is_some_and(|anchor| !state.cache.trust.allows(anchor.checked, self.now()))
     }
 
     /// Takes the name from a directory's inode if `found`, which is there now, is another directory.
-    pub(super) async fn yield_to_successor(&self, ino: u64, found: &Stat) -> Result<()> {
+    pub(in crate::volume) async fn yield_to_successor(&self, ino: u64, found: &Stat) -> Result<()> {
         let (since, anchor, was_missing) = {
             let inodes = &mut self.state.lock().inodes;
             let Ok(inode) = inodes.get(ino) else { return Ok(()) };
             let (born, anchor) =
-                (inode.stat.lineage.born, inode.anchor.clone().filter(|_| is_implicit(inode)));
+                (inode.stat.lineage.born, inode.dir.anchor.clone().filter(|_| is_implicit(inode)));
             let since = match inode.stat.is_dir() && found.is_dir() {
                 true if is_implicit(inode) => anchor.as_ref().map(|anchor| anchor.since),
                 true => born.filter(|_| born != UNSTAMPED && born != found.lineage.born),
                 false => None,
             };
-            (since, anchor, inode.was_missing)
+            (since, anchor, inode.dir.was_missing)
         };
         let Some(since) = since else { return Ok(()) };
         let asked = self.now();
@@ -108,14 +111,14 @@ impl Volume {
         let inodes = &mut self.state.lock().inodes;
         if has_gone && inodes.at(&found.path) == Some(ino) {
             inodes.detach(&found.path, |inode| {
-                inode.was_emptied = anchor.is_some() && fate == Fate::Stays;
+                inode.dir.was_emptied = anchor.is_some() && fate == Fate::Stays;
                 Link::Stale
             });
         } else if let Ok(inode) = inodes.get(ino) {
             // What it has outlasted must not end it later.
             let since = if anchor.is_some() && stays { since } else { self.session.highest_key() };
-            let shown = inode.anchor.as_ref().and_then(|anchor| anchor.shown);
-            inode.anchor =
+            let shown = inode.dir.anchor.as_ref().and_then(|anchor| anchor.shown);
+            inode.dir.anchor =
                 found.last.is_none().then_some(Anchor { since, checked: Some(asked), tenant, shown });
         }
         Ok(())
@@ -165,7 +168,7 @@ impl Volume {
 
     async fn has_own_below(&self, dir: &Path) -> Result<bool> {
         let is_own = |stat: &Stat| stat.lineage.born.is_some_and(|born| born.session == self.session.id());
-        let last = self.state.lock().backlog.last();
+        let last = self.state.lock().writes.last();
         self.acknowledged(last).await;
         let mut listing = self.session.latest().list(dir, true).map_err(errno)?;
         loop {
@@ -180,7 +183,7 @@ impl Volume {
     /// open or linked files below it.
     pub(super) async fn check_dirs_below(&self, top: &Path) -> Result<()> {
         let in_use = |(path, it): (&Path, &Inode)| {
-            (it.stat.is_dir() || it.handles > 0 || it.has_shared_writes()).then(|| path.clone())
+            (it.stat.is_dir() || it.open.handles() > 0 || it.has_shared_writes()).then(|| path.clone())
         };
         let paths = self.state.lock().inodes.below(top).filter_map(in_use).collect();
         self.check_paths(paths).await
@@ -201,10 +204,10 @@ impl Volume {
         // Each with the record by which it is known.
         let known = |(path, dir): (&Path, &Inode)| {
             let record = match is_implicit(dir) {
-                true => dir.anchor.as_ref()?.tenant.clone(),
+                true => dir.dir.anchor.as_ref()?.tenant.clone(),
                 false => dir.stat.lineage.born.filter(|_| dir.stat.is_dir()).map(|born| (path.clone(), born)),
             };
-            record.filter(|_| !dir.was_missing).map(|(record, born)| (path.clone(), record, born))
+            record.filter(|_| !dir.dir.was_missing).map(|(record, born)| (path.clone(), record, born))
         };
         let dirs: Vec<_> = self.state.lock().inodes.below(&Path::default()).filter_map(known).collect();
         for dirs in dirs.chunks(STATS_AT_ONCE) {
@@ -215,7 +218,7 @@ impl Volume {
                 .zip(found)
                 .filter(|((.., born), now)| Some(*born) != now.as_ref().and_then(|now| now.lineage.born));
             let changed = changed.map(|((path, ..), _)| path.clone()).collect();
-            let _paths = self.paths.read().await;
+            let _pin = self.pin_all().await;
             self.check_paths(changed).await?;
         }
         Ok(())

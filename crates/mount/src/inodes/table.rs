@@ -1,305 +1,20 @@
-//! The inodes that the kernel knows. Each stands for a path until its file is removed or replaced.
-//!
-//! The site has no hard links. One that this mount makes is a copy there, and a further name of the inode here,
-//! which gets every change that is made through the mount. It becomes a file of its own when someone else changes it.
+//! Finds inodes by number and by path, and moves them along with their names.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::SystemTime;
-use std::time::{Duration, Instant};
 
 use fuser::Errno;
-use plait_client::{Kind, Path, Stat};
-use plait_model::late::Fills;
-use plait_model::query::Lineage;
-use plait_model::{OrderKey, SessionId, Time};
+use plait_client::{Path, Stat};
+use plait_model::{OrderKey, SessionId};
 use rustc_hash::FxHashMap;
 
-use crate::backlog::Edit;
-use crate::cache::{Asked, parent_of, split};
-use crate::errors::{Result, ensure};
+use super::{Anchor, Inode, Link, ROOT};
+use crate::cache::{parent_of, split};
+use crate::errors::Result;
 use crate::numbers::{Numbers, Slot};
-use crate::predict::{UNSTAMPED, is_same_file, predict, stamp};
-use crate::scratch::{Scratch, ScratchDir};
-use crate::times;
+use crate::predict::{UNSTAMPED, is_same_file, stamp};
+use crate::scratch::Scratch;
 use crate::version::Version;
-
-pub const ROOT: u64 = 1;
-/// How often a file that is being written is checked for having been replaced, removed or renamed by someone else.
-pub const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// A program that has found a directory may take this long to list it, or to make another in it.
-const RELIED_ON_FOR: Duration = Duration::from_secs(5);
-
-pub enum Link {
-    Named,
-    /// This mount removed or replaced it.
-    Unlinked(Scratch),
-    /// Someone else did. It may live on under another name, so writes to it must fail, not vanish.
-    Stale,
-}
-
-/// What tells an implicit directory from a later one with its path.
-#[derive(Clone)]
-pub struct Anchor {
-    /// It is the one that was there at this key,
-    pub since: OrderKey,
-    /// and it still was at this answer.
-    pub checked: Option<Asked>,
-    /// Something that was in it then, and where that began. While that stays, the directory has never been empty.
-    pub tenant: Option<(Path, OrderKey)>,
-    /// Where the youngest thing began that a program has found in it. Deletes below that which arrive late end nothing.
-    pub shown: Option<OrderKey>,
-}
-
-pub struct Inode {
-    /// As last seen.
-    pub stat: Stat,
-    /// Its other names, each as last seen.
-    pub twins: Vec<Stat>,
-    /// When it last got a twin. The kernel may have found it under another name than the one that is left.
-    pub linked_at: Option<Time>,
-    /// The last operation on it when it got the first of its twins, and the mount's last by then.
-    shared_since: (Option<OrderKey>, u64),
-    /// The names that someone else has taken from it while it was open for writing, if it has had twins. Each is with
-    /// where it began. A renamed one lives on, and gets no more of its writes.
-    pub taken: Vec<(Path, OrderKey)>,
-    /// The name that a twin has stood in for, until the file changes. Its version may be of that name.
-    former: Option<Stat>,
-    pub link: Link,
-    /// Where it got its number.
-    slot: Slot,
-    /// The size that the kernel has.
-    pub kernel_size: u64,
-    /// While it is closed, the state of the file that all the kernel's pages are from.
-    pub paged: Option<(Lineage, u64)>,
-    lookups: u64,
-    pub handles: u32,
-    pub writers: u32,
-    /// Each handle of a directory has a clone.
-    pub listers: Arc<()>,
-    /// How often someone else has been seen to start it over.
-    pub takeovers: u64,
-    pub version: Option<Arc<Version>>,
-    /// Its last queued operation.
-    pub written: u64,
-    /// Other mounts' opens wait for the operations up to here.
-    pub announced: u64,
-    /// Those up to here were followed by an `fsync`, a `close` or an unlock, so others may do with it as they like.
-    pub handed_over: u64,
-    /// The last one that a full site would refuse, and so take back what `stat` showed.
-    pub filled: u64,
-    /// A write was refused. All later ones fail too, until it is closed.
-    pub refused: Option<Errno>,
-    /// The operation by which this mount began it, if it did.
-    pub begun: u64,
-    /// Since it was opened for writing or renamed, it has had a write that is void if someone else has ended it.
-    pub is_amended: bool,
-    /// When a write may next ask the site whether someone has. `None` while one does.
-    pub check_at: Option<Instant>,
-    /// For its last write that the session has stamped: the path, where the file there began, and the key. It is the
-    /// one to the first name, so a twin's comes next.
-    pub last_write: Option<(Path, OrderKey, OrderKey)>,
-    /// Those of them that gave it bytes, for each path that it had.
-    pub fills: Vec<(Path, Fills)>,
-    /// Likewise, with those that started it over. A file that is removed or replaced loses nothing by these.
-    pub fills_and_starts: Vec<(Path, Fills)>,
-    /// It was offered bytes after someone else had ended it.
-    pub is_filled_late: bool,
-    /// Whether all its writes at an offset, if it has had any, were those of a lock file's holder.
-    pub is_shared: Option<bool>,
-    pub anchor: Option<Anchor>,
-    /// It is a directory that was missing at the last look.
-    pub was_missing: bool,
-    /// It is an implicit directory that has ended with its last file.
-    pub was_emptied: bool,
-    /// This mount has created it, and others' listings do not wait for that yet.
-    pub is_new: bool,
-    /// When a look-up last found it.
-    pub found_at: Option<Instant>,
-}
-
-impl Inode {
-    fn new(stat: Stat, slot: Slot) -> Self {
-        Self {
-            slot,
-            kernel_size: stat.size,
-            stat,
-            twins: Vec::new(),
-            linked_at: None,
-            shared_since: (None, 0),
-            taken: Vec::new(),
-            former: None,
-            link: Link::Named,
-            paged: None,
-            lookups: 0,
-            handles: 0,
-            listers: Arc::default(),
-            writers: 0,
-            takeovers: 0,
-            version: None,
-            written: 0,
-            announced: 0,
-            handed_over: 0,
-            filled: 0,
-            refused: None,
-            begun: 0,
-            is_amended: false,
-            check_at: Some(Instant::now() + CHECK_EVERY),
-            last_write: None,
-            fills: Vec::new(),
-            fills_and_starts: Vec::new(),
-            is_filled_late: false,
-            is_shared: None,
-            anchor: None,
-            was_missing: false,
-            was_emptied: false,
-            is_new: false,
-            found_at: None,
-        }
-    }
-
-    pub fn announce(&mut self, written: u64) {
-        self.announced = written.max(self.announced);
-    }
-
-    pub fn hand_over(&mut self, written: u64) {
-        self.handed_over = written.max(self.handed_over);
-    }
-
-    pub fn note_fill(
-        &mut self,
-        path: &Path,
-        born: OrderKey,
-        has_offset: bool,
-        key: OrderKey,
-        starts_over: bool,
-    ) {
-        let new = Fills { first: key, last: key, born, has_offset, is_shared: false };
-        for list in (!starts_over).then_some(&mut self.fills).into_iter().chain([&mut self.fills_and_starts])
-        {
-            match list.last_mut() {
-                Some((same, fills)) if same == path => *fills = Fills { first: fills.first, ..new },
-                _ => list.push((path.clone(), new)),
-            }
-        }
-    }
-
-    /// Its fills after the write with the key `since`, or all.
-    pub fn fills_after(&self, since: Option<OrderKey>, with_starts: bool) -> Vec<(Path, Fills)> {
-        let list = if with_starts { &self.fills_and_starts } else { &self.fills };
-        let first = since.map(|key| OrderKey { time: key.time + 1, ..key }).unwrap_or_default();
-        let is_shared = self.is_shared == Some(true);
-        (list.iter().filter(|(_, fills)| first <= fills.last))
-            .map(|(path, fills)| (path.clone(), Fills { first: first.max(fills.first), is_shared, ..*fills }))
-            .collect()
-    }
-
-    /// How many names it has.
-    pub fn links(&self) -> u32 {
-        u32::from(self.is_named()) + self.twins.len() as u32
-    }
-
-    /// Where a change to it must go, and where the file there began. A directory is one with any other that has its path.
-    pub fn targets(&self) -> Vec<(Path, Option<OrderKey>)> {
-        self.names()
-            .map(|name| (name.path.clone(), name.lineage.opening().filter(|_| !name.is_dir())))
-            .collect()
-    }
-
-    /// Its later changes wait for the key of a rewrite that has just been queued.
-    pub fn rewrite(&mut self) {
-        [&mut self.stat]
-            .into_iter()
-            .chain(&mut self.twins)
-            .for_each(|name| name.lineage.rewritten = UNSTAMPED);
-    }
-
-    fn names(&self) -> impl Iterator<Item = &Stat> {
-        [&self.stat].into_iter().chain(&self.twins)
-    }
-
-    fn name_mut(&mut self, path: &Path) -> Option<&mut Stat> {
-        [&mut self.stat].into_iter().chain(&mut self.twins).find(|name| name.path == *path)
-    }
-
-    /// Whether the mount has written to several of its names, and so may have covered another writer's change to one.
-    pub fn has_shared_writes(&self) -> bool {
-        !self.twins.is_empty() && self.written > self.shared_since.1
-    }
-
-    /// If `now` is news of one of several names, the key above which another writer's change makes that a file of its own.
-    pub fn parts_above(&self, now: &Stat) -> Option<Option<OrderKey>> {
-        let name = self.names().find(|name| name.path == now.path)?;
-        (!self.twins.is_empty() && name != now).then(|| name.lineage.born.max(self.shared_since.0))
-    }
-
-    /// Whether a program that came by its path may be listing it, and it has been emptied since. The kernel tries no
-    /// listing again, so that goes on by the path.
-    pub fn is_listed_by_path(&self) -> bool {
-        self.was_emptied && self.is_just_found() && self.is_listed()
-    }
-
-    pub fn is_listed(&self) -> bool {
-        Arc::strong_count(&self.listers) > 1
-    }
-
-    pub fn is_just_found(&self) -> bool {
-        self.found_at.is_some_and(|at| Instant::now() < at + RELIED_ON_FOR)
-    }
-
-    pub fn is_named(&self) -> bool {
-        matches!(self.link, Link::Named)
-    }
-
-    /// The version to read, unless one must be taken. None can be once the file has lost its name.
-    pub fn readable(&self) -> Result<Option<Arc<Version>>> {
-        let is_unlinked = matches!(self.link, Link::Unlinked(_));
-        let version = self.version.clone().filter(|version| is_unlinked || version.matches(&self.stat));
-        ensure(version.is_some() || self.is_named(), Errno::ESTALE).map(|()| version)
-    }
-
-    /// Whether someone else removed it, and no program here has it open.
-    pub fn is_gone(&self) -> bool {
-        matches!(self.link, Link::Stale) && self.handles == 0 && self.version.is_none()
-    }
-
-    /// Changes a file that has no name, which nobody else will see. A new one has none if the site refused it.
-    pub fn edit_nameless(&mut self, edit: Edit, dir: Option<&ScratchDir>) -> Result<()> {
-        let Link::Unlinked(scratch) = &mut self.link else {
-            self.is_filled_late |= edit.fills();
-            return Err(self.refused.unwrap_or(Errno::ESTALE));
-        };
-        match &edit {
-            Edit::Append(data) => scratch.write(dir, self.stat.size, data)?,
-            Edit::WriteAt(offset, data) => scratch.write(dir, *offset, data)?,
-            Edit::Patch(offset, data, stencil) => (stencil.changed(0..data.len() as u64))
-                .try_for_each(|at| scratch.write(dir, offset + at, &data[at as usize..][..1]))?,
-            Edit::Truncate(size) => scratch.truncate(*size),
-            Edit::Rewrite | Edit::StartOver => scratch.truncate(0),
-            _ => {}
-        }
-        let prediction = predict(&self.stat.path, Some(self.stat.clone()), &edit);
-        if let Some(stat) = prediction.stat {
-            self.stat = stat;
-        }
-        if prediction.stamps_mtime == Some(true) {
-            self.stat.mtime = times::nanoseconds(SystemTime::now());
-        }
-        Ok(())
-    }
-
-    /// Whether it can stand for the file that is now at its path. An open or linked file keeps its identity.
-    fn can_be(&self, now: &Stat, own: SessionId) -> bool {
-        let (old, new) = (self.stat.lineage.opening(), now.lineage.born);
-        let is_own = new.is_some_and(|born| born.session == own);
-        let same = is_same_file(self.stat.lineage.born, now)
-            || is_same_file(old, now)
-            || new == UNSTAMPED
-            || (old == UNSTAMPED && is_own);
-        self.stat.kind == now.kind
-            && (same || (self.linked_at.is_none() && (self.handles == 0 || now.kind != Kind::File)))
-    }
-}
 
 /// `now` may have been found before an operation of this mount was stamped or, if it is being written, queued.
 fn update(name: &mut Stat, now: &Stat, is_being_written: bool) {
@@ -342,9 +57,9 @@ impl Inodes {
     /// The versions that hold a view for an open file. Those of closed files are let go.
     pub fn pinned(&mut self) -> Vec<Arc<Version>> {
         let held = |inode: &mut Inode| {
-            let is_closed = inode.handles == 0 && !matches!(inode.link, Link::Unlinked(_));
-            inode.version.take_if(|version| is_closed && version.is_pinned());
-            inode.version.clone().filter(|version| version.is_pinned())
+            let is_closed = inode.open.handles() == 0 && !matches!(inode.link, Link::Unlinked(_));
+            inode.open.version.take_if(|version| is_closed && version.is_pinned());
+            inode.open.version.clone().filter(|version| version.is_pinned())
         };
         self.by_number.values_mut().filter_map(held).collect()
     }
@@ -414,7 +129,7 @@ impl Inodes {
             self.by_path.insert(copy.path.clone(), ino);
             inode.linked_at = Some(copy.last.unwrap_or_default().time);
             if inode.twins.is_empty() {
-                inode.shared_since = (inode.stat.last, inode.written);
+                inode.shared_since = (inode.stat.last, inode.writes.written());
             }
             inode.twins.push(copy);
         }
@@ -438,14 +153,14 @@ impl Inodes {
     pub fn open_for_writing(&self) -> Option<&Path> {
         self.by_number
             .values()
-            .find(|inode| inode.writers > 0 && inode.is_named())
+            .find(|inode| inode.open.writers() > 0 && inode.is_named())
             .map(|inode| &inode.stat.path)
     }
 
     pub fn forget(&mut self, ino: u64, lookups: u64) {
         let Some(inode) = self.by_number.get_mut(&ino).filter(|_| ino != ROOT) else { return };
         inode.lookups = inode.lookups.saturating_sub(lookups);
-        if inode.lookups == 0 && inode.handles == 0 && inode.twins.is_empty() {
+        if inode.lookups == 0 && inode.open.handles() == 0 && inode.twins.is_empty() {
             let Some(inode) = self.by_number.remove(&ino).filter(Inode::is_named) else { return };
             self.by_path.remove(&inode.stat.path);
             let slot = self.slot(&inode.stat.path);
@@ -462,7 +177,7 @@ impl Inodes {
     pub fn observe_with(&mut self, ino: u64, path: &Path, now: Option<&Stat>, is_touched: bool) {
         let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) else { return };
         let (is_linked, is_first) = (!inode.twins.is_empty(), inode.stat.path == *path);
-        let is_being_written = inode.writers > 0;
+        let is_being_written = inode.open.writers() > 0;
         let Some(old) = inode.name_mut(path) else { return };
         let born = old.lineage.born;
         let is_changed = is_first && now != Some(old);
@@ -477,10 +192,12 @@ impl Inodes {
                 if is_first
                     && inode.can_be(now, self.own)
                     // A call that is under way may have come by another name, and must not undo this change.
-                    && (!is_linked || (inode.handles > 0 && inode.stat.lineage.born == now.lineage.born)) =>
+                    && (!is_linked || (inode.open.handles() > 0 && inode.stat.lineage.born == now.lineage.born)) =>
             {
                 let rewritten = now.lineage.rewritten.filter(|_| now.lineage.rewritten != UNSTAMPED);
-                inode.takeovers += u64::from(rewritten > inode.stat.lineage.opening());
+                if rewritten > inode.stat.lineage.opening() {
+                    inode.open.note_takeover();
+                }
                 update(&mut inode.stat, now, is_being_written);
                 // Someone else has written to it, and programs that have it open go on to see that.
                 inode.twins.drain(..).for_each(|twin| _ = self.by_path.remove(&twin.path));
@@ -493,7 +210,7 @@ impl Inodes {
                 return self.detach(path, |_| Link::Stale);
             }
         }
-        inode.was_missing = now.is_none();
+        inode.dir.was_missing = now.is_none();
         inode.former.take_if(|_| is_changed);
     }
 
@@ -515,7 +232,7 @@ impl Inodes {
         } else if let Some(twin) = inode.twins.pop() {
             inode.former.get_or_insert(std::mem::replace(&mut inode.stat, twin));
         } else {
-            let is_kept = |former: &Stat| inode.version.as_ref().is_some_and(|it| it.matches(former));
+            let is_kept = |former: &Stat| inode.open.version.as_ref().is_some_and(|it| it.matches(former));
             if let Some(former) = inode.former.take().filter(is_kept) {
                 inode.stat = former;
             }
@@ -533,7 +250,7 @@ impl Inodes {
     pub fn unlink(&mut self, path: &Path) {
         self.detach(path, |inode| {
             // The bytes that it lacks can no longer be fetched, and must not read as zeros.
-            inode.version.take_if(|version| version.stat.size < inode.stat.size);
+            inode.open.version.take_if(|version| version.stat.size < inode.stat.size);
             Link::Unlinked(Scratch::over(inode.stat.size))
         });
     }
@@ -557,10 +274,11 @@ impl Inodes {
             nearby.filter_map(|(path, &ino)| Some((ino, path.clone(), target(path)?))).collect();
         for (ino, old, path) in moves {
             let Some(inode) = self.by_number.get_mut(&ino) else { continue };
-            // The rename's own record has all that was written.
-            inode.is_amended &= !inode.twins.is_empty();
-            let tenant = inode.anchor.take().and_then(|anchor| Some((target(&anchor.tenant?.0)?, key)));
-            inode.anchor =
+            if inode.twins.is_empty() {
+                inode.writes.note_carried();
+            }
+            let tenant = inode.dir.anchor.take().and_then(|anchor| Some((target(&anchor.tenant?.0)?, key)));
+            inode.dir.anchor =
                 inode.stat.is_dir().then_some(Anchor { since: key, checked: None, tenant, shown: None });
             let Some(name) = inode.name_mut(&old) else { continue };
             self.by_path.remove(&old);
@@ -573,6 +291,8 @@ impl Inodes {
 
 #[cfg(test)]
 mod tests {
+    use plait_client::Kind;
+
     use super::*;
 
     #[test]
@@ -624,7 +344,7 @@ mod tests {
             let (mut inodes, [from, to]) = (Inodes::new(1), ["a", "b"].map(|name| Path::file(name).unwrap()));
             let file = |path: &Path| Stat { kind: Kind::File, ..Stat::implicit_dir(path.clone()) };
             let (ino, inode) = inodes.remember(&file(&from));
-            inode.handles = 1;
+            inode.open.add_handle(false);
             inodes.rename(&from, &to, OrderKey { time: 5, session: 1 });
             let mut found = file(&to);
             found.lineage.born = Some(OrderKey { time, session });

@@ -5,18 +5,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::sync::Arc;
 
 use fuser::Errno;
 use plait_client::{Error, Path};
 use plait_model::OrderKey;
 use plait_model::late::Fate;
 
-use super::{OpenFile, State, Volume};
+use super::WriteState;
 use crate::backlog::{Edit, Op, Seq, Witness};
 use crate::errors::{Result, errno, warn};
 use crate::inodes::{Inode, Link};
 use crate::predict::UNSTAMPED;
+use crate::volume::{OpenFile, State, Volume};
 
 /// The first write that a file has lost.
 #[derive(Clone)]
@@ -97,9 +97,9 @@ impl Fence {
 
 impl Volume {
     /// Comes before each change, and fails if that may not follow a lost write.
-    pub(super) async fn admit(&self, intent: Intent<'_>) -> Result<()> {
+    pub(in crate::volume) async fn admit(&self, intent: Intent<'_>) -> Result<()> {
         let lacks_files = self.review_losses().await?;
-        if self.state.lock().fence.losses.is_empty() {
+        if self.state.lock().writes.fence.losses.is_empty() {
             return Ok(());
         }
         let (own, frees) = match intent {
@@ -110,7 +110,7 @@ impl Volume {
                 (Some(path), lacks_files || self.stat(path).await?.is_some_and(|found| found.size > 0))
             }
         };
-        let State { fence, backlog, .. } = &mut *self.state.lock();
+        let WriteState { fence, backlog, .. } = &mut self.state.lock().writes;
         let is_there = |path: &&Path| own.is_some_and(|own| *path == own || path.below(own).is_some());
         let ended: BTreeSet<_> =
             fence.losses.keys().filter(is_there).filter(|path| !fence.is_astray(path)).cloned().collect();
@@ -135,18 +135,23 @@ impl Volume {
     }
 
     /// Likewise for the removal of `path` from `parent`.
-    pub(super) async fn admit_removal(&self, parent: u64, path: &Path) -> Result<()> {
-        let is_open =
-            self.state.lock().inodes.get(parent).is_ok_and(|dir| Arc::strong_count(&dir.listers) > 1);
+    pub(in crate::volume) async fn admit_removal(&self, parent: u64, path: &Path) -> Result<()> {
+        let is_open = self.state.lock().inodes.get(parent).is_ok_and(|dir| dir.dir.is_listed());
         self.admit(if is_open { Intent::Sweep(path) } else { Intent::Discard(path) }).await
     }
 
     /// Likewise for a change to an inode. One that has lost a write takes no other while it is open.
-    pub(super) async fn admit_to(&self, ino: u64, intent: impl FnOnce(&Path) -> Intent<'_>) -> Result<()> {
+    pub(in crate::volume) async fn admit_to(
+        &self,
+        ino: u64,
+        intent: impl FnOnce(&Path) -> Intent<'_>,
+    ) -> Result<()> {
         let path = {
-            let State { inodes, fence, .. } = &mut *self.state.lock();
+            let State { inodes, writes: WriteState { fence, .. }, .. } = &mut *self.state.lock();
             let inode = inodes.get(ino)?;
-            if let Some(errno) = inode.refused.filter(|_| inode.writers > 0 && inode.is_named()) {
+            if let Some(errno) =
+                inode.writes.refused().filter(|_| inode.open.writers() > 0 && inode.is_named())
+            {
                 fence.tell(ino);
                 return Err(errno);
             } else if fence.losses.is_empty() || !inode.is_named() {
@@ -159,26 +164,26 @@ impl Volume {
 
     /// A file that was refused whole has no name, so the kernel ends its removal at the look-up. That counts too.
     pub fn note_missing(&self, parent: u64, name: &OsStr, unlinks: impl FnOnce() -> bool) {
-        if self.state.lock().fence.losses.is_empty() {
+        if self.state.lock().writes.fence.losses.is_empty() {
             return;
         }
         let path = self.path_in(parent, name);
         // One that had a name may be missing because it was renamed.
         let may_end = |loss: &Loss| loss.born.is_none() || loss.is_told;
-        let is_lost = |path: &Path| self.state.lock().fence.losses.get(path).is_some_and(may_end);
+        let is_lost = |path: &Path| self.state.lock().writes.fence.losses.get(path).is_some_and(may_end);
         if let Some(path) = path.filter(|path| is_lost(path) && unlinks()) {
-            self.state.lock().fence.forget(&path);
+            self.state.lock().writes.fence.forget(&path);
         }
     }
 
     /// Forgets the losses that no longer hold changes back. True if the container has all the files that it may.
-    pub(super) async fn review_losses(&self) -> Result<bool> {
-        if self.state.lock().fence.losses.is_empty() {
+    pub(in crate::volume) async fn review_losses(&self) -> Result<bool> {
+        if self.state.lock().writes.fence.losses.is_empty() {
             return Ok(false);
         }
         // What was queued behind them is refused first.
         self.drain().await;
-        let losses = self.state.lock().fence.losses.clone();
+        let losses = self.state.lock().writes.fence.losses.clone();
         let found = self.session.latest().stat_many(losses.keys()).await.map_err(errno)?;
         let quota = self.session.quota().await.map_err(errno)?;
         let lacks_files = quota.is_some_and(|(quota, has)| quota.files.is_some_and(|most| has.files >= most));
@@ -190,7 +195,8 @@ impl Volume {
                     Some(born) => !self.has_moved(path, born).await?,
                     None => false,
                 };
-            let holds_refusal = |inode: &mut Inode| inode.writers > 0 && inode.refused.is_some();
+            let holds_refusal =
+                |inode: &mut Inode| inode.open.writers() > 0 && inode.writes.refused().is_some();
             let is_open = self.state.lock().inodes.get(loss.ino).is_ok_and(holds_refusal);
             if !is_gone {
                 is_hopeless |= is_open
@@ -200,9 +206,9 @@ impl Volume {
                     || self.session.try_room(loss.len).await.is_err();
             }
             if is_gone {
-                self.state.lock().fence.forget(path);
+                self.state.lock().writes.fence.forget(path);
             } else if !is_hopeless {
-                self.state.lock().fence.losses.remove(path);
+                self.state.lock().writes.fence.losses.remove(path);
             }
         }
         Ok(lacks_files)
@@ -211,9 +217,9 @@ impl Volume {
     /// Whether a rename has taken the file that began at `born`, which has lost a write.
     async fn has_moved(&self, path: &Path, born: OrderKey) -> Result<bool> {
         if self.session.fate(path, born, Some(born)).await.map_err(errno)? != Fate::Stays {
-            self.state.lock().fence.moved.insert(path.clone());
+            self.state.lock().writes.fence.moved.insert(path.clone());
         }
-        Ok(self.state.lock().fence.moved.contains(path))
+        Ok(self.state.lock().writes.fence.moved.contains(path))
     }
 }
 
@@ -226,10 +232,10 @@ impl OpenFile {
     /// Like [`Self::sync`], but also fails for a write that the file lost before it was opened.
     pub async fn fsync(&self) -> Result<()> {
         self.sync().await?;
-        if self.volume.state.lock().fence.losses.values().any(|loss| !loss.is_told) {
+        if self.volume.state.lock().writes.fence.losses.values().any(|loss| !loss.is_told) {
             self.volume.review_losses().await?;
         }
-        let State { inodes, fence, .. } = &mut *self.volume.state.lock();
+        let State { inodes, writes: WriteState { fence, .. }, .. } = &mut *self.volume.state.lock();
         let inode = inodes.get(self.ino)?;
         let is_its_own = |loss: &&Loss| loss.born.is_none() || loss.born == inode.stat.lineage.opening();
         let own = fence.unreported.get(&self.ino).and_then(|losses| losses.values().find(is_its_own));
@@ -250,7 +256,7 @@ impl OpenFile {
 
     /// Passes on an outcome that the program is going to get.
     pub fn telling(&self, outcome: Result<()>) -> Result<()> {
-        outcome.inspect_err(|_| self.volume.state.lock().fence.tell(self.ino))
+        outcome.inspect_err(|_| self.volume.state.lock().writes.fence.tell(self.ino))
     }
 }
 
@@ -264,7 +270,7 @@ impl Drop for WriteBack<'_> {
     fn drop(&mut self) {
         let (Err(errno), OpenFile { volume, ino, .. }) = (self.outcome, self.file) else { return };
         let path = {
-            let State { inodes, fence, .. } = &mut *volume.state.lock();
+            let State { inodes, writes: WriteState { fence, .. }, .. } = &mut *volume.state.lock();
             let Some(inode) = inodes.get(*ino).ok().filter(|it| !matches!(it.link, Link::Unlinked(_))) else {
                 return;
             };

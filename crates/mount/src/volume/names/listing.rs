@@ -8,10 +8,10 @@ use fuser::{AccessFlags, Errno};
 use futures::future::{join, join_all};
 use plait_client::{Kind, Listing, Path, Stat};
 
-use super::{Volume, parent_of};
-use crate::cache::split;
+use crate::cache::{parent_of, split};
 use crate::errors::{Result, ensure, errno, warn};
 use crate::inodes::Link;
+use crate::volume::Volume;
 
 /// A directory with more entries is streamed, and not cached.
 const CACHED: usize = 20_000;
@@ -67,7 +67,11 @@ impl Volume {
         join(self.list(dir), join_all(next.iter().map(|dir| self.list_up_to(dir, GUESSED)))).await.0
     }
 
-    pub(super) async fn list_up_to(&self, dir: &Path, most: usize) -> Result<(Vec<Stat>, Option<Listing>)> {
+    pub(in crate::volume) async fn list_up_to(
+        &self,
+        dir: &Path,
+        most: usize,
+    ) -> Result<(Vec<Stat>, Option<Listing>)> {
         let now = self.now();
         let written = {
             let mut state = self.state.lock();
@@ -103,13 +107,13 @@ impl Volume {
             }
             outcome => outcome?,
         }
-        Ok(OpenDir { _lister: self.state.lock().inodes.get(ino)?.listers.clone(), ..OpenDir::default() })
+        Ok(OpenDir { _lister: self.state.lock().inodes.get(ino)?.dir.lister(), ..OpenDir::default() })
     }
 
     /// Makes `dir` hold the entry at `offset`, if there is one. Offset zero starts a new pass.
     pub async fn readdir(&self, ino: u64, dir: &mut OpenDir, offset: u64) -> Result<()> {
         if offset == 0 || dir.entries.is_empty() {
-            let _paths = self.paths.read().await;
+            let _pin = self.pin(ino).await;
             let path = self.path_to_list(ino)?;
             let mut listed = Err(Errno::EIO);
             let listing = self.catch_up_entries(&path, async { listed = self.list_in_walk(&path).await });
@@ -143,7 +147,7 @@ impl Volume {
         let inodes = &mut self.state.lock().inodes;
         let inode = inodes.get(ino)?;
         match inode.link {
-            Link::Stale if !inode.is_listed_by_path() => Err(Errno::ESTALE),
+            Link::Stale if !inode.dir.is_listed_by_path() => Err(Errno::ESTALE),
             Link::Unlinked(_) => Err(Errno::ENOENT),
             _ => Ok(inode.stat.path.clone()),
         }
@@ -154,7 +158,7 @@ impl Volume {
         match self.node(ino).await {
             Err(Errno::ESTALE) => {
                 let missing = self.missing_from(ino).await;
-                ensure(self.state.lock().inodes.get(ino)?.is_listed_by_path(), missing)
+                ensure(self.state.lock().inodes.get(ino)?.dir.is_listed_by_path(), missing)
             }
             found => found.map(drop),
         }

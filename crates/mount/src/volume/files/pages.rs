@@ -14,12 +14,13 @@ use plait_client::{Kind, Stat};
 use plait_model::limits;
 use plait_model::query::Lineage;
 
-use super::fence::WriteBack;
-use super::{OpenFile, State, Volume};
+use super::FileState;
 use crate::backlog::Edit;
 use crate::errors::{Result, errno};
 use crate::originals::Originals;
 use crate::version::SMALL;
+use crate::volume::writes::WriteBack;
+use crate::volume::{OpenFile, State, Volume};
 
 /// The kernel must give up a file's pages when their originals take this much memory.
 const ORIGINALS: usize = 512 << 20;
@@ -94,7 +95,7 @@ impl Drop for Gathering<'_> {
 
 impl Volume {
     fn with_pages<T>(&self, ino: u64, change: impl FnOnce(&mut Pages) -> T) -> Option<T> {
-        self.state.lock().pages.get_mut(&ino).map(change)
+        self.state.lock().files.pages.get_mut(&ino).map(change)
     }
 
     pub fn is_read_from_pages(&self, ino: u64) -> bool {
@@ -105,8 +106,8 @@ impl Volume {
     pub async fn showing<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> T {
         let result = work.await;
         let news = self.session.horizon().news;
-        if !self.state.lock().pages.is_empty() {
-            let mut checked = self.pages_checked.lock().await;
+        if !self.state.lock().files.pages.is_empty() {
+            let mut checked = self.files.pages_checked.lock().await;
             if *checked < news {
                 let news = self.session.horizon().news;
                 join_all(self.maybe_behind().await.into_iter().map(|ino| self.check_pages(ino))).await;
@@ -119,8 +120,8 @@ impl Volume {
     /// Like [`Self::showing`], for the taker of a lock. An appender's position comes from the kernel's size too.
     pub async fn show_end(self: &Arc<Self>, ino: u64) {
         let is_new = {
-            let State { inodes, pages, .. } = &mut *self.state.lock();
-            let is_open = inodes.get(ino).is_ok_and(|inode| inode.writers > 0);
+            let State { inodes, files: FileState { pages }, .. } = &mut *self.state.lock();
+            let is_open = inodes.get(ino).is_ok_and(|inode| inode.open.writers() > 0);
             is_open && !pages.contains_key(&ino) && pages.insert(ino, Pages::default()).is_none()
         };
         if is_new {
@@ -132,10 +133,15 @@ impl Volume {
 
     /// No notice lowers the kernel's size, so it is made to ask.
     async fn show_shortening(&self, ino: u64) -> Result<()> {
-        let told = self.state.lock().inodes.get(ino).map(|it| (it.writers > 0).then_some(it.kernel_size))?;
+        let told = self
+            .state
+            .lock()
+            .inodes
+            .get(ino)
+            .map(|it| (it.open.writers() > 0).then_some(it.open.kernel_size))?;
         let Some((told, root)) = told.zip(self.root.get()) else { return Ok(()) };
         let node = {
-            let _paths = self.paths.read().await;
+            let _pin = self.pin(ino).await;
             self.node_or_last(ino).await?
         };
         if node.links > 0 && node.stat.size < told {
@@ -148,7 +154,7 @@ impl Volume {
     async fn check_other_pages(self: &Arc<Self>, reader: u64) {
         let news = self.session.horizon().news;
         let is_new = self.with_pages(reader, |pages| std::mem::replace(&mut pages.news, news) < news);
-        if is_new == Some(true) && self.state.lock().pages.len() > 1 {
+        if is_new == Some(true) && self.state.lock().files.pages.len() > 1 {
             let mut behind = self.maybe_behind().await;
             behind.retain(|&ino| self.with_pages(ino, |pages| pages.reading) == Some(0));
             join_all(behind.into_iter().map(|ino| self.check_pages(ino))).await;
@@ -157,7 +163,7 @@ impl Volume {
 
     /// The open files that may have changed, found with one question for all.
     async fn maybe_behind(&self) -> Vec<u64> {
-        let open: Vec<_> = self.state.lock().pages.keys().copied().collect();
+        let open: Vec<_> = self.state.lock().files.pages.keys().copied().collect();
         let (mut found, mut unknown) = (Vec::new(), Vec::new());
         for (ino, path) in open.into_iter().filter_map(|ino| Some((ino, self.path_of(ino).ok()??))) {
             match self.cached(&path) {
@@ -170,10 +176,13 @@ impl Volume {
             let mut stats = stats.unwrap_or_default().into_iter();
             found.extend(unknown.into_iter().map(|(ino, _)| (ino, stats.next().flatten())));
         }
-        let State { inodes, pages, .. } = &mut *self.state.lock();
+        let State { inodes, files: FileState { pages }, .. } = &mut *self.state.lock();
         let mut is_current = |ino, stat: Option<Stat>| {
             let Stat { lineage, size, .. } = stat?;
-            Some(size <= inodes.get(ino).ok()?.kernel_size && pages.get(&ino)?.are_of(Some((lineage, size))))
+            Some(
+                size <= inodes.get(ino).ok()?.open.kernel_size
+                    && pages.get(&ino)?.are_of(Some((lineage, size))),
+            )
         };
         found
             .into_iter()
@@ -183,7 +192,7 @@ impl Volume {
 
     async fn check_pages(self: &Arc<Self>, ino: u64) {
         let found = {
-            let _paths = self.paths.read().await;
+            let _pin = self.pin(ino).await;
             self.node_or_last(ino).await
         };
         let now = match found {
@@ -200,15 +209,15 @@ impl Volume {
     }
 
     /// Has the kernel send what mappings have changed.
-    pub(super) async fn write_back(self: &Arc<Self>, ino: u64) {
+    pub(in crate::volume) async fn write_back(self: &Arc<Self>, ino: u64) {
         if self.with_pages(ino, |pages| pages.originals.bytes() > 0) == Some(true) {
             self.drop_pages(ino).await;
         }
     }
 
     /// Likewise for every file, since a lock may guard any.
-    pub(super) async fn write_back_all(self: &Arc<Self>) {
-        let open: Vec<_> = self.state.lock().pages.keys().copied().collect();
+    pub(in crate::volume) async fn write_back_all(self: &Arc<Self>) {
+        let open: Vec<_> = self.state.lock().files.pages.keys().copied().collect();
         for ino in open {
             self.write_back(ino).await;
         }
@@ -235,8 +244,8 @@ impl Volume {
     /// The least size that the kernel may have. For a file that is written through a mapping it is the likeliest,
     /// since a byte that is stored without need could replace a change.
     fn kernel_size(&self, ino: u64) -> Option<u64> {
-        let State { inodes, pages, .. } = &mut *self.state.lock();
-        let (told, pages) = (inodes.get(ino).ok()?.kernel_size, pages.get_mut(&ino)?);
+        let State { inodes, files: FileState { pages }, .. } = &mut *self.state.lock();
+        let (told, pages) = (inodes.get(ino).ok()?.open.kernel_size, pages.get_mut(&ino)?);
         let sure = pages.sure_size.filter(|_| !pages.is_changed).map_or(told, |sure| sure.min(told));
         Some(*pages.sure_size.insert(sure))
     }
@@ -260,7 +269,7 @@ impl Volume {
             if stored.and_then(|()| drop_tail()).is_ok() {
                 volume.with_pages(ino, |pages| pages.sure_size = Some(size));
                 if let Ok(inode) = volume.state.lock().inodes.get(ino) {
-                    inode.kernel_size = inode.kernel_size.max(size);
+                    inode.open.kernel_size = inode.open.kernel_size.max(size);
                 }
             }
         };
@@ -279,7 +288,8 @@ impl Volume {
 impl OpenFile {
     /// The file may have grown since its look-up, and an open through `/proc` has none.
     pub async fn tell_end(&self) {
-        let size = self.volume.state.lock().inodes.get(self.ino).map(|it| (it.kernel_size, it.stat.size));
+        let size =
+            self.volume.state.lock().inodes.get(self.ino).map(|it| (it.open.kernel_size, it.stat.size));
         if let Some((_, size)) = size.ok().filter(|(told, size)| !self.truncates && told < size) {
             self.volume.tell_size(self.ino, size).await;
         }
@@ -293,14 +303,14 @@ impl OpenFile {
         }
         // What the session sees after this look is checked against the pages.
         let node = {
-            let _paths = volume.paths.read().await;
+            let _pin = volume.pin(self.ino).await;
             volume.node_or_last(ino).await?
         };
         let Stat { kind, lineage, size, .. } = node.stat;
-        let State { inodes, pages, .. } = &mut *volume.state.lock();
+        let State { inodes, files: FileState { pages }, .. } = &mut *volume.state.lock();
         let (inode, pages) = (inodes.get(ino)?, pages.entry(ino).or_default());
         if kind == Kind::File {
-            let is_kept = inode.paged.take() == Some((lineage, size)) && inode.handles == 1;
+            let is_kept = inode.open.paged.take() == Some((lineage, size)) && inode.open.handles() == 1;
             pages.from.extend((is_kept && pages.from.is_empty()).then_some((lineage, size)));
             let are_current = pages.only_state() == Some((lineage, size));
             (pages.are_read, self.caching) =
@@ -311,13 +321,13 @@ impl OpenFile {
 
     pub async fn read_pages(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
         let (volume, ino) = (&self.volume, self.ino);
-        volume.state.lock().pages.entry(ino).or_default().reading += 1;
+        volume.state.lock().files.pages.entry(ino).or_default().reading += 1;
         let _reading = Reading(self);
         let (parts, from) = self.fetch(range.clone(), false).await?;
         volume.check_other_pages(ino).await;
 
         let state = &mut *volume.state.lock();
-        let pages = state.pages.entry(ino).or_default();
+        let pages = state.files.pages.entry(ino).or_default();
         if let Some(from) = from.filter(|from| pages.from.len() < 2 && !pages.from.contains(from)) {
             pages.from.push(from);
             if pages.from.len() > 1 {
@@ -326,7 +336,7 @@ impl OpenFile {
             }
         }
         // Opening a file drops its pages, so a writer can change none that were read before.
-        if state.inodes.get(ino)?.writers > 0 {
+        if state.inodes.get(ino)?.open.writers() > 0 {
             pages.originals.note(range.start, &parts.concat());
             if pages.originals.bytes() > ORIGINALS && !std::mem::replace(&mut pages.is_shrinking, true) {
                 let volume = volume.clone();
@@ -353,7 +363,7 @@ impl OpenFile {
 
     /// `None` if a write-back that has been queued needs no sync of its own.
     fn gather(&self, request: RequestId) -> Option<Gathering<'_>> {
-        let State { pages, .. } = &mut *self.volume.state.lock();
+        let State { files: FileState { pages }, .. } = &mut *self.volume.state.lock();
         let pages = pages.get_mut(&self.ino)?;
         (pages.may_outlast_close && pages.gathering.is_none_or(|other| request < other)).then(|| {
             pages.gathering = Some(request);
@@ -371,7 +381,8 @@ impl OpenFile {
         volume.review_losses().await?;
         let mut edits = Vec::new();
         for (offset, data) in (offset..).step_by(limits::BLOCK).zip(data.chunks(limits::BLOCK)) {
-            let changes = volume.state.lock().pages.entry(ino).or_default().originals.changes(offset, data);
+            let changes =
+                volume.state.lock().files.pages.entry(ino).or_default().originals.changes(offset, data);
             let path = volume.path_of(ino)?;
             if let Some(path) = path.filter(|_| changes.len() > CHANGES) {
                 let written = volume.state.lock().cache.written(&path);

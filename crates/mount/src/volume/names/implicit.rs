@@ -6,9 +6,9 @@ use fuser::{AccessFlags, Errno};
 use plait_client::{Path, Stat};
 use plait_model::late::Fate;
 
-use super::Volume;
 use super::successors::is_implicit;
 use crate::errors::{Result, errno};
+use crate::volume::Volume;
 
 impl Volume {
     /// Whether `name` is an implicit directory, or was one a moment ago.
@@ -20,13 +20,13 @@ impl Volume {
         let inodes = &mut self.state.lock().inodes;
         let ino = inodes.at(path)?;
         let inode = inodes.get(ino).ok()?;
-        (is_implicit(inode) && inode.is_just_found()).then(|| (ino, inode.stat.clone()))
+        (is_implicit(inode) && inode.dir.is_just_found()).then(|| (ino, inode.stat.clone()))
     }
 
     /// Makes it explicit for a `mkdir` of it or, with `is_above`, below it. For that it may have emptied just now.
     pub async fn keep_dir(&self, parent: u64, name: &OsStr, is_above: bool) -> Result<()> {
         self.outwait_early(parent, name).await?;
-        let _paths = self.paths.read().await;
+        let _pin = self.pin_name(parent, name).await;
         let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
         let Some((ino, last)) = self.just_found(&path) else { return Ok(()) };
         let (claim, found) = self.reserve(&path).await?;
@@ -46,7 +46,7 @@ impl Volume {
         let (path, since) = {
             let inodes = &mut self.state.lock().inodes;
             let inode = inodes.get(ino)?;
-            let since = inode.stat.lineage.born.or(inode.anchor.as_ref().map(|anchor| anchor.since));
+            let since = inode.stat.lineage.born.or(inode.dir.anchor.as_ref().map(|anchor| anchor.since));
             let Some(since) = since.filter(|_| inode.is_named()) else { return Ok(None) };
             (inode.stat.path.clone(), since)
         };
@@ -54,16 +54,16 @@ impl Volume {
     }
 
     /// Whether it is an implicit directory that has ended with its last file, just after a look-up had found it.
-    pub(super) async fn has_just_emptied(&self, ino: u64) -> Result<bool> {
-        if !self.state.lock().inodes.get(ino).map(|it| is_implicit(it) && it.is_just_found())? {
+    pub(in crate::volume) async fn has_just_emptied(&self, ino: u64) -> Result<bool> {
+        if !self.state.lock().inodes.get(ino).map(|it| is_implicit(it) && it.dir.is_just_found())? {
             return Ok(false);
         }
         let stays = self.fate_of(ino).await? == Some(Fate::Stays);
-        self.state.lock().inodes.get(ino).map(|it| if it.is_named() { stays } else { it.was_emptied })
+        self.state.lock().inodes.get(ino).map(|it| if it.is_named() { stays } else { it.dir.was_emptied })
     }
 
     /// The error for a name in a directory that is missing. If that has only moved, the name may well exist.
-    pub(super) async fn missing_from(&self, ino: u64) -> Errno {
+    pub(in crate::volume) async fn missing_from(&self, ino: u64) -> Errno {
         match self.fate_of(ino).await {
             Ok(Some(Fate::Stays | Fate::Deleted)) => Errno::ENOENT,
             _ => Errno::ESTALE,

@@ -1,0 +1,177 @@
+//! The inodes that the kernel knows. Each stands for a path until its file is removed or replaced.
+//!
+//! The site has no hard links. One that this mount makes is a copy there, and a further name of the inode here,
+//! which gets every change that is made through the mount. It becomes a file of its own when someone else changes it.
+
+mod directory;
+mod open;
+mod table;
+mod unconfirmed;
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use fuser::Errno;
+use plait_client::{Kind, Path, Stat};
+use plait_model::{OrderKey, SessionId, Time};
+
+pub use self::directory::Anchor;
+use self::directory::Directory;
+use self::open::Open;
+pub use self::table::Inodes;
+use self::unconfirmed::Unconfirmed;
+use crate::backlog::Edit;
+use crate::errors::{Result, ensure};
+use crate::numbers::Slot;
+use crate::predict::{UNSTAMPED, is_same_file, predict};
+use crate::scratch::{Scratch, ScratchDir};
+use crate::times;
+use crate::version::Version;
+
+pub const ROOT: u64 = 1;
+
+pub enum Link {
+    Named,
+    /// This mount removed or replaced it.
+    Unlinked(Scratch),
+    /// Someone else did. It may live on under another name, so writes to it must fail, not vanish.
+    Stale,
+}
+
+/// Its names change only through [`Inodes`]. Each other part changes only through its own methods.
+pub struct Inode {
+    /// As last seen.
+    pub stat: Stat,
+    /// Its other names, each as last seen.
+    pub twins: Vec<Stat>,
+    /// When it last got a twin. The kernel may have found it under another name than the one that is left.
+    pub linked_at: Option<Time>,
+    /// The last operation on it when it got the first of its twins, and the mount's last by then.
+    shared_since: (Option<OrderKey>, u64),
+    /// The names that someone else has taken from it while it was open for writing, if it has had twins. Each is with
+    /// where it began. A renamed one lives on, and gets no more of its writes.
+    pub taken: Vec<(Path, OrderKey)>,
+    /// The name that a twin has stood in for, until the file changes. Its version may be of that name.
+    former: Option<Stat>,
+    pub link: Link,
+    /// This mount has created it, and others' listings do not wait for that yet.
+    pub is_new: bool,
+    /// Where it got its number.
+    slot: Slot,
+    lookups: u64,
+    pub open: Open,
+    pub writes: Unconfirmed,
+    pub dir: Directory,
+}
+
+impl Inode {
+    fn new(stat: Stat, slot: Slot) -> Self {
+        Self {
+            open: Open::new(stat.size),
+            stat,
+            twins: Vec::new(),
+            linked_at: None,
+            shared_since: (None, 0),
+            taken: Vec::new(),
+            former: None,
+            link: Link::Named,
+            is_new: false,
+            slot,
+            lookups: 0,
+            writes: Unconfirmed::default(),
+            dir: Directory::default(),
+        }
+    }
+
+    /// How many names it has.
+    pub fn links(&self) -> u32 {
+        u32::from(self.is_named()) + self.twins.len() as u32
+    }
+
+    /// Where a change to it must go, and where the file there began. A directory is one with any other that has its path.
+    pub fn targets(&self) -> Vec<(Path, Option<OrderKey>)> {
+        self.names()
+            .map(|name| (name.path.clone(), name.lineage.opening().filter(|_| !name.is_dir())))
+            .collect()
+    }
+
+    /// Its later changes wait for the key of a rewrite that has just been queued.
+    pub fn rewrite(&mut self) {
+        [&mut self.stat]
+            .into_iter()
+            .chain(&mut self.twins)
+            .for_each(|name| name.lineage.rewritten = UNSTAMPED);
+    }
+
+    fn names(&self) -> impl Iterator<Item = &Stat> {
+        [&self.stat].into_iter().chain(&self.twins)
+    }
+
+    fn name_mut(&mut self, path: &Path) -> Option<&mut Stat> {
+        [&mut self.stat].into_iter().chain(&mut self.twins).find(|name| name.path == *path)
+    }
+
+    /// Whether the mount has written to several of its names, and so may have covered another writer's change to one.
+    pub fn has_shared_writes(&self) -> bool {
+        !self.twins.is_empty() && self.writes.written() > self.shared_since.1
+    }
+
+    /// If `now` is news of one of several names, the key above which another writer's change makes that a file of its own.
+    pub fn parts_above(&self, now: &Stat) -> Option<Option<OrderKey>> {
+        let name = self.names().find(|name| name.path == now.path)?;
+        (!self.twins.is_empty() && name != now).then(|| name.lineage.born.max(self.shared_since.0))
+    }
+
+    pub fn is_named(&self) -> bool {
+        matches!(self.link, Link::Named)
+    }
+
+    /// The version to read, unless one must be taken. None can be once the file has lost its name.
+    pub fn readable(&self) -> Result<Option<Arc<Version>>> {
+        let is_unlinked = matches!(self.link, Link::Unlinked(_));
+        let version = self.open.version.clone().filter(|version| is_unlinked || version.matches(&self.stat));
+        ensure(version.is_some() || self.is_named(), Errno::ESTALE).map(|()| version)
+    }
+
+    /// Whether someone else removed it, and no program here has it open.
+    pub fn is_gone(&self) -> bool {
+        matches!(self.link, Link::Stale) && self.open.handles() == 0 && self.open.version.is_none()
+    }
+
+    /// Changes a file that has no name, which nobody else will see. A new one has none if the site refused it.
+    pub fn edit_nameless(&mut self, edit: Edit, dir: Option<&ScratchDir>) -> Result<()> {
+        let Link::Unlinked(scratch) = &mut self.link else {
+            self.writes.note_late(&edit);
+            return Err(self.writes.refused().unwrap_or(Errno::ESTALE));
+        };
+        match &edit {
+            Edit::Append(data) => scratch.write(dir, self.stat.size, data)?,
+            Edit::WriteAt(offset, data) => scratch.write(dir, *offset, data)?,
+            Edit::Patch(offset, data, stencil) => (stencil.changed(0..data.len() as u64))
+                .try_for_each(|at| scratch.write(dir, offset + at, &data[at as usize..][..1]))?,
+            Edit::Truncate(size) => scratch.truncate(*size),
+            Edit::Rewrite | Edit::StartOver => scratch.truncate(0),
+            _ => {}
+        }
+        let prediction = predict(&self.stat.path, Some(self.stat.clone()), &edit);
+        if let Some(stat) = prediction.stat {
+            self.stat = stat;
+        }
+        if prediction.stamps_mtime == Some(true) {
+            self.stat.mtime = times::nanoseconds(SystemTime::now());
+        }
+        Ok(())
+    }
+
+    /// Whether it can stand for the file that is now at its path. An open or linked file keeps its identity.
+    fn can_be(&self, now: &Stat, own: SessionId) -> bool {
+        let (old, new) = (self.stat.lineage.opening(), now.lineage.born);
+        let is_own = new.is_some_and(|born| born.session == own);
+        let same = is_same_file(self.stat.lineage.born, now)
+            || is_same_file(old, now)
+            || new == UNSTAMPED
+            || (old == UNSTAMPED && is_own);
+        self.stat.kind == now.kind
+            && (same || (self.linked_at.is_none() && (self.open.handles() == 0 || now.kind != Kind::File)))
+    }
+}

@@ -1,0 +1,52 @@
+//! What programs and the kernel hold of a file.
+
+use std::sync::Arc;
+
+use plait_model::query::Lineage;
+
+use crate::version::Version;
+
+#[derive(Default)]
+pub struct Open {
+    handles: u32,
+    writers: u32,
+    /// How often someone else has been seen to start it over.
+    takeovers: u64,
+    /// The size that the kernel has.
+    pub kernel_size: u64,
+    /// While it is closed, the state of the file that all the kernel's pages are from.
+    pub paged: Option<(Lineage, u64)>,
+    pub version: Option<Arc<Version>>,
+}
+
+impl Open {
+    pub(super) fn new(kernel_size: u64) -> Self {
+        Self { kernel_size, ..Self::default() }
+    }
+
+    pub fn handles(&self) -> u32 {
+        self.handles
+    }
+
+    pub fn writers(&self) -> u32 {
+        self.writers
+    }
+
+    pub fn takeovers(&self) -> u64 {
+        self.takeovers
+    }
+
+    pub fn add_handle(&mut self, writes: bool) {
+        self.handles += 1;
+        self.writers += u32::from(writes);
+    }
+
+    pub fn drop_handle(&mut self, writes: bool) {
+        self.handles -= 1;
+        self.writers -= u32::from(writes);
+    }
+
+    pub(super) fn note_takeover(&mut self) {
+        self.takeovers += 1;
+    }
+}

@@ -1,0 +1,190 @@
+//! The mount's writes to one file, for as long as they can still turn out to be refused or void.
+
+use std::time::{Duration, Instant};
+
+use fuser::Errno;
+use plait_client::Path;
+use plait_model::OrderKey;
+use plait_model::late::Fills;
+
+use crate::backlog::{Edit, Seq};
+
+/// How often a file that is being written is checked for having been replaced, removed or renamed by someone else.
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+
+pub struct Unconfirmed {
+    /// Its last queued operation.
+    written: Seq,
+    /// Other mounts' opens wait for the operations up to here.
+    announced: Seq,
+    /// Those up to here were followed by an `fsync`, a `close` or an unlock, so others may do with it as they like.
+    handed_over: Seq,
+    /// The last one that a full site would refuse, and so take back what `stat` showed.
+    filled: Seq,
+    /// A write was refused. All later ones fail too, until it is closed.
+    refused: Option<Errno>,
+    /// The operation by which this mount began it, if it did.
+    begun: Seq,
+    /// Since it was opened for writing or renamed, it has had a write that is void if someone else has ended it.
+    is_amended: bool,
+    /// When a write may next ask the site whether someone has. `None` while one does.
+    check_at: Option<Instant>,
+    /// For its last write that the session has stamped: the path, where the file there began, and the key. It is the
+    /// one to the first name, so a twin's comes next.
+    last_write: Option<(Path, OrderKey, OrderKey)>,
+    /// Those of them that gave it bytes, for each path that it had.
+    fills: Vec<(Path, Fills)>,
+    /// Likewise, with those that started it over. A file that is removed or replaced loses nothing by these.
+    fills_and_starts: Vec<(Path, Fills)>,
+    /// It was offered bytes after someone else had ended it.
+    is_filled_late: bool,
+    /// Whether all its writes at an offset, if it has had any, were those of a lock file's holder.
+    is_shared: Option<bool>,
+}
+
+impl Default for Unconfirmed {
+    fn default() -> Self {
+        Self {
+            written: 0,
+            announced: 0,
+            handed_over: 0,
+            filled: 0,
+            refused: None,
+            begun: 0,
+            is_amended: false,
+            check_at: Some(Instant::now() + CHECK_EVERY),
+            last_write: None,
+            fills: Vec::new(),
+            fills_and_starts: Vec::new(),
+            is_filled_late: false,
+            is_shared: None,
+        }
+    }
+}
+
+impl Unconfirmed {
+    pub fn written(&self) -> Seq {
+        self.written
+    }
+
+    pub fn announced(&self) -> Seq {
+        self.announced
+    }
+
+    pub fn handed_over(&self) -> Seq {
+        self.handed_over
+    }
+
+    pub fn filled(&self) -> Seq {
+        self.filled
+    }
+
+    pub fn begun(&self) -> Seq {
+        self.begun
+    }
+
+    pub fn refused(&self) -> Option<Errno> {
+        self.refused
+    }
+
+    pub fn is_amended(&self) -> bool {
+        self.is_amended
+    }
+
+    pub fn last_write(&self) -> Option<(Path, OrderKey, OrderKey)> {
+        self.last_write.clone()
+    }
+
+    /// Whether all the bytes that it was given have been handed over.
+    pub fn is_handed_over(&self) -> bool {
+        self.filled <= self.handed_over && !self.is_filled_late
+    }
+
+    /// Forgets what became of its earlier writers' operations.
+    pub fn start_afresh(&mut self) {
+        (self.refused, self.is_amended) = (None, false);
+        (self.fills, self.fills_and_starts, self.is_filled_late, self.is_shared) = Default::default();
+    }
+
+    pub fn note_queued(&mut self, seq: Seq, begins: bool, fills: bool) {
+        self.written = seq;
+        self.begun = if begins { seq } else { self.begun };
+        self.is_amended |= seq != self.begun;
+        if fills {
+            self.note_filled(seq);
+        }
+    }
+
+    pub fn note_filled(&mut self, seq: Seq) {
+        self.filled = seq;
+    }
+
+    pub fn note_stamped(&mut self, path: &Path, born: OrderKey, key: OrderKey) {
+        self.last_write = Some((path.clone(), born, key));
+    }
+
+    /// Follows a write at an offset. `shares` if its writer holds a lock file.
+    pub fn note_placing(&mut self, shares: bool) {
+        *self.is_shared.get_or_insert(true) &= shares;
+    }
+
+    /// Follows an edit that was offered after someone else had ended the file.
+    pub(super) fn note_late(&mut self, edit: &Edit) {
+        self.is_filled_late |= edit.fills();
+    }
+
+    /// A rename's own record has all that was written.
+    pub(super) fn note_carried(&mut self) {
+        self.is_amended = false;
+    }
+
+    /// True if it is the first refusal.
+    pub fn refuse(&mut self, errno: Errno) -> bool {
+        self.refused.replace(errno).is_none()
+    }
+
+    pub fn announce(&mut self, written: Seq) {
+        self.announced = written.max(self.announced);
+    }
+
+    pub fn hand_over(&mut self, written: Seq) {
+        self.handed_over = written.max(self.handed_over);
+    }
+
+    /// True if it is time to ask the site about the file. The caller then does, and calls [`Self::end_check`].
+    pub fn begin_check(&mut self) -> bool {
+        self.is_amended && self.check_at.take_if(|at| *at <= Instant::now()).is_some()
+    }
+
+    pub fn end_check(&mut self) {
+        self.check_at = Some(Instant::now() + CHECK_EVERY);
+    }
+
+    pub fn note_fill(
+        &mut self,
+        path: &Path,
+        born: OrderKey,
+        has_offset: bool,
+        key: OrderKey,
+        starts_over: bool,
+    ) {
+        let new = Fills { first: key, last: key, born, has_offset, is_shared: false };
+        for list in (!starts_over).then_some(&mut self.fills).into_iter().chain([&mut self.fills_and_starts])
+        {
+            match list.last_mut() {
+                Some((same, fills)) if same == path => *fills = Fills { first: fills.first, ..new },
+                _ => list.push((path.clone(), new)),
+            }
+        }
+    }
+
+    /// Its fills after the write with the key `since`, or all.
+    pub fn fills_after(&self, since: Option<OrderKey>, with_starts: bool) -> Vec<(Path, Fills)> {
+        let list = if with_starts { &self.fills_and_starts } else { &self.fills };
+        let first = since.map(|key| OrderKey { time: key.time + 1, ..key }).unwrap_or_default();
+        let is_shared = self.is_shared == Some(true);
+        (list.iter().filter(|(_, fills)| first <= fills.last))
+            .map(|(path, fills)| (path.clone(), Fills { first: first.max(fills.first), is_shared, ..*fills }))
+            .collect()
+    }
+}

@@ -1,0 +1,94 @@
+//! Open files: their handles, and the kernel's pages of them.
+
+mod ends;
+mod open;
+mod pages;
+mod read;
+mod shifts;
+mod write;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
+use plait_model::OrderKey;
+use rustc_hash::FxHashMap;
+
+pub use self::pages::Caching;
+use self::pages::Pages;
+use self::shifts::Bookmark;
+use crate::cache::Asked;
+use crate::read_ahead::ReadAhead;
+use crate::scratch::ScratchDir;
+use crate::streams::Streams;
+use crate::volume::{State, Volume};
+use crate::writes::Rests;
+
+/// What all open files use.
+pub struct Files {
+    /// Without one, a file that has no name cannot be written.
+    scratch: Option<ScratchDir>,
+    /// The session's news up to which the kernel's pages are known to be current.
+    pages_checked: tokio::sync::Mutex<u64>,
+    streams: Arc<Streams>,
+}
+
+impl Files {
+    pub fn new(streams: Streams) -> Self {
+        Self {
+            scratch: ScratchDir::open().ok(),
+            pages_checked: Default::default(),
+            streams: Arc::new(streams),
+        }
+    }
+
+    pub fn scratch(&self) -> Option<&ScratchDir> {
+        self.scratch.as_ref()
+    }
+}
+
+/// Their part of the [`State`].
+#[derive(Default)]
+pub struct FileState {
+    /// By inode, for the files that are open for reading.
+    pages: FxHashMap<u64, Pages>,
+}
+
+/// Keeps its inode open until it is dropped.
+pub struct OpenFile {
+    pub(in crate::volume) volume: Arc<Volume>,
+    pub ino: u64,
+    pub writes: bool,
+    pub caching: Caching,
+    /// It was opened with `O_TRUNC`.
+    truncates: bool,
+    /// It was opened with `O_APPEND`.
+    pub appends: bool,
+    /// The inode's takeovers when it was opened. After another, its offsets mean nothing.
+    takeovers: u64,
+    /// The key of the inode's last write by then.
+    since: Option<OrderKey>,
+    /// It has written at an offset, or set the size.
+    has_placed: AtomicBool,
+    /// Its last write at an offset, unless it [shares](Self::shares) the file. The highest number once one was refused.
+    placed: AtomicU64,
+    ahead: Mutex<ReadAhead>,
+    /// When the site last showed nothing beyond the kernel's end of the file.
+    end_asked: Mutex<Option<Asked>>,
+    bookmark: Mutex<Option<Bookmark>>,
+    pub rests: Rests,
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        let State { inodes, files: FileState { pages }, .. } = &mut *self.volume.state.lock();
+        let Ok(inode) = inodes.get(self.ino) else { return };
+        inode.open.drop_handle(self.writes);
+        if inode.open.handles() == 0 {
+            inode.open.paged = pages.remove(&self.ino).and_then(|pages| pages.only_state());
+            let is_named = inode.is_named();
+            inode.open.version.take_if(|_| is_named);
+        }
+        inodes.forget(self.ino, 0);
+    }
+}

@@ -1,0 +1,216 @@
+//! Creating and opening files.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::sync::Arc;
+
+use fuser::{AccessFlags, Errno};
+use parking_lot::Mutex;
+use plait_client::{Attrs, Kind, Path};
+use rustix::fs::OFlags;
+
+use crate::backlog::{Edit, Witness};
+use crate::errors::{Result, ensure};
+use crate::inodes::{Inode, Link};
+use crate::predict::UNSTAMPED;
+use crate::volume::writes::Intent;
+use crate::volume::{Caching, Node, OpenFile, Volume};
+use crate::writes::Rests;
+
+fn access_of(flags: OFlags) -> AccessFlags {
+    /// The kernel sets this when it opens a program to run it.
+    const EXEC: OFlags = OFlags::from_bits_retain(0x20);
+    match flags & OFlags::RWMODE {
+        _ if flags.contains(EXEC) => AccessFlags::X_OK,
+        OFlags::RDONLY => AccessFlags::R_OK,
+        OFlags::WRONLY => AccessFlags::W_OK,
+        _ => AccessFlags::R_OK | AccessFlags::W_OK,
+    }
+}
+
+fn as_writer(flags: OFlags) -> OFlags {
+    OFlags::RDWR | flags & (OFlags::TRUNC | OFlags::APPEND)
+}
+
+impl Volume {
+    fn hold(self: &Arc<Self>, ino: u64, inode: &mut Inode, flags: OFlags) -> OpenFile {
+        let writes = access_of(flags).contains(AccessFlags::W_OK);
+        if inode.open.writers() == 0 && inode.writes.written() <= self.writes.progress().acknowledged {
+            inode.writes.start_afresh();
+        }
+        if inode.open.writers() == 0 {
+            inode.taken.clear();
+        }
+        inode.open.add_handle(writes);
+        let (truncates, takeovers) = (flags.contains(OFlags::TRUNC), inode.open.takeovers());
+        OpenFile {
+            volume: self.clone(),
+            ino,
+            writes,
+            caching: Caching::None,
+            truncates,
+            appends: flags.contains(OFlags::APPEND),
+            takeovers,
+            since: inode.writes.last_write().map(|(.., key)| key),
+            has_placed: false.into(),
+            placed: 0.into(),
+            ahead: Mutex::default(),
+            end_asked: Mutex::default(),
+            bookmark: Mutex::default(),
+            rests: Rests::default(),
+        }
+    }
+
+    pub async fn create(
+        self: Arc<Self>,
+        parent: u64,
+        name: &OsStr,
+        mode: u16,
+        flags: OFlags,
+    ) -> Result<(Node, OpenFile)> {
+        if flags.contains(OFlags::EXCL) {
+            self.outwait_creators(parent, name).await?;
+        }
+        let _pin = self.pin_name(parent, name).await;
+        let path = self.vacancy(parent, name).await?;
+        let claim = if flags.contains(OFlags::EXCL) { Some(self.claim(&path).await?) } else { None };
+        let (node, file) = self.begin_file(&path, mode, flags)?;
+        // Its first operation goes to whatever has the path, so what is put there after this call must sort above it.
+        if let Some(claim) = claim {
+            self.keep_claim(claim, path, node.ino, file.written()?);
+            self.stamped(file.written()?).await;
+        } else {
+            self.announce_file(node.ino)
+                .await
+                .inspect_err(|_| self.state.lock().inodes.forget(node.ino, 1))?;
+        }
+        Ok((node, file))
+    }
+
+    fn begin_file(self: &Arc<Self>, path: &Path, mode: u16, flags: OFlags) -> Result<(Node, OpenFile)> {
+        let edits = if flags.intersects(OFlags::EXCL | OFlags::TRUNC) {
+            vec![Edit::Put(Attrs { mode: Some(mode), ..Attrs::default() }, Vec::new())]
+        } else {
+            // A put would erase what others who create the file at the same time have written.
+            let chmod = Edit::SetAttrs { mode: Some(mode), mtime: None, meta: BTreeMap::new() };
+            [Edit::Append(Vec::new())]
+                .into_iter()
+                .chain((mode != Kind::File.default_mode()).then_some(chmod))
+                .collect()
+        };
+        let state = &mut *self.state.lock();
+        state.writes.check_open()?;
+        let mut stat = state.cache.predict(path, &edits[0]).stat.ok_or(Errno::EIO)?;
+        stat.mode = mode;
+        let node = Self::adopt(state, stat);
+        for (edit, born) in edits.into_iter().zip([None, UNSTAMPED]) {
+            self.queue(state, path, born, Witness::File(node.ino), edit)?;
+        }
+        if access_of(flags) != AccessFlags::W_OK {
+            state.files.pages.entry(node.ino).or_default();
+        }
+        state.inodes.get(node.ino)?.is_new = true;
+        // Creating is a write, for which `close` waits.
+        let file = self.hold(node.ino, state.inodes.get(node.ino)?, as_writer(flags));
+        Ok((node, file))
+    }
+
+    /// On the kernel's last try, a file that someone else has just removed opens, and writes to it fail.
+    pub async fn open(self: Arc<Self>, ino: u64, flags: OFlags, is_last_try: bool) -> Result<OpenFile> {
+        let _pin = self.pin(ino).await;
+        let (access, truncates) = (access_of(flags), flags.contains(OFlags::TRUNC));
+        if let Some(path) = self.path_of(ino)?.filter(|_| self.names.is_close_to_open() && !is_last_try) {
+            let fetch = async {
+                self.node(ino).await?;
+                if truncates || access == AccessFlags::W_OK {
+                    Ok(())
+                } else {
+                    self.with_version(ino, |_, _| ()).await
+                }
+            };
+            self.catch_up(&path, fetch).await?;
+            // The kernel may have found a file that was replaced before this call began.
+            ensure(self.node_or_last(ino).await?.links > 0, Errno::ESTALE)?;
+        }
+        let node = self.node(ino).await?;
+        self.permit(&node.stat, if truncates { access | AccessFlags::W_OK } else { access })?;
+        if access.contains(AccessFlags::W_OK) || truncates {
+            self.check_twins(ino).await?;
+        }
+        if truncates && node.links > 0 {
+            self.admit(Intent::Discard(&node.stat.path)).await?;
+        }
+        let mut file = if truncates || access == AccessFlags::W_OK {
+            self.hold(ino, self.state.lock().inodes.get(ino)?, as_writer(flags))
+        } else if is_last_try {
+            // The look-up has kept its bytes.
+            self.hold(ino, self.state.lock().inodes.get(ino)?, flags)
+        } else {
+            // It must stay readable if someone else removes it.
+            self.with_version(ino, |inode, _| self.hold(ino, inode, flags)).await?
+        };
+        if access != AccessFlags::W_OK {
+            self.state.lock().files.pages.entry(ino).or_default();
+        }
+        if file.writes {
+            let inodes = &mut self.state.lock().inodes;
+            let inode = inodes.get(ino)?;
+            if matches!(inode.link, Link::Stale) {
+                ensure(is_last_try, Errno::ESTALE)?;
+                if truncates && inode.writes.refused().is_none() {
+                    inode.writes.refuse(Errno::ESTALE);
+                }
+                return Ok(file);
+            }
+        }
+        if truncates {
+            self.room().await;
+            let state = &mut *self.state.lock();
+            let inode = state.inodes.get(ino)?;
+            (inode.open.kernel_size, file.takeovers) = (0, inode.open.takeovers());
+            if inode.is_named() {
+                self.queue_for(state, ino, Edit::Rewrite)?;
+            } else {
+                inode.edit_nameless(Edit::Rewrite, self.files.scratch())?;
+            }
+        }
+        if truncates {
+            // As in `create`.
+            self.announce_file(ino).await?;
+        }
+        Ok(file)
+    }
+
+    /// Looks a name up and, if it has bytes, keeps them readable whatever becomes of the name.
+    pub async fn lookup_and_keep(
+        self: &Arc<Self>,
+        parent: u64,
+        name: &OsStr,
+    ) -> Result<(Node, Option<OpenFile>)> {
+        {
+            // The `open` that follows does not ask.
+            let _pin = self.pin_name(parent, name).await;
+            let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
+            self.catch_up(&path, async {}).await?;
+        }
+        loop {
+            let (node, _) = self.lookup(parent, name, || false).await?;
+            if node.stat.is_dir() {
+                return Ok((node, None));
+            }
+            let _pin = self.pin(node.ino).await;
+            match self.with_version(node.ino, |inode, _| self.hold(node.ino, inode, OFlags::RDONLY)).await {
+                Ok(kept) => return Ok((node, Some(kept))),
+                Err(errno) => {
+                    self.state.lock().inodes.forget(node.ino, 1);
+                    ensure(errno == Errno::ESTALE, errno)?;
+                }
+            }
+        }
+    }
+
+    /// The path of a file that a program may still write to.
+    pub fn open_for_writing(&self) -> Option<Path> {
+        self.state.lock().inodes.open_for_writing().cloned()
+    }
+}

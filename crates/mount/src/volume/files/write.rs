@@ -1,0 +1,149 @@
+//! Writing through open files. A write returns once it is queued; `close` and `fsync` wait for the acknowledgement.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use fuser::Errno;
+use plait_model::limits;
+
+use crate::backlog::Edit;
+use crate::errors::{Result, ensure};
+use crate::volume::{OpenFile, State};
+
+impl OpenFile {
+    /// The edits for one write at `offset`, or at the end. An append stays whole.
+    pub fn edits(offset: Option<u64>, data: &[u8]) -> Result<Vec<Edit>> {
+        let Some(offset) = offset else { return Ok(vec![Edit::Append(data.to_vec())]) };
+        ensure(offset.saturating_add(data.len() as u64) <= limits::FILE, Errno::EFBIG)?;
+        let blocks = data.chunks(limits::BLOCK).zip((offset..).step_by(limits::BLOCK));
+        Ok(blocks.map(|(block, offset)| Edit::WriteAt(offset, block.to_vec())).collect())
+    }
+
+    pub async fn write(&self, edits: Vec<Edit>) -> Result<()> {
+        let volume = &self.volume;
+        volume.room().await;
+        let shares = self.shares();
+        if shares {
+            self.meet_rewrites().await?;
+            volume.confirm(self.ino).await?;
+        }
+        let _pin = volume.pin(self.ino).await;
+        let state = &mut *volume.state.lock();
+        for edit in edits {
+            let places = matches!(edit, Edit::WriteAt(..) | Edit::Patch(..));
+            if places {
+                self.note_placing(state, shares)?;
+            }
+            if places && !shares {
+                self.check_not_taken(state).inspect_err(|_| self.placed.store(u64::MAX, Relaxed))?;
+            }
+            let inode = state.inodes.get(self.ino)?;
+            let end = match &edit {
+                Edit::WriteAt(offset, data) | Edit::Patch(offset, data, _) => {
+                    inode.open.kernel_size.max(offset + data.len() as u64)
+                }
+                edit => inode.open.kernel_size + edit.len() as u64,
+            };
+            if inode.is_named() {
+                volume.queue_for(state, self.ino, edit)?;
+            } else {
+                inode.edit_nameless(edit, volume.files.scratch())?;
+            }
+            let inode = state.inodes.get(self.ino)?;
+            inode.open.kernel_size = end;
+            if places && !shares {
+                self.placed.fetch_max(inode.writes.written(), Relaxed);
+            }
+        }
+        let inode = state.inodes.get(self.ino)?;
+        if inode.writes.begin_check() {
+            tokio::spawn(volume.clone().check(self.ino));
+        }
+        Ok(())
+    }
+
+    /// Programs that wait for a lock file open it with `O_TRUNC`, and that must not fail the one that has it.
+    fn shares(&self) -> bool {
+        self.truncates && self.volume.locks.has_any(self.ino)
+    }
+
+    fn note_placing(&self, state: &mut State, shares: bool) -> Result<()> {
+        self.has_placed.store(true, Relaxed);
+        state.inodes.get(self.ino).map(|inode| inode.writes.note_placing(shares))
+    }
+
+    /// A writer whose next write would be refused must not cut the contents that took the place of its own.
+    pub async fn check_truncation(&self) -> Result<()> {
+        let shares = self.shares();
+        self.note_placing(&mut self.volume.state.lock(), shares)?;
+        self.meet_rewrites().await?;
+        if self.appends || shares { Ok(()) } else { self.check_not_taken(&mut self.volume.state.lock()) }
+    }
+
+    /// Makes its next change name the last rewrite that another mount has closed, which would otherwise void that.
+    async fn meet_rewrites(&self) -> Result<()> {
+        let _pin = self.volume.pin(self.ino).await;
+        self.volume.catch_up_names(self.ino).await?;
+        self.volume.node_or_last(self.ino).await.map(drop)
+    }
+
+    /// Fails if someone else has started the file over, before its writes at an offset were made or handed over.
+    async fn check_takeovers(&self) -> Result<()> {
+        let volume = &self.volume;
+        let (takeovers, handed_over) = volume
+            .state
+            .lock()
+            .inodes
+            .get(self.ino)
+            .map(|it| (it.open.takeovers(), it.writes.handed_over()))?;
+        let has_lost = takeovers != self.takeovers
+            && self.has_placed.load(Relaxed)
+            && (self.placed.load(Relaxed) > handed_over
+                || volume.has_void_fill(self.ino, self.since, true).await?);
+        if has_lost { self.check_not_taken(&mut volume.state.lock()) } else { Ok(()) }
+    }
+
+    fn check_not_taken(&self, state: &mut State) -> Result<()> {
+        let inode = state.inodes.get(self.ino)?;
+        if inode.open.takeovers() != self.takeovers {
+            let path = inode.stat.path.clone();
+            state.note_stale(path);
+            return Err(Errno::ESTALE);
+        }
+        Ok(())
+    }
+
+    /// Saves the writes so far, and announces them, so that no rename in another mount leaves them behind.
+    pub async fn sync(&self) -> Result<()> {
+        let announcing = async {
+            self.volume.stamped(self.written()?).await;
+            self.volume.settle_claim(self.ino).await;
+            self.volume.announce_file(self.ino).await
+        };
+        let written = self.written()?;
+        let ((), announced) = futures::join!(self.volume.acknowledged(written), announcing);
+        self.check_saved().await.and(announced)?;
+        self.volume.state.lock().inodes.get(self.ino).map(|inode| inode.writes.hand_over(written))
+    }
+
+    pub(in crate::volume) fn written(&self) -> Result<u64> {
+        Ok(self.volume.state.lock().inodes.get(self.ino)?.writes.written())
+    }
+
+    async fn check_saved(&self) -> Result<()> {
+        self.volume.settle_claim(self.ino).await;
+        if self
+            .volume
+            .state
+            .lock()
+            .inodes
+            .get(self.ino)
+            .map(|it| it.writes.is_amended() && it.writes.refused().is_none())?
+        {
+            self.volume.meet_renames(self.ino).await?;
+            self.volume.confirm(self.ino).await?;
+        }
+        self.volume.state.lock().inodes.get(self.ino)?.writes.refused().map_or(Ok(()), Err)?;
+        self.check_takeovers().await?;
+        if self.writes { self.volume.confirm_saved(self.ino, self.written()?).await } else { Ok(()) }
+    }
+}

@@ -1,0 +1,75 @@
+//! Making hard links.
+
+use std::ffi::OsStr;
+use std::sync::Arc;
+
+use fuser::Errno;
+use plait_client::{Error, Path, Stat};
+use plait_model::OrderKey;
+
+use crate::errors::{Result, ensure, errno};
+use crate::inodes::Link;
+use crate::volume::writes::Intent;
+use crate::volume::{Node, Volume};
+
+impl Volume {
+    /// A name that the inode still has.
+    async fn name_of(&self, ino: u64) -> Result<Path> {
+        let node = self.node_or_last(ino).await?;
+        ensure(node.links > 0, Errno::ENOENT).map(|()| node.stat.path)
+    }
+
+    /// Copies the inode's own file, and never one that someone else has just put under its name.
+    async fn copy(&self, ino: u64, to: &Path) -> Result<Option<OrderKey>> {
+        loop {
+            let from = self.name_of(ino).await?;
+            let is_own = |source: &Stat| {
+                let state = &mut *self.state.lock();
+                if state.inodes.stat_at(&from) != Some(source) {
+                    state.cache.doubt(&from);
+                    state.inodes.observe(ino, &from, Some(source));
+                }
+                (state.inodes.at(&from) == Some(ino)).then_some(()).ok_or(Error::NotFound(from.clone()))
+            };
+            match self.session.link_checked(&from, to, is_own).await {
+                Err(Error::NotFound(_)) => self.state.lock().cache.doubt(&from),
+                copied => return copied.map_err(errno),
+            }
+        }
+    }
+
+    /// The new name shares the stored bytes.
+    pub async fn link(self: Arc<Self>, ino: u64, parent: u64, name: &OsStr) -> Result<Node> {
+        self.outwait_creators(parent, name).await?;
+        let alone = self.names.paths.clone().write_owned().await;
+        self.catch_up_inode(ino).await?;
+        self.name_of(ino).await?;
+        let to = self.vacancy(parent, name).await?;
+        let claim = self.claim(&to).await?;
+        self.state.lock().writes.check_open()?;
+        self.drain().await;
+        self.admit(Intent::Change).await?;
+        // As for a rename, and no write may come before the inode has both names.
+        let linking = tokio::spawn(async move {
+            let _alone = alone;
+            let copied = self.copy(ino, &to).await;
+            let released = claim.release().await.map_err(errno);
+            self.state.lock().cache.doubt_name(&to);
+            let key = copied?;
+            released?;
+            self.announce_entry(&to).await?;
+            let stat = self.stat(&to).await?.ok_or(Errno::ENOENT)?;
+            let inodes = &mut self.state.lock().inodes;
+            if stat.last == key {
+                inodes.add_twin(ino, stat.clone());
+            } else {
+                // Someone else has changed the new name already.
+                inodes.detach(&to, |_| Link::Stale);
+            }
+            let (ino, inode) = inodes.remember(&stat);
+            inode.open.kernel_size = stat.size;
+            Ok(Node { stat, ..Node::of(ino, inode) })
+        });
+        linking.await.unwrap_or(Err(Errno::EIO))
+    }
+}

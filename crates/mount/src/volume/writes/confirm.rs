@@ -1,0 +1,107 @@
+//! Finds out whether someone else has ended a file under the mount's writes.
+
+use std::sync::Arc;
+
+use fuser::Errno;
+use futures::future::try_join_all;
+use plait_client::{Error, Path};
+use plait_model::OrderKey;
+use plait_model::late::Fate;
+
+use crate::errors::{Result, errno, warn};
+use crate::inodes::{Inode, Link};
+use crate::volume::{State, Volume};
+
+impl State {
+    pub(in crate::volume) fn note_stale(&mut self, path: Path) {
+        let refusal = Error::Stale(path).to_string();
+        warn(format!("a write may not have been saved: {refusal}"));
+        self.writes.refusal.get_or_insert(refusal);
+    }
+}
+
+impl Volume {
+    /// Refuses the file's further writes if someone else has ended it, unless that has cost none of those so far.
+    pub(in crate::volume) async fn confirm(&self, ino: u64) -> Result<()> {
+        let _pin = self.pin(ino).await;
+        self.node_or_last(ino).await?;
+        let is_parted = self.has_left_twin(ino).await?;
+        if is_parted {
+            self.state.lock().inodes.detach_all(ino);
+        }
+        let has_ended =
+            |inode: &mut Inode| matches!(inode.link, Link::Stale) && inode.writes.refused().is_none();
+        if !self.state.lock().inodes.get(ino).map(has_ended)?
+            || (!is_parted && self.has_ended_whole(ino).await?)
+        {
+            return Ok(());
+        }
+        let state = &mut *self.state.lock();
+        let inode = state.inodes.get(ino)?;
+        if inode.writes.refused().is_none() {
+            inode.writes.refuse(Errno::ESTALE);
+            let path = inode.stat.path.clone();
+            state.note_stale(path);
+        }
+        Ok(())
+    }
+
+    /// Whether no write of bytes to the file is void, and a rename took its last change or its bytes had been handed
+    /// over. One that was given no bytes, as a lock file, loses nothing unless it lives on under another name.
+    async fn has_ended_whole(&self, ino: u64) -> Result<bool> {
+        let (last_write, may_end) = {
+            let inodes = &mut self.state.lock().inodes;
+            let inode = inodes.get(ino)?;
+            (inode.writes.last_write(), inode.writes.is_handed_over() && inode.linked_at.is_none())
+        };
+        let Some((path, born, key)) = last_write else { return Ok(false) };
+        let fate = self.session.fate(&path, born, Some(key)).await.map_err(errno)?;
+        Ok((fate == Fate::Carried || (fate == Fate::Stays && may_end))
+            && !self.has_void_fill(ino, None, false).await?)
+    }
+
+    /// Whether a write of bytes after `since` is void. What became of the file after that write makes no difference.
+    pub(in crate::volume) async fn has_void_fill(
+        &self,
+        ino: u64,
+        since: Option<OrderKey>,
+        with_starts: bool,
+    ) -> Result<bool> {
+        let (fills, written) = self
+            .state
+            .lock()
+            .inodes
+            .get(ino)
+            .map(|it| (it.writes.fills_after(since, with_starts), it.writes.written()))?;
+        self.acknowledged(written).await;
+        let asks: Vec<_> = fills.iter().map(|(path, fills)| self.session.is_any_void(path, *fills)).collect();
+        Ok(try_join_all(asks).await.map_err(errno)?.contains(&true))
+    }
+
+    /// Makes the next look at the file show the renames that its announced writes came too late for. Any other
+    /// rename finds those writes.
+    pub(in crate::volume) async fn meet_renames(&self, ino: u64) -> Result<()> {
+        // Not with the paths held, since the renamer may be waiting for a call that needs them.
+        if let Some(path) = self.path_of(ino)? {
+            self.outwait_renames(&path).await?;
+        }
+        let twins = self.twins_of(ino)?;
+        let meet = async |path: &Path| {
+            self.outwait_renames(path).await?;
+            self.catch_up(path, async {}).await
+        };
+        try_join_all(twins.iter().map(meet).collect::<Vec<_>>()).await?;
+        let _pin = self.pin(ino).await;
+        let Some(path) = self.path_of(ino)? else { return Ok(()) };
+        self.state.lock().cache.doubt(&path);
+        self.catch_up(&path, self.node_or_last(ino)).await
+    }
+
+    /// No write waits for this. If it fails, `fsync` and `close` ask again.
+    pub(in crate::volume) async fn check(self: Arc<Self>, ino: u64) {
+        _ = self.confirm(ino).await;
+        if let Ok(inode) = self.state.lock().inodes.get(ino) {
+            inode.writes.end_check();
+        }
+    }
+}
