@@ -64,7 +64,7 @@ pub use read::{Download, Listing, Reader};
 pub use session::{Options, Session};
 pub use walk::{Last, Place};
 pub use watch::Watch;
-pub use write::{Pending, Prepared, Upload, Write};
+pub use write::{Extent, Pending, Prepared, Upload, Write};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 

@@ -1,6 +1,7 @@
 //! Writes. Only the delete of a late file reads first, and each is atomic whatever its size.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -107,6 +108,14 @@ impl Future for Pending {
     }
 }
 
+/// A run of a file's bytes, for [`Upload::arrange`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Extent {
+    /// These of the bytes that the upload was given.
+    Written(Range<u64>),
+    Zeros(u64),
+}
+
 /// One write of any size, fed bit by bit and never held whole. Nothing shows until [`Upload::commit`].
 pub struct Upload {
     session: Session,
@@ -196,6 +205,44 @@ impl Upload {
         let staged_before = ((self.pieces.len() + self.staging.len()) * limits::BLOCK) as u64;
         let draft = Draft { payload: Some(payload), lease, staged_before, ..Draft::default() };
         self.staging.push_back(self.session.queue(draft).await?);
+        Ok(())
+    }
+
+    /// Makes the upload consist of `extents`, in that order. A writer can so change bytes that it has sent.
+    pub async fn arrange(&mut self, extents: &[Extent]) -> Result<()> {
+        self.check_whole()?;
+        self.torn = true;
+        if !self.gathering.is_empty() {
+            self.rest = self.gathering.split().freeze();
+        }
+        if !self.rest.is_empty() {
+            self.pack().await?;
+        }
+        self.stage_packed(0).await?;
+        while let Some(oldest) = self.staging.pop_front() {
+            self.pieces.push(oldest.staged().await?);
+        }
+        let mut starts = vec![0];
+        for (piece, _) in &self.pieces {
+            starts.push(starts[starts.len() - 1] + piece.size());
+        }
+        let mut arranged = Vec::new();
+        for extent in extents {
+            match extent.clone() {
+                Extent::Zeros(len) => arranged.push((Piece::Zeros(len), None)),
+                Extent::Written(Range { mut start, end }) => {
+                    while start < end {
+                        let at = starts.partition_point(|&it| it <= start) - 1;
+                        let beyond = || Error::Invalid("an extent lies beyond the bytes written".into());
+                        let (piece, voucher) = self.pieces.get(at).ok_or_else(beyond)?;
+                        let len = end.min(starts[at + 1]) - start;
+                        arranged.push((piece.slice(start - starts[at], len), *voucher));
+                        start += len;
+                    }
+                }
+            }
+        }
+        (self.pieces, self.torn) = (arranged, false);
         Ok(())
     }
 
