@@ -81,7 +81,7 @@ impl Reader<'_> {
     /// Most files are a put and nothing since, and need no version.
     fn file_of_put(&self, name: &[u8], mut put: Record, detail: Detail) -> Result<Option<File>> {
         let mut state = State::default();
-        state.apply(put.key, &mut put.change);
+        state.apply(&mut put);
         let Some(inode) = state.inode else { return Ok(None) };
         let ((range, most), mut pieces) = (self.wanted(detail, inode.size), Vec::new());
         put.pieces(self.table, name, range, |_, piece| {

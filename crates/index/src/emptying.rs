@@ -27,7 +27,7 @@ impl Emptying {
 
 /// Whether the record starts over a file that has been rewritten meanwhile.
 pub fn is_overtaken(record: &Record, shape: &Shape) -> bool {
-    record.starts_over && record.to_file.is_some_and(|born| shape.is_rewritten_since(born))
+    record.starts_over && record.to_file.is_some_and(|born| shape.file.is_rewritten_since(born))
 }
 
 /// Gathers them on the way down a path's records.

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use plait_model::change::meta_bytes;
+use plait_model::incarnation::{Incarnation, Write};
 use plait_model::origin::Identity;
 use plait_model::query::{Lineage, Stat};
 use plait_model::stencil::Stencil;
 use plait_model::{Block, Change, Kind, Meta, Moved, OrderKey, Path, Piece, Ranges, SessionId, Time, limits};
+
+use crate::record::Record;
 
 /// Metadata that a file can gather through attribute changes. Keys that would pass it are not set.
 const META_BYTES: usize = 16 * limits::META;
@@ -65,9 +68,7 @@ pub struct Shape {
     size: u64,
     /// False for a missing file and for the other kinds, where a write starts afresh.
     regular: bool,
-    /// The operation that began the file, if there is one.
-    born: Option<OrderKey>,
-    rewritten: Option<OrderKey>,
+    pub file: Incarnation,
 }
 
 /// What one operation did to the bytes: erase some, write its own, and end at `size`.
@@ -87,21 +88,10 @@ impl Edit {
 }
 
 impl Shape {
-    /// Whether a change for the file that began at `born` applies here, or is void. Writers who start a file
-    /// side by side each take their own first write for its beginning, so an earlier one is the same file.
+    /// Whether a change for the file that began at `born` applies here, or is void.
     pub fn admits(&self, born: OrderKey, change: &Change, mask: &Mask) -> bool {
-        self.born.is_some_and(|began| began <= born)
-            && !mask.hides(born)
-            && !(self.is_rewritten_since(born) && change.has_offset())
+        self.file.admits(Write { born, has_offset: change.has_offset(), is_renamed: mask.hides(born) })
             && (self.regular || matches!(change, Change::SetAttrs { .. }))
-    }
-
-    pub fn is_rewritten_since(&self, born: OrderKey) -> bool {
-        self.rewritten > Some(born)
-    }
-
-    pub fn began_at(&self, key: OrderKey) -> bool {
-        self.born == Some(key)
     }
 
     /// Whether the change would only put other bytes in the place of a regular file's.
@@ -116,12 +106,13 @@ impl Shape {
     }
 
     /// `None` for a change that has nothing to do with the bytes.
-    pub fn apply(&mut self, key: OrderKey, change: &Change) -> Option<Edit> {
+    pub fn apply(&mut self, record: &Record) -> Option<Edit> {
+        let (key, change) = (record.key, &record.change);
         let end = if self.regular { self.size } else { 0 };
         let (kept, at, len, regular) = match change {
             Change::Put { attrs, pieces } => (0, 0, Piece::total_size(pieces), attrs.kind == Kind::File),
             Change::Delete => (0, 0, 0, false),
-            Change::EnsureDir { .. } if self.born.is_some() => return None,
+            Change::EnsureDir { .. } if self.file.began.is_some() => return None,
             Change::EnsureDir { .. } => (0, 0, 0, false),
             Change::Append { pieces } => (end, end, Piece::total_size(pieces), true),
             Change::WriteAt { offset, pieces } => match Piece::total_size(pieces) {
@@ -136,13 +127,17 @@ impl Shape {
         };
         let written = at.min(LONGEST)..at.saturating_add(len).min(LONGEST);
         let edit = Edit { was: end, erased: kept..self.size, size: kept.max(written.end), written };
-        let (born, rewritten) = match change {
-            Change::Delete => (None, None),
-            _ if self.regular && !resets(change) => (self.born, self.rewritten),
-            _ => (Some(key), None),
+        let file = match change {
+            Change::Delete => Incarnation::default(),
+            _ if self.regular && !resets(change) => self.file,
+            _ => Incarnation::begun_at(key),
         };
-        let rewritten = if matches!(change, Change::Rewrite) { Some(key) } else { rewritten };
-        *self = Shape { size: edit.size, regular, born, rewritten };
+        let file = match record.to_file {
+            Some(born) if record.truncates_to_zero => file.truncated_by(born),
+            _ if matches!(change, Change::Rewrite) => file.rewritten_at(key),
+            _ => file,
+        };
+        *self = Shape { size: edit.size, regular, file };
         Some(edit)
     }
 }
@@ -164,6 +159,7 @@ pub struct Inode {
     pub put: Option<OrderKey>,
     pub born: OrderKey,
     rewritten: Option<OrderKey>,
+    readmitted: Option<OrderKey>,
     taken: Option<OrderKey>,
     origin: Option<Identity>,
     /// The operations on its bytes since it was made, that one included.
@@ -187,6 +183,7 @@ impl Inode {
             put: None,
             born: last,
             rewritten: None,
+            readmitted: None,
             taken: None,
             origin: None,
             writes: 0,
@@ -196,7 +193,8 @@ impl Inode {
 
     pub fn into_stat(self, path: Path) -> Stat {
         let Self { kind, size, mtime, dated, mode, meta, last, born, rewritten, taken, digest, .. } = self;
-        let lineage = Lineage { born: Some(born), rewritten, taken, digest, origin: self.origin };
+        let (readmitted, origin) = (self.readmitted, self.origin);
+        let lineage = Lineage { born: Some(born), rewritten, readmitted, taken, digest, origin };
         Stat { path, kind, size, mtime, mode, meta, last: Some(last), lineage, dated }
     }
 
@@ -262,9 +260,10 @@ pub struct State {
 
 impl State {
     /// Applies the next operation, and takes its metadata.
-    pub fn apply(&mut self, key: OrderKey, change: &mut Change) -> Option<Edit> {
+    pub fn apply(&mut self, record: &mut Record) -> Option<Edit> {
         let continues = self.shape.regular;
-        let edit = self.shape.apply(key, change);
+        let edit = self.shape.apply(record);
+        let (key, change) = (record.key, &mut record.change);
         let mut mtime = i64::try_from(key.time).unwrap_or(i64::MAX);
         match change {
             Change::Put { attrs, .. } => {
@@ -306,7 +305,11 @@ impl State {
         if let (Some(inode), Some(edit)) = (&mut self.inode, &edit) {
             (inode.size, inode.mtime) = (edit.size, mtime);
             inode.set_last(key);
-            inode.rewritten = inode.rewritten.max(self.shape.rewritten);
+            let Incarnation { rewritten, readmitted, .. } = self.shape.file;
+            // Otherwise writers name an undone rename.
+            if rewritten >= inode.rewritten {
+                (inode.rewritten, inode.readmitted) = (rewritten, readmitted);
+            }
             inode.writes += 1;
             inode.note(key);
         }

@@ -311,8 +311,7 @@ impl Reader<'_> {
     ) -> Result<()> {
         let mut visit_all = |records: &[Record], mut shape: Shape, wanted: &mut Wanted| -> Result<bool> {
             for record in records {
-                if !version.is_void(record, &shape)
-                    && visit(record, shape.apply(record.key, &record.change), wanted)?.is_break()
+                if !version.is_void(record, &shape) && visit(record, shape.apply(record), wanted)?.is_break()
                 {
                     return Ok(false);
                 }
@@ -346,7 +345,7 @@ impl Reader<'_> {
             |undecided: &mut Ranges, oldest_first: &mut dyn Iterator<Item = &Record>, mut shape: Shape| {
                 for record in oldest_first {
                     if !version.is_void(record, &shape)
-                        && let Some(edit) = shape.apply(record.key, &record.change)
+                        && let Some(edit) = shape.apply(record)
                     {
                         undecided.remove(edit.erased);
                         if record.stencil.is_none() {

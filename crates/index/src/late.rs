@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use plait_model::change::Verb;
+use plait_model::incarnation::{Incarnation, Write};
 use plait_model::late::{Departure, Fate, Writes};
 use plait_model::tenure::NEVER;
 use plait_model::{Change, Moved, OrderKey, Piece, Position, Time, codec};
@@ -84,7 +85,13 @@ impl Rename {
 
     /// Whether the file that it took is the one for such a write. One at an offset has already lost to a rewrite.
     fn admits(&self, born: OrderKey, has_offset: bool) -> bool {
-        self.took(born) && (born >= self.opening || !has_offset)
+        let file = Incarnation::begun_at(self.began).rewritten_at(self.opening);
+        self.took(born) && file.admits(Write { born, has_offset, is_renamed: false })
+    }
+
+    /// Whether it took this operation.
+    pub fn has_seen(&self, key: OrderKey) -> bool {
+        self.mask.hides(key)
     }
 
     /// Whether it took that file with this write.

@@ -8,6 +8,7 @@ mod absent;
 mod activity;
 mod content;
 mod emptying;
+mod ends;
 mod error;
 mod fold;
 mod folders;

@@ -54,7 +54,7 @@ impl PieceMap {
                 let mut shape = segment.shape;
                 for record in &records {
                     if !version.is_void(record, &shape)
-                        && let Some(edit) = shape.apply(record.key, &record.change)
+                        && let Some(edit) = shape.apply(record)
                     {
                         reader.lay(name, record, edit, &mut window)?;
                     }

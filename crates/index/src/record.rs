@@ -76,6 +76,8 @@ pub struct Record {
     pub stencil: Option<Box<Stencil>>,
     /// What a truncation through an open file takes even if it is void: in order, the highest of each log.
     pub seen: Option<Arc<Vec<Position>>>,
+    /// It is an [`Amendment::TruncateToZero`].
+    pub truncates_to_zero: bool,
     /// It is an [`Amendment::Clear`].
     pub clears: bool,
     /// It is an [`Amendment::StartOver`].
@@ -117,7 +119,7 @@ impl Record {
             Arc::new(seen)
         });
         let clears = matches!(change, Change::ToFile { amendment: Amendment::Clear, .. });
-        let starts_over = change.starts_over();
+        let (truncates_to_zero, starts_over) = (change.truncates_to_zero(), change.starts_over());
         let mode = if let Change::RewriteAs { mode } = change { Some(mode) } else { None };
         let freight = change.freight().cloned().map(Box::new);
         let (change, to_file) = change.split_file();
@@ -127,6 +129,7 @@ impl Record {
             to_file,
             stencil,
             seen,
+            truncates_to_zero,
             clears,
             starts_over,
             mode,

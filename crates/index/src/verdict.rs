@@ -14,13 +14,14 @@ use plait_model::{Block, Change, Cut, Kind, LaneId, Offset, OrderKey, Position, 
 use rustc_hash::FxHashMap;
 
 use crate::absent::Absent;
+use crate::ends::End;
 use crate::error::Result;
 use crate::fold::{self, Mask};
 use crate::key;
 use crate::record::{self, Record};
 use crate::table::Table;
 use crate::undoing::Sequel;
-use crate::voided::{self, End};
+use crate::voided;
 
 const MOST_PUT_OFF: usize = 16;
 
@@ -326,7 +327,7 @@ impl<'a> Judge<'a> {
         // Each cut is asked by itself, and only if the record applies there. An end that all have may get pruned.
         let is_void_in = |cut: &Cut| {
             let mut ends = self.ends.iter().flatten();
-            ends.any(|(end, at)| cut.contains(*at) && end.voids(born, record.change.has_offset(), record.key))
+            ends.any(|(end, at)| cut.contains(*at) && end.voids(born, record.key))
         };
         let (kept, container) = (self.snapshots.kept, key::container_of(&self.name));
         let is_void_in_snapshots = match &self.at_kept {

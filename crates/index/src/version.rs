@@ -131,7 +131,7 @@ impl Version {
         if self.tail.len() >= tuning.segment_records.max(self.records / SEGMENT_SHARE) {
             self.close_segment();
         }
-        if let Some(edit) = self.state.apply(record.key, &mut record.change) {
+        if let Some(edit) = self.state.apply(&mut record) {
             if record.is_sparse || edit.written.start > edit.was {
                 self.first_hole.get_or_insert(record.key);
             }
@@ -168,7 +168,7 @@ impl Version {
         // Lost bytes must not read as zeros.
         let may_bare_a_hole =
             || record.change.has_offset() && self.first_hole.is_some_and(|hole| hole < record.key);
-        let is_astray = |born| record.is_orphan && !shape.began_at(born);
+        let is_astray = |born| record.is_orphan && shape.file.began != Some(born);
         record.to_file.is_some_and(|born| !shape.admits(born, &record.change, &self.mask) || is_astray(born))
             || is_overtaken(record, shape)
             || (record.is_hollow && shape.is_replaced_by(&record.change) && !may_bare_a_hole())

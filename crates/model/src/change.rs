@@ -223,6 +223,14 @@ pub enum Amendment {
     StartOver {
         seen: Option<Vec<Position>>,
     },
+    /// Truncates to nothing. If it follows a rewrite that it had not seen, it voids that rewriter's later writes at
+    /// offsets, and [admits](crate::incarnation) its own again.
+    ///
+    /// It frees no append by path until a node follows it with a copy that has `seen`. The appends up to those
+    /// positions lose their bytes even if it turns out void.
+    TruncateToZero {
+        seen: Option<Vec<Position>>,
+    },
 }
 
 impl From<Amendment> for Change {
@@ -234,9 +242,10 @@ impl From<Amendment> for Change {
             }
             Amendment::Truncate { size } => Change::Truncate { size },
             Amendment::SetAttrs { mode, mtime, meta } => Change::SetAttrs { mode, mtime, meta },
-            Amendment::Empty { .. } | Amendment::Clear | Amendment::StartOver { .. } => {
-                Change::Truncate { size: 0 }
-            }
+            Amendment::TruncateToZero { .. }
+            | Amendment::Empty { .. }
+            | Amendment::Clear
+            | Amendment::StartOver { .. } => Change::Truncate { size: 0 },
         }
     }
 }
@@ -263,13 +272,20 @@ impl Change {
         if let Change::DepartedWith { freight, .. } = self { Some(freight) } else { None }
     }
 
-    /// See [`Amendment::Empty`].
+    /// See [`Amendment::TruncateToZero`].
     pub fn seen(&self) -> Option<&[Position]> {
         match self {
             Change::ToFile { amendment: Amendment::Empty { seen }, .. } => Some(seen),
-            Change::ToFile { amendment: Amendment::StartOver { seen }, .. } => seen.as_deref(),
+            Change::ToFile {
+                amendment: Amendment::TruncateToZero { seen } | Amendment::StartOver { seen },
+                ..
+            } => seen.as_deref(),
             _ => None,
         }
+    }
+
+    pub fn truncates_to_zero(&self) -> bool {
+        matches!(self, Change::ToFile { amendment: Amendment::TruncateToZero { .. }, .. })
     }
 
     pub fn starts_over(&self) -> bool {

@@ -13,6 +13,7 @@ pub mod disk;
 pub mod entry;
 pub mod held;
 pub mod ids;
+pub mod incarnation;
 pub mod late;
 pub mod layered;
 pub mod limits;

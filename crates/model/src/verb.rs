@@ -37,6 +37,7 @@ pub enum Amends {
     Empty,
     Clear,
     StartOver,
+    TruncateToZero,
 }
 
 impl Verb {

@@ -11,6 +11,7 @@ use plait_model::tenure::NEVER;
 use plait_model::{OrderKey, Position, Time};
 
 use crate::absent::Absent;
+use crate::ends::Ends;
 use crate::error::Result;
 use crate::history::Reader;
 use crate::late::{self, Rename, has_record};
@@ -25,43 +26,65 @@ struct Notes<'a> {
     now: Reader<'a>,
     /// The renames that took each file, by its name and beginning.
     renames: BTreeMap<(Vec<u8>, OrderKey), Vec<Rename>>,
+    /// Those that the view has, by name.
+    ends: BTreeMap<Vec<u8>, Ends>,
 }
 
-impl Notes<'_> {
+impl<'a> Notes<'a> {
+    fn new(now: Reader<'a>) -> Self {
+        Self { now, renames: BTreeMap::new(), ends: BTreeMap::new() }
+    }
+
     /// Whether the write in this row is void.
     fn counts(&mut self, row: &[u8], value: &[u8]) -> Result<bool> {
         if key::partner(row).is_some_and(|cause| !self.now.sight.has(cause)) {
             return Ok(false);
         }
+        let Some(Reason { born, is_rewrite, truncation }) = voided::reason(value)? else { return Ok(true) };
+        let (name, write) = (voided::name(value)?, key::parse_record(row)?.0);
+        // A note may have been made before a record arrived that admits the write again.
+        if let Some(cause) = key::partner(row).filter(|_| is_rewrite)
+            && let ends = self.ends(name, born)?
+            && ends.has(cause, truncation)
+            && ends.emptyings(born, write).next().is_none()
+        {
+            return Ok(false);
+        }
         // A write that no rewrite has voided was in the file, even if one erased it before the rename.
-        let Some(Reason { born, is_rewrite }) = voided::reason(value)? else { return Ok(true) };
-        Ok(!self.was_carried(voided::name(value)?, born, is_rewrite, key::parse_record(row)?.0)?)
+        let carries = |rename: &Rename| {
+            rename.carries(born, is_rewrite, write) && !truncation.is_some_and(|key| rename.has_seen(key))
+        };
+        Ok(!self.renames(name, born)?.iter().any(carries))
     }
 
-    fn was_carried(
-        &mut self,
-        name: &[u8],
-        born: OrderKey,
-        has_offset: bool,
-        write: OrderKey,
-    ) -> Result<bool> {
+    fn ends(&mut self, name: &[u8], born: OrderKey) -> Result<&Ends> {
+        if self.ends.get(name).is_none_or(|ends| !ends.can_judge(born)) {
+            let ends = Ends::read(self.now.table, name, born, |position| self.now.sight.has(position))?;
+            self.ends.insert(name.to_vec(), ends);
+        }
+        Ok(&self.ends[name])
+    }
+
+    fn renames(&mut self, name: &[u8], born: OrderKey) -> Result<&[Rename]> {
         let file = (name.to_vec(), born);
         if !self.renames.contains_key(&file) {
             let mut renames = late::renames(self.now, name, born)?;
             renames.retain(|rename| rename.took(born));
             self.renames.insert(file.clone(), renames);
         }
-        Ok(self.renames[&file].iter().any(|rename| rename.carries(born, has_offset, write)))
+        Ok(&self.renames[&file])
     }
 
     /// Judges the last write by its path's records. A note can be missing, and none tells of a beginning that is lost.
     fn is_last_void(&mut self, name: &[u8], fills: &Fills, decided_by: &mut Vec<Position>) -> Result<bool> {
         let (now @ Reader { table, sight, .. }, &Fills { born, last, .. }) = (self.now, fills);
         let has_offset = fills.has_offset && !fills.is_shared;
-        let ends = &[Verb::Put, Verb::Delete, Verb::Rewrite][..2 + usize::from(has_offset)];
-        if self.was_carried(name, born, has_offset, last)? {
+        if self.renames(name, born)?.iter().any(|rename| rename.carries(born, has_offset, last)) {
             return Ok(false);
-        } else if has_record(now, name, ends, born..last, decided_by)? {
+        } else if has_record(now, name, &[Verb::Put, Verb::Delete], born..last, decided_by)? {
+            return Ok(true);
+        } else if has_offset && let Some(end) = self.ends(name, born)?.emptyings(born, last).next() {
+            decided_by.push(end.position);
             return Ok(true);
         }
         let has_beginning = |lost, counts: &dyn Fn(Position) -> bool| {
@@ -76,7 +99,7 @@ impl Notes<'_> {
 }
 
 pub fn any(now: Reader, name: &[u8], fills: &Fills, decided_by: &mut Vec<Position>) -> Result<bool> {
-    let (mut notes, mut from) = (Notes { now, renames: BTreeMap::new() }, key::VOIDED.to_vec());
+    let (mut notes, mut from) = (Notes::new(now), key::VOIDED.to_vec());
     key::push_order(&mut from, fills.last);
     let mut cursor = Cursor::name_from(now.table, key::VOIDED, &from)?;
     while let Some((row, value)) = cursor.row() {
@@ -103,7 +126,7 @@ pub fn any(now: Reader, name: &[u8], fills: &Fills, decided_by: &mut Vec<Positio
 pub fn list(now: Reader) -> Result<Vec<Voided>> {
     let (mut cursor, mut last) = (Cursor::name(now.table, key::VOIDED)?, None);
     let (mut files, mut places) = (Vec::new(), BTreeMap::new());
-    let mut notes = Notes { now, renames: BTreeMap::new() };
+    let mut notes = Notes::new(now);
     for _ in 0..LISTED.0 * CAUSES {
         let Some((row, value)) = cursor.row() else { break };
         let (key, name) = (key::parse_record(row)?.0, voided::name(value)?);

@@ -1,9 +1,10 @@
 //! Writes that may be void, in every order of arrival.
 
-use plait_model::change::{Amends, Verb};
+use plait_model::change::{Amendment, Amends, Verb};
 use plait_model::late::{Departure, Fills};
 use plait_model::query::{Detail, Found, Query};
 use plait_model::{Attrs, Change, Kind, LaneId, Moved, OrderKey, codec};
+use rand::prelude::*;
 
 use super::reclaim::{ids, retained};
 use super::rig::{self, Script, append, data, put};
@@ -198,6 +199,85 @@ fn of_two_writers_who_start_a_file_over_the_later_wins_and_an_appender_goes_on()
     assert_always(&records, Some(&[20, 31]), 1);
 }
 
+fn to_zero(born: OrderKey) -> Change {
+    Change::ToFile { born, amendment: Amendment::TruncateToZero { seen: None } }
+}
+
+#[test]
+fn a_truncation_after_a_rewrite_that_it_never_saw_wins() {
+    let (born, rewritten) = (key(1, 2), key(2, 0));
+    let records = [
+        (born, append(30, 4)),
+        (rewritten, Change::Rewrite),
+        (key(3, 1), to_zero(born)),
+        (key(4, 1), write_at(0, 20).to_file(born)),
+        (key(5, 0), write_at(8, 10).to_file(rewritten)),
+        (key(6, 0), append(11, 4).to_file(rewritten)),
+    ];
+    assert_always(&records, Some(&[20, 11]), 1);
+}
+
+#[test]
+fn a_truncation_of_a_replaced_file_voids_no_write_to_its_successor() {
+    let (born, rewritten) = (key(1, 2), key(3, 0));
+    let records = [
+        (born, append(30, 4)),
+        (key(2, 0), put(Vec::new())),
+        (rewritten, Change::Rewrite),
+        (key(4, 1), to_zero(born)),
+        (key(5, 0), write_at(0, 10).to_file(rewritten)),
+        (key(6, 1), write_at(4, 20).to_file(born)),
+    ];
+    assert_always(&records, Some(&[10]), 2);
+}
+
+#[test]
+fn the_writes_that_are_listed_as_void_are_those_that_the_fold_passes_over() {
+    for seed in 0..400 {
+        let (mut rng, mut in_order) = (SmallRng::seed_from_u64(seed), Script::new(Replica::in_memory()));
+        let (mut records, mut names, mut void) = (Vec::new(), Vec::new(), 0);
+        for time in 1..40 {
+            let born = names.iter().rev().take(3).copied().choose(&mut rng);
+            let change = match (rng.random_range(0..20), born) {
+                (0, _) | (_, None) => put(Vec::new()),
+                (1..4, _) => Change::Rewrite,
+                (4..11, Some(born)) => to_zero(born),
+                (_, Some(born)) => write_at(0, time).to_file(born),
+            };
+            let key = key(time, time % 3);
+            names.extend((!matches!(change, Change::ToFile { .. })).then_some(key));
+            in_order.write(key.session, time, "f", change.clone());
+            void += u64::from(in_order.now().file("f", Detail::Stat).0.unwrap().stat.last != Some(key));
+            records.push((key, change));
+        }
+        let mut shuffled = Script::new(Replica::in_memory());
+        records.shuffle(&mut rng);
+        records
+            .iter()
+            .for_each(|(key, change)| _ = shuffled.try_write(key.session, *key, "f", change).unwrap());
+        assert_eq!([voided(&in_order), voided(&shuffled)], [void; 2], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_rename_carries_the_writes_of_the_last_truncator_and_not_those_of_the_rewriter() {
+    let (born, rewritten, mut script) = (key(1, 0), key(2, 1), Script::new(Replica::in_memory()));
+    script.write(0, 1, "f", put(Vec::new()));
+    script.write(1, 2, "f", Change::Rewrite);
+    script.write(2, 3, "f", to_zero(born));
+    script.write(1, 4, "f", write_at(0, 10).to_file(rewritten));
+    script.write(1, 5, "f", write_at(0, 11).to_file(born));
+    let verdicts = |script: &Script| {
+        (is_any_void(script, 4, 4, rewritten), is_any_void(script, 5, 5, born), voided(script))
+    };
+    assert_eq!(verdicts(&script), (true, false, 1));
+    script.write(0, 6, "f", departure(&script));
+    for _ in 0..2 {
+        assert_eq!(verdicts(&script), (true, false, 1));
+        ids(&script, &retained(&script.cut, &[]));
+    }
+}
+
 #[test]
 fn appenders_that_each_create_the_file_are_all_kept() {
     let (one, other) = (key(1, 0), key(2, 1));
@@ -243,6 +323,7 @@ fn the_start_of_an_encoded_change_says_what_it_does() {
             Change::Truncate { size: 9 }.to_file(born),
             Verb::ToFile { born, how: Amends::Truncate { size: 9 } },
         ),
+        (to_zero(born), Verb::ToFile { born, how: Amends::TruncateToZero }),
         (set.to_file(born), Verb::ToFile { born, how: Amends::SetAttrs }),
     ] {
         assert_eq!(Verb::of(&codec::encode(&change)), Some(verb));

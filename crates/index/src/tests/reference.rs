@@ -59,6 +59,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
     };
     let mut file = Folded::default();
     for (&key, change) in changes.iter().filter(|(key, _)| !is_moved(**key)) {
+        let truncates_to_zero = change.truncates_to_zero();
         let (stencil, has_seen) = (change.stencil(), change.seen().is_some());
         let (mut change, to_file) = match change {
             &&Change::EnsureDir { mtime } if file.stat.is_none() => {
@@ -77,9 +78,13 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         }
         if let Some(born) = to_file {
             let is_it = |stat: &Stat| {
+                let is_emptied_by_another = match stat.lineage.readmitted {
+                    Some(readmitted) => born != readmitted && stat.lineage.rewritten >= Some(born),
+                    None => stat.lineage.rewritten > Some(born),
+                };
                 file.writes.keys().next() <= Some(&born)
                     && changes.contains_key(&born)
-                    && !(stat.lineage.rewritten > Some(born)
+                    && !(is_emptied_by_another
                         && matches!(change, Change::WriteAt { .. } | Change::Truncate { size: 1.. }))
                     && (stat.kind == Kind::File || matches!(change, Change::SetAttrs { .. }))
             };
@@ -172,7 +177,9 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         (stat.size, stat.mtime, stat.last) = (file.bytes.len() as u64, mtime, Some(key));
         stat.lineage.born.get_or_insert(key);
         if change == Change::Rewrite {
-            stat.lineage.rewritten = Some(key);
+            (stat.lineage.rewritten, stat.lineage.readmitted) = (Some(key), None);
+        } else if truncates_to_zero {
+            stat.lineage.readmitted = to_file.filter(|&born| Some(born) < stat.lineage.rewritten);
         }
         stat.lineage.digest = digest(stat.lineage.digest, key);
     }

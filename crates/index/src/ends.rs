@@ -1,0 +1,207 @@
+//! The records of a path that can make a write through an open file void, and which of them do.
+//!
+//! The fold judges a write by the file that it meets. This judges it without folding, by the same [`Incarnation::admits`].
+
+use plait_model::change::{Amends, Verb};
+use plait_model::incarnation::{Incarnation, Write};
+use plait_model::{OrderKey, Position, SessionId};
+
+use crate::error::Result;
+use crate::fold::Mask;
+use crate::key;
+use crate::record::{self, Record};
+use crate::table::{Cursor, Table};
+
+/// The most rows of one path that are read at once.
+const ROWS: usize = 64 << 10;
+/// The ends that are remembered of a path, besides those that its open files need.
+const ENDS: usize = 8;
+
+/// A record that may void the writes through files that were open before it.
+#[derive(Clone)]
+pub struct End {
+    pub key: OrderKey,
+    pub position: Position,
+    how: Ending,
+}
+
+#[derive(Clone)]
+enum Ending {
+    /// By a put or a delete.
+    Replaced,
+    Moved(Mask),
+    Rewritten,
+    /// It also stands for the truncations up to `last`, which all name `born`.
+    Truncated {
+        born: OrderKey,
+        last: OrderKey,
+    },
+}
+
+impl End {
+    pub fn of(key: OrderKey, position: Position, value: &[u8]) -> Option<Self> {
+        let how = match record::verb(value)? {
+            Verb::Put | Verb::Delete => Ending::Replaced,
+            Verb::Rewrite => Ending::Rewritten,
+            Verb::ToFile { born, how: Amends::TruncateToZero } => Ending::Truncated { born, last: key },
+            Verb::MovedAway => {
+                let mut mask = Mask::default();
+                mask.add(key, Record::decode(key, position, value)?.change.moved()?);
+                Ending::Moved(mask)
+            }
+            _ => return None,
+        };
+        Some(Self { key, position, how })
+    }
+
+    /// Whether it takes the file from its path, and does not only empty it.
+    pub fn is_final(&self) -> bool {
+        matches!(self.how, Ending::Replaced | Ending::Moved(_))
+    }
+
+    /// What it names, if it is a truncation.
+    pub fn truncator(&self) -> Option<OrderKey> {
+        if let Ending::Truncated { born, .. } = self.how { Some(born) } else { None }
+    }
+
+    /// It voids no write at or below this key.
+    pub fn reach(&self) -> OrderKey {
+        if let Ending::Moved(mask) = &self.how { mask.through.unwrap_or_default() } else { self.key }
+    }
+
+    /// Whether it has taken the file that began at `born` from under the change at `write`.
+    pub fn voids(&self, born: OrderKey, write: OrderKey) -> bool {
+        let (began, is_renamed) = match &self.how {
+            Ending::Replaced if self.key < write => (self.key, false),
+            Ending::Moved(mask) if !mask.hides(write) => (born, mask.hides(born)),
+            _ => return false,
+        };
+        !Incarnation::begun_at(began).admits(Write { born, has_offset: false, is_renamed })
+    }
+}
+
+/// All of a path's ends above `low`, newest first.
+pub struct Ends {
+    low: OrderKey,
+    ends: Vec<End>,
+}
+
+impl Ends {
+    /// Enough of those that `count` to judge the writes that name `born`, or something later.
+    pub fn read(
+        table: &dyn Table,
+        name: &[u8],
+        born: OrderKey,
+        counts: impl Fn(Position) -> bool,
+    ) -> Result<Self> {
+        let above = |key: OrderKey| -> Result<Self> {
+            let low = key.time.checked_sub(1).map(|time| OrderKey { time, session: SessionId::MAX });
+            let mut all = Self { low: low.unwrap_or_default(), ends: Vec::new() };
+            rows_above(table, name, all.low, |key, position, value| {
+                if let Some(mut end) = End::of(key, position, value).filter(|_| counts(position)) {
+                    if let Some(born) = end.truncator()
+                        && let Some(newer) = all.ends.pop_if(|newer| newer.truncator() == Some(born))
+                    {
+                        end.how = newer.how;
+                    }
+                    all.ends.push(end);
+                }
+                Ok(())
+            })?;
+            Ok(all)
+        };
+        let all = above(born)?;
+        if all.can_judge(born) { Ok(all) } else { above(all.earliest_needed(born)) }
+    }
+
+    /// A truncation can void the writes of a rewriter, unless its own file has ended, which may be before the rewrite.
+    fn earliest_needed(&self, born: OrderKey) -> OrderKey {
+        let later = || self.ends.iter().take_while(|end| end.key >= born);
+        let is_rewritten = later().any(|end| matches!(end.how, Ending::Rewritten));
+        later().filter_map(End::truncator).filter(|_| is_rewritten).fold(born, OrderKey::min)
+    }
+
+    pub fn can_judge(&self, born: OrderKey) -> bool {
+        self.low < self.earliest_needed(born) || self.low == OrderKey::default()
+    }
+
+    /// False if they must be read again, because it falls among truncations for which one stands.
+    pub fn add(&mut self, end: &End) -> bool {
+        let place = self.ends.partition_point(|newer| newer.key > end.key);
+        match self.ends.get_mut(place) {
+            _ if end.key <= self.low => {}
+            Some(End { how: Ending::Truncated { born, last }, .. }) if end.truncator() == Some(*born) => {
+                *last = end.key.max(*last);
+            }
+            Some(End { how: Ending::Truncated { last, .. }, .. }) if *last > end.key => return false,
+            _ => {
+                self.ends.insert(place, end.clone());
+                if let Some(dropped) = self.ends.get(ENDS) {
+                    self.low =
+                        if let Ending::Truncated { last, .. } = dropped.how { last } else { dropped.key };
+                    self.ends.truncate(ENDS);
+                }
+            }
+        }
+        true
+    }
+
+    /// Whether it has the end at `position`. The key of a truncation finds that by one that stands for it.
+    pub fn has(&self, position: Position, truncation: Option<OrderKey>) -> bool {
+        self.ends.iter().any(|end| match (&end.how, truncation) {
+            (Ending::Truncated { last, .. }, Some(key)) => (end.key..=*last).contains(&key),
+            _ => end.position == position,
+        })
+    }
+
+    /// Those that make the change at `write` void, which names `born`.
+    pub fn causes(&self, born: OrderKey, has_offset: bool, write: OrderKey) -> impl Iterator<Item = &End> {
+        let emptyings = has_offset.then(|| self.emptyings(born, write)).into_iter().flatten();
+        self.ends.iter().filter(move |end| end.voids(born, write)).chain(emptyings)
+    }
+
+    /// The rewrites and truncations that make a write at an offset void, down to the last that would admit it.
+    pub fn emptyings(&self, born: OrderKey, write: OrderKey) -> impl Iterator<Item = &End> {
+        let is_rewrite = |end: &&End| matches!(end.how, Ending::Rewritten);
+        let [newest, oldest] = [write, born].map(|key| self.ends.partition_point(|end| end.key >= key));
+        let between = self.ends.get(newest..oldest).unwrap_or_default();
+        // Truncations that follow no rewrite change nothing.
+        let between =
+            &between[..between.iter().rposition(|end| is_rewrite(&end)).map_or(0, |first| first + 1)];
+        let file_after = move |(place, end): (usize, &End)| {
+            let file =
+                Incarnation::begun_at(born).rewritten_at(between[place..].iter().find(is_rewrite)?.key);
+            match end.how {
+                Ending::Rewritten => Some((place, file)),
+                Ending::Truncated { born, .. } if !self.ends.iter().any(|it| it.voids(born, end.key)) => {
+                    Some((place, file.truncated_by(born)))
+                }
+                _ => None,
+            }
+        };
+        (between.iter().enumerate().filter_map(file_after))
+            .take_while(move |(_, file)| !file.admits(Write { born, has_offset: true, is_renamed: false }))
+            .map(|(place, _)| &between[place])
+    }
+}
+
+/// Gives `visit` the rows of a path above `low`, newest first.
+pub fn rows_above(
+    table: &dyn Table,
+    name: &[u8],
+    low: OrderKey,
+    mut visit: impl FnMut(OrderKey, Position, &[u8]) -> Result<()>,
+) -> Result<()> {
+    let mut cursor = Cursor::name(table, name)?;
+    for _ in 0..ROWS {
+        let Some((row, value)) = cursor.row() else { break };
+        if key::is_record(row) {
+            match key::parse_record(row)? {
+                (key, position) if key > low => visit(key, position, value)?,
+                _ => break,
+            }
+        }
+        cursor.advance()?;
+    }
+    Ok(())
+}
