@@ -49,12 +49,10 @@ impl Error {
         }
     }
 
-    /// What this error means if it comes from writing a file.
+    /// What this error means if it comes from writing a file. A folder that has been deleted says nothing of its disk.
     pub(crate) fn of_write(error: impl Into<Self>) -> Self {
         match error.into() {
-            Self::Io(error) if matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::ROFS)) => {
-                Self::Broken(error.to_string())
-            }
+            Self::Io(error) if error.kind() != ErrorKind::NotFound => Self::Broken(error.to_string()),
             other => other,
         }
     }
@@ -83,5 +81,21 @@ impl From<lsm_tree::Error> for Error {
 impl From<codec::Damaged> for Error {
     fn from(error: codec::Damaged) -> Self {
         Self::Damaged(error.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_failed_write_breaks_the_disk_unless_it_lacked_room() {
+        let of = |errno: Errno| Error::of_write(io::Error::from(errno));
+        for errno in [Errno::IO, Errno::ROFS, Errno::UCLEAN, Errno::BADMSG, Errno::STALE, Errno::TIMEDOUT] {
+            assert!(matches!(of(errno), Error::Broken(_)), "{errno}");
+        }
+        for errno in [Errno::NOSPC, Errno::DQUOT, Errno::NOMEM, Errno::MFILE] {
+            assert!(matches!(of(errno), Error::NoRoom), "{errno}");
+        }
     }
 }
