@@ -1,14 +1,16 @@
-# A follower skips a log that comes and goes while it waits
+# A follower skipped a log that came and went while it waited
 
-**Found by** a developer, while fixing [a log between two rotations](a_follow_gives_a_log_between_two_rotations.md). It is open.
+**Found by** a developer, while fixing [a log between two rotations](a_follow_gives_a_log_between_two_rotations.md).
 
-**How it shows.** The path is missing at two reads in a row, and a log was written and renamed between them. Its line is never given, and there is no error.
+**How it showed.** The path was missing at two reads in a row, and a log was written and renamed between them. Its line was never given, and there was no error.
 
-**Cause.** A path that is missing at both cuts counts as unchanged, so the follower does not ask for last appends.
+**Cause.** A path that was missing at both cuts counted as unchanged, so the follower did not ask for last appends.
 
-**Failed attempt.** `growth` answered that the file was replaced if a new record decided the missing path and `next_run` found a run. That gave the line.
-But `no_retained_view_can_tell_that_a_replica_is_pruned` failed: a pruned and an unpruned replica disagreed on whether the follower starts over.
-The likely reason is a late write below an end that the follower has had, which `next_run` counts and pruning removes. The model test
-also expects no restart between two missing states.
+**Failed attempt.** `growth` answered that the file was replaced if a new record decided the missing path and `next_run` found a run. That gave the line,
+but a pruned and an unpruned replica disagreed on whether the follower starts over. A delete that hid nothing is not the floor of its version until
+pruning has passed it, so only the unpruned replica counted a late write below it.
 
-**Test.** The case of this name, which is marked as expected to fail.
+**Fix.** One rule, which also ends [the rotated log beside another site's line](a_follow_gives_a_rotated_log_beside_another_sites_line.md): the follower asks
+for last appends whenever a new delete or rename has taken new writes, whatever became of its own file. The search stops at any delete that the follower has had.
+
+**Test.** The case of this name, and `a_follower_gets_the_appends_of_ended_files_though_its_own_file_stays` in the index, which tries every history of five steps.

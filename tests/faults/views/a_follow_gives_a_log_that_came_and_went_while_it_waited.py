@@ -1,4 +1,3 @@
-# xfail
 """A follower has seen its log go, and is busy for a moment. Meanwhile a new log gets a line and is renamed
 too, so the path is missing before and after. It must give that line. In the control it is read before each
 rename."""

@@ -36,14 +36,25 @@ pub fn growth(
         Some(before) if !exists => before.version(name)?.state.inode.is_some(),
         _ => exists && start.is_none(),
     };
-    if let Some(before) = before.filter(|it| from.is_none() && it.pruned.has_passed(&it.sight.view.cut)) {
-        replaced |= was_ended(now, before, name)?;
+    if let Some(before) = before.filter(|_| from.is_none() && !replaced) {
+        replaced = owes_last_gains(now, before, name, &version)?
+            || (before.pruned.has_passed(&before.sight.view.cut) && was_ended(now, before, name)?);
     }
     if let (Some(start), Some(before), false) = (start, before, replaced) {
         return gains(now, before, name, &version, start, |_| true, decided_by);
     }
     decided_by.extend(&version.positions);
     Ok(if replaced { Growth::Replaced } else { Growth::Grew { pieces: Vec::new(), next: None } })
+}
+
+/// Whether a new delete or rename has taken new writes. The follower's own file may have outlasted it, or be missing
+/// at both cuts.
+fn owes_last_gains(now: Reader, before: Reader, name: &[u8], version: &Version) -> Result<bool> {
+    let mut has_end = false;
+    new_records(now, before, name, None, |record| {
+        has_end |= matches!(record.change, Change::Delete | Change::MovedAway(_));
+    })?;
+    Ok(has_end && next_run(now, before, name, version, None)?.is_some())
 }
 
 /// Whether a delete or a rename has come since `before`. What that took may have been pruned.
@@ -262,17 +273,10 @@ struct Span {
 /// Those above `after`, newest first. A put of some bytes, with only appends up to the next put, is a version and
 /// not a log, and is left out.
 fn spans(now: Reader, before: Reader, name: &[u8], after: Option<OrderKey>) -> Result<Vec<Span>> {
-    let (old, agreed) = (before.version(name)?, now.agrees_through(name, before.sight.view));
     let (mut spans, mut open) = (Vec::new(), None);
     let mut is_below_put = false;
-    let mut cursor = Cursor::name(now.table, name)?;
-    let mut records = Records::new(&mut cursor, name, now.sight)?;
-    while let Some(record) = records.next()?.filter(|it| Some(it.key) > old.floor.max(agreed).max(after)) {
-        now.spend(1)?;
+    new_records(now, before, name, after, |record| {
         let (key, moves) = (record.key, matches!(record.change, Change::MovedAway(_)));
-        if record.is_in(&before.sight.view.cut) || (!moves && old.mask.hides(key)) {
-            continue;
-        }
         if !moves {
             let span = open.get_or_insert(Span {
                 lowest: key,
@@ -296,9 +300,35 @@ fn spans(now: Reader, before: Reader, name: &[u8], after: Option<OrderKey>) -> R
         if moves || (fold::resets(&record.change) && !record.is_hollow) {
             spans.extend(open.take().map(|span| Span { follows_an_end: true, ..span }));
         }
-    }
+    })?;
     spans.extend(open);
     Ok(spans)
+}
+
+/// The records above `after` that the earlier cut lacks, newest first. Those below an end that it has never show, and
+/// may be pruned, so they are left out.
+fn new_records(
+    now: Reader,
+    before: Reader,
+    name: &[u8],
+    after: Option<OrderKey>,
+    mut visit: impl FnMut(&Record),
+) -> Result<()> {
+    let (old, agreed) = (before.version(name)?, now.agrees_through(name, before.sight.view));
+    let mut cursor = Cursor::name(now.table, name)?;
+    let mut records = Records::new(&mut cursor, name, now.sight)?;
+    while let Some(record) = records.next()?.filter(|it| Some(it.key) > old.floor.max(agreed).max(after)) {
+        now.spend(1)?;
+        if old.mask.hides(record.key) && !matches!(record.change, Change::MovedAway(_)) {
+            continue;
+        } else if !record.is_in(&before.sight.view.cut) {
+            visit(&record);
+        } else if record.change == Change::Delete {
+            // One that hid nothing is not the earlier version's floor.
+            break;
+        }
+    }
+    Ok(())
 }
 
 struct Gains<'a> {

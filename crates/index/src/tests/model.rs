@@ -415,6 +415,13 @@ impl Check<'_> {
         let expected =
             grew.then(|| gains.iter().flat_map(|(_, added)| added.iter().flatten().copied()).collect());
         let (gained, decided_by) = self.asker.growth(path);
+        if grew && gained.is_none() {
+            // It starts over only to be given writes that came and went.
+            let gone = self.asker.last_gains(path);
+            let is_news = |byte: &Byte| !old.bytes.contains(byte) && !new.bytes.contains(byte);
+            assert!(gone.iter().any(|byte| byte.is_none() || is_news(byte)), "{path}");
+            return self.assert_decided(path, &decided_by);
+        }
         assert_eq!(gained, expected, "{path}");
         if grew {
             // The follower has already seen the file that an append through an open one needs.

@@ -243,9 +243,10 @@ impl Asker<'_> {
                     if next.is_none() {
                         return (Some(gained), positions);
                     }
-                    let finds_a_file =
-                        from.zip(next).is_some_and(|(from, next)| from.end.is_none() && next.starts_over);
-                    assert!(!pieces.is_empty() || finds_a_file, "growth must advance");
+                    let finds_a_later_run = from.zip(next).is_some_and(|(from, next)| {
+                        next.end.map(|end| end.last) > from.end.map(|end| end.last)
+                    });
+                    assert!(!pieces.is_empty() || finds_a_later_run, "growth must advance");
                     from = next;
                 }
                 other => panic!("{other:?}"),

@@ -241,6 +241,41 @@ fn a_follower_gets_each_append_once_however_many_files_have_ended() {
     }
 }
 
+/// Two writers append, and one ends the log without having seen the other's appends.
+#[test]
+fn a_follower_gets_the_appends_of_ended_files_though_its_own_file_stays() {
+    const STEPS: u32 = 5;
+    for history in 0..4u64.pow(STEPS) * 2 {
+        let (mut s, mut appended) = (Script::new(Replica::in_memory_tuned(rig::tiny())), Vec::new());
+        if history % 2 == 1 {
+            s.write(1, 1000, "f", append(1000, 4));
+        }
+        let before = s.cut.clone();
+        for step in 0..STEPS {
+            let time = 10 * u64::from(step + 1);
+            let own = vec![plait_model::OrderKey { time: time - 1, session: 0 }];
+            match history / 2 / 4u64.pow(step) % 4 {
+                writer @ (0 | 1) => {
+                    appended.push(time);
+                    s.write(writer, time, "f", append(time, 4))
+                }
+                2 => {
+                    s.write(0, time, "f", Change::MovedAway(plait_model::Moved { through: None, seen: own }))
+                }
+                _ => s.write(0, time, "f", Change::Delete),
+            };
+        }
+        let asker = s.since(&before);
+        let mut given = match asker.growth("f").0 {
+            Some(gained) => blocks(&gained),
+            None => [blocks(&asker.last_gains("f")), s.now().blocks("f").unwrap_or_default()].concat(),
+        };
+        given.retain(|&id| id != 1000);
+        given.sort_unstable();
+        assert_eq!(given, appended, "{history}");
+    }
+}
+
 #[test]
 fn a_follower_gets_a_file_in_between_only_if_it_had_an_append() {
     let mut s = script();
