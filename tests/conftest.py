@@ -12,7 +12,7 @@ import pytest
 pytest.register_assert_rewrite("harness", "mounts")
 
 from harness import BINARY, Cluster, run  # noqa: E402
-from mounts import mounted  # noqa: E402
+from mounts import mounted, mounted_blind  # noqa: E402
 
 os.environ.pop("PLAIT_CONFIG", None)
 
@@ -89,3 +89,10 @@ def mount(cluster, container, tmp_path_factory):
         yield lambda site="arden", *options: stack.enter_context(
             mounted(cluster, site, container, tmp_path_factory.mktemp("mount"), *options)
         )
+
+
+@pytest.fixture
+def blind_mount(cluster, container, tmp_path):
+    """A mount at Arden that can trace no caller."""
+    with mounted_blind(cluster, "arden", container, tmp_path / "blind") as top:
+        yield top

@@ -4,7 +4,8 @@ import contextlib
 import os
 import subprocess
 
-from harness import PATIENCE, eventually
+import pytest
+from harness import BINARY, PATIENCE, eventually
 
 
 @contextlib.contextmanager
@@ -20,6 +21,50 @@ def mounted(cluster, site, container, folder, *options, code=0):
             subprocess.run(["fusermount3", "-quz", folder])
         process.terminate()
         assert process.wait(PATIENCE) == code
+
+
+@contextlib.contextmanager
+def mounted_blind(cluster, site, container, folder, *options, code=0):
+    """Likewise, for a mount that can trace no caller, since it has process ids of its own."""
+    if os.geteuid() != 0:
+        pytest.skip("needs root")
+    folder.mkdir(exist_ok=True)
+    command = [BINARY, "--config", cluster.config(site), "mount", *options, container, folder]
+    with subprocess.Popen(["unshare", "--pid", "--fork", *command]) as process:
+        try:
+            eventually(lambda: os.path.ismount(folder), "the mount")
+            yield folder
+        finally:
+            subprocess.run(["fusermount3", "-quz", folder])
+        assert process.wait(PATIENCE) == code
+
+
+@contextlib.contextmanager
+def mounted_device(folder):
+    """A FUSE device that is mounted on `folder`, and that nothing serves yet."""
+    if os.geteuid() != 0:
+        pytest.skip("only root can mount a device by hand")
+    with opened("/dev/fuse", os.O_RDWR) as device:
+        options = f"fd={device},rootmode=40000,user_id=0,group_id=0"
+        subprocess.run(["mount", "-it", "fuse", "-o", options, "c", folder], pass_fds=[device], check=True)
+        try:
+            yield device
+        finally:
+            subprocess.run(["umount", "--lazy", "--no-canonicalize", folder], check=True)
+
+
+@contextlib.contextmanager
+def mounted_by_caller(cluster, site, container, folder):
+    """Like `mounted`, through `/dev/fd/N`."""
+    with (
+        mounted_device(folder) as device,
+        cluster.spawn(
+            site, "mount", container, f"/dev/fd/{device}", pass_fds=[device], stderr=None
+        ) as process,
+    ):
+        yield folder
+        process.terminate()
+        assert process.wait(PATIENCE) == 0
 
 
 @contextlib.contextmanager

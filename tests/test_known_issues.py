@@ -17,7 +17,7 @@ import plait
 import pyarrow as pa
 import pytest
 from conftest import running
-from harness import BINARY, PATIENCE, eventually, noise, paths
+from harness import PATIENCE, eventually, noise, paths
 from mounts import mounted, opened
 
 MIB = 1 << 20
@@ -40,21 +40,6 @@ def partitioned(cluster):
         yield
     finally:
         cluster.dev("heal")
-
-
-@pytest.fixture
-def blind_mount(cluster, container, tmp_path):
-    """A mount that can trace no caller, since it has process ids of its own."""
-    if os.geteuid() != 0:
-        pytest.skip("needs root")
-    (top := tmp_path / "blind").mkdir()
-    command = [BINARY, "--config", cluster.config("arden"), "mount", container, top]
-    with subprocess.Popen(["unshare", "--pid", "--fork", *command]):
-        try:
-            eventually(lambda: os.path.ismount(top), "the mount")
-            yield top
-        finally:
-            subprocess.run(["fusermount3", "-quz", top])
 
 
 def token(top):

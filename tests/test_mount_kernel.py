@@ -4,9 +4,8 @@ import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from harness import PATIENCE, eventually
-from mounts import opened
+from mounts import mounted_device, opened
 
 
 def test_the_size_from_a_look_up_does_not_outlast_a_newer_marker(mount, arden):
@@ -29,22 +28,16 @@ def test_the_size_from_a_look_up_does_not_outlast_a_newer_marker(mount, arden):
                 assert os.fstat(data).st_size >= seen
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount a device by hand")
 def test_a_device_that_is_mounted_already_is_served(cluster, container, tmp_path):
-    with opened("/dev/fuse", os.O_RDWR) as device:
-        options = f"fd={device},rootmode=40000,user_id=0,group_id=0"
-        subprocess.run(["mount", "-it", "fuse", "-o", options, "c", tmp_path], pass_fds=[device], check=True)
+    with mounted_device(tmp_path) as device:
         command = ["mount", container, f"/dev/fd/{device}", "-f"]
-        try:
-            refused = cluster.run("arden", *command, "--read-only", pass_fds=[device], code=1)
-            assert b"whoever mounted the descriptor" in refused.stderr
-            with cluster.spawn("arden", *command, pass_fds=[device], stderr=None) as process:
-                write = ["sh", "-c", 'echo saved > "$0/f"', tmp_path]
-                subprocess.run(write, check=True, timeout=PATIENCE)
-                process.terminate()
-                assert process.wait(PATIENCE) == 0
-        finally:
-            subprocess.run(["umount", "--lazy", "--no-canonicalize", tmp_path], check=True)
+        refused = cluster.run("arden", *command, "--read-only", pass_fds=[device], code=1)
+        assert b"whoever mounted the descriptor" in refused.stderr
+        with cluster.spawn("arden", *command, pass_fds=[device], stderr=None) as process:
+            write = ["sh", "-c", 'echo saved > "$0/f"', tmp_path]
+            subprocess.run(write, check=True, timeout=PATIENCE)
+            process.terminate()
+            assert process.wait(PATIENCE) == 0
     assert cluster.run("arden", "cat", f"{container}/f").stdout == b"saved\n"
 
 

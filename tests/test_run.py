@@ -90,8 +90,9 @@ def test_it_waits_for_what_the_command_leaves_running(job):
     assert job("arden", "cat out") == b"late\ndaemon\n"
 
 
-def test_it_waits_in_a_container_whose_session_began_outside(cluster, container, tmp_path):
-    enter = ["--user", "--map-root-user", "--pid", "--fork", "--mount-proc"]
+@pytest.mark.parametrize("proc", ["--mount-proc", "--mount"], ids=["own proc", "outer proc"])
+def test_it_waits_in_a_container_whose_session_began_outside(cluster, container, tmp_path, proc):
+    enter = ["--user", "--map-root-user", "--pid", "--fork", proc]
     step = [BINARY, "--config", cluster.config("arden"), "run", container, tmp_path, "--"]
     script = 'cd "$0"; (sleep 1; echo late > out) >/dev/null 2>&1 &'
     run(*enter, *step, "sh", "-c", script, tmp_path, binary="unshare")

@@ -1,5 +1,6 @@
 //! `plait mount` and `plait run`.
 
+mod children;
 mod job;
 mod token_file;
 
@@ -210,20 +211,16 @@ impl Mounting {
             Some(signal) = signals.next() => return Ok(killed_by(signal.as_raw())),
         };
         let (code, job) = match Job::start(command, &self.dir, open_files) {
-            Ok(mut job) => {
+            Ok(Ok(mut job)) => {
                 let (code, was_typed) = job.wait(&mut signals).await;
                 (code, (code == 0 || !was_typed).then_some(job))
             }
-            Err(error) => {
+            Ok(Err(error)) => {
                 let code = if error.kind() == io::ErrorKind::NotFound { 127 } else { 126 };
-                (
-                    complain(
-                        &anyhow::Error::new(error).context(format!("cannot run {:?}", command[0])),
-                        code,
-                    ),
-                    None,
-                )
+                let error = anyhow::Error::new(error).context(format!("cannot run {:?}", command[0]));
+                (complain(&error, code), None)
             }
+            Err(error) => (complain(&error, FAILED), None),
         };
         let finished = self.finish(mount, job, token_file.filter(|_| code == 0), signals).await;
         Ok(finished.map_or_else(|error| complain(&error, if code == 0 { FAILED } else { code }), |()| code))

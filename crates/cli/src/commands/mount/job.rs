@@ -7,12 +7,14 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result};
 use futures::stream::{Stream, StreamExt};
 use rustix::process::{
     Pid, Resource, Rlimit, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, setrlimit, wait,
 };
 use signal_hook_tokio::Signals;
 
+use super::children::{Child, children};
 use crate::interrupt;
 
 /// What a signalled command leaves has this long to end by itself, as the reader of a pipe does.
@@ -31,14 +33,16 @@ pub struct Job {
 
 impl Job {
     /// The command gets the variables and the limit on open files with which this process was started.
-    pub fn start(words: &[OsString], dir: &Path, open_files: Rlimit) -> io::Result<Self> {
-        let (mut command, here) = (std::process::Command::new(&words[0]), std::env::current_dir()?);
-        if here.starts_with(dir.canonicalize()?) {
+    /// The inner error is the command's own: it could not be started.
+    pub fn start(words: &[OsString], dir: &Path, open_files: Rlimit) -> Result<io::Result<Self>> {
+        let mut command = std::process::Command::new(&words[0]);
+        let here = std::env::current_dir().context("cannot find the working directory")?;
+        if here.starts_with(dir.canonicalize().with_context(|| format!("cannot find {dir:?}"))?) {
             // Otherwise it would work in the local directory that the mount hides.
             command.current_dir(here);
         }
         // Python, which may have started this program, has set `LC_CTYPE` since.
-        let variables = std::fs::read("/proc/self/environ")?;
+        let variables = std::fs::read("/proc/self/environ").context("cannot read /proc/self/environ")?;
         let variables = variables.split(|&byte| byte == 0).filter_map(|pair| {
             let (name, value) = pair.split_at(pair.iter().position(|&byte| byte == b'=')?);
             Some((OsStr::from_bytes(name), OsStr::from_bytes(&value[1..])))
@@ -48,15 +52,16 @@ impl Job {
         unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, open_files)?)) };
 
         set_child_subreaper(Some(getpid()))?;
-        let (inherited, exits) = (children()?, Signals::new([Signal::CHILD.as_raw()])?);
-        Ok(Self {
-            command: Pid::from_child(&command.spawn()?),
+        let inherited = children()?.iter().map(|child| child.pid).collect();
+        let exits = Signals::new([Signal::CHILD.as_raw()])?;
+        Ok(command.spawn().map(|command| Self {
+            command: Pid::from_child(&command),
             code: None,
             inherited,
             exits,
             warning: None,
             warned: Vec::new(),
-        })
+        }))
     }
 
     /// Waits for the command, passing signals on. Gives its exit code, and whether a terminal sent one.
@@ -86,23 +91,21 @@ impl Job {
 
     /// A process that has outlived the command, other than a daemon, which has a session of its own.
     /// A shell that dies of a signal does not pass it on, so each such process gets it here.
-    pub fn leftover(&mut self) -> io::Result<Option<String>> {
+    pub fn leftover(&mut self) -> Result<Option<String>> {
         let session = session_of(getpid())?;
-        let is_job = |child: &Pid| !self.inherited.contains(child) && session_of(*child) == Ok(session);
+        let is_job =
+            |child: &Child| !self.inherited.contains(&child.pid) && session_of(child.pid) == Ok(session);
         // One that has ended counts until it is reaped, by when its own children are listed here.
         let leftovers: Vec<_> = children()?.into_iter().filter(is_job).collect();
         if let Some((signal, _)) = self.warning.filter(|&(_, due)| due <= Instant::now()) {
-            for &child in leftovers.iter().filter(|child| !self.warned.contains(child)) {
+            for child in leftovers.iter().filter(|child| !self.warned.contains(&child.pid)) {
                 // A shell starts its background processes deaf to the keys' signals.
-                let is_deaf = interrupt::KEYS.contains(&signal) && ignores(child, signal) == Some(true);
-                let _ = kill_process(child, if is_deaf { Signal::TERM } else { signal });
+                let is_deaf = interrupt::KEYS.contains(&signal) && child.ignores(signal);
+                let _ = kill_process(child.pid, if is_deaf { Signal::TERM } else { signal });
             }
-            self.warned.clone_from(&leftovers);
+            self.warned = leftovers.iter().map(|child| child.pid).collect();
         }
-        let leftover = leftovers.first().map(|child| {
-            let name = std::fs::read_to_string(format!("/proc/{child}/comm")).unwrap_or_default();
-            format!("{:?} (process {child})", name.trim_end())
-        });
+        let leftover = leftovers.first().map(|child| format!("{:?} (process {})", child.name(), child.pid));
         self.reap();
         Ok(leftover)
     }
@@ -120,7 +123,7 @@ impl Job {
 }
 
 /// The shell opens `> DIR/out` before there is a mount, so those bytes would stay on the local disk.
-pub fn check_output(dir: &Path) -> anyhow::Result<()> {
+pub fn check_output(dir: &Path) -> Result<()> {
     let Ok(dir) = dir.canonicalize() else { return Ok(()) };
     for descriptor in std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten() {
         // The mode of such a link says how the file was opened.
@@ -139,20 +142,7 @@ pub fn killed_by(signal: i32) -> u8 {
     128 + signal as u8
 }
 
-fn ignores(process: Pid, signal: Signal) -> Option<bool> {
-    let status = std::fs::read(format!("/proc/{process}/status")).ok()?;
-    let status = String::from_utf8_lossy(&status);
-    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"))?;
-    Some(u64::from_str_radix(ignored.trim(), 16).ok()? >> (signal.as_raw() - 1) & 1 == 1)
-}
-
 /// It is 0 in a container whose session began outside, which rustix's `Pid` cannot hold.
 fn session_of(process: Pid) -> nix::Result<nix::unistd::Pid> {
     nix::unistd::getsid(Some(nix::unistd::Pid::from_raw(process.as_raw_pid())))
-}
-
-/// Orphans go to the first thread, which also starts the command.
-fn children() -> io::Result<Vec<Pid>> {
-    let children = std::fs::read_to_string(format!("/proc/self/task/{}/children", getpid()))?;
-    Ok(children.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)).collect())
 }
