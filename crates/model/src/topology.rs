@@ -17,6 +17,9 @@ pub struct Topology {
     pub wan: Wan,
     /// Sites that confirm no write and no flush, so that nothing new comes to rest on them while they are being retired.
     pub closed: BTreeSet<SiteId>,
+    /// Lanes of retired sites whose rest an operator has stopped waiting for. Unlike a loss this changes no view: the
+    /// logs that depend on that rest stay held back, and show if a copy of it returns.
+    pub ended: BTreeSet<LaneId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +119,10 @@ impl Topology {
         self.member(id).is_none() && self.site(id.site).is_some_and(listed)
     }
 
+    pub fn is_retired(&self, id: SiteId) -> bool {
+        self.site(id).is_some_and(|site| site.retired)
+    }
+
     /// The name that operators use, such as `arden-0`.
     pub fn node_name(&self, id: NodeId) -> String {
         self.site(id.site).map_or_else(|| id.to_string(), |site| format!("{}-{}", site.name, id.number))
@@ -210,6 +217,8 @@ impl Topology {
         }
         if self.sites.iter().all(|site| site.retired) {
             Err("a cluster needs a site".into())
+        } else if let Some(lane) = self.ended.iter().find(|lane| !self.is_retired(lane.author().site)) {
+            Err(format!("lane {lane} cannot end, since its site is not retired"))
         } else {
             self.check_wan()
         }

@@ -105,6 +105,7 @@ fn a_topology_survives_saving() {
     topology.sites[1].retired = true;
     topology.sites[1].nodes[1].state = MemberState::Removed;
     topology.lost.push(Lost { lane: LaneId(u64::MAX), range: 5..1 << 50, time: 1 << 60 });
+    topology.ended.insert(LaneId::new(NodeId { site: SiteId(1), number: 0 }, 7));
     topology.wan.caps.insert((SiteId(1), SiteId(0)), 500.try_into().unwrap());
     topology.wan.gateways.insert(NodeId { site: SiteId(0), number: 1 }, "dtn.invalid:443".into());
     topology.wan.outbound_only = Some(SiteId(0));

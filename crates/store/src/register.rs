@@ -92,17 +92,20 @@ impl Stored for Policy {
 }
 
 impl Stored for Topology {
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
         type First = (u64, u64, Vec<Site>, Vec<(LaneId, Range<Offset>)>);
         let record = split_record(slot)?.0;
+        if let Ok((sequence, version, sites, lost, wan, closed)) = codec::unwrap(4, record, "slot") {
+            return Some((sequence, Self { version, sites, lost, wan, closed, ..Self::default() }));
+        }
         let first = || Some((codec::unwrap::<First>(1, record, "slot").ok()?, Default::default()));
         let second = || Some((codec::unwrap(2, record, "slot").ok().or_else(first)?, Default::default()));
         let (((sequence, version, sites, lost), wan), closed) =
             codec::unwrap(3, record, "slot").ok().or_else(second)?;
         let lost = lost.into_iter().map(|(lane, range)| Lost { lane, range, time: 0 }).collect();
-        Some((sequence, Self { version, sites, lost, wan, closed }))
+        Some((sequence, Self { version, sites, lost, wan, closed, ..Self::default() }))
     }
 }
 

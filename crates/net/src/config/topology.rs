@@ -17,6 +17,8 @@ use super::{Address, ConfigError, Source};
 #[serde(deny_unknown_fields)]
 struct TopologyFile {
     version: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    ended: Vec<Spanned<String>>,
     site: Vec<SiteEntry>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     lost: Vec<LostEntry>,
@@ -79,9 +81,11 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 pub fn load_topology(path: &Path) -> Result<Topology, ConfigError> {
     let source = Source::read(path)?;
     let file: TopologyFile = source.parse_as(Kind::Topology)?;
-    let lost = |entry: &LostEntry| match entry.lane.as_ref().parse() {
-        Ok(lane) => Ok(Lost { lane, range: entry.start..entry.end, time: entry.time }),
-        Err(_) => Err(source.error_at(&entry.lane, "a lane is 16 hexadecimal digits")),
+    let lane = |text: &Spanned<String>| {
+        text.as_ref().parse().map_err(|_| source.error_at(text, "a lane is 16 hexadecimal digits"))
+    };
+    let lost = |entry: &LostEntry| {
+        lane(&entry.lane).map(|lane| Lost { lane, range: entry.start..entry.end, time: entry.time })
     };
     let topology = Topology {
         version: file.version,
@@ -89,6 +93,7 @@ pub fn load_topology(path: &Path) -> Result<Topology, ConfigError> {
         lost: file.lost.iter().map(lost).collect::<Result<_, _>>()?,
         wan: file.to_wan(&source)?,
         closed: file.site.iter().filter(|site| site.closed).map(|site| SiteId(site.id)).collect(),
+        ended: file.ended.iter().map(lane).collect::<Result<_, _>>()?,
     };
     topology.check().map_err(|cause| {
         let blamed = |site: &&SiteEntry| cause.starts_with(&format!("site {:?}", site.name.as_ref()));
@@ -119,6 +124,7 @@ pub fn save_topology(path: &Path, topology: &Topology) -> Result<(), ConfigError
     let sites = topology.sites.iter().map(|site| SiteEntry::from_site(site, topology));
     let file = TopologyFile {
         version: topology.version,
+        ended: topology.ended.iter().map(|lane| unplaced(lane.to_string())).collect(),
         site: sites.collect::<Result<_, _>>().map_err(|cause| ConfigError::new(path, cause))?,
         lost: topology.lost.iter().map(lost).collect(),
         cap: topology.wan.caps.iter().filter_map(cap).collect(),

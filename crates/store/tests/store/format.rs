@@ -167,6 +167,19 @@ fn lost_ranges_in_a_topology_of_version_3_are_read() {
     assert_eq!(Rig::open(dir.path(), options(200)).recovered.topology, Some(topology));
 }
 
+#[test]
+fn a_topology_of_version_4_is_read() {
+    let (dir, mut topology) = (tempdir().unwrap(), topology());
+    topology.lost.push(Lost { lane: LANE, range: 5..9, time: 7 });
+    topology.closed.insert(NODE.site);
+    drop(Rig::open(dir.path(), options(200)));
+    let Topology { version, sites, lost, wan, closed, .. } = &topology;
+    let record = codec::wrap(4, &(1u64, version, sites, lost, wan, closed));
+    let slot = [&(record.len() as u32).to_le_bytes()[..], &record].concat();
+    fs::write(dir.path().join("topology.0"), slot).unwrap();
+    assert_eq!(Rig::open(dir.path(), options(200)).recovered.topology, Some(topology));
+}
+
 /// Pledge slots of every version. `PLAIT_RECORD_PLEDGE` records the last anew. The second disowns batches.
 #[test]
 fn the_sample_pledges_are_read() {

@@ -28,6 +28,12 @@ pub fn between(old: &Topology, new: &Topology) -> Result<Vec<Change>> {
     for lost in new.lost.iter().filter(|lost| !old.lost.contains(lost)) {
         note(true, format!("declare {:?} of lane {} lost", lost.range, lost.lane));
     }
+    for lane in new.ended.difference(&old.ended) {
+        note(false, format!("stop waiting for the rest of lane {lane}"));
+    }
+    for lane in old.ended.difference(&new.ended) {
+        note(false, format!("wait for the rest of lane {lane} again"));
+    }
     between_sites(old, new, &mut |text| note(false, text));
     Ok(changes)
 }
