@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use plait_model::batch::Batch;
 use plait_model::topology::Lost;
-use plait_model::{Block, Cut, LaneId, NodeId, Offset, Ranges, SiteId};
+use plait_model::{Block, Cut, LaneId, NodeId, Offset, Position, Ranges, SiteId};
 use plait_protocol::Now;
 
 use super::Oracle;
@@ -300,8 +300,11 @@ impl Oracle {
             paths
         };
         let mut hollow = paths(&|record| record.blocks().any(is_lost));
-        // Another attempt may still have them, once a cut has taken it.
-        let is_taken = |at| self.sites.iter().any(|&site| self.newest_cut(site).contains(at));
+        // Another attempt may still have them, once a cut has taken it, unless a restore has taken it back.
+        let is_taken = |at: Position| {
+            self.sites.iter().any(|&site| self.newest_cut(site).contains(at))
+                && self.exists(at.lane, &(at.end - 1..at.end))
+        };
         for (op, sound) in paths(&|record| is_taken(record.at) && !record.blocks().any(is_lost)) {
             hollow.entry(op).and_modify(|paths| paths.retain(|path| !sound.contains(path)));
         }
