@@ -46,6 +46,7 @@ struct Core {
 }
 
 /// Work that is done outside the lock, and may give an input at once.
+#[expect(clippy::large_enum_variant, reason = "replies are the usual errand")]
 enum Errand {
     Read(Job),
     Lookup(Lookup),

@@ -35,6 +35,7 @@ pub enum Chore {
     Upkeep,
 }
 
+#[expect(clippy::large_enum_variant, reason = "arrivals are the usual event")]
 pub enum Event {
     Timer(oneshot::Sender<()>),
     Arrival(Pipe, Packet),
