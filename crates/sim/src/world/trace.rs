@@ -1,12 +1,13 @@
 //! A line for each thing that happens.
 
-use std::fmt::{self, Write};
+use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::io::Write as _;
 
 use plait_protocol::Now;
 use rustc_hash::FxHasher;
 
+/// Longer lines are printed in part, and hashed whole.
 const LONGEST_LINE: usize = 1500;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -15,15 +16,6 @@ pub enum Trace {
     /// Only hash the lines.
     Digest,
     Print,
-}
-
-struct Line(String);
-
-impl Write for Line {
-    fn write_str(&mut self, text: &str) -> fmt::Result {
-        self.0.push_str(text);
-        if self.0.len() < LONGEST_LINE { Ok(()) } else { Err(fmt::Error) }
-    }
 }
 
 pub struct Tracer {
@@ -40,12 +32,10 @@ impl Tracer {
         if self.mode == Trace::Off {
             return;
         }
-        let mut line = Line(String::new());
-        // An error only means that the line was cut short.
-        _ = write!(line, "{:.6} {what}", now.as_secs_f64());
-        line.0.hash(&mut self.hasher);
+        let line = format!("{:.6} {what}", now.as_secs_f64());
+        line.hash(&mut self.hasher);
         if self.mode == Trace::Print {
-            _ = writeln!(std::io::stdout(), "{}", line.0);
+            _ = writeln!(std::io::stdout(), "{}", &line[..line.floor_char_boundary(LONGEST_LINE)]);
         }
     }
 
