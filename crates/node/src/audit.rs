@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::SystemTime;
 
-use plait_protocol::node::{Audit, AuditEvent};
+use plait_core::{Audit, AuditEvent};
 use serde_json::{Value, json};
 
 /// Each of the two logs has this many files.

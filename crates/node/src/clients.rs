@@ -4,10 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use plait_core::{ConnId, Input, Taken};
 use plait_net::frame::{Reader, Writer};
 use plait_net::tls::{DEAD, Duplex, Meeting, Stream};
 use plait_protocol::Error;
-use plait_protocol::node::{ConnId, Input, Taken};
 use plait_protocol::wire::client::{Reply, Request};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
@@ -108,7 +108,7 @@ pub async fn serve(
                     match container.as_ref().filter(|_| may_cut).and_then(|it| Some((it, shared.at_hand()?))) {
                         Some((container, local)) => match local.shortcut().take(&local, now - shared.epoch, conn, container, request) {
                             Taken::Answered(reply) => push(&mut output, &mut meter, reply)?,
-                            Taken::Passed(input) => inputs.extend(sides::offer(shared, local.shortcut(), input, &replier)),
+                            Taken::Passed(it) => inputs.extend(sides::offer(shared, local.shortcut(), it.into(), &replier)),
                         },
                         None => inputs.push(Input::Request(conn, request)),
                     }

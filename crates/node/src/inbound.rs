@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use plait_core::{Input, Principal};
 use plait_model::NodeId;
 use plait_net::frame::Reader;
 use plait_net::tls::{Acceptor, Identity, Peer, Stream, is_rejection};
-use plait_protocol::node::{Input, Principal};
 use plait_protocol::wire::patcher::{Frame, Patcher};
 use plait_protocol::wire::{self, Opening, lasting, peer::Message};
 use tokio::io::AsyncRead;

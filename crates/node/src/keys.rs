@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use plait_core::Input;
 use plait_net::tls::Identity;
-use plait_protocol::node::Input;
 
 use crate::shared::Shared;
 

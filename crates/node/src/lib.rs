@@ -1,4 +1,4 @@
-//! A Plait node: the state machine of `plait-protocol` with real sockets, disks and clocks.
+//! A Plait node: the state machine of `plait-core` with real sockets, disks and clocks.
 
 mod audit;
 mod clients;
@@ -32,9 +32,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use futures::StreamExt;
+use plait_core::{Input, Setup};
 use plait_net::config::NodeConfig;
 use plait_net::tls;
-use plait_protocol::node::{Input, Setup};
 use plait_store::{Options, Owner, Store};
 use rustix::process::Signal;
 use signal_hook_tokio::Signals;

@@ -9,9 +9,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use plait_core::{IndexJob, IndexOutcome, Input};
 use plait_index::{Error, Replica};
 use plait_model::{Container, ShardId};
-use plait_protocol::node::{IndexJob, IndexOutcome, Input};
 
 use crate::shared::Shared;
 

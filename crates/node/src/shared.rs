@@ -4,12 +4,12 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
+use plait_core::{Clocks, ConnId, Input, Node, Output, Principal, Setup, Vitals};
 use plait_model::disk::Job;
 use plait_model::{Container, NodeId, ShardId};
 use plait_net::config::NodeConfig;
 use plait_net::tls::Identity;
 use plait_protocol::Now;
-use plait_protocol::node::{Clocks, ConnId, Input, Node, Output, Principal, Setup, Vitals};
 use plait_protocol::wire::client::Reply;
 use plait_protocol::wire::patcher::{Frame, Patcher};
 use plait_store::Store;
@@ -309,12 +309,14 @@ impl Shared {
                 Output::Topology(topology) => core.peers.set_topology(topology),
                 Output::Policy(policy) => self.identity.enforce(policy),
                 Output::Audit(audit) => self.audit.record(audit),
-                Output::Shortcut(shortcut) => self.shortcuts.renew(shortcut, core.replicas.slots()),
                 Output::Halt(reason) => {
                     core.stopped = true;
                     drop(self.halt.send(reason));
                 }
             }
+        }
+        for shortcut in core.node.new_shortcuts().filter(|_| !core.stopped) {
+            self.shortcuts.renew(shortcut, core.replicas.slots());
         }
         for (conn, reply) in ends {
             if let Some(client) = core.clients.get_mut(&conn) {

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use plait_core::{Local, Shortcut};
 use plait_model::query::{Answer, Ask};
 use plait_model::topology::Lost;
 use plait_model::{Block, ShardId, View};
-use plait_protocol::node::{Local, Shortcut};
 use plait_store::Store;
 
 use crate::replicas::Slot;

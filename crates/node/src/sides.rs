@@ -9,10 +9,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use plait_core::{Input, Shortcut, Taken, Unfinished};
 use plait_model::NodeId;
 use plait_net::frame::{Reader, Writer};
 use plait_net::tls::Stream;
-use plait_protocol::node::{Input, Shortcut, Taken, Unfinished};
 use plait_protocol::wire::Opening;
 use plait_protocol::wire::side::{Favour, Help};
 use rustc_hash::FxHashMap;
@@ -155,8 +155,8 @@ fn resume(shared: &Arc<Shared>, Waiting { read, replier }: Waiting, help: Help) 
     let Some(local) = shared.at_hand() else { return shared.handle([Input::Unfinished(read)]) };
     match local.shortcut().resume(&local, read, help) {
         Taken::Answered(reply) => drop(replier.send((reply, 0))),
-        Taken::Passed(input) => {
-            if let Some(input) = offer(shared, local.shortcut(), input, &replier) {
+        Taken::Passed(passed) => {
+            if let Some(input) = offer(shared, local.shortcut(), passed.into(), &replier) {
                 shared.handle([input]);
             }
         }

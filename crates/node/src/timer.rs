@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
+use plait_core::next_batch;
 use plait_protocol::Now;
-use plait_protocol::node::next_batch;
 
 use crate::gathering::LEAST_GAP;
 use crate::shared::{Outlook, Shared};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// A causally closed cut whose data may be at other sites only: a join of cuts that sites have published.
 ///
-/// It is not a [`Cut`], and nothing outside this crate can make one of it. Inside, it becomes one only to
+/// It is not a [`Cut`], and only `assume_arrived` makes one of it. That is called only to
 /// filter an early read in the index, and to be named as a dependency, which a cut must cover and never
 /// joins. So it cannot be proposed, stored, published, printed as a view or counted for a flush.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,11 +15,11 @@ pub struct EarlyCut(Arc<Cut>);
 
 impl EarlyCut {
     /// Any closed cut will do as an early one.
-    pub(crate) fn of(cut: Arc<Cut>) -> Self {
+    pub fn of(cut: Arc<Cut>) -> Self {
         Self(cut)
     }
 
-    pub(crate) fn assume_arrived(&self) -> &Arc<Cut> {
+    pub fn assume_arrived(&self) -> &Arc<Cut> {
         &self.0
     }
 
@@ -27,7 +27,7 @@ impl EarlyCut {
         &mut self.0
     }
 
-    pub(crate) fn join(&mut self, other: &EarlyCut) {
+    pub fn join(&mut self, other: &EarlyCut) {
         Arc::make_mut(&mut self.0).join(&other.0);
     }
 

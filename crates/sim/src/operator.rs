@@ -5,12 +5,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{ready, try_join_all};
 use plait_client::Error;
+use plait_core::Principal;
 use plait_model::access::{Policy, SessionKey};
 use plait_model::ranges::LaneRanges;
 use plait_model::status::{Status, inventory};
 use plait_model::topology::{MemberState, Site};
 use plait_model::{NodeId, SiteId, Topology};
-use plait_protocol::node::Principal;
 use plait_protocol::wire::client::{Basis, Call, Hello, Reply, Request};
 
 use crate::{Shape, Sim, ms, shape, users};

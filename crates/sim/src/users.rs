@@ -1,8 +1,8 @@
 //! The credentials that sessions present, and the container that they share.
 
+use plait_core::Principal;
 use plait_model::Container;
 use plait_model::access::Right;
-use plait_protocol::node::Principal;
 
 pub fn container() -> Container {
     "sim".try_into().expect("the name is valid")

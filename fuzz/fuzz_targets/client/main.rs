@@ -2,10 +2,10 @@
 //! session beside them must get right answers in time.
 #![no_main]
 
-#[path = "../../../crates/protocol/tests/clients/bystander.rs"]
+#[path = "../../../crates/core/tests/clients/bystander.rs"]
 mod bystander;
 #[expect(dead_code, reason = "the tests that share it use more")]
-#[path = "../../../crates/protocol/tests/clients/cluster.rs"]
+#[path = "../../../crates/core/tests/clients/cluster.rs"]
 mod cluster;
 mod forger;
 

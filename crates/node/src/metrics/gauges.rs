@@ -4,10 +4,10 @@
 
 use std::sync::atomic::AtomicU64;
 
+use plait_core::Vitals;
 use plait_model::Time;
 use plait_model::access::Credential;
 use plait_model::status::{LinkStatus, Status};
-use plait_protocol::node::Vitals;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use plait_protocol::node::{Stages, Timing};
+use plait_core::{Stages, Timing};
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;

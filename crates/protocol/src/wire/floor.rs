@@ -138,3 +138,22 @@ pub struct Borrowed {
     /// Their earliest stamp, if they take something from a path. That uncovers the writes there which they had not seen.
     pub departs: Option<Time>,
 }
+
+impl Borrowed {
+    /// A lane's ranges become one when they are more.
+    pub const MOST_RANGES: usize = 64;
+
+    /// Whether `floor` may have passed what they need. A claim that states only the places of their own blocks says
+    /// nothing of the writes that they missed, so the stamp counts too.
+    pub fn is_passed_by(&self, floor: &Cut) -> bool {
+        !self.claim.allows(floor) || self.departs.is_some_and(|time| time <= floor.time)
+    }
+
+    pub fn merge(&mut self, other: &Borrowed) {
+        self.claim.merge(&other.claim);
+        self.is_uncleared |= other.is_uncleared;
+        self.departs = self.departs.or(other.departs);
+        self.ranges.extend(other.ranges.iter());
+        self.ranges.coarsen(Self::MOST_RANGES);
+    }
+}

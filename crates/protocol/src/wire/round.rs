@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use plait_model::access::{Bearer, Policy};
 use plait_model::cut::Elsewhere;
 use plait_model::ranges::LaneRanges;
+use plait_model::status::Testimony;
 use plait_model::{
     Container, Cut, CutName, Deps, LaneId, LogId, NodeId, Offset, Position, Ranges, ShardId, SiteId, Time,
 };
@@ -351,6 +352,16 @@ pub struct Listing {
     pub pinned: Vec<ShardId>,
     /// It has long been much slower than the rest of its site, and sends its writers away.
     pub shunned: bool,
+}
+
+impl Listing {
+    /// As the node's own site last knew it.
+    pub fn testimony(&self) -> Testimony {
+        match self.presence == Presence::Up && !self.card.lanes.is_empty() {
+            true => Testimony::of_one_that_answers(self.card.doubt.is_some()),
+            false => Testimony::Silent,
+        }
+    }
 }
 
 /// Keeping one of a site's two copies of the lanes that a node writes.

@@ -3,10 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use plait_core::{ConnId, Input};
 use plait_model::access::{Policy, Subject};
 use plait_model::{Cut, NodeId, Position, SiteId, Time};
 use plait_protocol::Error;
-use plait_protocol::node::{ConnId, Input};
 use plait_protocol::wire::client::{Call, Reply, Request, Response, Value};
 
 use super::Oracle;

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use plait_core::ConnId;
 use plait_model::{Block, Cut, NodeId, Path, Retained, View};
 use plait_protocol::Error;
-use plait_protocol::node::ConnId;
 use plait_protocol::wire::client::{self as wire, At, Call, CallId, Read, Reply, Request};
 
 use super::history::{OpId, OpSet, Record};

@@ -1,8 +1,8 @@
 //! Users who come the moment that a node is back on another disk.
 
 use plait_client::Result;
+use plait_core::Principal;
 use plait_model::NodeId;
-use plait_protocol::node::Principal;
 use plait_protocol::wire::peer::Message;
 
 use super::stage::Stage;

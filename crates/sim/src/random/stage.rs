@@ -8,9 +8,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::join_all;
+use plait_core::Principal;
 use plait_model::{NodeId, View};
 use plait_protocol::Now;
-use plait_protocol::node::Principal;
 
 use super::emphasis::Emphasis;
 use crate::{Client, Conditions, Handoff, Sim, ms, users};

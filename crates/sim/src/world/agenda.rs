@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use plait_core::{ConnId, IndexJob, Input};
 use plait_model::disk::Job;
 use plait_model::{NodeId, ShardId};
 use plait_protocol::Now;
-use plait_protocol::node::{ConnId, IndexJob, Input};
 use plait_protocol::wire::client::Reply;
 use plait_protocol::wire::peer::Channel;
 

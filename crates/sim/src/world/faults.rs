@@ -1,8 +1,8 @@
 //! What can befall a node and its disk.
 
+use plait_core::{Cpu, IndexOutcome, Input};
 use plait_model::disk::Outcome;
 use plait_model::{LaneId, NodeId, Offset, SiteId};
-use plait_protocol::node::{Cpu, IndexOutcome, Input};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use plait_core::{IndexJob, IndexOutcome};
 use plait_index::{Error, Replica};
 use plait_model::query::{Answer, Ask};
 use plait_model::topology::Lost;
 use plait_model::{ShardId, View};
-use plait_protocol::node::{IndexJob, IndexOutcome};
 
 #[derive(Default)]
 pub struct Indexes {

@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use plait_core::{ConnId, Local, Passed, Shortcut, Taken};
 use plait_model::query::{Answer, Ask};
 use plait_model::topology::Lost;
 use plait_model::{Block, NodeId, ShardId, View};
-use plait_protocol::node::{ConnId, Input, Local, Shortcut, Taken};
 use plait_protocol::wire::client::Request;
 use plait_protocol::wire::side::{Favour, Help};
 
@@ -75,15 +75,15 @@ impl World {
     pub(super) fn take_shortcut(&mut self, home: NodeId, conn: ConnId, request: Request) -> Taken {
         let container = self.node(home).and_then(|node| node.container(conn)).cloned();
         let Some((shortcut, container)) = self.shortcut(home).zip(container) else {
-            return Taken::Passed(Input::Request(conn, request));
+            return Taken::Passed(Passed::Request(conn, request));
         };
         let now = self.now() - self.hosts[&home].process.as_ref().map_or(self.now(), |it| it.started);
         let mut taken =
             self.at_hand(home, home, |local| shortcut.take(local, now, conn, &container, request));
-        while let Taken::Passed(Input::Unfinished(read)) = taken {
+        while let Taken::Passed(Passed::Unfinished(read)) = taken {
             let help =
                 shortcut.favour(&read).and_then(|(helper, favour)| self.ask_favour(home, helper, favour));
-            let Some(help) = help else { return Taken::Passed(Input::Unfinished(read)) };
+            let Some(help) = help else { return Taken::Passed(Passed::Unfinished(read)) };
             taken = self.at_hand(home, home, |local| shortcut.resume(local, read, help));
             if let Taken::Answered(_) = taken {
                 self.oracle.checks.count("reads that a favour finished");

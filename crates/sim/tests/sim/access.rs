@@ -2,10 +2,10 @@
 
 use futures::future::join;
 use plait_client::{Error, Result};
+use plait_core::Principal;
 use plait_model::SiteId;
 use plait_model::access::{KeyId, Policy, Quota, QuotaSetting, Subject, Usage};
 use plait_model::query::Query;
-use plait_protocol::node::Principal;
 use plait_protocol::wire::client::Call;
 use plait_protocol::wire::peer::Message;
 use plait_sim::{Crash, node, users};

@@ -1,0 +1,42 @@
+//! Administrative acts in words, for the audit log.
+
+use plait_model::access::{Policy, Subject};
+use plait_protocol::wire::client::Call;
+
+/// What the call does, if it is an administrative act. `policy` is the one in force.
+pub fn act_of(call: &Call, policy: &Policy) -> Option<String> {
+    match call {
+        Call::Reconfigure(topology) => Some(format!("set topology version {}", topology.version)),
+        Call::Vouch(known) if policy.includes(known) => Some("vouch for the site's disks".into()),
+        Call::Vouch(news) => {
+            Some(format!("{}; vouch for the site's disks", amendment_in_words(news, policy)))
+        }
+        Call::VouchFor(site, news) => {
+            Some(format!("{}; vouch for the disks of site {}", amendment_in_words(news, policy), site.0))
+        }
+        Call::Amend(amendment) => Some(amendment_in_words(amendment, policy)),
+        _ => None,
+    }
+}
+
+/// An amendment repeats all that its sender knows of, so a long one is told by what is new in it.
+fn amendment_in_words(new: &Policy, old: &Policy) -> String {
+    const MOST_TOLD: usize = 64;
+    let keys = new.revoked.difference(&old.revoked).map(|key| format!("revoke key {key}"));
+    let subjects =
+        new.revoked_before.iter().filter(|&(subject, time)| old.revoked_before.get(subject) < Some(time));
+    let subjects = subjects.map(|(subject, _)| match subject {
+        Subject::Node(node) => format!("revoke the earlier keys of node {node}"),
+        Subject::Client(name) => format!("revoke the credentials of {name}"),
+    });
+    let quotas = new.quotas.iter().filter(|&(container, setting)| old.quotas.get(container) < Some(setting));
+    let limit = |limit: Option<u64>| limit.map_or("unlimited".into(), |limit| limit.to_string());
+    let quotas = quotas.map(|(container, setting)| {
+        let (bytes, files) = (limit(setting.quota.bytes), limit(setting.quota.files));
+        format!("set the quota of {container} to {bytes} bytes and {files} files")
+    });
+    let mut changes = keys.chain(subjects).chain(quotas);
+    let mut told: Vec<_> = changes.by_ref().take(MOST_TOLD).collect();
+    told.extend(Some(changes.count()).filter(|&rest| rest > 0).map(|rest| format!("{rest} more")));
+    if told.is_empty() { "confirm the policy in force".into() } else { told.join("; ") }
+}

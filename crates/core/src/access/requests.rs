@@ -1,0 +1,168 @@
+//! What the guard does with a client's requests: it passes each on, holds it or refuses it.
+
+use plait_protocol::Error;
+use plait_protocol::wire::client::{MOST_SHOWN, Op, Reply, Request};
+
+use super::needs::{self, Need};
+use super::quota::Decision;
+use super::{Guard, Sequel, audit, is_catching_up, vouchers};
+use crate::home::Home;
+use crate::round::voter::Voter;
+use crate::state::context::Context;
+use crate::state::io::{AuditEvent, ConnId};
+use crate::state::refusal::Refusal;
+
+/// What the guard makes of a request.
+enum Verdict {
+    Pass(Request),
+    Hold(Request),
+    /// The operation is refused in its turn.
+    Refuse(Op, Refusal),
+    End(Error),
+    Handled,
+}
+
+impl Guard {
+    pub fn request(
+        &mut self,
+        cx: &mut Context,
+        voter: &mut Voter,
+        home: &mut Home,
+        conn: ConnId,
+        request: Request,
+    ) {
+        let Some(client) = self.clients.get_mut(&conn) else { return };
+        client.held.push_back(request);
+        if client.held.len() == 1 {
+            self.release(cx, voter, home, conn);
+        }
+    }
+
+    /// Passes on the connection's requests, up to the first that has to wait.
+    pub(super) fn release(&mut self, cx: &mut Context, voter: &mut Voter, home: &mut Home, conn: ConnId) {
+        while let Some(request) = self.clients.get_mut(&conn).and_then(|client| client.held.pop_front()) {
+            match self.judge(cx, voter, conn, request) {
+                Verdict::Pass(request) => home.request(cx, voter, conn, request),
+                Verdict::Hold(request) => {
+                    if let Some(client) = self.clients.get_mut(&conn) {
+                        client.held.push_front(request);
+                    }
+                    self.holding.insert(conn);
+                    return;
+                }
+                Verdict::Refuse(op, refusal) => {
+                    if let Some(client) = self.clients.get_mut(&conn) {
+                        client.discarding = true;
+                    }
+                    home.refuse(cx, conn, op, refusal);
+                }
+                Verdict::End(error) => {
+                    self.remove(cx, conn);
+                    cx.reply(conn, Reply::Rejected(error));
+                    home.disconnected(conn);
+                }
+                Verdict::Handled => {}
+            }
+        }
+    }
+
+    fn judge(&mut self, cx: &mut Context, voter: &Voter, conn: ConnId, request: Request) -> Verdict {
+        let Some(client) = self.clients.get_mut(&conn) else { return Verdict::Handled };
+        let policy = &*cx.policy.clone();
+        let Some(container) = client.session.as_ref().map(|session| session.container.clone()) else {
+            // A node that has started and heard nobody could acknowledge nothing either.
+            let is_alone = !cx.is_caught_up() && !self.gossip.has_compared;
+            let lacks_secret = client.is_limited() && policy.secrets.is_empty();
+            let waits =
+                is_alone || is_catching_up(cx, voter) || !self.gossip.is_informed(cx.now) || lacks_secret;
+            return match &request {
+                Request::Hello(_) if waits => Verdict::Hold(request),
+                Request::Hello(hello) => match client.greet(cx, policy, voter.clock(cx), hello) {
+                    Ok(()) => Verdict::Pass(request),
+                    Err(reason) => Verdict::End(client.deny(cx, reason)),
+                },
+                Request::Ping => Verdict::Pass(request),
+                _ => Verdict::End(Error::Invalid("a connection starts with one greeting".into())),
+            };
+        };
+        match request {
+            Request::Write(_) if client.discarding => Verdict::Handled,
+            // It may be removed at any moment, and its copy with it.
+            Request::Write(op) if cx.is_draining() => {
+                Verdict::Refuse(op, Refusal::here(Error::Invalid("the node is draining".into())))
+            }
+            Request::Write(op) if self.depths.must_wait(cx, &container, &op) => {
+                Verdict::Hold(Request::Write(op))
+            }
+            Request::Write(op) => {
+                if let Err(reason) = client.check_op(policy, &op) {
+                    return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason)));
+                } else if op.time > self.ceiling.for_anyone(cx) && !client.is_limited() {
+                    // Another node may have a later cut, and take it.
+                    let reason = "the operation's time is over a year ahead of the site's";
+                    return Verdict::Refuse(op, Refusal::here(Error::Invalid(reason.into())));
+                } else if client.is_limited()
+                    && op.time > self.ceiling.height(cx)
+                    && op.time > client.allowed_by(policy)
+                {
+                    if client.unproven.is_some_and(|shown| op.time <= shown.until) {
+                        let reason = "the site has lost the secret that vouched for the operation's time; open a new session";
+                        return Verdict::Refuse(op, Refusal::anywhere(client.deny(cx, reason.into())));
+                    }
+                    let error = Error::Invalid("the operation's time is ahead of the site's".into());
+                    return Verdict::Refuse(op, Refusal::here(error));
+                }
+                let decide =
+                    |quota| self.accounts.decide(cx, voter, (&container, quota), &mut client.spender, &op);
+                match policy.quota(&container).map_or(Decision::Admit, decide) {
+                    Decision::Admit => {
+                        client.admitted(cx, &op);
+                        self.depths.admitted(cx.now, &container, &op);
+                        Verdict::Pass(Request::Write(op))
+                    }
+                    Decision::Wait => Verdict::Hold(Request::Write(op)),
+                    Decision::Refuse(error) => Verdict::Refuse(op, Refusal::anywhere(error)),
+                }
+            }
+            Request::Call { id, basis, call } => {
+                if let Err(reason) = client.check(needs::of_call(&call)) {
+                    let error = client.deny(cx, reason);
+                    cx.finish((conn, id), Err(error));
+                    return Verdict::Handled;
+                }
+                if let Some(act) = audit::act_of(&call, policy) {
+                    // An id that is used twice must not hide the first act.
+                    if let Some(Sequel::Record(act)) = self.sequels.insert((conn, id), Sequel::Record(act)) {
+                        client.audit(cx, AuditEvent::Admin { act, error: None });
+                    }
+                } else if client.is_limited() && needs::gives_layout(&call) {
+                    self.sequels.insert((conn, id), Sequel::Vouch);
+                }
+                let state = (&mut self.gossip, &mut self.accounts);
+                let call = self.calls.take(cx, voter, state, ((conn, id), &client.who, &container), call);
+                call.map_or(Verdict::Handled, |call| Verdict::Pass(Request::Call { id, basis, call }))
+            }
+            Request::Resume => {
+                client.discarding = false;
+                Verdict::Pass(request)
+            }
+            Request::Cancel(id) => {
+                self.sequels
+                    .extract_if((conn, id)..=(conn, id), |_, it| matches!(it, Sequel::Vouch))
+                    .for_each(drop);
+                Verdict::Pass(request)
+            }
+            Request::Lease(..) if client.check(Need::Read).is_err() => Verdict::Handled,
+            Request::Allowance(allowance) => {
+                client.unproven = Some(allowance);
+                Verdict::Handled
+            }
+            Request::Shown(mut shown) => {
+                shown.truncate(MOST_SHOWN);
+                shown.retain(|it| vouchers::was_shown(policy, it));
+                Verdict::Pass(Request::Shown(shown))
+            }
+            Request::Hello(_) | Request::Lease(..) | Request::Ping => Verdict::Pass(request),
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! What a poll says of the answers to earlier ones. [`crate::round::echoes`] tells how old its news is from that.
+
+use std::time::Duration;
+
+use plait_protocol::wire::round::{Echo, Presence};
+use plait_protocol::{Now, ms};
+
+use super::roster::Roster;
+
+/// A node has this long to answer, or until the next poll.
+const ANSWERS_IN: Duration = ms(100);
+
+/// For a poll that follows the one at `last`.
+pub fn echo(roster: &Roster, last: Now, now: Now) -> Echo {
+    let since = last.min(now.saturating_sub(ANSWERS_IN));
+    let behind = roster.attendees.iter().filter(|&(&node, attendee)| {
+        roster.presence(node) == Presence::Up && attendee.report.as_ref().is_none_or(|it| it.polled < since)
+    });
+    Echo { sent: now, since, behind: behind.map(|(&node, _)| node).collect() }
+}

@@ -1,0 +1,167 @@
+//! Holds back records that may name freed bytes, until the site's holders have those and will keep them.
+//!
+//! Such a record is *late*: its claim does not allow the floor. It comes from a site that was restored and forgot
+//! its promise, or was never acknowledged and comes from an old disk. Its batch is stored and indexed like any
+//! other, so the next sweeps keep its bytes, or fetch them from wherever they are. If they are nowhere, its log stays
+//! held back and the files that it would have replaced stay as they are, until an operator declares them lost. It is also
+//! taken without them if another site has published it, since the sites would otherwise differ, or if its site is retired and
+//! another session depends on it. At a site that goes on, such a session's writes came back with it, and wait with it.
+//!
+//! A late record that no batch has cleared was never acknowledged, as when its node stood still or died before it had a
+//! second copy. If its bytes are nowhere and it has not been shown, it is given up, and nobody waits for it.
+//! One that takes a file from its path is given up wherever its bytes are: it would uncover the writes that it missed,
+//! which some replicas have pruned and others have not. An acknowledged one waits until every holder has swept, since an
+//! earlier sweep may be about to free those writes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use plait_model::ranges::LaneRanges;
+use plait_model::{Cut, LaneId, LogId, Offset, Position};
+use plait_protocol::wire::round::{Need, NeedKind, Offer, Presence};
+
+use super::checks::{Checks, Moment, Wanted};
+use super::roster::Roster;
+use crate::state::context::Context;
+
+#[derive(Default)]
+pub struct Late {
+    /// The ends of the late needs. Each has the moment by which the cut had passed it, holding its log back.
+    seen: BTreeMap<Position, Option<Moment>>,
+    /// Those that wait for their bytes.
+    pub waiting: BTreeSet<Position>,
+    /// Those of them that are given up.
+    given_up: BTreeSet<Position>,
+    /// The bytes that they name and no holder at any site has, for each log.
+    pub hopeless: BTreeMap<(LaneId, LogId), LaneRanges>,
+}
+
+impl Late {
+    /// Finds the needs among `offers` that `base` must not take yet. What some site `had_shown` is not held back.
+    /// Other sites may already have taken the bar that this one has `promised` for their floor.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        (roster, checks): (&Roster, &mut Checks),
+        (base, floor, promised): (&Cut, &Cut, Option<&Cut>),
+        offers: &[(&Offer, Offset)],
+        had_shown: impl Fn(Position) -> bool,
+    ) {
+        let (before, mut copies) = (std::mem::take(&mut self.seen), BTreeMap::new());
+        let given_up = std::mem::take(&mut self.given_up);
+        (self.waiting, self.hopeless) = Default::default();
+        for (lane, (log, need)) in
+            offers.iter().flat_map(|(it, _)| it.needs.iter().map(|need| (it.lane, need)))
+        {
+            let position = Position { lane, log: *log, end: need.end };
+            let Some(borrowed) = need.borrowed.as_ref().filter(|_| !base.contains(position)) else {
+                continue;
+            };
+            let may_be_uncleared = borrowed.is_uncleared || borrowed.is_undecided;
+            let is_overtaken = borrowed.departs.is_some()
+                && may_be_uncleared
+                && promised.into_iter().chain([floor]).any(|floor| borrowed.is_passed_by(floor));
+            if !is_overtaken && borrowed.claim.allows(floor) {
+                continue;
+            }
+            let is_published = |cx: &Context| {
+                let mut cuts = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
+                let is_retired = cx.topology.site(lane.author().site).is_none_or(|site| site.retired);
+                cuts.any(|cut| cut.contains(position))
+                    || (is_retired && was_read(offers, position, need.session))
+            };
+            let was_given_up =
+                given_up.contains(&position) || cx.floor.pledge.retained.is_abandoned(position);
+            let is_clearing_lost =
+                borrowed.may_clear_at.is_some_and(|at| cx.topology.lost_at(lane, at).is_some());
+            let is_unwanted = may_be_uncleared
+                && (was_given_up || !is_clearing_lost)
+                && !had_shown(position)
+                && !cx.cuts.elsewhere.0.values().any(|cut| cut.contains(position))
+                && !was_read(offers, position, need.session);
+            // Sweeps no longer seek the bytes of one that was given up, so they say nothing of them.
+            if is_unwanted && (is_overtaken || was_given_up) {
+                self.waiting.insert(position);
+                self.given_up.extend((was_given_up || borrowed.is_uncleared).then_some(position));
+                continue;
+            }
+            if borrowed.claim.allows(floor) {
+                continue;
+            }
+            let passed = || (base.upto(lane) >= need.end).then(|| cx.next_id());
+            let since = before.get(&position).copied().flatten().or_else(passed);
+            self.seen.insert(position, since);
+            let is_up = |node| roster.presence(node) == Presence::Up;
+            let mut gaps = |wanted| {
+                let Some(since) = since else { return borrowed.ranges.clone() };
+                let copies = copies
+                    .entry((since, wanted))
+                    .or_insert_with(|| checks.copies(roster, since, wanted, is_up));
+                let mut gaps = LaneRanges::default();
+                for (lane, range) in borrowed.ranges.iter() {
+                    gaps.extend(copies.gaps(cx, lane, range, usize::MAX).iter().map(|gap| (lane, gap)));
+                }
+                gaps
+            };
+            let lacking = gaps(Wanted::All);
+            let is_swept = since.is_some_and(|since| checks.have_all_checked(roster, since));
+            let is_kept = lacking.is_empty() && (borrowed.departs.is_none() || is_swept);
+            if is_kept || had_shown(position) {
+                continue;
+            }
+            let is_hopeless = gaps(Wanted::Extant).is_empty() && is_swept;
+            if is_hopeless && is_published(cx) && is_gone_elsewhere(cx, &borrowed.ranges) {
+                continue;
+            }
+            self.waiting.insert(position);
+            if is_hopeless && is_unwanted && borrowed.is_uncleared {
+                self.seen.remove(&position);
+                self.given_up.insert(position);
+            } else if is_hopeless {
+                self.hopeless.entry((lane, *log)).or_default().extend(lacking.iter());
+            } else if let Some(since) = since.filter(|&since| checks.are_pending(roster, since)) {
+                checks.await_sweeps(cx.now, since.max(checks.doubted));
+            }
+        }
+    }
+
+    /// Whether the need's chunks are not acknowledged, and stay held back unless their lane brings more.
+    pub fn is_given_up(&self, lane: LaneId, log: LogId, need: &Need) -> bool {
+        need.kind == NeedKind::Unfinished || self.given_up.contains(&Position { lane, log, end: need.end })
+    }
+
+    /// Tells `checks` of the late records that a round has taken on its way to `cut`.
+    pub fn note_taken(&self, cx: &mut Context, checks: &mut Checks, cut: &Cut) {
+        if self.seen.keys().any(|&position| cut.contains(position)) {
+            checks.doubt(cx.next_id());
+        }
+    }
+}
+
+/// Whether another session depends on this chunk, which must then have been published. Its own session's next log,
+/// at another node, says nothing of that, unless by a whole cut.
+fn was_read(offers: &[(&Offer, Offset)], chunk: Position, session: u16) -> bool {
+    let mut needs = offers.iter().flat_map(|(offer, _)| &offer.needs).map(|(_, need)| need);
+    needs.any(|need| {
+        let mut positions = need.deps.positions.iter().filter(|_| need.session != session);
+        positions.any(|it| it.same_log(&chunk) && it.end >= chunk.end)
+            || need.deps.whole.as_ref().is_some_and(|cut| cut.contains(chunk))
+    })
+}
+
+/// Whether every other site has sought some of these bytes in vain.
+fn is_gone_elsewhere(cx: &Context, ranges: &LaneRanges) -> bool {
+    cx.other_sites().all(|site| {
+        let mut cards = site.member_ids().filter_map(|node| Some(&cx.directory.listings().get(&node)?.card));
+        cards.any(|card| ranges.iter().any(|(lane, range)| card.gone.of(lane).bytes_within(range) > 0))
+    })
+}
+
+/// Whether `cut` takes chunks beyond `base` whose needs are not among `offers`.
+pub fn takes_unseen(base: &Cut, cut: &Cut, offers: &BTreeMap<LaneId, &Offer>) -> bool {
+    cut.lanes.differing(&base.lanes).any(|(&lane, taken)| {
+        offers.get(&lane).filter(|offer| offer.only.is_none()).is_none_or(|offer| {
+            let mut unknown = offer.needs.iter().filter(|(_, need)| need.kind == NeedKind::Unknown);
+            unknown.any(|&(log, ref need)| taken.reach(log) > need.from.max(base.reach(lane, log)))
+        })
+    })
+}

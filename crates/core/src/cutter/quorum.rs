@@ -1,0 +1,64 @@
+//! Whose word counts in a round. A node that has started may be on an old disk, so it knows nothing of what
+//! the site has published until it has caught up.
+
+use std::collections::BTreeMap;
+
+use plait_model::{CutName, NodeId};
+use plait_protocol::wire::round::{Presence, Report, Witness};
+
+use super::roster::Roster;
+use crate::state::context::Context;
+use crate::state::placement::meet_every_majority;
+
+pub type Voters = BTreeMap<NodeId, Witness>;
+
+pub struct Quorum {
+    /// A majority of the site must store the cut, out of these. One that has not caught up does so by storing it.
+    pub voters: Voters,
+    /// Those that have caught up meet every majority, so one of them has each cut that was ever published.
+    pub is_current: bool,
+    /// How many have a disk that has ever caught up.
+    pub with_data: usize,
+    /// The site has grown, and has published nothing since. Those that have caught up are a majority of the
+    /// members that it had before.
+    pub is_current_but_for_growth: bool,
+    /// No member is absent, but for added ones that have never taken part.
+    pub is_whole: bool,
+}
+
+impl Quorum {
+    /// `None` while the round should wait for more reports.
+    pub fn of(cx: &Context, roster: &Roster, round: CutName) -> Option<Self> {
+        let reports = roster.reports_to(round);
+        let (all, current) = (reports.clone().count(), reports.clone().filter(|(_, it)| it.counts).count());
+        let is_current = meet_every_majority(cx, current);
+        // A node that is only slow may spare the site from asking another.
+        let up = || roster.attendees.keys().filter(|&&node| roster.presence(node) == Presence::Up).count();
+        if all < cx.majority() || (!is_current && all < up()) {
+            return None;
+        }
+        let voters: Voters = reports.clone().map(|(node, it)| (node, it.witness)).collect();
+        let is_stranger =
+            |node| current > 0 && reports.clone().all(|(_, it)| !it.counts || it.strangers.contains(&node));
+        let is_whole = cx.members().all(|node| voters.contains_key(&node) || is_stranger(node));
+        let is_novice = |node: &NodeId| {
+            let knows_no_better = |(from, it): (NodeId, &Report)| match it.counts {
+                true => it.novices.contains(node),
+                false => from != *node || !it.has_data,
+            };
+            reports.clone().all(knows_no_better)
+        };
+        let elders = cx.members().filter(|node| !is_novice(node)).count();
+        // The other half may have published with a new node whose disk has since been emptied. Another site is asked that.
+        let is_half = 2 * current == elders && current > 0 && cx.other_sites().next().is_some();
+        let is_current_but_for_growth = 2 * current > elders || is_half;
+        let with_data = reports.filter(|(_, it)| it.has_data).count();
+        Some(Self { voters, is_current, with_data, is_current_but_for_growth, is_whole })
+    }
+
+    /// Whether a cut that was published cannot be only on absent disks, unless some are older than they seem.
+    /// An empty disk may have had any.
+    pub fn has_every_cut(&self, cx: &Context) -> bool {
+        self.is_whole || self.is_current_but_for_growth || meet_every_majority(cx, self.with_data)
+    }
+}

@@ -1,0 +1,193 @@
+//! What the cutter knows of each node, and the directory that it derives from that.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::ids::later;
+use plait_model::{CutName, LaneId, NodeId, Ranges, ShardId, SiteId, Time};
+use plait_protocol::Now;
+use plait_protocol::wire::round::{Duty, Listing, News, OPEN, Presence, Report};
+
+use crate::state::context::Context;
+
+pub struct Attendee {
+    pub heard: Now,
+    /// Its last report, without the cut and the card.
+    pub report: Option<Box<Report>>,
+    /// It reported in time for the last round.
+    pub prompt: bool,
+}
+
+impl Attendee {
+    pub fn has_reported_after(&self, round: u64) -> bool {
+        self.report.as_ref().is_some_and(|report| report.round.round > round)
+    }
+}
+
+pub struct Roster {
+    /// The members of this site.
+    pub attendees: BTreeMap<NodeId, Attendee>,
+    /// The nodes of all sites, each with the step at which it last changed.
+    listings: BTreeMap<NodeId, (u64, Listing)>,
+    pub step: u64,
+}
+
+impl Roster {
+    /// Starts from the node's own directory. `silent` is a node known to have stopped answering.
+    pub fn new(cx: &Context, silent: Option<NodeId>) -> Self {
+        let listings =
+            cx.directory.listings().iter().map(|(&node, listing)| (node, (1, listing.clone()))).collect();
+        let mut roster = Self { attendees: BTreeMap::new(), listings, step: 1 };
+        roster.review(cx);
+        if let Some(node) = silent.filter(|&node| node != cx.me && roster.attendees.contains_key(&node)) {
+            roster.set_presence(node, Presence::Down);
+        }
+        roster
+    }
+
+    pub fn listing(&self, node: NodeId) -> Option<&Listing> {
+        self.listings.get(&node).map(|(_, listing)| listing)
+    }
+
+    pub fn presence(&self, node: NodeId) -> Presence {
+        self.listing(node).map_or(Presence::Down, |listing| listing.presence)
+    }
+
+    pub fn list(&mut self, node: NodeId, listing: Listing) {
+        if self.listing(node) != Some(&listing) {
+            self.step += 1;
+            self.listings.insert(node, (self.step, listing));
+        }
+    }
+
+    fn amend(&mut self, node: NodeId, change: impl FnOnce(&mut Listing)) {
+        let mut listing = self.listing(node).cloned().unwrap_or_default();
+        change(&mut listing);
+        self.list(node, listing);
+    }
+
+    fn set_presence(&mut self, node: NodeId, presence: Presence) {
+        self.amend(node, |listing| listing.presence = presence);
+    }
+
+    /// Moves a duty to a node of this site.
+    pub fn assign(&mut self, cx: &Context, duty: Duty, to: NodeId) {
+        let has_it = |&node: &NodeId| self.listing(node).is_some_and(|it| it.duties.contains(&duty));
+        for node in cx.members().filter(has_it).collect::<Vec<_>>() {
+            self.amend(node, |listing| listing.duties.retain(|&other| other != duty));
+        }
+        self.amend(to, |listing| {
+            listing.duties.retain(|other| cx.topology.member(other.author).is_some());
+            listing.duties.push(duty);
+        });
+    }
+
+    /// Makes these two the homes of a shard.
+    pub fn pin(&mut self, cx: &Context, shard: ShardId, homes: [NodeId; 2]) {
+        for node in cx.members() {
+            self.amend(node, |listing| {
+                listing.pinned.retain(|&other| other != shard && other.of == shard.of);
+                listing.pinned.extend(homes.contains(&node).then_some(shard));
+            });
+        }
+    }
+
+    pub fn set_shunned(&mut self, node: NodeId, shunned: bool) {
+        self.amend(node, |listing| listing.shunned = shunned);
+    }
+
+    /// The listings that changed after step `since`, of one site or of all.
+    pub fn news(&self, since: u64, site: Option<SiteId>) -> News {
+        let changed = self
+            .listings
+            .iter()
+            .filter(|(node, (step, _))| *step > since && site.is_none_or(|site| node.site == site));
+        News {
+            since,
+            upto: self.step,
+            listings: changed.map(|(&node, (_, listing))| (node, listing.clone())).collect(),
+        }
+    }
+
+    pub fn reported(&mut self, now: Now, node: NodeId, mut report: Box<Report>) {
+        match report.card.take() {
+            Some(card) => self.amend(node, |it| (it.card, it.presence) = (card, Presence::Up)),
+            None if self.presence(node) != Presence::Up => self.set_presence(node, Presence::Up),
+            None => {}
+        }
+        if let Some(attendee) = self.attendees.get_mut(&node) {
+            (attendee.heard, attendee.report) = (now, Some(report));
+        }
+    }
+
+    pub fn drop_offers(&mut self) {
+        self.attendees.values_mut().flat_map(|it| &mut it.report).for_each(|report| report.offers.clear());
+    }
+
+    /// The last report of each node that is up.
+    pub fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> + Clone {
+        let up = self.attendees.iter().filter(|(node, _)| self.presence(**node) == Presence::Up);
+        up.filter_map(|(&node, attendee)| Some((node, attendee.report.as_deref()?)))
+    }
+
+    pub fn reports_to(&self, round: CutName) -> impl Iterator<Item = (NodeId, &Report)> + Clone {
+        self.reports().filter(move |(_, report)| report.round == round)
+    }
+
+    /// Exactly what a node of this site held when it last reported.
+    pub fn holdings(&self, node: NodeId) -> impl Iterator<Item = (LaneId, Ranges)> {
+        let report = self.attendees.get(&node).and_then(|attendee| attendee.report.as_deref());
+        let card = self.listing(node).map(|listing| &listing.card);
+        card.into_iter().flat_map(|card: &Arc<_>| &card.holdings).map(move |(&lane, ranges)| {
+            let tail = report
+                .and_then(|report| report.tails.iter().find(|tail| tail.0 == lane))
+                .map_or(0, |tail| tail.1);
+            (
+                lane,
+                ranges
+                    .iter()
+                    .map(|range| range.start..if range.end == OPEN { tail } else { range.end })
+                    .collect(),
+            )
+        })
+    }
+
+    /// The part of its holdings in which it has every byte that records name. Only that is a copy of anything.
+    pub fn copies(&self, node: NodeId) -> impl Iterator<Item = (LaneId, Ranges)> {
+        let card = self.listing(node).map(|listing| &listing.card);
+        self.holdings(node).filter_map(move |(lane, held)| Some((lane, held.without(&card?.lacks(lane)))))
+    }
+
+    /// The median of the members' clocks, if most have told theirs.
+    pub fn clock(&self, cx: &Context) -> Option<Time> {
+        let reading = |attendee: &Attendee| {
+            Some(later(attendee.report.as_ref()?.clock, cx.now.saturating_sub(attendee.heard)))
+        };
+        let mut clocks: Vec<_> = self.attendees.values().filter_map(reading).collect();
+        clocks.sort_unstable();
+        // Of two, the earlier: a clock that is ahead would drag all later times with it.
+        (clocks.len() >= cx.majority()).then(|| clocks[(clocks.len() - 1) / 2])
+    }
+
+    pub fn overslept(&mut self, by: Duration) {
+        self.attendees.values_mut().for_each(|attendee| attendee.heard += by);
+    }
+
+    /// Follows the topology, and marks the nodes that have fallen silent.
+    pub fn review(&mut self, cx: &Context) {
+        self.attendees.retain(|&node, _| cx.topology.member(node).is_some());
+        self.listings.retain(|&node, _| !cx.topology.is_removed(node));
+        for node in cx.members() {
+            let attendee =
+                self.attendees.entry(node).or_insert(Attendee { heard: cx.now, report: None, prompt: false });
+            let silence = cx.now.saturating_sub(attendee.heard);
+            match self.listing(node).map(|listing| listing.presence) {
+                None => self.set_presence(node, Presence::Up),
+                Some(Presence::Up) if silence > cx.pace.suspicion => self.set_presence(node, Presence::Down),
+                Some(Presence::Down) if silence > cx.repair_after => self.set_presence(node, Presence::Gone),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! The cutter's dealings with other sites' cutters: digests of who holds what, and how far each has got.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::ranges::LaneRanges;
+use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, SiteId};
+use plait_protocol::wire::TopologyStamp;
+use plait_protocol::wire::peer::Errand;
+use plait_protocol::wire::round::{Contact, Digest, Precedence};
+use plait_protocol::{Now, ms};
+
+use super::census;
+use super::roster::Roster;
+use crate::round::briefings::Underway;
+use crate::state::context::Context;
+use crate::state::cuts::descends;
+use crate::state::pace::Every;
+
+const UNREACHABLE_AFTER: Duration = ms(2000);
+/// A cutter that has been silent this long is sought through any node of its site.
+const SEEK_AFTER: Duration = ms(500);
+const MOST_UNCOVERED: usize = 64;
+/// A digest joins the ranges that a lane lacks when they are more.
+const MOST_LACKS: usize = 16;
+
+#[derive(Default)]
+pub struct OtherSite {
+    cutter: Option<NodeId>,
+    pub heard: Option<Now>,
+    /// Whether that cutter has a majority, and its precedence.
+    rank: (bool, Precedence),
+    /// It said that it does not hear this cutter.
+    is_deaf: bool,
+    /// Its last cut had all that it held.
+    pub complete: bool,
+    /// The term and step up to which we have its listings.
+    received: (u64, u64),
+    /// The step up to which it has ours.
+    acknowledged: u64,
+    underway: Underway,
+    pub cut: Arc<Cut>,
+    /// It covers the parts of that cut which the site does not have with their bytes.
+    pub lacks: LaneRanges,
+    /// The newest that any of its digests had.
+    pub topology: TopologyStamp,
+    /// Its cuts that ours does not cover yet, with when each arrived.
+    pub uncovered: VecDeque<(Now, Arc<Cut>)>,
+    /// When the newest that ours covers arrived.
+    pub covered_at: Option<Now>,
+    /// The join of those that ours covers, and whether its last cut lacked one of their names.
+    covered: Arc<Cut>,
+    has_forgotten: bool,
+    /// What it remembers of this site's cuts, and this site did not.
+    reminder: Option<Arc<Cut>>,
+}
+
+impl OtherSite {
+    /// The parts of `range` that it may not have, by its last word.
+    pub fn lacking(&self, lane: LaneId, range: Range<Offset>) -> Ranges {
+        Ranges::from_iter(std::iter::once(0..self.cut.upto(lane))).without(self.lacks.of(lane)).gaps(range)
+    }
+
+    /// Which of the uncovered cuts is the last that takes no lane beyond its `limit`.
+    pub fn newest_within(&self, limit: impl Fn(LaneId) -> Offset) -> Option<usize> {
+        self.uncovered.iter().rposition(|(_, cut)| cut.is_within(&limit))
+    }
+
+    /// By a cutter that has run `since` then.
+    fn is_heard(&self, now: Now, since: Now) -> bool {
+        now < self.heard.unwrap_or(since) + SEEK_AFTER
+    }
+}
+
+pub struct Sites {
+    since: Now,
+    pub others: BTreeMap<SiteId, OtherSite>,
+    sending: Every,
+}
+
+impl Sites {
+    pub fn new(cx: &Context) -> Self {
+        let inherited = cx.directory.contacts().iter().filter(|(_, contact)| contact.reachable);
+        let others = inherited.map(|(&site, contact)| {
+            (site, OtherSite { cutter: Some(contact.cutter), ..OtherSite::default() })
+        });
+        Self { since: cx.now, others: others.collect(), sending: Every::default() }
+    }
+
+    pub fn contacts(&self, now: Now) -> BTreeMap<SiteId, Contact> {
+        let contact = |other: &OtherSite| {
+            Some(Contact {
+                cutter: other.cutter?,
+                reachable: now < other.heard.unwrap_or(self.since) + UNREACHABLE_AFTER,
+                straight: other.is_heard(now, self.since) && !other.is_deaf,
+            })
+        };
+        self.others.iter().filter_map(|(&site, other)| Some((site, contact(other)?))).collect()
+    }
+
+    /// Whether the site has been heard, or has had the time for that.
+    pub fn has_had_time(&self, now: Now, site: SiteId) -> bool {
+        now > self.since + UNREACHABLE_AFTER || self.is_reachable(now, site)
+    }
+
+    pub fn is_reachable(&self, now: Now, site: SiteId) -> bool {
+        self.others
+            .get(&site)
+            .and_then(|other| other.heard)
+            .is_some_and(|heard| now < heard + UNREACHABLE_AFTER)
+    }
+
+    pub fn digest(&mut self, cx: &mut Context, roster: &mut Roster, term: u64, from: NodeId, digest: Digest) {
+        cx.share_topology(from, digest.topology);
+        cx.raise_bar(digest.bar.clone());
+        let other = self.others.entry(from.site).or_default();
+        let recent = other.heard.is_some_and(|heard| cx.now < heard + SEEK_AFTER);
+        let rank = (digest.quorate, digest.precedence);
+        if recent && other.cutter.is_some_and(|cutter| cutter != from && (other.rank, cutter) > (rank, from))
+        {
+            return;
+        }
+        (other.cutter, other.heard, other.rank) = (Some(from), Some(cx.now), rank);
+        (other.complete, other.topology) = (digest.complete, digest.topology.max(other.topology));
+        (other.has_forgotten, other.reminder) = (!descends(&digest.cut, &other.covered), digest.forgotten);
+        other.is_deaf = !digest.hears;
+        other.acknowledged = if digest.received.0 == term { digest.received.1 } else { 0 };
+        let step = if other.received.0 == digest.term { other.received.1 } else { 0 };
+        if (digest.news.since..digest.news.upto).contains(&step) {
+            other.received = (digest.term, digest.news.upto);
+            let theirs = digest.news.listings.into_iter().filter(|(node, _)| node.site == from.site);
+            theirs.for_each(|(node, listing)| roster.list(node, listing));
+        }
+        if other.uncovered.len() >= MOST_UNCOVERED {
+            let mut keep = false;
+            other.uncovered.retain(|_| {
+                keep = !keep;
+                keep
+            });
+        }
+        other.uncovered.push_back((cx.now, digest.cut.clone()));
+        Arc::make_mut(&mut other.cut).join(&digest.cut);
+        // A site whose disks have gone back no longer has all that it has shown.
+        other.lacks = digest.lacks;
+        for (&lane, shown) in &other.cut.lanes {
+            other.lacks.insert(lane, digest.cut.upto(lane)..shown.upto);
+        }
+    }
+
+    /// Gives `cut` the names of forgotten cuts that it covers, since sessions know their views by name.
+    pub fn recall(&self, cut: &mut Arc<Cut>) {
+        for reminder in self.others.values().filter_map(|other| other.reminder.as_ref()) {
+            if cut.covers(reminder) {
+                Arc::make_mut(cut).join(reminder);
+            }
+        }
+    }
+
+    /// Whether every other site has heard this cutter, and has nothing to remind it of beyond `cut`.
+    pub fn has_recalled_all(&self, cx: &Context, cut: &Cut) -> bool {
+        cx.other_sites().all(|site| {
+            self.is_reachable(cx.now, site.id)
+                && self.others.get(&site.id).is_some_and(|other| {
+                    other.acknowledged > 0 && other.reminder.as_ref().is_none_or(|it| descends(cut, it))
+                })
+        })
+    }
+
+    pub fn note_progress(&mut self, cut: &Cut) {
+        for other in self.others.values_mut() {
+            while let Some((at, theirs)) = other.uncovered.pop_front_if(|(_, theirs)| cut.covers(theirs)) {
+                Arc::make_mut(&mut other.covered).join(&theirs);
+                other.covered_at = Some(at);
+            }
+        }
+    }
+
+    pub fn are_digests_due(&mut self, cx: &Context) -> bool {
+        self.sending.due(cx.now, cx.pace.heartbeat)
+    }
+
+    pub fn send_digests(
+        &mut self,
+        cx: &mut Context,
+        roster: &Roster,
+        term: u64,
+        (quorate, precedence): (bool, Precedence),
+        (cut, is_published): (&Arc<Cut>, bool),
+        complete: bool,
+    ) {
+        self.note_progress(cut);
+        let topology = cx.topology.clone();
+        self.others.retain(|&site, _| topology.site(site).is_some_and(|site| !site.retired));
+        let mut lacks = census::lacks(cx, roster, cut);
+        lacks.coarsen(MOST_LACKS);
+        let (here, contacts) = (cx.me.site, self.contacts(cx.now));
+        for site in topology.sites.iter().filter(|site| site.id != here) {
+            let Some(to) = cx.way_to(site.id, contacts.get(&site.id).copied()) else { continue };
+            let other = self.others.entry(site.id).or_default();
+            let hears = other.is_heard(cx.now, self.since);
+            if (other.heard.is_none() || !hears) && cx.random().is_multiple_of(8) {
+                // A site that has not been told of this one, or of its new gateways, has no way to answer.
+                let gateways: Vec<_> = topology.gateways(site.id).map(|(node, _)| node).collect();
+                let told = cx.pick(&gateways).unwrap_or(to);
+                cx.send_topology(told);
+            }
+            let news = other.underway.pass(cx.now, roster.news(other.acknowledged, Some(here)));
+            let digest = Digest {
+                term,
+                quorate,
+                precedence,
+                cut: cut.clone(),
+                is_published,
+                complete: complete && lacks.is_empty(),
+                lacks: lacks.clone(),
+                forgotten: other.has_forgotten.then(|| other.covered.clone()),
+                bar: (news.since == 0).then(|| cx.floor.pledge.bar.clone()),
+                news,
+                received: other.received,
+                hears,
+                topology: cx.topology_stamp,
+            };
+            cx.send_abroad(to, contacts.get(&site.id).copied(), Errand::Digest(Box::new(digest)));
+        }
+    }
+}

@@ -1,0 +1,351 @@
+//! Hands each input to the roles that it concerns. The rules are theirs.
+
+use plait_model::NodeId;
+use plait_model::disk::{Job, Outcome};
+use plait_protocol::wire::peer::{Errand, Message};
+use plait_protocol::wire::round::{Card, OPEN, Poll, ToVoter};
+use plait_protocol::wire::roundup::Roundup;
+use plait_protocol::wire::tails::Tails;
+
+use crate::Node;
+use crate::input::Input;
+use crate::lane::roundup;
+use crate::round::briefings;
+use crate::round::voter::{Progress, Route};
+use crate::state::context;
+use crate::state::io::{IndexOutcome, Output};
+
+impl Node {
+    /// During an inquest all inputs wait, but for those that it takes and those that this gives back.
+    pub(super) fn screen(&mut self, input: Input) -> Option<Input> {
+        match (&mut self.inquest, input) {
+            (Some(inquest), Input::Peer(from, Message::Tails(Tails::Copied { asker, lanes }))) => {
+                inquest.copied(&mut self.cx, from, asker, lanes)
+            }
+            (Some(inquest), Input::Disk(Outcome::Truncated { lane, ranges })) => {
+                inquest.truncated(&mut self.cx, lane, &ranges)
+            }
+            (_, input @ Input::Peer(_, Message::Tails(Tails::AskCopied { .. }))) => return Some(input),
+            (_, input @ Input::Disk(Outcome::Broken(_))) => return Some(input),
+            (_, input) => self.deferred.push(input),
+        }
+        None
+    }
+
+    pub(super) fn dispatch(&mut self, input: Input) {
+        let cx = &mut self.cx;
+        match input {
+            Input::Peer(from, message) => {
+                cx.heard_as_newcomer.iter_mut().for_each(|heard| _ = heard.insert(from));
+                self.receive(from, message)
+            }
+            Input::Connected(conn, principal) => {
+                self.guard.connected(conn, principal.clone());
+                self.home.connected(conn, principal);
+            }
+            Input::Request(conn, request) => {
+                self.guard.request(cx, &mut self.voter, &mut self.home, conn, request)
+            }
+            Input::Unfinished(read) => self.home.take_over(cx, &self.voter, read),
+            Input::Disconnected(conn) => {
+                self.guard.disconnected(cx, conn);
+                self.home.disconnected(conn);
+            }
+            Input::Cpu(cpu) => cx.cpu = cpu,
+            Input::Key(key) => self.guard.key = key,
+            Input::Disk(outcome) => self.disk_outcome(outcome),
+            Input::Index(shard, IndexOutcome::Surveyed { id, found }) => {
+                self.reclaimer.surveyed(cx, shard, id, found)
+            }
+            Input::Index(shard, outcome) => self.shards.outcome(cx, shard, outcome),
+        }
+    }
+
+    fn disk_outcome(&mut self, outcome: Outcome) {
+        let cx = &mut self.cx;
+        match outcome {
+            Outcome::Synced { lane, range } => {
+                // A repair may have put freed data back into a range that the disk had.
+                if range.start < cx.floor.pledge.retained.floor.upto(lane) {
+                    self.reclaimer.sweeper.unsettle(lane, range.clone());
+                }
+                self.copies.synced(lane, range.end);
+                cx.disk.synced(lane, range);
+                self.holder.confirm_copies(cx);
+                cx.wake_now();
+            }
+            Outcome::NoRoom { lane } => {
+                cx.disk.no_room(lane);
+                self.holder.no_room(lane);
+            }
+            Outcome::Blocks { id, blocks } => self.holder.blocks_read(cx, id, blocks),
+            Outcome::Batches { id, batches } => {
+                self.reclaimer.supplier.read(cx, id, &batches);
+                self.reclaimer.surplus.read(cx, id, &batches);
+                self.shipper.read(cx, id, &batches)
+            }
+            Outcome::Outlines { id, outlines } => {
+                cx.seals.outlines_read(id, &outlines);
+                self.home.surveyor.outlines_read(cx, id, &outlines);
+                self.holder.outlines_read(cx, id, &outlines)
+            }
+            Outcome::TopologySaved(topology) => {
+                cx.saved_topology = cx.saved_topology.max(context::stamp(&topology))
+            }
+            Outcome::CutSaved { id } => self.voter.cut_saved(cx, id),
+            Outcome::PolicySaved { id } => self.guard.policy_saved(cx, id),
+            Outcome::PledgeSaved { id } => cx.floor.saved(id),
+            Outcome::Damaged { lane, range } => {
+                tracing::warn!(%lane, ?range, "damaged batches will be replaced from another copy");
+                self.reclaimer.sweeper.unsettle(lane, range.clone());
+                if lane.author().site == cx.me.site
+                    && range.end > cx.cuts.published.as_ref().map_or(0, |(_, cut)| cut.upto(lane))
+                {
+                    cx.doubt = Some(cx.next_id());
+                }
+                cx.disk.forget(lane, range);
+                cx.save_pledge();
+            }
+            Outcome::Released { lane, ranges } => {
+                for range in ranges.iter() {
+                    tracing::info!(%lane, ?range, "gave up a surplus copy");
+                    self.reclaimer.sweeper.unsettle(lane, range.clone());
+                    cx.disk.forget(lane, range);
+                    cx.save_pledge();
+                }
+                self.reclaimer.surplus.released(cx, &ranges);
+            }
+            Outcome::Truncated { .. } => unreachable!("the inquest awaits it"),
+            Outcome::Thinner { lane, range } => {
+                cx.disk.thinning.doubt(lane, range);
+                cx.save_pledge();
+            }
+            Outcome::Freed { id, put_off, total, lacking } => {
+                cx.disk.freed = total;
+                self.reclaimer.sweeper.freed(cx, id, put_off, (total, lacking));
+            }
+            Outcome::Scraps(scraps) => cx.disk.scraps = scraps,
+            Outcome::Space { free, total } => cx.disk.set_space(free, total),
+            Outcome::Broken(reason) => {
+                cx.outputs.push(Output::Halt(format!("the disk is out of service: {reason}")))
+            }
+        }
+    }
+
+    pub(super) fn receive(&mut self, from: NodeId, message: Message) {
+        let cx = &mut self.cx;
+        match message {
+            // A node that is not listed yet may introduce itself. One that has been removed has no say.
+            Message::Topology(topology) if !cx.topology.is_removed(from) => {
+                self.topologies.offered(cx, from, topology, false)
+            }
+            Message::Introduction(topology) if !cx.topology.is_removed(from) => {
+                self.topologies.offered(cx, from, topology, true)
+            }
+            _ if cx.topology.member(from).is_none() => self.topologies.heard_a_stranger(cx, from),
+            Message::Copy { run, hurried, bar_checksum, restarts } => {
+                if hurried {
+                    cx.hurry.for_partner(cx.now);
+                    cx.wake_now();
+                }
+                self.holder.copy(cx, (from, bar_checksum, restarts), &run)
+            }
+            Message::Topology(_) | Message::Introduction(_) => {}
+            Message::Access(notice) => self.guard.receive(cx, &self.voter, from, *notice),
+            Message::Answered { id, answers } if self.guard.has_asked(id) => {
+                self.guard.answered(cx, id, answers)
+            }
+            Message::Copied { lane, range, bar, restarts } => {
+                cx.raise_bar(bar);
+                if let Some(keeper) = self.keepers.get_mut(lane).filter(|_| restarts == cx.directory.restarts)
+                {
+                    keeper.copied(cx, from, &range);
+                }
+            }
+            Message::Tails(it) => self.copies.receive(cx, &self.keepers, self.home.lanes(), from, it),
+            Message::Pull(pull) => self.shipper.pull(cx, from, pull),
+            Message::Awaited(lane) => cx.note_awaited(lane),
+            Message::Stop { stream } => self.shipper.stop(from, stream),
+            Message::Shipped { stream, after, run, head } => {
+                let batches = run.verify();
+                if let Some(keeper) = self.keepers.get_mut(run.lane) {
+                    self.holder.note_growth(cx.now, run.lane);
+                    keeper.shipped(cx, stream, (after, &batches), head);
+                }
+                self.repairer.shipped(cx, run.lane, stream, (after, &batches));
+            }
+            Message::Idle { stream, lane, at, live } => {
+                if let Some(keeper) = self.keepers.get_mut(lane) {
+                    keeper.idle(cx, from, stream, at, live);
+                }
+                self.repairer.idle(cx, lane, from, stream, at, live);
+            }
+            Message::Keep(lane) => self.keepers.keep_for_neighbour(cx.now, lane),
+            Message::Repair(orders) => self.repairer.order(cx, orders),
+            Message::Fetch { id, blocks, late } => {
+                if late > 0 {
+                    cx.wan.link(from.site).note_late_reads(cx.now, late);
+                }
+                self.holder.fetch(cx, from, id, &blocks)
+            }
+            Message::Suspect { lane, offset } => cx.submit(Job::Verify { lane, offset }),
+            Message::Feed(feeds) => feeds.into_iter().for_each(|feed| self.shards.feed(cx, feed, false)),
+            Message::PassOn(feeds) => self.keepers.courier.take(cx, feeds),
+            Message::Scan { lane, range, shard } => self.holder.scan(cx, from, lane, range, shard),
+            Message::ScannedEntries(feed) => {
+                if let Some(keeper) = self.keepers.get_mut(feed.lane) {
+                    keeper.scouted(cx, &feed);
+                }
+                self.shards.feed(cx, feed, true)
+            }
+            Message::ScannedNeeds { lane, range, needs, cleared, sealed } => {
+                if let Some(keeper) = self.keepers.get_mut(lane) {
+                    keeper.scanned(cx, range, needs, &cleared, sealed);
+                }
+            }
+            Message::Query { id, shard, scope, asks } => {
+                self.shards.query(cx, (from, id), shard, scope, asks)
+            }
+            Message::Sweep(message) => self.reclaimer.receive(cx, from, message),
+            Message::ToVoter(message) => self.vote(Route { cutter: from, via: None }, message),
+            Message::Relayed { cutter, message } => self.vote(Route { cutter, via: Some(from) }, message),
+            Message::Spread { to, message } => self.relay.spread(cx, from, &to, &message),
+            Message::Gather { cutter, message } => self.relay.gather(cx, cutter, from, message),
+            Message::ToCutter(message) => {
+                if let Some(cutter) = &mut self.cutter {
+                    cutter.receive(cx, from, message);
+                }
+            }
+            Message::Gathered(answers) => {
+                if let Some(cutter) = &mut self.cutter {
+                    answers.into_iter().for_each(|(from, message)| cutter.receive(cx, from, message));
+                }
+            }
+            Message::Lasting(message) => self.errand(from, false, Errand::Lasting(message)),
+            Message::Errand { from, forwarded, errand } => self.errand(from, forwarded, errand),
+            Message::PassOnFlushed(to, id) if from.site == cx.me.site => cx.send(to, Message::Flushed(id)),
+            Message::PassOnErrand(to, errand) if from.site == cx.me.site => {
+                cx.send(to, Message::Errand { from, forwarded: false, errand })
+            }
+            Message::PassOnFlushed(..) | Message::PassOnErrand(..) => {}
+            Message::AskTime(id) => {
+                cx.send(from, Message::Time { id, time: cx.is_caught_up().then_some(cx.cuts.known.time) })
+            }
+            Message::Roundup(Roundup::Ask { id, container, ends_doubts }) => {
+                if ends_doubts {
+                    cx.directory.doubts_will_end(id);
+                }
+                roundup::answer(
+                    cx,
+                    &self.keepers,
+                    (self.home.lanes(), self.home.locks.has_passages()),
+                    from,
+                    id,
+                    container,
+                )
+            }
+            Message::Roundup(Roundup::Count { id, with_cut, survey }) => {
+                self.home.count(cx, &self.keepers, from, id, with_cut, survey)
+            }
+            Message::Roundup(_)
+            | Message::Locks(_)
+            | Message::Answered { .. }
+            | Message::Fetched { .. }
+            | Message::Flushed(_)
+            | Message::Status(..)
+            | Message::Time { .. } => {
+                self.home.receive(cx, from, message);
+            }
+        }
+    }
+
+    fn errand(&mut self, from: NodeId, forwarded: bool, errand: Errand) {
+        let followed = self.voter.cutter().filter(|&cutter| cutter != self.cx.me && !forwarded);
+        match (&mut self.cutter, followed) {
+            (Some(cutter), _) => cutter.errand(&mut self.cx, from, errand),
+            (None, Some(cutter)) => self.cx.send(cutter, Message::Errand { from, forwarded: true, errand }),
+            (None, None) => {}
+        }
+    }
+
+    fn vote(&mut self, route: Route, message: ToVoter) {
+        let cx = &mut self.cx;
+        match message {
+            ToVoter::Poll(poll) => {
+                self.election.polled(cx, route.cutter, &poll, &mut self.cutter);
+                self.voter.polled(cx, route, &poll);
+                if self.voter.follows(poll.round.term) {
+                    self.member.polled(cx, route, &poll);
+                    self.keepers.outbound.polled(cx, poll.busy);
+                }
+                self.shards.want(cx, &poll.unindexed);
+                let progress = self.progress(&poll);
+                self.voter.report(&mut self.cx, route, &poll, progress);
+            }
+            ToVoter::Survey(survey) => self.member.surveyed(cx, route, survey),
+            ToVoter::Await(ends) => cx.floor.awaited_ends = ends,
+            ToVoter::Revise { revision, kept } => self.member.revised(cx, revision, kept),
+            ToVoter::Propose { name, base, change, elsewhere, bar, hollow } => {
+                cx.raise_bar(bar);
+                if base.is_none() && cx.cuts.drop_if_forsaken(&change, &cx.floor.pledge.bar) {
+                    tracing::info!(
+                        "the site has gone on without this disk's cut, so its writes count as new"
+                    );
+                    self.keepers.start_over(cx);
+                }
+                self.voter.hear_of_copies(name, hollow);
+                self.voter.proposed(cx, route, name, base, change, elsewhere)
+            }
+            ToVoter::Publish { name, tickets, policy } => {
+                if let Some(policy) = policy {
+                    self.guard.catch_up(cx, &self.voter, &mut self.home, route.cutter, &policy);
+                }
+                self.voter.publish(cx, route, name, tickets.get(&cx.me).copied())
+            }
+            ToVoter::Directory { term, news, onward } => {
+                briefings::pass_on(cx, term, &news, &onward);
+                self.voter.learn(cx, term, &news);
+            }
+        }
+    }
+
+    fn progress(&mut self, poll: &Poll) -> Progress {
+        let cx = &mut self.cx;
+        let offers = self.keepers.offers(cx, poll.is_brief);
+        let (mut holdings, mut tails) = (cx.disk.held.clone(), Vec::new());
+        holdings.retain(|_, ranges| !ranges.is_empty());
+        // A growing lane is advertised without an end, so that the card stays the same while it grows.
+        for (lane, sealed) in
+            self.keepers.expected(cx).chain(self.holder.growing(cx.now).map(|lane| (lane, 0)))
+        {
+            let ranges = holdings.entry(lane).or_default();
+            if ranges.end() != OPEN {
+                let tail = ranges.end().max(sealed);
+                ranges.insert(tail..OPEN);
+                tails.push((lane, tail));
+            }
+        }
+        let (incarnation, lanes) = (self.voter.witness.incarnation, self.home.lanes().to_vec());
+        let card = Card {
+            incarnation,
+            lanes,
+            standing: cx.disk.standing(cx.now),
+            room: cx.disk.room(),
+            retention: Some(cx.floor.retention),
+            doubt: cx.doubt,
+            has_votes: self.home.locks.has_votes(cx),
+            has_data: self.voter.has_data(),
+            topology: cx.saved_topology,
+            seals: cx.seals(),
+            replicas: self.shards.advertised(),
+            stuck: self.shards.stuck(),
+            holdings,
+            in_doubt: cx.disk.uncounted(),
+            excused: cx.disk.thinning.excused.clone(),
+            gone: cx.disk.thinning.gone.clone(),
+            hollow: cx.disk.thinning.hollow.clone(),
+        };
+        let checked = self.reclaimer.sweeper.checked(cx, poll.round.term);
+        Progress { offers, indexed: self.shards.indexed(cx), card, tails, checked }
+    }
+}

@@ -1,0 +1,165 @@
+//! Every node's part: it stores the bar, says how far that could go, and takes in what the site retains.
+
+use std::sync::Arc;
+
+use plait_model::status::{FloorHold, HoldCause};
+use plait_model::{Cut, LaneId, NodeId, Offset, Retained};
+use plait_protocol::Now;
+use plait_protocol::wire::floor::{Consent, Count, Revision, Survey};
+use plait_protocol::wire::round::{Poll, ToCutter};
+
+use super::leases::Leases;
+use crate::round::voter::Route;
+use crate::state::context::Context;
+use crate::state::pace::Every;
+use crate::state::pledges::kept_checksum;
+
+pub struct Member {
+    /// Until then, sessions may be on their way from this node's last process, or from one that has been removed.
+    leases_arrive: Now,
+    removed: usize,
+    /// The term of the cutter that the node follows.
+    term: u64,
+    /// The first survey that this process has answered in the last term that surveyed it.
+    first: Option<(u64, u64)>,
+    count: Option<Arc<Count>>,
+    /// The survey that it has yet to answer, and since when.
+    open: Option<(Route, Arc<Survey>, Now)>,
+    /// It has been asked again before it could answer. The site may go on without it, but not without its leases.
+    is_late: bool,
+    asking: Every,
+}
+
+fn removed_nodes(cx: &Context) -> usize {
+    cx.site().nodes.len() - cx.members().count()
+}
+
+impl Member {
+    pub fn new(cx: &Context) -> Self {
+        let (leases_arrive, removed) = (cx.now + cx.floor.lease_term(), removed_nodes(cx));
+        let (term, first, count, open, is_late, asking) = Default::default();
+        Self { leases_arrive, removed, term, first, count, open, is_late, asking }
+    }
+
+    /// Takes a poll of the cutter that the node follows. Another cutter's revisions say nothing of its cuts.
+    pub fn polled(&mut self, cx: &mut Context, route: Route, poll: &Poll) {
+        let floor = &mut cx.floor;
+        if std::mem::replace(&mut self.term, poll.round.term) != poll.round.term {
+            (floor.latest, floor.revision) = (None, None);
+            floor.saving.iter_mut().for_each(|(_, revision)| *revision = None);
+        }
+        let has_it = floor.latest.as_ref().map_or(0, |it| it.id) >= poll.revision;
+        (floor.is_current, floor.is_awaited) = (has_it && cx.cuts.published.is_some(), poll.awaits_sweeps);
+        if !has_it && self.asking.due(cx.now, cx.pace.heartbeat) {
+            let lacks = ToCutter::LacksRevision { floor: cx.floor.pledge.retained.floor.clone() };
+            Route { via: None, ..route }.send(cx, lacks);
+        }
+    }
+
+    /// The revision's kept cuts are left out if their checksum is given.
+    pub fn revised(&mut self, cx: &mut Context, mut revision: Arc<Revision>, kept: Option<u32>) {
+        let own = cx.floor.pledge.retained.clone();
+        let is_later =
+            revision.term == self.term && cx.floor.latest.as_ref().is_none_or(|it| it.id < revision.id);
+        if is_later
+            && revision.retained.floor.covers(&own.floor)
+            && kept.is_none_or(|it| it == kept_checksum(&own))
+        {
+            if kept.is_some() {
+                let retained = Retained { kept: own.kept.clone(), ..Retained::clone(&revision.retained) };
+                Arc::make_mut(&mut revision).retained = retained.into();
+            }
+            cx.revise(revision);
+        }
+    }
+
+    pub fn surveyed(&mut self, cx: &mut Context, route: Route, survey: Arc<Survey>) {
+        cx.raise_bar(Some(survey.bar.clone()));
+        let window = |node| cx.directory.listings().get(&node)?.card.retention;
+        let windows: Vec<_> = cx.members().map(|node| (node, window(node))).collect();
+        cx.floor.windows.review(windows.into_iter());
+        if std::mem::replace(&mut self.removed, removed_nodes(cx)) < self.removed {
+            self.leases_arrive = cx.now + cx.floor.lease_term();
+        }
+        if let Some((counted, count)) = &survey.counted
+            && self.first.is_some_and(|(term, id)| term == survey.term && id <= *counted)
+            && !count.silent.contains(&cx.me)
+            && self.count.as_ref().is_none_or(|own| !own.allows(&count.silent))
+        {
+            self.count = Some(count.clone());
+        }
+        self.is_late = self.open.is_some();
+        let since = self.open.as_ref().filter(|(_, open, _)| open.id == survey.id).map(|&(.., since)| since);
+        self.open = Some((route, survey, since.unwrap_or(cx.now)));
+    }
+
+    /// `ends` says where the records of the node's own lanes end that a bar does not allow.
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        leases: &mut Leases,
+        ends: impl FnOnce(&Cut) -> Option<[(LaneId, Offset); 2]>,
+    ) {
+        leases.expire(cx.now);
+        cx.cuts.published.iter().for_each(|(_, published)| cx.floor.windows.remember(cx.now, published));
+        let Some((route, survey, since)) = self.open.clone() else { return };
+        // The cutter counts what the disk holds of other nodes' lanes, so nothing older may be on its way there.
+        let is_settled = cx.is_caught_up() && cx.floor.is_saved() && !cx.disk.has_writes_from(since);
+        let (ends, is_late) =
+            (is_settled.then(|| ends(&survey.bar)).flatten(), std::mem::take(&mut self.is_late));
+        if ends.is_none() && !is_late {
+            return;
+        }
+        let consent = Consent {
+            id: survey.id,
+            incarnation: cx.incarnation,
+            topology: cx.topology_stamp,
+            ends,
+            short: self.short_of(cx, leases, (route.cutter, &survey), ends.is_some()),
+            bar: Some(cx.floor.pledge.bar.clone()).filter(|own| !survey.bar.covers(own)),
+            count: self.count.clone(),
+        };
+        if ends.is_some() {
+            self.first =
+                self.first.filter(|&(term, _)| term == survey.term).or(Some((survey.term, survey.id)));
+            self.open = None;
+        }
+        route.send(cx, ToCutter::Consent(Box::new(consent)));
+    }
+
+    fn short_of(
+        &self,
+        cx: &Context,
+        leases: &Leases,
+        (cutter, survey): (NodeId, &Survey),
+        consents: bool,
+    ) -> Option<(Arc<Cut>, FloorHold)> {
+        // Each of two cutters goes on without the nodes that only the other hears, whose sessions have no cause to move.
+        if let Some(rival) = cx.floor.rival_of(cutter, cx.now.saturating_sub(cx.pace.suspicion)) {
+            return Some((
+                Arc::default(),
+                FloorHold { by: cx.topology.node_name(rival), cause: HoldCause::Silent },
+            ));
+        }
+        let (mut wish, mut cause, nothing) = (survey.goal.clone(), None, Arc::<Cut>::default());
+        let mut lower_to = |cut: Option<&Arc<Cut>>, why| {
+            let cut = cut.unwrap_or(&nothing);
+            if consents && !cut.covers(&wish) {
+                Arc::make_mut(&mut wish).meet(cut);
+                cause.get_or_insert(why);
+            }
+        };
+        if cx.now < self.leases_arrive {
+            lower_to(None, HoldCause::Starting);
+        }
+        lower_to(cx.cuts.published.as_ref().map(|(_, cut)| cut), HoldCause::Behind);
+        let (owner, longest) = cx.floor.windows.longest();
+        if longest.length > survey.retention {
+            lower_to(longest.goal(cx.now), HoldCause::LongerWindow);
+        }
+        let leased = leases.lower(&mut wish).map(|holder| HoldCause::Lease(holder.into()));
+        let cause = leased.or(cause)?;
+        let by = owner.filter(|_| cause == HoldCause::LongerWindow).unwrap_or(cx.me);
+        Some((wish, FloorHold { by: cx.topology.node_name(by), cause }))
+    }
+}

@@ -1,0 +1,364 @@
+//! A node as the home of sessions: it writes their logs, and answers their reads at published cuts.
+
+mod admin;
+mod bereaved;
+mod clock;
+mod gathering;
+mod newcomers;
+mod opening;
+mod read;
+mod referrals;
+mod write;
+
+use std::collections::BTreeMap;
+
+use plait_model::{Container, LaneId, NodeId, Offset, SessionId};
+use plait_protocol::Error;
+use plait_protocol::wire::client::{Basis, Call, Hello, Op, Reply, Request};
+use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::round::Ticket;
+
+use self::admin::errands::Errands;
+use self::admin::proxies::Proxies;
+use self::admin::stocktaking::{self, Stocktaking};
+use self::admin::survey::Surveyor;
+use self::bereaved::Bereaved;
+use self::gathering::Gatherings;
+use self::newcomers::Newcomers;
+use self::opening::Openings;
+use self::read::reading::Reading;
+pub use self::read::reading::cost_of_sending;
+use self::read::reads::Reads;
+pub use self::read::shortcut::{Local, Passed, Shortcut, Taken, Unfinished};
+use self::referrals::Referrals;
+use self::write::writes::Writes;
+use crate::floor::Leases;
+use crate::lane::doubt::{self, Doubts};
+use crate::lane::keeper::Keepers;
+use crate::lane::roundup::Roundup;
+use crate::locks::{Locks, Turn};
+use crate::round::voter::Voter;
+use crate::state::caller::{self, Caller};
+use crate::state::context::Context;
+use crate::state::io::{ConnId, Principal};
+use crate::state::refusal::Refusal;
+
+struct Client {
+    principal: Principal,
+    session: Option<(SessionId, Container)>,
+    /// For its first view.
+    ticket: Option<Ticket>,
+}
+
+pub struct Home {
+    clients: BTreeMap<ConnId, Client>,
+    openings: Openings,
+    newcomers: Newcomers,
+    pub leases: Leases,
+    pub writes: Writes,
+    pub reads: Reads,
+    errands: Errands,
+    gatherings: Gatherings,
+    doubts: Doubts,
+    stocktaking: Stocktaking,
+    pub surveyor: Surveyor,
+    proxies: Proxies,
+    pub locks: Locks,
+    bereaved: Bereaved,
+    referrals: Referrals,
+    /// How many lost ranges the sessions have been told of.
+    losses: usize,
+}
+
+impl Home {
+    pub fn new(cx: &mut Context, keepers: &mut Keepers) -> Self {
+        let (clients, openings, reads, errands, bereaved) = Default::default();
+        Self {
+            clients,
+            openings,
+            newcomers: Newcomers::new(cx),
+            leases: Leases::default(),
+            writes: Writes::new(cx, keepers),
+            reads,
+            errands,
+            gatherings: Gatherings::default(),
+            doubts: Doubts::new(cx),
+            stocktaking: Stocktaking::default(),
+            surveyor: Surveyor::default(),
+            proxies: Proxies::default(),
+            locks: Locks::new(cx),
+            bereaved,
+            referrals: Referrals::default(),
+            losses: cx.topology.lost.len(),
+        }
+    }
+
+    pub fn lanes(&self) -> [LaneId; 2] {
+        self.writes.lanes()
+    }
+
+    pub fn is_congested(&self, conn: ConnId) -> bool {
+        self.writes.is_congested(conn)
+            || self.reads.is_congested(conn)
+            || self.errands.is_congested(conn)
+            || self.gatherings.is_congested(conn)
+            || self.locks.is_congested(conn)
+            || self.bereaved.detains(conn)
+    }
+
+    pub fn container(&self, conn: ConnId) -> Option<&Container> {
+        self.clients.get(&conn)?.session.as_ref().map(|(_, container)| container)
+    }
+
+    pub fn take_over(&mut self, cx: &mut Context, voter: &Voter, read: Unfinished) {
+        let Unfinished { mut reading, mut step, .. } = read;
+        // The shortcut's cut may be below the floor, where no replica answers.
+        if reading.expiry(cx).is_some() {
+            (reading.frame, step) = (None, None);
+        }
+        match step {
+            _ if !self.clients.contains_key(&reading.caller.0) => {}
+            Some(step) => self.reads.run(cx, reading, step),
+            None => self.reads.begin(cx, voter, reading),
+        }
+    }
+
+    pub fn connected(&mut self, conn: ConnId, principal: Principal) {
+        self.clients.insert(conn, Client { principal, session: None, ticket: None });
+    }
+
+    pub fn disconnected(&mut self, conn: ConnId) {
+        self.clients.remove(&conn);
+        self.openings.forget(conn);
+        self.writes.forget(conn);
+        self.locks.forget(conn);
+        self.bereaved.forget(conn);
+        self.leases.orphan(conn);
+        self.cancel(caller::all_on(conn));
+    }
+
+    fn cancel(&mut self, callers: std::ops::RangeInclusive<Caller>) {
+        self.reads.cancel(callers.clone());
+        self.locks.cancel(callers.clone());
+        self.gatherings.cancel(callers.clone());
+        self.proxies.cancel(callers.clone());
+        self.stocktaking.cancel(callers.clone());
+        self.errands.cancel(callers);
+    }
+
+    pub fn request(&mut self, cx: &mut Context, voter: &mut Voter, conn: ConnId, request: Request) {
+        let Some(client) = self.clients.get_mut(&conn) else { return };
+        match (request, &client.session) {
+            (Request::Ping, _) => cx.reply(conn, Reply::Pong),
+            // The guard takes it.
+            (Request::Allowance(_), _) => {}
+            (Request::Hello(Hello { key, container, machine, opening }), None) => {
+                client.session = Some((key.id(), container));
+                client.ticket = opening.then(|| voter.draw_ticket(cx));
+                self.openings.begin(cx, voter, conn, machine, client.ticket);
+            }
+            (Request::Write(op), Some(_)) => self.submit(cx, conn, Turn::Write(op)),
+            (Request::Lease(claim, age), Some(_)) => {
+                self.leases.renew(cx, conn, client.principal.name.clone(), claim, age)
+            }
+            (Request::Shown(shown), Some((session, container))) => {
+                self.writes.open_log(conn, *session, container, &client.principal);
+                self.writes.was_shown(conn, shown)
+            }
+            (Request::Resume, Some(_)) => self.submit(cx, conn, Turn::Resume),
+            (Request::Call { id, basis, call }, Some(_)) => self.call(cx, voter, (conn, id), basis, call),
+            (Request::Cancel(id), Some(_)) => self.cancel((conn, id)..=(conn, id)),
+            _ => cx
+                .reply(conn, Reply::Rejected(Error::Invalid("a connection starts with one greeting".into()))),
+        }
+    }
+
+    /// Refuses the operation when its turn comes.
+    pub fn refuse(&mut self, cx: &mut Context, conn: ConnId, op: Op, refusal: Refusal) {
+        self.submit(cx, conn, Turn::Refuse(op, refusal));
+    }
+
+    fn submit(&mut self, cx: &mut Context, conn: ConnId, turn: Turn) {
+        let Some(Client { principal, session: Some(holder), .. }) = self.clients.get(&conn) else { return };
+        self.writes.open_log(conn, holder.0, &holder.1, principal);
+        let turn = self.bereaved.pass(cx, conn, turn);
+        if let Some(turn) = turn.and_then(|turn| self.locks.pass(cx, conn, holder, turn)) {
+            self.take_turn(cx, conn, turn);
+        }
+    }
+
+    fn take_turn(&mut self, cx: &mut Context, conn: ConnId, turn: Turn) {
+        match turn {
+            Turn::Write(op) => self.writes.write(cx, conn, op),
+            Turn::Refuse(op, refusal) => self.writes.refuse(cx, conn, op, refusal),
+            Turn::Resume => self.writes.resume(conn),
+        }
+    }
+
+    fn call(&mut self, cx: &mut Context, voter: &mut Voter, caller: Caller, basis: Basis, mut call: Call) {
+        if let Err(error) = self.reads.abridger.restore(cx, &mut call) {
+            return match cx.is_caught_up() {
+                true => cx.finish(caller, Err(error)),
+                false => self.errands.refuse_later(cx, caller, error),
+            };
+        }
+        let Some(Client { principal, session: Some((session, container)), ticket }) =
+            self.clients.get_mut(&caller.0)
+        else {
+            return;
+        };
+        let early = if let Call::ReadEarly { early, .. } = &call { Some(early.clone()) } else { None };
+        match call {
+            Call::Read { at, read } | Call::ReadEarly { at, read, .. } => {
+                let ticket = basis.fresh.then(|| *ticket.get_or_insert_with(|| voter.draw_ticket(cx)));
+                let mut reading = Reading::new(caller, container.clone(), basis, ticket, at, read, cx.now);
+                if let Some(early) = early {
+                    cx.lookout.want(cx.now);
+                    reading.make_early(early);
+                }
+                self.reads.begin(cx, voter, reading.into());
+            }
+            Call::Flush { position, losses } => self.errands.flush(cx, caller, basis.marks, position, losses),
+            Call::Gather | Call::GatherUnheld => {
+                let mut roundup = Roundup::new(cx, Some(container.clone()));
+                roundup.awaits_held = matches!(call, Call::Gather);
+                self.gatherings.begin(cx, caller, basis, roundup)
+            }
+            Call::Lock(call) => {
+                self.locks.call(cx, voter, &(*session, container.clone()), caller, basis, call)
+            }
+            Call::Time { .. } if self.writes.is_stuck(cx, caller.0) => {
+                cx.finish(caller, Err(Error::Unavailable("its node's disk is full or stuck".into())))
+            }
+            Call::Time { is_first } => self.openings.ask_time(cx, voter, caller, is_first),
+            Call::Vouch(_) => {
+                doubt::vouch(cx);
+                self.errands.vouch(cx, voter, caller)
+            }
+            Call::VouchFor(site, _) => self.proxies.begin(cx, caller, site),
+            Call::Inventory { site, survey } => self.stocktaking.begin(cx, caller, site, survey),
+            Call::Status => self.errands.status(cx, voter, caller, cx.me.site),
+            Call::StatusOf(site) => self.errands.status(cx, voter, caller, site),
+            Call::Topology => self.errands.topology(cx, voter, caller),
+            // The guard answers these.
+            Call::Policy | Call::Amend(_) | Call::Canvass { .. } | Call::Usage => {}
+            Call::Reconfigure(topology) => self.errands.reconfigure(cx, caller, principal, topology),
+        }
+    }
+
+    /// Tells another node what this one holds.
+    pub fn count(
+        &mut self,
+        cx: &mut Context,
+        keepers: &Keepers,
+        to: NodeId,
+        id: u64,
+        with_cut: bool,
+        survey: Option<(LaneId, Offset)>,
+    ) {
+        if let Some(containers) =
+            survey.map_or(Some(Default::default()), |start| self.surveyor.ask(cx, start))
+        {
+            stocktaking::answer(cx, &self.writes, keepers, to, id, with_cut, containers);
+        }
+    }
+
+    /// Takes the answer to something that this node asked on a session's behalf.
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
+        match message {
+            Message::Answered { id, answers } => self.reads.answered(cx, from, id, answers),
+            Message::Fetched { id, blocks } => self.reads.fetched(cx, from, id, blocks),
+            Message::Flushed(id) => self.errands.flushed(cx, from.site, id),
+            Message::Roundup(answer) => {
+                self.doubts.receive(cx, from, &answer);
+                self.writes.receive(cx, from, &answer);
+                self.proxies.receive(cx, from, &answer);
+                self.stocktaking.receive(from, &answer);
+                self.gatherings.receive(cx, from, &answer);
+                self.locks.rounded_up(cx, from, &answer);
+            }
+            Message::Locks(message) => self.locks.receive(cx, from, message),
+            Message::Status(id, status) => self.errands.got_status(cx, id, &status),
+            Message::Time { id, time } => self.openings.clock.heard(cx, from, id, time),
+            _ => {}
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter, keepers: &mut Keepers) {
+        self.openings.advance(cx, voter);
+        for (conn, turn) in self.locks.advance(cx, voter) {
+            self.take_turn(cx, conn, turn);
+        }
+        self.writes.advance(cx, keepers, voter);
+        self.locks.settle(cx, voter, self.writes.sealed(), |conn| self.writes.appended(conn));
+        for (id, container, at, read) in
+            cx.own_reads.asked.take().into_iter().chain(cx.own_stats.asked.take())
+        {
+            let reading =
+                Reading::new((caller::OWN, id), container, Basis::default(), None, at, read, cx.now);
+            self.reads.begin(cx, voter, reading.into());
+        }
+        self.reads.advance(cx, voter, keepers);
+        self.gatherings.advance(cx, voter);
+        self.doubts.advance(cx, voter);
+        self.errands.advance(cx, voter);
+    }
+
+    fn welcomed(&self) -> impl Iterator<Item = ConnId> {
+        let greeted = self.clients.iter().filter(|(_, client)| client.session.is_some());
+        greeted.map(|(&conn, _)| conn).filter(|&conn| !self.openings.has(conn))
+    }
+
+    /// Must follow each change of the topology at once, so that no session gets an answer by a loss that it has not
+    /// heard of.
+    pub fn tell_of_losses(&mut self, cx: &mut Context) {
+        if std::mem::replace(&mut self.losses, cx.topology.lost.len()) != self.losses {
+            self.welcomed().for_each(|conn| cx.reply(conn, Reply::Lost(cx.topology.lost.clone())));
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, voter: &mut Voter) {
+        for (conn, turns) in self.bereaved.release(cx, voter) {
+            turns.into_iter().for_each(|turn| self.submit(cx, conn, turn));
+        }
+        let reads = self.reads.all().filter_map(|read| Some((read.caller.0, read.floor()?, read.since)));
+        let calls = reads.chain(self.gatherings.waiting()).chain(self.locks.waiting());
+        for conn in self.bereaved.review(cx, voter, calls) {
+            self.disconnected(conn);
+        }
+        self.openings.clock.tick(cx, voter);
+        self.writes.tick(cx, voter);
+        self.locks.tick(cx, voter);
+        self.reads.tick(cx, voter);
+        if let Some((conn, cut)) = self.reads.slow_view(cx)
+            && let Some(client) = self.clients.get(&conn)
+        {
+            self.leases.cover_read(cx, &client.principal.name, cut);
+        }
+        self.errands.tick(cx, voter);
+        let is_vouched = self.proxies.tick(cx, voter);
+        voter.is_vouched |= is_vouched;
+        self.doubts.tick(cx, voter);
+        self.stocktaking.tick(cx);
+        let joined = self.newcomers.arrived(cx);
+        if !joined.is_empty() {
+            self.welcomed().for_each(|conn| cx.reply(conn, Reply::Joined(joined.clone())));
+        }
+        for conn in self.referrals.tick(cx, self.writes.light_writers(cx.now)) {
+            self.disconnected(conn);
+        }
+        let leaving: Vec<_> = if cx.is_draining() && self.errands.is_idle() && self.stocktaking.is_idle() {
+            // A session that is still opening may know no other node yet.
+            self.welcomed().collect()
+        } else if voter.is_stale(cx) && !voter.site_is_waiting(cx) {
+            // The rest of the site frees data without asking this node.
+            self.leases.settled(cx).filter(|conn| self.clients.contains_key(conn)).collect()
+        } else {
+            Vec::new()
+        };
+        for conn in leaving {
+            cx.reply(conn, Reply::Leave);
+            self.disconnected(conn);
+        }
+    }
+}

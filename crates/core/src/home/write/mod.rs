@@ -1,0 +1,9 @@
+//! Sessions' writes, from the checks on each to its place in one of the node's lanes.
+
+mod borrowing;
+mod clearings;
+mod share;
+mod thrift;
+mod uploads;
+mod writer;
+pub mod writes;

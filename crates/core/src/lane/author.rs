@@ -1,0 +1,496 @@
+//! The author of a lane: it multiplexes its writers' logs into batches, one group commit each.
+//!
+//! A write is acknowledged only once the lane itself shows that it may have been. That takes a later sealed batch
+//! if the write borrows, or was made behind one that was still unsealed. If no other comes, that batch is empty.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use plait_model::access::Bearer;
+use plait_model::batch::{Batch, BatchIndex, Chunk, HEADER, Hint, Opener, Part, Record};
+use plait_model::retained::Claim;
+use plait_model::{
+    Container, Deps, LaneId, LogId, Offset, Path, Piece, Position, SessionId, Time, codec, deep, path,
+};
+use plait_protocol::wire::client::{Op, Seq};
+use plait_protocol::{Error, Now};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::state::beat::next_batch;
+use crate::state::context::Context;
+use crate::state::io::ConnId;
+
+/// A batch this large goes out without waiting for the one before.
+const FULL: usize = 1 << 20;
+/// So many paced batches may be unsealed, so that one slow seal does not hold up the next.
+const IN_FLIGHT: usize = 4;
+/// Writers are held off while this much is unsealed.
+const CONGESTED: u64 = 16 << 20;
+/// With what else a batch holds, an operation this large still fits one message.
+const LARGEST_OP: usize = 48 << 20;
+const MOST_EDITS: usize = 16 << 10;
+/// The memory for directories already hinted. Forgetting one only repeats its hint.
+const HINT_MEMORY: usize = 8 << 20;
+/// About the bytes of the entry for a deep directory that a batch does not name.
+const DEEP_HINT: usize = 64;
+
+/// A session's log, as its home node knows it.
+pub struct Log {
+    pub conn: ConnId,
+    pub id: LogId,
+    pub session: SessionId,
+    pub container: Container,
+    pub principal: Arc<Bearer>,
+    /// Until its first chunk, what ties it to the log that it carries on from.
+    pub opening: Option<Deps>,
+    /// The connection has had writes that were taken before some node had caught up with the revocations.
+    pub has_unchecked: bool,
+    /// Its credentials are for some containers only.
+    pub is_limited: bool,
+    /// Its last operation left an atomic change unfinished.
+    pub mid_change: bool,
+    /// Its writer sends each operation as soon as the last is acknowledged, so waiting gathers no more of them.
+    pub eager: bool,
+}
+
+impl Log {
+    pub fn new(
+        conn: ConnId,
+        id: LogId,
+        session: SessionId,
+        container: Container,
+        principal: Arc<Bearer>,
+    ) -> Self {
+        Self {
+            conn,
+            id,
+            session,
+            container,
+            principal,
+            opening: Some(Deps::default()),
+            has_unchecked: false,
+            is_limited: false,
+            mid_change: false,
+            eager: false,
+        }
+    }
+}
+
+pub struct Ack {
+    pub conn: ConnId,
+    pub seq: Seq,
+    pub position: Position,
+    /// A sealed batch must say that the lane was sealed this far.
+    awaits: Offset,
+    /// A later batch must [clear](BatchIndex::cleared) it.
+    borrows: bool,
+    is_eager: bool,
+    pub staged: Vec<(Seq, Piece)>,
+    /// The bar must still allow it.
+    pub claim: Claim,
+}
+
+/// What an operation needs of the floor, and the form of that which goes into its batch.
+#[derive(Default)]
+pub struct Claims {
+    pub exact: Claim,
+    pub stated: Claim,
+}
+
+struct OpenChunk {
+    ack: Ack,
+    session: SessionId,
+    container: Container,
+    principal: Option<Arc<Bearer>>,
+    /// If not, it shows only if its credentials pass the revocations.
+    is_checked: bool,
+    /// See [`BatchIndex::unproven`].
+    is_unproven: bool,
+    time: Time,
+    part: Part,
+    deps: Deps,
+    stated: Claim,
+    /// Each with its place in `Author::changes`.
+    records: Vec<(Path, Time, Range<usize>)>,
+}
+
+struct Unsealed {
+    end: Offset,
+    /// See [`BatchIndex::sealed`].
+    states: Offset,
+    acks: Vec<Ack>,
+}
+
+pub struct Author {
+    pub lane: LaneId,
+    /// Where the open batch starts.
+    end: Offset,
+    sealed: Offset,
+    last_log: LogId,
+    data: Vec<u8>,
+    changes: Vec<u8>,
+    index_bytes: usize,
+    chunks: Vec<OpenChunk>,
+    chunk_of: FxHashMap<LogId, usize>,
+    hints: Vec<(Container, Path, usize)>,
+    /// Container, NUL, directory.
+    hinted: FxHashSet<Box<[u8]>>,
+    hinted_bytes: usize,
+    /// Batches that are finished and wait to be taken by the keeper.
+    finished: Vec<Batch>,
+    unsealed: VecDeque<Unsealed>,
+    /// Those that are sealed, and wait for a batch that says so.
+    waiting: Vec<Ack>,
+    /// How far the last sealed batch says that the lane was sealed.
+    stated: Offset,
+    /// For the open batch.
+    cleared: Vec<(LogId, Offset)>,
+    /// One of `waiting` needs the open batch, even if that stays empty.
+    is_owed: bool,
+    not_before: Now,
+    /// The open batch has an operation of an eager log.
+    is_awaited: bool,
+    last_size: usize,
+    pub last_sealed_at: Now,
+}
+
+fn hint_key(key: &mut Vec<u8>, container: &Container, dir: &[u8]) {
+    key.clear();
+    key.extend([container.as_str().as_bytes(), b"\0", dir].into_iter().flatten());
+}
+
+impl Author {
+    pub fn new(lane: LaneId) -> Self {
+        Self {
+            lane,
+            end: 0,
+            sealed: 0,
+            last_log: 0,
+            data: vec![0; HEADER],
+            changes: Vec::new(),
+            index_bytes: 0,
+            chunks: Vec::new(),
+            chunk_of: FxHashMap::default(),
+            hints: Vec::new(),
+            hinted: FxHashSet::default(),
+            hinted_bytes: 0,
+            finished: Vec::new(),
+            unsealed: VecDeque::new(),
+            waiting: Vec::new(),
+            stated: 0,
+            cleared: Vec::new(),
+            is_owed: false,
+            not_before: Now::ZERO,
+            is_awaited: false,
+            last_size: 0,
+            last_sealed_at: Now::ZERO,
+        }
+    }
+
+    pub fn new_log(&mut self) -> LogId {
+        self.last_log += 1;
+        self.last_log
+    }
+
+    /// An offset that the lane is sealed beyond once all that was appended is sealed.
+    pub fn last_batch(&self) -> Offset {
+        if self.chunks.is_empty() { self.end.saturating_sub(1) } else { self.end }
+    }
+
+    /// Once the lane is sealed this far, so is all that was appended.
+    pub fn appended(&self) -> Offset {
+        self.end + u64::from(!self.chunks.is_empty())
+    }
+
+    pub fn sealed(&self) -> Offset {
+        self.sealed
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.end.saturating_sub(self.sealed) > CONGESTED
+    }
+
+    /// Adds an operation to the open batch, or refuses it and changes nothing.
+    pub fn append(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        mut op: Op,
+        claims: &Claims,
+    ) -> Result<(), Error> {
+        if op.payload.as_ref().is_some_and(|payload| !payload.is_intact()) {
+            return Err(Error::Invalid("the data does not match its checksum".into()));
+        }
+        let container = if op.snapshot { Container::snapshots() } else { log.container.clone() };
+        if op.part > 0 && !log.mid_change {
+            return Err(Error::Invalid("a later part must follow the start of its change".into()));
+        }
+        let session = log.session.wrapping_add(op.part.into());
+        let ends_chunk = |&slot: &usize| {
+            let chunk = &self.chunks[slot];
+            (op.more && !log.mid_change) || chunk.container != container || chunk.session != session
+        };
+        if self.chunk_of.get(&log.id).is_some_and(ends_chunk) {
+            self.finish(cx);
+        }
+        let mut staged = op
+            .payload
+            .as_ref()
+            .map(|payload| payload.stored_at(self.lane, self.end + self.data.len() as u64));
+        if let Some(edit) = op.edits.first_mut()
+            && let Some(piece) = staged.take()
+        {
+            edit.change.pieces_mut().ok_or(Error::Invalid("this change takes no data".into()))?.push(piece);
+        }
+        let mark = self.changes.len();
+        let records = self.encode(&container, &mut op).inspect_err(|_| self.changes.truncate(mark))?;
+        records.iter().for_each(|(path, ..)| self.hint(&container, path));
+        if let Some(payload) = &op.payload {
+            self.data.reserve(self.last_size.saturating_sub(self.data.len()));
+            self.data.extend_from_slice(&payload.stored);
+        }
+        let slot = *self.chunk_of.entry(log.id).or_insert(self.chunks.len());
+        log.has_unchecked |= op.follows_unchecked || !cx.is_caught_up();
+        if slot == self.chunks.len() {
+            // A log that carries on from one that may never show shares its fate, and is listed with it.
+            let is_shown = || log.opening.iter().chain([&op.deps]).all(|deps| cx.cuts.known.satisfies(deps));
+            let is_checked = !log.has_unchecked || log.opening.is_none() || (cx.is_caught_up() && is_shown());
+            let position = Position { lane: self.lane, log: log.id, end: 0 };
+            self.chunks.push(OpenChunk {
+                ack: Ack {
+                    conn: log.conn,
+                    seq: 0,
+                    position,
+                    awaits: 0,
+                    borrows: false,
+                    is_eager: log.eager,
+                    staged: Vec::new(),
+                    claim: Claim::default(),
+                },
+                session,
+                container,
+                principal: log.opening.is_some().then(|| log.principal.clone()),
+                is_checked,
+                is_unproven: false,
+                time: 0,
+                part: Part::Whole,
+                deps: log.opening.take().unwrap_or_default(),
+                stated: Claim::default(),
+                records: Vec::new(),
+            });
+        }
+        let chunk = &mut self.chunks[slot];
+        (chunk.ack.seq, chunk.time) = (op.seq, chunk.time.max(op.time));
+        chunk.ack.staged.extend(staged.map(|piece| (op.seq, piece)));
+        chunk.is_unproven |= log.is_limited && !cx.cuts.known.satisfies(&op.deps);
+        chunk.deps.merge(op.deps);
+        chunk.ack.claim.merge(&claims.exact);
+        chunk.stated.merge(&claims.stated);
+        if chunk.records.is_empty() {
+            chunk.records = records
+        } else {
+            chunk.records.extend(records)
+        }
+        if op.more || log.mid_change {
+            chunk.part = if op.more { Part::More } else { Part::Last };
+        }
+        log.mid_change = op.more;
+        if self.data.len() + self.index_bytes >= FULL {
+            self.finish(cx);
+        }
+        if log.eager {
+            self.is_awaited = true;
+            cx.hurry.for_own_writer(cx.now);
+        }
+        if !self.finished.is_empty() {
+            cx.wake_now();
+        } else if let Some(at) = self.closes_at(cx) {
+            cx.wake_at(at);
+        }
+        Ok(())
+    }
+
+    fn encode(
+        &mut self,
+        container: &Container,
+        op: &mut Op,
+    ) -> Result<Vec<(Path, Time, Range<usize>)>, Error> {
+        let too_large = || Error::Invalid("the operation is too large".into());
+        let whole = op.deps.whole.as_ref().map_or(0, |cut| codec::encode(cut).len());
+        let mut size = 256 + whole + 32 * op.deps.positions.len();
+        if op.edits.len() > MOST_EDITS {
+            return Err(too_large());
+        }
+        let (mut records, mut key) = (Vec::with_capacity(op.edits.len()), Vec::new());
+        let mut last_dir = Path::default();
+        for edit in op.edits.drain(..) {
+            if edit.path.is_root() {
+                return Err(Error::Invalid("the root cannot be written".into()));
+            }
+            if !op.snapshot {
+                edit.change.check().map_err(Error::Invalid)?;
+            }
+            let from = self.changes.len();
+            codec::encode_into(&edit.change, &mut self.changes);
+            size += 32 + edit.path.as_bytes().len() + self.changes.len() - from;
+            // Hints are counted too: those of a long path outweigh it.
+            for dir in deep::named_above(edit.path.as_bytes()) {
+                hint_key(&mut key, container, dir);
+                if last_dir.as_bytes().strip_prefix(dir).is_some_and(|rest| rest.starts_with(b"/"))
+                    || self.hinted.contains(&key[..])
+                {
+                    break;
+                }
+                size += key.len();
+            }
+            if size > LARGEST_OP {
+                return Err(too_large());
+            }
+            last_dir = edit.path.clone();
+            records.push((edit.path, op.time, from..self.changes.len()));
+        }
+        if size > LARGEST_OP {
+            return Err(too_large());
+        }
+        self.index_bytes += size;
+        Ok(records)
+    }
+
+    /// A directory is only ever hinted along with all above it, so the first known one ends the walk.
+    fn hint(&mut self, container: &Container, path: &Path) {
+        let mut key = Vec::new();
+        for dir in deep::named_above(path.as_bytes()) {
+            hint_key(&mut key, container, dir);
+            if self.hinted.contains(&key[..]) {
+                break;
+            }
+            if deep::is_deep(dir) {
+                self.index_bytes +=
+                    DEEP_HINT * path::ancestors(dir).take_while(|dir| deep::is_deep(dir)).count();
+            }
+            self.hinted_bytes += key.len() + 32;
+            self.hinted.insert(key.as_slice().into());
+            self.hints.push((container.clone(), path.clone(), dir.len()));
+        }
+    }
+
+    fn finish(&mut self, cx: &Context) {
+        let deps: Vec<_> = self.chunks.iter_mut().map(|chunk| std::mem::take(&mut chunk.deps)).collect();
+        let chunks = self.chunks.iter().zip(deps).map(|(chunk, deps)| Chunk {
+            log: chunk.ack.position.log,
+            session: chunk.session,
+            container: chunk.container.as_str(),
+            principal: match chunk.principal.as_deref() {
+                None => Opener::Unnamed,
+                Some(bearer) if chunk.is_checked => Opener::Named(&bearer.name),
+                Some(bearer) => Opener::Unchecked(bearer.clone().into()),
+            },
+            time: chunk.time,
+            part: chunk.part,
+            deps,
+            records: (chunk.records.iter())
+                .map(|(path, time, change)| Record {
+                    path: path.as_bytes(),
+                    time: *time,
+                    change: &self.changes[change.clone()],
+                })
+                .collect(),
+        });
+        let hints = self.hints.iter().map(|(container, path, len)| Hint {
+            container: container.as_str(),
+            dir: &path.as_bytes()[..*len],
+        });
+        let borrowers = self.chunks.iter().filter(|chunk| !chunk.stated.is_empty());
+        let mut claims: Vec<_> =
+            borrowers.map(|chunk| (chunk.ack.position.log, chunk.stated.clone())).collect();
+        claims.sort_unstable_by_key(|(log, _)| *log);
+        let unproven = self.chunks.iter().filter(|chunk| chunk.is_unproven);
+        let mut unproven: Vec<_> = unproven.map(|chunk| chunk.ack.position.log).collect();
+        unproven.sort_unstable();
+        let (topology, claims) = (cx.topology.version, Some(claims));
+        let (chunks, hints, sealed) = (chunks.collect(), hints.collect(), Some(self.sealed));
+        let cleared = std::mem::take(&mut self.cleared);
+        let index = BatchIndex { topology, chunks, hints, claims, unproven, sealed, cleared };
+        let batch =
+            Batch::finish(self.lane, self.end, std::mem::replace(&mut self.data, vec![0; HEADER]), &index);
+        self.end = batch.header.end();
+        if !self.chunks.is_empty() {
+            self.last_size = batch.bytes.len().min(FULL) * 5 / 4;
+        }
+        (self.not_before, self.is_awaited, self.is_owed) = (next_batch(cx.now, cx.pace.batch), false, false);
+        let ack = |chunk: OpenChunk| {
+            // Neither a staged block nor the first part of a change is a write yet.
+            let (borrows, writes) = match chunk.part {
+                Part::Whole => (!chunk.stated.is_empty(), !chunk.records.is_empty()),
+                Part::More => (false, false),
+                Part::Last => (true, true),
+            };
+            let awaits = match (borrows, writes) {
+                (true, _) => self.end,
+                (false, true) => batch.header.start,
+                (false, false) => 0,
+            };
+            Ack { position: Position { end: self.end, ..chunk.ack.position }, awaits, borrows, ..chunk.ack }
+        };
+        let acks = self.chunks.drain(..).map(ack).collect();
+        self.unsealed.push_back(Unsealed { end: self.end, states: self.sealed, acks });
+        self.finished.push(batch);
+        self.chunk_of.clear();
+        self.changes.clear();
+        self.changes.shrink_to(FULL);
+        self.hints.clear();
+        self.index_bytes = 0;
+        if self.hinted_bytes > HINT_MEMORY {
+            self.hinted.clear();
+            self.hinted_bytes = 0;
+        }
+    }
+
+    /// When the open batch closes; `None` if it waits for a seal. Without a pace, that wait is what fills it.
+    fn closes_at(&self, cx: &Context) -> Option<Now> {
+        match self.unsealed.len() {
+            _ if self.chunks.is_empty() && !self.is_owed => None,
+            0 if self.is_awaited => Some(cx.now),
+            0 => Some(self.not_before),
+            unsealed => (unsealed < IN_FLIGHT && cx.pace.batch.as_millis() > 0).then_some(self.not_before),
+        }
+    }
+
+    /// The batches to seal next.
+    pub fn take_batches(&mut self, cx: &mut Context) -> Vec<Batch> {
+        match self.closes_at(cx) {
+            Some(at) if at <= cx.now => self.finish(cx),
+            Some(at) => cx.wake_at(at),
+            None => {}
+        }
+        std::mem::take(&mut self.finished)
+    }
+
+    /// The acknowledgements that are due now that the lane is sealed to `sealed`. Each that has just been sealed is
+    /// dropped unless it `may_go`.
+    pub fn take_acks(&mut self, now: Now, sealed: Offset, mut may_go: impl FnMut(&Ack) -> bool) -> Vec<Ack> {
+        if sealed <= self.sealed {
+            return Vec::new();
+        }
+        (self.sealed, self.last_sealed_at) = (sealed, now);
+        let promised = self.unsealed.back().map_or(self.stated, |last| last.states);
+        while let Some(batch) = self.unsealed.pop_front_if(|batch| batch.end <= sealed) {
+            self.stated = batch.states;
+            // Also for one that is dropped, so that the lane shows that no batch clears it.
+            self.is_owed |= batch.acks.iter().any(|ack| ack.borrows);
+            for ack in batch.acks.into_iter().filter(&mut may_go) {
+                self.cleared.extend(ack.borrows.then_some((ack.position.log, ack.position.end)));
+                self.is_owed |= ack.awaits > promised;
+                self.is_awaited |= ack.awaits > promised && ack.is_eager;
+                self.waiting.push(ack);
+            }
+        }
+        let mut blocked = FxHashSet::default();
+        let is_due = |ack: &mut Ack| {
+            blocked.extend((ack.awaits > self.stated).then_some(ack.conn));
+            !blocked.contains(&ack.conn)
+        };
+        self.waiting.extract_if(.., is_due).collect()
+    }
+}

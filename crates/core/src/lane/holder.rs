@@ -1,0 +1,171 @@
+//! What any node does with the ranges on its disk: take second copies, and serve blocks and index records.
+//! A holder that lacks something says that it does not know, never that it is absent.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use plait_model::batch::{Batch, Outline};
+use plait_model::disk::{Job, JobId};
+use plait_model::{Block, Cut, LaneId, NodeId, Offset, ShardId, entry};
+use plait_protocol::wire::peer::{Channel, Feed, Message, RequestId, Run, range_of};
+use plait_protocol::{Now, ms};
+use rustc_hash::FxHashMap;
+
+use super::tracker::needs_of;
+use crate::ship::room;
+use crate::state::context::Context;
+
+/// Copies are ignored while the disk is this far behind, and their keepers find other partners.
+const MOST_BACKLOG: u64 = 256 << 20;
+/// Index bytes in one answer to a scan.
+const SCAN_BYTES: usize = 256 << 10;
+/// A larger answer to another site waits for the link's ration.
+const SMALL_SCAN: usize = 32 << 10;
+/// A lane is advertised as growing for this long after it did.
+const GROWING_FOR: std::time::Duration = ms(10_000);
+
+struct Scanning {
+    asker: NodeId,
+    lane: LaneId,
+    from: Offset,
+    shard: Option<ShardId>,
+}
+
+/// A second copy that is on its way to the disk.
+struct Copying {
+    keeper: NodeId,
+    lane: LaneId,
+    range: Range<Offset>,
+    /// For an author that might otherwise acknowledge what it does not allow.
+    bar: Option<Arc<Cut>>,
+    restarts: u32,
+}
+
+#[derive(Default)]
+pub struct Holder {
+    copies: Vec<Copying>,
+    grown: BTreeMap<LaneId, Now>,
+    fetches: FxHashMap<JobId, (NodeId, RequestId)>,
+    scans: FxHashMap<JobId, Scanning>,
+}
+
+impl Holder {
+    pub fn note_growth(&mut self, now: Now, lane: LaneId) {
+        self.grown.insert(lane, now);
+    }
+
+    pub fn growing(&mut self, now: Now) -> impl Iterator<Item = LaneId> {
+        self.grown.retain(|_, at| now < *at + GROWING_FOR);
+        self.grown.keys().copied()
+    }
+
+    pub fn copy(
+        &mut self,
+        cx: &mut Context,
+        (keeper, bar_checksum, restarts): (NodeId, u32, u32),
+        run: &Run,
+    ) {
+        let batches = run.verify();
+        if cx.disk.backlog() < MOST_BACKLOG
+            && let Some(batches) = room::fitted(cx, &batches)
+        {
+            self.note_growth(cx.now, run.lane);
+            let has_claims = |batch: &Batch| {
+                batch.outline().decode().is_ok_and(|index| index.claims.is_some_and(|it| !it.is_empty()))
+            };
+            let is_news = keeper == run.lane.author() && bar_checksum != cx.floor.bar_checksum;
+            let bar = (is_news && batches.iter().any(has_claims)).then(|| cx.floor.pledge.bar.clone());
+            self.copies.push(Copying { keeper, lane: run.lane, range: range_of(&batches), bar, restarts });
+            cx.store(&batches);
+            self.confirm_copies(cx);
+        }
+    }
+
+    pub fn confirm_copies(&mut self, cx: &mut Context) {
+        self.copies.retain(|Copying { keeper, lane, range, bar, restarts }| {
+            let synced = cx.disk.holds(*lane, range);
+            if synced {
+                cx.send(
+                    *keeper,
+                    Message::Copied {
+                        lane: *lane,
+                        range: range.clone(),
+                        bar: bar.clone(),
+                        restarts: *restarts,
+                    },
+                );
+            }
+            !synced
+        });
+    }
+
+    pub fn no_room(&mut self, lane: LaneId) {
+        self.copies.retain(|copy| copy.lane != lane);
+    }
+
+    pub fn fetch(&mut self, cx: &mut Context, asker: NodeId, request: RequestId, blocks: &[Block]) {
+        let id = cx.next_id();
+        self.fetches.insert(id, (asker, request));
+        let blocks = blocks.iter().map(|block| (block.lane, block.range()));
+        cx.submit(Job::ReadBlocks { id, blocks: blocks.collect() });
+    }
+
+    pub fn blocks_read(&mut self, cx: &mut Context, job: JobId, blocks: Vec<Option<Bytes>>) {
+        if let Some((asker, id)) = self.fetches.remove(&job) {
+            let message = Message::Fetched { id, blocks };
+            let channel = match message.weight() {
+                // A reader is waiting, so it passes the backlog.
+                _ if asker.site != cx.me.site => Channel::Urgent,
+                weight if weight > 128 << 10 => Channel::Bulk,
+                _ => Channel::Control,
+            };
+            cx.send_on(asker, channel, message);
+        }
+    }
+
+    pub fn scan(
+        &mut self,
+        cx: &mut Context,
+        asker: NodeId,
+        lane: LaneId,
+        range: Range<Offset>,
+        shard: Option<ShardId>,
+    ) {
+        let id = cx.next_id();
+        self.scans.insert(id, Scanning { asker, lane, from: range.start, shard });
+        match range.start..range.end.min(cx.disk.run_from(lane, range.start)) {
+            range if range.is_empty() => self.outlines_read(cx, id, &[]),
+            range => cx.submit(Job::ReadOutlines { id, lane, range, budget: SCAN_BYTES }),
+        }
+    }
+
+    pub fn outlines_read(&mut self, cx: &mut Context, job: JobId, outlines: &[Outline]) {
+        let Some(Scanning { asker, lane, from, shard }) = self.scans.remove(&job) else { return };
+        let (mut range, mut entries, mut needs, mut cleared, mut sealed, nothing) =
+            (from..from, Vec::new(), Vec::new(), Vec::new(), None, Cut::default());
+        for (header, index) in
+            outlines.iter().map_while(|outline| Some((outline.header, outline.decode().ok()?)))
+        {
+            range.end = header.end();
+            let Some(shard) = shard else {
+                needs.extend(needs_of(&index, (lane, header.start..range.end), &nothing));
+                cleared.extend(index.cleared);
+                let stated = index.sealed.unwrap_or(0);
+                sealed.get_or_insert(stated..stated).end = stated;
+                continue;
+            };
+            let owned = |entry: &entry::Entry<'_>| ShardId::owning(entry.hash(), shard.of) == shard;
+            entry::of_batch(&index, range.end)
+                .filter(owned)
+                .for_each(|entry| entry.encode_into(&mut entries));
+        }
+        let answer = match shard {
+            Some(shard) => Message::ScannedEntries(Feed { shard, lane, range, entries: entries.into() }),
+            None => Message::ScannedNeeds { lane, range, needs, cleared, sealed: sealed.unwrap_or_default() },
+        };
+        let is_rationed = asker.site != cx.me.site && answer.weight() > SMALL_SCAN;
+        cx.send_on(asker, if is_rationed { Channel::Urgent } else { Channel::Control }, answer);
+    }
+}

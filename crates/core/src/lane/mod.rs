@@ -1,0 +1,12 @@
+//! The life of a lane: its author fills batches, keepers seal them at each site, and holders serve them.
+
+pub mod author;
+mod borrowed;
+pub mod doubt;
+pub mod holder;
+pub mod keeper;
+pub mod roundup;
+mod sealer;
+mod stretches;
+pub mod tails;
+mod tracker;

@@ -1,0 +1,220 @@
+//! Seals batches: gets each synced on this machine and on a partner's, in order.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use plait_model::batch::Batch;
+use plait_model::{LaneId, NodeId, Offset};
+use plait_protocol::wire::peer::{Channel, Message, Run, range_of};
+use plait_protocol::wire::round::{Duty, Standing};
+use plait_protocol::{Now, ms};
+
+use crate::ship::room;
+use crate::state::context::Context;
+use crate::state::ledger::SLOW_AFTER;
+use crate::state::pace::{Every, backoff};
+
+/// How much longer than this node's own disk a partner may take, beyond a multiple of it.
+const PARTNER_SLACK: Duration = ms(120);
+/// The most that the multiple comes to: a disk that was full or stuck says nothing about the partner's.
+const MOST_ALLOWANCE: Duration = ms(1500);
+/// How long a lane stays with a stand-in before it tries the best partner again.
+const RETURN_AFTER: Duration = ms(10_000);
+const PROMPTLY: Duration = ms(1000);
+/// A copy of this size delays nothing on the prompt channel, whatever its lane.
+const SMALL: u64 = 64 << 10;
+
+struct Span {
+    batches: Vec<Batch>,
+    range: Range<Offset>,
+    begun: Now,
+    synced_here: Option<Now>,
+    copied: bool,
+    /// The partner's disk had no trouble with it.
+    copied_promptly: bool,
+}
+
+pub struct Sealer {
+    lane: LaneId,
+    /// All before this has been synced on two machines of the site.
+    pub sealed: Offset,
+    spans: VecDeque<Span>,
+    partner: Option<NodeId>,
+    chosen_at: Now,
+    /// Where the cutter had last moved the second copy.
+    taker: Option<NodeId>,
+    /// Partners that stalled since the last seal.
+    stalled: Vec<NodeId>,
+    stalls: u32,
+    rewrite: Every,
+    /// The directory's count, when the copies of `spans` were asked for.
+    restarts: u32,
+}
+
+impl Sealer {
+    pub fn new(lane: LaneId) -> Self {
+        let (spans, partner, taker, stalled, rewrite) = Default::default();
+        Self {
+            lane,
+            sealed: 0,
+            spans,
+            partner,
+            chosen_at: Now::ZERO,
+            taker,
+            stalled,
+            stalls: 0,
+            rewrite,
+            restarts: 0,
+        }
+    }
+
+    /// Where the next batch starts.
+    pub fn end(&self) -> Offset {
+        self.spans.back().map_or(self.sealed, |span| span.range.end)
+    }
+
+    /// `batches` start at [`Self::end`].
+    pub fn push(&mut self, cx: &mut Context, batches: Vec<Batch>) {
+        self.copy_again_after_restarts(cx);
+        let span = Span {
+            range: range_of(&batches),
+            batches,
+            begun: cx.now,
+            synced_here: None,
+            copied: self.is_alone(cx),
+            copied_promptly: false,
+        };
+        let taker = cx.directory.taker(Duty { author: self.lane.author(), second: true });
+        let moved = std::mem::replace(&mut self.taker, taker) != taker;
+        let returns = self.spans.is_empty() && cx.now > self.chosen_at + RETURN_AFTER;
+        if self.partner.is_none() || moved || returns {
+            self.choose_partner(cx);
+        }
+        self.copy(cx, &span);
+        room::store(cx, &span.batches);
+        self.spans.push_back(span);
+        cx.wake_now();
+    }
+
+    fn is_alone(&self, cx: &Context) -> bool {
+        self.lane.author().site != cx.me.site && cx.site().remote_copies == 1
+    }
+
+    /// A partner that has restarted may have lost what it confirmed while this node's disk was still syncing.
+    fn copy_again_after_restarts(&mut self, cx: &mut Context) {
+        if std::mem::replace(&mut self.restarts, cx.directory.restarts) != self.restarts && !self.is_alone(cx)
+        {
+            self.spans.iter_mut().for_each(|span| span.copied = false);
+            self.spans.iter().for_each(|span| self.copy(cx, span));
+        }
+    }
+
+    fn copy(&self, cx: &mut Context, span: &Span) {
+        if let Some(partner) = self.partner.filter(|_| !span.copied) {
+            let (is_own, is_small) =
+                (self.lane.author() == cx.me, span.range.end - span.range.start <= SMALL);
+            let hurried = is_own && is_small && cx.hurry.is_own(cx.now);
+            let channel =
+                if hurried || (is_own && !self.lane.is_bulk()) { Channel::Prompt } else { Channel::Bulk };
+            cx.send_on(
+                partner,
+                channel,
+                Message::Copy {
+                    run: Run::of(&span.batches),
+                    hurried,
+                    bar_checksum: cx.floor.bar_checksum,
+                    restarts: cx.directory.restarts,
+                },
+            );
+        }
+    }
+
+    fn choose_partner(&mut self, cx: &Context) {
+        let partners = cx.partners(self.lane);
+        let untried = partners.iter().find(|partner| !self.stalled.contains(partner));
+        if untried.is_none() {
+            self.stalled.clear();
+        }
+        (self.partner, self.chosen_at) = (untried.or(partners.first()).copied(), cx.now);
+    }
+
+    pub fn copied(&mut self, cx: &mut Context, by: NodeId, range: &Range<Offset>) {
+        if by.site == cx.me.site && cx.machine(by) != cx.machine(cx.me) {
+            let within = |span: &&mut Span| range.start <= span.range.start && span.range.end <= range.end;
+            for span in self.spans.iter_mut().filter(within) {
+                span.copied = true;
+                span.copied_promptly |= cx.now < span.begun + PROMPTLY;
+            }
+            cx.wake_now();
+        }
+    }
+
+    /// The batches that have become sealed.
+    pub fn take_sealed(&mut self, cx: &mut Context) -> Vec<Batch> {
+        self.copy_again_after_restarts(cx);
+        for span in self.spans.iter_mut().filter(|span| span.synced_here.is_none()) {
+            span.synced_here = cx.disk.holds(self.lane, &span.range).then_some(cx.now);
+        }
+        let mut sealed = Vec::new();
+        while !cx.is_closed()
+            && let Some(span) = self.spans.pop_front_if(|span| span.copied && span.synced_here.is_some())
+        {
+            assert!(span.range.start <= self.sealed, "a lane is sealed without a gap");
+            let syncing = span.synced_here.map(|at| at - span.begun);
+            cx.stages.sealed(self.lane.author() == cx.me, syncing, cx.now - span.begun);
+            sealed.extend(span.batches.into_iter().filter(|batch| batch.header.start >= self.sealed));
+            self.sealed = span.range.end;
+            self.stalled.clear();
+            self.stalls = self.stalls.saturating_sub(1);
+        }
+        sealed
+    }
+
+    /// Another keeper has sealed the lane to `offset`, or an operator has given up on what lies before.
+    pub fn skip_to(&mut self, offset: Offset) {
+        self.sealed = offset;
+        self.spans.retain(|span| span.range.end > offset);
+    }
+
+    /// Whether the lane waits for this node's disk alone, and the partner's was prompt.
+    pub fn is_outrun(&self) -> bool {
+        self.spans.front().is_some_and(|span| span.copied_promptly && span.synced_here.is_none())
+    }
+
+    /// Whether the fault may lie on the way from this node: its partner is fit, or it hears only its own machine.
+    fn another_may_do_better(&self, cx: &Context) -> bool {
+        let is_fit = |node| cx.directory.is_up(node) && cx.directory.standing(node) == Standing::Fit;
+        self.partner.is_some_and(is_fit)
+            || (!cx.partners(self.lane).into_iter().any(|node| cx.directory.is_up(node))
+                && cx.ring(0).any(|(node, _)| node != cx.me && is_fit(node)))
+    }
+
+    /// Moves on from a partner that stalls, and writes again what found no room.
+    pub fn tick(&mut self, cx: &mut Context) {
+        if !self.spans.is_empty() && self.rewrite.due(cx.now, ms(200)) {
+            self.spans
+                .iter()
+                .filter(|span| span.synced_here.is_none())
+                .for_each(|span| room::store(cx, &span.batches));
+        }
+        let Some(span) = self.spans.iter().find(|span| !span.copied) else { return };
+        let Some(synced) = span.synced_here else { return };
+        if cx.now > synced + SLOW_AFTER && self.lane.author() != cx.me && self.another_may_do_better(cx) {
+            cx.disk.note_stall(cx.now);
+        }
+        let patience = match self.partner {
+            Some(partner) if cx.directory.is_up(partner) => {
+                backoff(PARTNER_SLACK, self.stalls / 2) + MOST_ALLOWANCE.min((synced - span.begun) * 3)
+            }
+            _ => backoff(PARTNER_SLACK, self.stalls / 2) / 2,
+        };
+        if cx.now > synced.max(self.chosen_at) + patience {
+            self.stalled.extend(self.partner);
+            self.stalls = (self.stalls + 1).min(7);
+            self.choose_partner(cx);
+            tracing::debug!(lane = %self.lane, partner = ?self.partner, "changed partner");
+            self.spans.iter().for_each(|span| self.copy(cx, span));
+        }
+    }
+}

@@ -1,0 +1,368 @@
+//! Tracks what the sealed chunks of one lane still need before a cut may take them.
+//!
+//! For every chunk below `upto` that the node's cut lacks, either a need covers it or that cut satisfies
+//! all its dependencies. Memory is bounded: past a limit a log's needs become one unknown stretch, which
+//! is read again from a holder when the log gets there.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use plait_model::access::Policy;
+use plait_model::batch::{BatchIndex, Opener, Part};
+use plait_model::{Container, Cut, Deps, LaneCut, LaneId, LogId, Offset, Position, Time};
+use plait_protocol::wire::round::{Need, NeedKind, Offer};
+use plait_protocol::wire::roundup::Exempt;
+
+use super::borrowed::borrowed_by;
+use super::stretches::Stretches;
+
+const MOST_PER_LOG: usize = 128;
+/// After this many offers without progress, only a log's first need is offered.
+const STUCK_AFTER: u32 = 8;
+/// A need with more dependencies is not sent in every round: it waits here until a cut satisfies them.
+const MOST_OFFERED: usize = 4096;
+/// So many of the lanes that a log waits for are followed beyond its first need.
+const MOST_FURTHER: usize = 8;
+/// After this many, a brief offer leaves the log out.
+const LEFT_OUT_AFTER: u32 = 2;
+/// A brief offer looks at so many of the resting logs, in turn.
+const LOOKED_AT: usize = 4096;
+
+/// The needs of a batch's chunks that `cut` does not satisfy.
+pub fn needs_of(
+    index: &BatchIndex<'_>,
+    (lane, range): (LaneId, Range<Offset>),
+    cut: &Cut,
+) -> impl Iterator<Item = (LogId, Need)> {
+    index.chunks.iter().filter_map(move |chunk| {
+        let unchecked = match &chunk.principal {
+            Opener::Unchecked(bearer) => Some(bearer.clone()),
+            Opener::Unnamed | Opener::Named(_) => None,
+        };
+        let borrowed = borrowed_by(index, chunk, (lane, range.start));
+        let kind = match chunk.part {
+            Part::Whole if cut.satisfies(&chunk.deps) && unchecked.is_none() && borrowed.is_none() => {
+                return None;
+            }
+            Part::Whole => NeedKind::Plain,
+            Part::More => NeedKind::Unfinished,
+            Part::Last => NeedKind::Finished,
+        };
+        let container = if chunk.container == Container::snapshots().as_str() {
+            // A snapshot's record is in the folder that is named after its container.
+            chunk.records.first().and_then(|record| record.path.split(|&byte| byte == b'/').next())
+        } else {
+            Some(chunk.container.as_bytes())
+        };
+        let container = container.and_then(|name| str::from_utf8(name).ok()?.try_into().ok());
+        let (from, end, deps) = (range.start, range.end, chunk.deps.clone());
+        let is_unproven = index.unproven.binary_search(&chunk.log).is_ok();
+        Some((
+            chunk.log,
+            Need {
+                from,
+                end,
+                deps,
+                kind,
+                unchecked,
+                borrowed,
+                container,
+                is_unproven,
+                session: chunk.session as u16,
+            },
+        ))
+    })
+}
+
+fn unknown(range: Range<Offset>) -> Need {
+    Need {
+        from: range.start,
+        end: range.end,
+        deps: Deps::default(),
+        kind: NeedKind::Unknown,
+        unchecked: None,
+        borrowed: None,
+        container: None,
+        is_unproven: false,
+        session: 0,
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    needs: VecDeque<Need>,
+    offers_without_progress: u32,
+    /// How far batches have cleared the log.
+    cleared: Offset,
+    /// For each lane, the furthest position that a need has named, even one that is no longer held here.
+    furthest: BTreeMap<LaneId, Position>,
+}
+
+impl Queue {
+    fn push(&mut self, need: Need) {
+        for &position in &need.deps.positions {
+            let furthest = self.furthest.entry(position.lane).or_insert(position);
+            *furthest = std::cmp::max_by_key(*furthest, position, |it| it.end);
+        }
+        let crowded = self.needs.len() >= MOST_PER_LOG;
+        match self.needs.back_mut() {
+            Some(last) if last.kind == NeedKind::Unfinished && need.kind != NeedKind::Unknown => {
+                (last.end, last.kind) = (need.end, need.kind);
+                last.deps.merge(need.deps);
+                last.is_unproven |= need.is_unproven;
+                need.borrowed.inspect(|it| last.borrowed.get_or_insert_default().merge(it));
+            }
+            Some(last) if crowded && last.kind == NeedKind::Unknown => last.end = need.end,
+            _ if crowded => self.needs.push_back(unknown(need.from..need.end)),
+            _ => self.needs.push_back(need),
+        }
+    }
+
+    /// Whether the need borrows, and is known not to be cleared. An unknown stretch may hold the batch that does that.
+    fn is_uncleared(&self, need: &Need) -> bool {
+        need.borrowed.as_ref().is_some_and(|it| it.is_uncleared)
+            && self.cleared < need.end
+            && self
+                .needs
+                .iter()
+                .rev()
+                .take_while(|it| it.end > need.end)
+                .all(|it| it.kind != NeedKind::Unknown)
+    }
+
+    fn offered(&self, need: &Need, read: &Stretches) -> Need {
+        let mut offered = need.clone();
+        if let Some(borrowed) = &mut offered.borrowed {
+            let awaits_clearing = borrowed.is_uncleared && self.cleared < need.end;
+            borrowed.is_uncleared = self.is_uncleared(need);
+            borrowed.is_undecided = awaits_clearing && !borrowed.is_uncleared;
+            borrowed.may_clear_at = read.may_clear_at(need.end).filter(|_| awaits_clearing);
+        }
+        offered
+    }
+
+    /// How far later needs go into the lanes that the first waits for.
+    fn further(&self) -> impl Iterator<Item = Position> {
+        let first = self.needs.front().into_iter().flat_map(|need| &need.deps.positions).take(MOST_FURTHER);
+        first.filter_map(|it| self.furthest.get(&it.lane).copied().filter(|furthest| furthest.end > it.end))
+    }
+
+    fn is_stuck(&self) -> bool {
+        self.offers_without_progress > STUCK_AFTER
+    }
+
+    /// Whether it stands still, and all of its needs lie within `upto`. Then a cut that goes so far either holds it
+    /// back, or has them all.
+    fn may_be_left_out(&self, upto: Offset) -> bool {
+        let waits = |first: &Need| {
+            first.kind == NeedKind::Unknown || (first.kind == NeedKind::Plain && !first.deps.is_empty())
+        };
+        self.offers_without_progress > LEFT_OUT_AFTER
+            && self.needs.front().is_some_and(waits)
+            && self.needs.iter().all(|need| need.end <= upto)
+    }
+
+    /// Drops what `cut` satisfies. A log that is stuck pays only for its first need.
+    fn prune(&mut self, cut: &Cut, reach: Offset) {
+        let is_open = |need: &mut Need| {
+            need.deps.prune(cut);
+            if need.kind == NeedKind::Unknown {
+                need.from = need.from.max(reach);
+            }
+            let is_bare = need.deps.is_empty() && need.unchecked.is_none() && need.borrowed.is_none();
+            need.end > reach && !(need.kind == NeedKind::Plain && is_bare)
+        };
+        let first = self.needs.front().map(|need| need.from);
+        while self.needs.pop_front_if(|need| !is_open(need)).is_some() {}
+        let stood = first == self.needs.front().map(|need| need.from);
+        self.offers_without_progress = if stood { self.offers_without_progress.saturating_add(1) } else { 0 };
+        if !self.is_stuck() {
+            self.needs.retain_mut(is_open);
+        }
+    }
+
+    /// The unknown stretch that the log will reach soon.
+    fn next_unknown(&self) -> Option<Range<Offset>> {
+        let mut near = self.needs.iter().take(MOST_PER_LOG / 2);
+        near.find(|need| need.kind == NeedKind::Unknown).map(|need| need.from..need.end)
+    }
+}
+
+pub struct Tracker {
+    lane: LaneId,
+    upto: Offset,
+    time: Time,
+    logs: BTreeMap<LogId, Queue>,
+    /// The logs that brief offers leave out, and the next of them to look at.
+    resting: BTreeMap<LogId, Queue>,
+    turn: LogId,
+    pub read: Stretches,
+}
+
+impl Tracker {
+    pub fn new(lane: LaneId) -> Self {
+        let (logs, resting, read) = Default::default();
+        Self { lane, upto: 0, time: 0, logs, resting, turn: 0, read }
+    }
+
+    /// Wakes the log if it rests.
+    fn queue(&mut self, log: LogId) -> &mut Queue {
+        self.logs.entry(log).or_insert_with(|| self.resting.remove(&log).unwrap_or_default())
+    }
+
+    /// Takes in the next sealed batch.
+    pub fn record(&mut self, index: &BatchIndex<'_>, range: Range<Offset>, cut: &Cut) {
+        self.upto = range.end;
+        let sealed = index.sealed.unwrap_or(0);
+        self.read.add(range.clone(), sealed..sealed);
+        self.time = index.chunks.iter().fold(self.time, |time, chunk| time.max(chunk.time));
+        needs_of(index, (self.lane, range), cut).for_each(|(log, need)| self.queue(log).push(need));
+        self.clear(&index.cleared);
+    }
+
+    pub fn clear(&mut self, cleared: &[(LogId, Offset)]) {
+        for &(log, end) in cleared {
+            if let Some(queue) = self.logs.get_mut(&log).or(self.resting.get_mut(&log)) {
+                queue.cleared = queue.cleared.max(end);
+            }
+        }
+    }
+
+    /// Passes over batches that are lost, or that `cut` has but for the logs that it holds back.
+    pub fn skip_to(&mut self, offset: Offset, cut: &Cut) {
+        for (&log, &reach) in cut.lanes.get(&self.lane).iter().flat_map(|lane| &lane.held) {
+            if reach < offset {
+                let skipped = unknown(reach.max(self.upto)..offset);
+                self.queue(log).push(skipped);
+            }
+        }
+        self.upto = offset;
+    }
+
+    /// Has the needs read again of each log that has one in `lost`. They may come from records that no longer count.
+    pub fn forget(&mut self, lost: &Range<Offset>) {
+        self.logs.append(&mut self.resting);
+        for Queue { needs, furthest, .. } in self.logs.values_mut() {
+            if needs.iter().any(|need| need.from < lost.end && lost.start < need.end) {
+                *needs = [unknown(needs[0].from..self.upto)].into();
+                furthest.clear();
+            }
+        }
+    }
+
+    /// The lowest range whose needs should be read again.
+    pub fn wanted_scan(&self) -> Option<Range<Offset>> {
+        let unknown = self.logs.values().filter_map(Queue::next_unknown);
+        unknown.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+    }
+
+    /// Fills in the unknown stretches that begin within `range`, given all needs there.
+    pub fn scanned(&mut self, range: Range<Offset>, found: Vec<(LogId, Need)>) {
+        let mut by_log = BTreeMap::<LogId, Vec<Need>>::new();
+        found.into_iter().for_each(|(log, need)| by_log.entry(log).or_default().push(need));
+        for (log, queue) in &mut self.logs {
+            let Some(gap) = queue.next_unknown().filter(|gap| range.contains(&gap.start)) else { continue };
+            for need in std::mem::take(&mut queue.needs) {
+                if need != unknown(gap.clone()) {
+                    queue.push(need);
+                    continue;
+                }
+                let found = by_log.remove(log).into_iter().flatten();
+                found.filter(|need| gap.contains(&need.from)).for_each(|need| queue.push(need));
+                if range.end < gap.end {
+                    queue.push(unknown(range.end..gap.end));
+                }
+            }
+        }
+    }
+
+    /// The waiting logs that belong to other containers, or end in a change that nobody was told is saved.
+    pub fn exempt(
+        &self,
+        container: Option<&Container>,
+        policy: &Policy,
+        bar: &Cut,
+    ) -> impl Iterator<Item = Exempt> {
+        self.logs.iter().chain(&self.resting).filter_map(move |(&log, queue)| {
+            let is_foreign = queue
+                .needs
+                .iter()
+                .any(|need| need.container.as_ref().zip(container).is_some_and(|(it, ours)| it != ours));
+            let mut unchecked = queue.needs.iter().filter_map(|need| {
+                Some((need.unchecked.as_ref()?, Position { lane: self.lane, log, end: need.end }))
+            });
+            let is_withheld = unchecked.clone().any(|(bearer, write)| policy.withholds(bearer, write));
+            let never_shows = unchecked.any(|(bearer, write)| policy.withholds_for_good(bearer, write));
+            let unfinished = queue.needs.back().filter(|need| need.kind == NeedKind::Unfinished);
+            let is_overtaken = |need: &&Need| {
+                need.borrowed.as_ref().is_some_and(|it| it.is_passed_by(bar)) && queue.is_uncleared(need)
+            };
+            let unsaved = queue.needs.iter().find(is_overtaken).or(unfinished);
+            let from = if is_foreign || is_withheld { 0 } else { unsaved?.from };
+            let is_provisional = is_withheld && !never_shows && !is_foreign;
+            Some(Exempt { lane: self.lane, log, from, upto: self.upto, is_provisional })
+        })
+    }
+
+    /// What the lane has beyond `cut`, which the cutter must join before it uses the offer.
+    pub fn offer(&mut self, cut: &Cut, is_brief: bool) -> Option<Offer> {
+        self.read.forget_below(cut.lanes.get(&self.lane).map_or(0, LaneCut::lowest));
+        if is_brief {
+            self.wake_some(cut)
+        } else {
+            self.logs.append(&mut self.resting)
+        }
+        let mut only = is_brief.then(Vec::new);
+        let needs = self.open_needs(cut, &mut only);
+        let thorough = self.logs.iter().filter(|_| !is_brief);
+        let furthest = thorough.flat_map(|(&log, queue)| queue.further().map(move |it| (log, it))).collect();
+        let is_beyond =
+            |lane: &LaneCut| self.upto > lane.upto || lane.held.values().any(|&at| self.upto > at);
+        let Self { lane, upto, time, .. } = *self;
+        cut.lanes.get(&lane).map_or(upto > 0, is_beyond).then_some(Offer {
+            lane,
+            upto,
+            time,
+            needs,
+            only,
+            furthest,
+        })
+    }
+
+    fn wake_some(&mut self, cut: &Cut) {
+        let mut turns = self.resting.range(self.turn..);
+        let is_free = |(_, queue): &(_, &Queue)| queue.needs.front().is_none_or(|it| cut.satisfies(&it.deps));
+        let free: Vec<_> = turns.by_ref().take(LOOKED_AT).filter(is_free).map(|(&log, _)| log).collect();
+        self.turn = turns.next().map_or(0, |(&log, _)| log);
+        free.into_iter().for_each(|log| _ = self.queue(log));
+    }
+
+    /// A brief offer notes the `only` logs that it speaks for.
+    fn open_needs(&mut self, cut: &Cut, only: &mut Option<Vec<LogId>>) -> Vec<(LogId, Need)> {
+        let (mut needs, upto) = (Vec::new(), cut.upto(self.lane));
+        self.logs.retain(|&log, queue| {
+            let reach = cut.reach(self.lane, log);
+            queue.prune(cut, reach);
+            match only {
+                Some(_) if queue.may_be_left_out(upto) => {
+                    // An unknown stretch is still to be read.
+                    let rests = queue.needs[0].kind != NeedKind::Unknown;
+                    self.resting.extend(rests.then(|| (log, std::mem::take(queue))));
+                    return !rests;
+                }
+                Some(only) => only.push(log),
+                None => {}
+            }
+            let shown = if queue.is_stuck() { 1 } else { MOST_PER_LOG + 1 };
+            let small = |need: &&Need| need.deps.entries() <= MOST_OFFERED;
+            let shown = queue.needs.iter().take(shown).take_while(small).count();
+            needs.extend(queue.needs.iter().take(shown).map(|need| (log, queue.offered(need, &self.read))));
+            let rest =
+                |next: &Need| Need { container: next.container.clone(), ..unknown(next.from..self.upto) };
+            needs.extend(queue.needs.get(shown).map(|next| (log, rest(next))));
+            // A brief offer must name a log to release it.
+            !queue.needs.is_empty() || (only.is_some() && reach < upto)
+        });
+        needs
+    }
+}

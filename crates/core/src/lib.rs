@@ -1,0 +1,275 @@
+//! A node: every role that a Plait process can play, behind one state machine.
+//!
+//! The owner feeds it [`Input`]s, calls [`Node::advance`] after each burst of them and again at
+//! [`Node::wake_at`], and carries out its [`Output`]s.
+
+mod access;
+mod copies;
+mod cutter;
+mod dispatch;
+mod floor;
+mod home;
+mod index;
+mod input;
+mod lane;
+mod locks;
+mod round;
+mod ship;
+mod state;
+mod vitals;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::{Container, Cut, Retained};
+use plait_protocol::Now;
+use plait_protocol::wire::client::Reply;
+
+use self::access::Guard;
+use self::copies::Reclaimer;
+use self::copies::repair::Repairer;
+use self::cutter::Cutter;
+use self::cutter::election::Election;
+use self::floor::Member;
+use self::home::Home;
+pub use self::home::{Local, Passed, Shortcut, Taken, Unfinished};
+use self::index::shards::Shards;
+pub use self::input::Input;
+use self::lane::holder::Holder;
+use self::lane::keeper::Keepers;
+use self::lane::tails::{Copies, Inquest};
+use self::round::relay::Relay;
+use self::round::topologies::Topologies;
+use self::round::voter::Voter;
+use self::ship::shipper::Shipper;
+pub use self::state::beat::next_batch;
+use self::state::context::Context;
+pub use self::state::io::*;
+use self::state::pace::TICK;
+pub use self::state::stages::{Stages, Timing};
+pub use self::vitals::Vitals;
+
+pub struct Node {
+    cx: Context,
+    guard: Guard,
+    home: Home,
+    keepers: Keepers,
+    shipper: Shipper,
+    holder: Holder,
+    copies: Copies,
+    inquest: Option<Inquest>,
+    /// What has come during the inquest.
+    deferred: Vec<Input>,
+    repairer: Repairer,
+    shards: Shards,
+    reclaimer: Reclaimer,
+    voter: Voter,
+    member: Member,
+    relay: Relay,
+    election: Election,
+    cutter: Option<Cutter>,
+    next_tick: Now,
+    topologies: Topologies,
+}
+
+impl Node {
+    pub fn new(mut setup: Setup, clocks: Clocks) -> Self {
+        let (replicas, had_data) = (std::mem::take(&mut setup.replicas), setup.disk.cut.is_some());
+        let mut cx = Context::new(setup, clocks);
+        let (mut keepers, mut shards) = (Keepers::default(), Shards::default());
+        replicas.into_iter().for_each(|shard| shards.open(&mut cx, shard));
+        let mut node = Self {
+            guard: Guard::new(&mut cx),
+            home: Home::new(&mut cx, &mut keepers),
+            keepers,
+            shipper: Shipper::default(),
+            holder: Holder::default(),
+            copies: Copies::default(),
+            inquest: Inquest::new(&cx),
+            deferred: Vec::new(),
+            repairer: Repairer::default(),
+            shards,
+            reclaimer: Reclaimer::new(&cx),
+            voter: Voter::new(&mut cx, had_data),
+            member: Member::new(&cx),
+            relay: Relay::default(),
+            election: Election::new(clocks.now),
+            cutter: None,
+            next_tick: clocks.now,
+            topologies: Topologies::default(),
+            cx,
+        };
+        node.cx.heard_as_newcomer = (!node.voter.has_data()).then(|| [node.cx.me].into());
+        node
+    }
+
+    /// When [`Self::advance`] is next due, if nothing arrives first.
+    pub fn wake_at(&self) -> Now {
+        self.cx.wake
+    }
+
+    /// Until then an input is so likely that an owner with a core to spare should poll for it.
+    pub fn hurried_until(&self) -> Now {
+        if self.cx.cpu.machine.is_some_and(|busy| busy > 0.5) { Now::ZERO } else { self.cx.hurry.until() }
+    }
+
+    /// A write that comes before [`next_batch`] is acknowledged no sooner, unless its writer waits for each.
+    pub fn batch_gap(&self) -> Duration {
+        self.cx.pace.batch
+    }
+
+    pub fn outputs(&mut self) -> impl Iterator<Item = Output> {
+        self.guard.outgoing(&mut self.cx);
+        self.home.reads.hand_over(&mut self.cx);
+        self.cx.outputs.drain(..)
+    }
+
+    /// The owner takes these with the outputs. It may offer a request to any of them before it gives that to the node.
+    pub fn new_shortcuts(&mut self) -> impl Iterator<Item = Arc<Shortcut>> {
+        self.home.reads.new_shortcuts.drain(..)
+    }
+
+    /// While it is, the owner should read no more requests from this connection.
+    pub fn is_congested(&self, conn: ConnId) -> bool {
+        self.guard.is_congested(conn) || self.home.is_congested(conn)
+    }
+
+    /// An owner that queues a reply says so, and gets the bytes to give to [`Self::sent`]. Reads wait for them.
+    pub fn sending(&mut self, conn: ConnId, reply: &Reply) -> usize {
+        let bytes @ 1.. = home::cost_of_sending(reply) else { return 0 };
+        let Some(container) = self.home.container(conn).cloned() else { return 0 };
+        self.home.reads.sending(conn, &container, bytes);
+        bytes
+    }
+
+    /// The owner has sent or dropped replies.
+    pub fn sent(&mut self, conn: ConnId, bytes: usize) {
+        self.home.reads.sent(&mut self.cx, conn, bytes);
+    }
+
+    /// Whether others' reads wait for memory. The owner should then close the connection if it takes no replies.
+    pub fn keeps_others_waiting(&self, conn: ConnId) -> bool {
+        self.home.reads.keeps_others_waiting(conn)
+    }
+
+    /// The container of the connection's session, once it has one and if it may read that.
+    pub fn container(&self, conn: ConnId) -> Option<&Container> {
+        self.home.container(conn).filter(|_| self.guard.may_read(conn))
+    }
+
+    /// False from a start on an empty disk until a round has served the node. Until then it helps no majority.
+    pub fn has_a_say(&self) -> bool {
+        self.voter.has_data()
+    }
+
+    pub fn is_cutter(&self) -> bool {
+        self.cutter.is_some()
+    }
+
+    /// The cut that new reads use.
+    pub fn published(&self) -> Option<&Arc<Cut>> {
+        self.cx.cuts.published.as_ref().map(|(_, cut)| cut)
+    }
+
+    /// The join of all cuts that the node has.
+    pub fn known(&self) -> &Cut {
+        &self.cx.cuts.known
+    }
+
+    /// What the node's site keeps, as far as it knows.
+    pub fn retained(&self) -> &Arc<Retained> {
+        &self.cx.floor.pledge.retained
+    }
+
+    /// What the site's cut must cover for the node to serve reads.
+    pub fn bar(&self) -> &Arc<Cut> {
+        &self.cx.floor.pledge.bar
+    }
+
+    fn set_clocks(&mut self, clocks: Clocks) {
+        let gap = clocks.now.saturating_sub(self.cx.now);
+        if gap > 4 * TICK {
+            self.election.overslept(gap - TICK);
+            self.home.leases.overslept(gap - TICK);
+            if let Some(cutter) = &mut self.cutter {
+                cutter.overslept(gap - TICK);
+            }
+        }
+        if gap > self.cx.pace.suspicion {
+            self.cx.disk.note_pause(clocks.now);
+        }
+        (self.cx.now, self.cx.wall) = (self.cx.now + gap, clocks.wall);
+    }
+
+    pub fn handle(&mut self, clocks: Clocks, input: Input) {
+        let input = if self.inquest.is_some() {
+            self.screen(input)
+        } else {
+            self.set_clocks(clocks);
+            Some(input)
+        };
+        let Some(input) = input else { return };
+        self.dispatch(input);
+        self.home.tell_of_losses(&mut self.cx);
+        self.loop_back();
+    }
+
+    fn loop_back(&mut self) {
+        while let Some(message) = self.cx.loopback.pop_front() {
+            self.receive(self.cx.me, message);
+        }
+    }
+
+    /// Does all that is due.
+    pub fn advance(&mut self, clocks: Clocks) {
+        if self.inquest.take_if(|inquest| inquest.advance(&mut self.cx, clocks.now)).is_some() {
+            self.cx.wake_now();
+            std::mem::take(&mut self.deferred).into_iter().for_each(|input| self.handle(clocks, input));
+        } else if self.inquest.is_some() {
+            return;
+        }
+        self.set_clocks(clocks);
+        while self.cx.wake <= self.cx.now {
+            if self.cx.now >= self.next_tick {
+                self.cx.disk.tick(self.cx.now, self.next_tick);
+                self.next_tick = self.cx.now + TICK;
+                self.tick();
+            }
+            let cx = &mut self.cx;
+            cx.wake = self.next_tick;
+            self.keepers.advance(cx);
+            self.guard.advance(cx, &mut self.voter, &mut self.home);
+            self.home.advance(cx, &mut self.voter, &mut self.keepers);
+            self.shipper.advance(cx, |lane| self.keepers.get(lane));
+            self.repairer.advance(cx);
+            self.shards.advance(cx);
+            self.voter.advance(cx, self.shards.has_news);
+            self.relay.advance(cx);
+            if let Some(cutter) = &mut self.cutter {
+                cutter.advance(cx);
+            }
+            self.loop_back();
+        }
+    }
+
+    fn tick(&mut self) {
+        let cx = &mut self.cx;
+        cx.adjust_pace();
+        cx.tend_links();
+        cx.read_seals();
+        let quorate = self.voter.is_quorate(cx);
+        self.election.tick(cx, &mut self.cutter);
+        if let Some(cutter) = &mut self.cutter {
+            cutter.tick(cx);
+        }
+        self.keepers.tick(cx);
+        self.copies.tick(cx);
+        self.shards.tick(cx, quorate);
+        self.reclaimer.tick(cx, &self.shards.advertised());
+        self.guard.tick(cx, &self.voter);
+        self.home.tick(cx, &mut self.voter);
+        let (leases, writes) = (&mut self.home.leases, &mut self.home.writes);
+        self.member.tick(cx, leases, |bar| writes.borrowed(bar));
+        self.topologies.tick(cx, quorate, self.cutter.is_some());
+    }
+}

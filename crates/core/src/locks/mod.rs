@@ -1,0 +1,369 @@
+//! Locks that hold across a site.
+//!
+//! Each has a panel of up to five nodes, and whoever has a majority of their votes holds it. Every write of a holder
+//! is put to the panel before it enters a lane. A lease only decides when others may ask the panel to end a hold,
+//! and the next holder waits for what the panel has let through.
+
+mod fence;
+mod panels;
+mod passages;
+mod poll;
+mod polls;
+mod recovery;
+mod table;
+mod voter;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::cut::keep_highest;
+use plait_model::ids::SECOND;
+use plait_model::{Container, CutName, NodeId, SessionId, Time, path};
+use plait_protocol::wire::client::{Basis, Response, Value};
+use plait_protocol::wire::locks::*;
+use plait_protocol::wire::round::Ticket;
+use plait_protocol::wire::{TopologyStamp, roundup};
+use plait_protocol::{Error, Now};
+
+use self::fence::Fence;
+pub use self::fence::Turn;
+use self::panels::Panels;
+use self::passages::{Ends, Passages};
+use self::polls::{Asker, Decision, Polls};
+use self::voter::LockVoter;
+use crate::lane::roundup::{GIVE_UP_AFTER, Roundup};
+use crate::round::voter::Voter;
+use crate::state::caller::{self, Caller};
+use crate::state::context::Context;
+use crate::state::io::ConnId;
+use crate::state::refusal::Refusal;
+
+/// Whose request it is.
+pub type Holder = (SessionId, Container);
+
+enum Stage {
+    /// With the basis and container of a session that wants something.
+    Polling(Option<(Basis, Option<Ticket>, Container)>),
+    /// The lock is granted, and the answer waits for a cut with what earlier holders wrote.
+    Granted {
+        basis: Basis,
+        ticket: Option<Ticket>,
+        legacy: Legacy,
+        floors: Vec<CutName>,
+        since: Now,
+        /// Finds those of their writes that the voters have lost track of.
+        proof: Option<Box<Roundup>>,
+    },
+    Pausing(Now),
+}
+
+pub struct Locks {
+    /// Worked out when they are first needed, and again for each topology.
+    panels: Option<(TopologyStamp, Arc<Panels>)>,
+    voter: LockVoter,
+    polls: Polls,
+    calls: BTreeMap<Caller, Stage>,
+    fences: BTreeMap<ConnId, (Holder, Fence)>,
+    passages: Passages,
+}
+
+fn lock_of((session, container): &Holder, key: LockKey) -> (LockId, SessionId) {
+    ((key.kind, path::hash(container.as_str(), &key.path.to_le_bytes())), *session)
+}
+
+/// The next holder's writes may have to sort after `time`, so a wild one must not count.
+fn tame(cx: &Context, voter: &Voter, time: Time) -> Time {
+    time.min(voter.clock(cx).max(cx.cuts.known.time).saturating_add(60 * SECOND))
+}
+
+fn rule(cx: &mut Context, caller: Caller, ruling: Ruling) {
+    cx.finish(caller, Ok(Value::Lock(ruling).into()));
+}
+
+impl Locks {
+    pub fn new(cx: &Context) -> Self {
+        let (panels, polls, calls, fences, passages) = Default::default();
+        Self { panels, voter: LockVoter::new(cx), polls, calls, fences, passages }
+    }
+
+    fn panels(&mut self, cx: &mut Context) -> Arc<Panels> {
+        if let Some((_, panels)) = self.panels.as_ref().filter(|(stamp, _)| *stamp == cx.topology_stamp) {
+            return panels.clone();
+        }
+        let panels = Arc::new(Panels::new(cx));
+        if let Some((_, old)) = self.panels.replace((cx.topology_stamp, panels.clone()))
+            && old.checksum != panels.checksum
+        {
+            self.voter.leave(cx, old);
+            self.polls.restart_all(cx, &panels);
+        }
+        panels
+    }
+
+    /// Whether the node has what the others have granted, so that one of them may stop.
+    pub fn has_votes(&self, cx: &Context) -> bool {
+        self.voter.has_recovered()
+            && self.panels.as_ref().is_some_and(|(stamp, _)| *stamp == cx.topology_stamp)
+    }
+
+    pub fn has_passages(&self) -> bool {
+        self.passages.are_open()
+    }
+
+    pub fn is_congested(&self, conn: ConnId) -> bool {
+        self.fences.get(&conn).is_some_and(|(_, fence)| fence.is_congested())
+            || self.calls.range(caller::all_on(conn)).nth(4 * MOST_LOCKS).is_some()
+    }
+
+    pub fn call(
+        &mut self,
+        cx: &mut Context,
+        voter: &mut Voter,
+        holder: &Holder,
+        caller: Caller,
+        basis: Basis,
+        call: LockCall,
+    ) {
+        let mut wanting = None;
+        let (key, question) = match call {
+            LockCall::Pause(attempts) => {
+                let longest =
+                    Duration::from_micros((250 << attempts.min(6)) + 500 * u64::from(attempts.min(2000)));
+                let until = cx.now + longest.mul_f64((cx.random() % 1024) as f64 / 1024.0);
+                self.calls.insert(caller, Stage::Pausing(until));
+                return cx.wake_at(until);
+            }
+            LockCall::Tell(_, telling) if telling.held.len() > MOST_SPANS => {
+                let reason = format!("a lock may have {MOST_SPANS} ranges");
+                return cx.finish(caller, Err(Error::Invalid(reason)));
+            }
+            LockCall::Tell(key, mut telling) => {
+                telling.unasked_until = tame(cx, voter, telling.unasked_until);
+                wanting = telling.want.map(|_| (basis.fresh.then(|| voter.draw_ticket(cx)), basis));
+                (key, Question::Tell { telling, expired: Vec::new() })
+            }
+            LockCall::Check(grant) => {
+                (grant.key, Question::Check { granted: grant.version, time: 0, passage: None })
+            }
+            LockCall::Look(key, tellers) => {
+                wanting = Some((basis.fresh.then(|| voter.draw_ticket(cx)), basis));
+                (key, Question::Look(tellers))
+            }
+            LockCall::Test(key, span) => (key, Question::Test(span)),
+        };
+        let panels = self.panels(cx);
+        let wanting = wanting.map(|(ticket, basis)| (basis, ticket, holder.1.clone()));
+        self.calls.insert(caller, Stage::Polling(wanting));
+        self.polls.begin(cx, &panels, Asker::Call(caller), lock_of(holder, key), question);
+    }
+
+    /// The connection and basis of each call that waits for a cut, and since when.
+    pub fn waiting(&self) -> impl Iterator<Item = (ConnId, &Basis, Now)> {
+        self.calls.iter().filter_map(|(&(conn, _), stage)| match stage {
+            Stage::Granted { basis, since, .. } => Some((conn, basis, *since)),
+            _ => None,
+        })
+    }
+
+    pub fn cancel(&mut self, callers: RangeInclusive<Caller>) {
+        if self.calls.extract_if(callers.clone(), |_, _| true).count() > 0 {
+            self.polls.cancel(|asker| matches!(asker, Asker::Call(caller) if callers.contains(&caller)));
+        }
+    }
+
+    pub fn forget(&mut self, conn: ConnId) {
+        if self.fences.remove(&conn).is_some() {
+            self.polls.cancel(|asker| matches!(asker, Asker::Writes(other, _) if other == conn));
+        }
+    }
+
+    /// Gives the turn back, unless it has to wait. Then [`Self::advance`] does.
+    pub fn pass(
+        &mut self,
+        cx: &mut Context,
+        conn: ConnId,
+        (session, container): &Holder,
+        turn: Turn,
+    ) -> Option<Turn> {
+        let turn = match turn {
+            Turn::Write(op) if op.locks.len() > 2 * MOST_LOCKS => {
+                let reason = format!("a write may name {} locks", 2 * MOST_LOCKS);
+                Turn::Refuse(op, Refusal::anywhere(Error::Invalid(reason)))
+            }
+            turn => turn,
+        };
+        if !self.fences.contains_key(&conn) && !matches!(&turn, Turn::Write(op) if !op.locks.is_empty()) {
+            return Some(turn);
+        }
+        self.fences
+            .entry(conn)
+            .or_insert_with(|| ((*session, container.clone()), Fence::default()))
+            .1
+            .push(turn);
+        cx.wake_now();
+        None
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: LockMessage) {
+        let panels = self.panels(cx);
+        match message {
+            _ if from.site != cx.me.site => {}
+            LockMessage::Asks(asks) => self.voter.asked(cx, &panels, from, asks),
+            LockMessage::Votes { helped, floor, votes } => {
+                self.polls.voted(cx, &panels, (from, helped, floor), votes)
+            }
+            LockMessage::Recover { id, panels: theirs } if theirs == panels.checksum => {
+                self.voter.help(cx, &panels, from, id)
+            }
+            LockMessage::Recover { .. } => {}
+            LockMessage::Recovered { id, memory, holds } => {
+                self.voter.helped(&panels, (from, id, memory), holds);
+                cx.wake_now()
+            }
+            LockMessage::Settle { process } => self.passages.asked(cx, from, process),
+            LockMessage::Settled { process, below } => self.voter.settled(cx, process, below),
+        }
+    }
+
+    pub fn rounded_up(&mut self, cx: &mut Context, from: NodeId, answer: &roundup::Roundup) {
+        let own = [&mut self.voter.roundup, &mut self.voter.proof, &mut self.passages.roundup];
+        let of_grants = self.calls.values_mut().filter_map(|stage| match stage {
+            Stage::Granted { proof, .. } => proof.as_deref_mut(),
+            _ => None,
+        });
+        own.into_iter().flatten().chain(of_grants).for_each(|roundup| roundup.receive(cx, from, answer));
+    }
+
+    /// Gives the turns that have waited and may now go to their logs.
+    pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) -> Vec<(ConnId, Turn)> {
+        if self.panels.is_none() && self.calls.is_empty() && self.fences.is_empty() {
+            return Vec::new();
+        }
+        let (panels, mut turns) = (self.panels(cx), Vec::new());
+        self.voter.advance(cx, &panels, voter);
+        for (asker, decision) in std::mem::take(&mut self.polls.decided) {
+            match asker {
+                Asker::Call(caller) => self.decided(cx, caller, decision),
+                Asker::Writes(conn, grant) => {
+                    self.fences.entry(conn).and_modify(|(_, fence)| fence.answered(grant, decision));
+                }
+            }
+        }
+        self.calls.retain(|&caller, stage| !finish(cx, voter, caller, stage));
+        self.fences.retain(|&conn, (holder, fence)| {
+            turns.extend(fence.take_turns().into_iter().map(|turn| (conn, turn)));
+            let (grants, (time, last)) = fence.next_questions();
+            let time = tame(cx, voter, time);
+            // A late write to a new name sorts before the next creator's, which replaces it.
+            let is_on_file = |grant: &Grant| grant.key.kind != LockKind::Name;
+            let on_files = grants.iter().filter(|grant| is_on_file(grant));
+            let voters: BTreeSet<_> =
+                on_files.flat_map(|grant| panels.of(lock_of(holder, grant.key).0)).copied().collect();
+            if !voters.is_empty() {
+                fence.passage = Some(self.passages.begin(conn, voters));
+            }
+            for grant in grants {
+                let passage = fence.passage.filter(|_| is_on_file(&grant));
+                let passage =
+                    passage.map(|number| Passage { home: cx.me, process: cx.incarnation, number, last });
+                let question = Question::Check { granted: grant.version, time, passage };
+                self.polls.begin(
+                    cx,
+                    &panels,
+                    Asker::Writes(conn, grant),
+                    lock_of(holder, grant.key),
+                    question,
+                );
+            }
+            turns.extend(fence.take_turns().into_iter().map(|turn| (conn, turn)));
+            !fence.is_empty()
+        });
+        self.polls.send(cx);
+        turns
+    }
+
+    /// Comes after the turns that [`Self::advance`] gave have been taken.
+    pub fn settle(
+        &mut self,
+        cx: &mut Context,
+        voter: &mut Voter,
+        sealed: Ends,
+        appended: impl Fn(ConnId) -> Option<Ends>,
+    ) {
+        self.passages.advance(cx, voter, sealed, |conn, number| {
+            let is_fenced = self.fences.get(&conn).is_some_and(|(_, fence)| fence.passage == Some(number));
+            appended(conn).filter(|_| !is_fenced)
+        });
+    }
+
+    fn decided(&mut self, cx: &mut Context, caller: Caller, decision: Decision) {
+        let Some(Stage::Polling(wanting)) = self.calls.remove(&caller) else { return };
+        match (decision, wanting) {
+            (Decision::Yes(mut legacy, floors), Some((basis, ticket, container))) => {
+                keep_highest(&mut legacy.wrote);
+                let proof = (legacy.proof != Proof::None)
+                    .then(|| Box::new(Roundup::proving(cx, Some(container), legacy.proof)));
+                self.calls
+                    .insert(caller, Stage::Granted { basis, ticket, legacy, floors, since: cx.now, proof });
+            }
+            (Decision::Yes(..), None) => rule(cx, caller, Ruling::Yes { enough: Vec::new() }),
+            (Decision::No(ruling), _) => rule(cx, caller, ruling),
+            (Decision::Failed(error), _) => cx.finish(caller, Err(error)),
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
+        if self.panels.is_some() || cx.doubt.is_none() {
+            let panels = self.panels(cx);
+            self.voter.tick(cx, &panels, voter);
+            self.polls.tick(cx, &panels);
+        }
+    }
+}
+
+/// Answers the call if it waits for nothing more, and says whether it has.
+fn finish(cx: &mut Context, voter: &mut Voter, caller: Caller, stage: &mut Stage) -> bool {
+    if let Stage::Granted { proof, floors, .. } = stage
+        && proof.take_if(|proof| proof.advance(cx, voter)).is_some()
+    {
+        floors.extend(cx.cuts.published.as_ref().map(|&(name, _)| name));
+    }
+    let result = match stage {
+        Stage::Polling(_) => return false,
+        Stage::Pausing(until) if cx.now < *until => {
+            cx.wake_at(*until);
+            return false;
+        }
+        Stage::Pausing(_) => Ok(Value::Nothing.into()),
+        Stage::Granted { proof: Some(_), since, .. } if cx.now < *since + GIVE_UP_AFTER => return false,
+        Stage::Granted { proof: Some(_), .. } if voter.is_stale(cx) => Err(voter.holdup(cx)),
+        Stage::Granted { proof: Some(proof), .. } => match proof.holdup(cx) {
+            Some(error) => Err(error),
+            None => return false,
+        },
+        Stage::Granted { basis, ticket, legacy, floors, .. } => {
+            let suits = |(_, cut): &&(CutName, Arc<plait_model::Cut>)| {
+                ticket.is_none_or(|ticket| voter.is_served(ticket))
+                    && floors.iter().all(|&floor| cut.covers_name(floor))
+                    && legacy.wrote.iter().all(|&position| cut.contains(position))
+            };
+            let response = cx.cuts.published.as_ref().filter(suits).and_then(|&(name, _)| {
+                let enough = if legacy.wrote.is_empty() { floors.clone() } else { vec![name] };
+                cx.cuts.respond(basis, Value::Lock(Ruling::Yes { enough }))
+            });
+            match response {
+                Some(response) => {
+                    let (time, decided_by) =
+                        (response.time.max(legacy.time), std::mem::take(&mut legacy.wrote));
+                    Ok(Response { time, decided_by, ..response })
+                }
+                None if voter.is_stale(cx) => Err(voter.holdup(cx)),
+                None => return false,
+            }
+        }
+    };
+    cx.finish(caller, result);
+    true
+}

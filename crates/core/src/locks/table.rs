@@ -1,0 +1,380 @@
+//! The holds that one voter has agreed to. They are only in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use plait_model::{Cut, NodeId, Position, SessionId};
+use plait_protocol::wire::locks::*;
+use plait_protocol::{Now, ms};
+
+/// An ended hold stays this long, for its session's repeated and late messages.
+const LINGER: Duration = ms(5000);
+/// A hold that nobody renews or contests expires after this.
+const ABANDONED: Duration = ms(600_000);
+/// A hold that has gone to another panel stays this long at most.
+pub const HANDED_OVER: Duration = LEASE.saturating_mul(3);
+/// Past this many holds the voter agrees to no new ones.
+const MOST_HOLDS: usize = 4 << 20;
+/// Expired holds stay, to refuse their sessions however late they come back, until there are this many.
+const MOST_EXPIRED: usize = 1 << 16;
+const MOST_CONFLICTS: usize = 16;
+
+struct Entry {
+    hold: Hold,
+    heard: Now,
+    /// It has expired, and stands in the way until the roundup with this number has found what it wrote.
+    settled_by: u64,
+    /// The number of the proof that its hold waits for.
+    proven_by: u64,
+}
+
+#[derive(Default)]
+pub struct Table {
+    entries: BTreeMap<(LockId, SessionId), Entry>,
+    /// Those that may have passages.
+    passing: BTreeSet<(LockId, SessionId)>,
+    /// The time for which the node has run. A pause of its own expires nobody.
+    pub clock: Now,
+    /// The number of the next roundup to begin, of the last that has ended, and of the last that is needed.
+    pub next_roundup: u64,
+    pub last_roundup: u64,
+    pub needed_roundup: u64,
+    /// The number of the next proof to begin.
+    pub next_proof: u64,
+    /// The votes before its own, which it has not recovered, may have been on any lock.
+    pub has_lapse: bool,
+}
+
+impl Table {
+    fn entry(&mut self, lock: LockId, session: SessionId) -> &mut Entry {
+        let new = Entry { hold: Hold::default(), heard: self.clock, settled_by: 0, proven_by: 0 };
+        self.entries.entry((lock, session)).or_insert(new)
+    }
+
+    fn others(&self, lock: LockId, session: SessionId) -> impl Iterator<Item = (SessionId, &Entry)> {
+        let all = self.entries.range((lock, 0)..=(lock, SessionId::MAX));
+        all.map(|(&(_, other), entry)| (other, entry)).filter(move |(other, _)| *other != session)
+    }
+
+    fn knows(&self, lock: LockId, session: SessionId, granted: Version) -> bool {
+        let grants = self.entries.get(&(lock, session)).and_then(|entry| entry.hold.grants);
+        grants.is_some_and(|(first, last)| (first..=last).contains(&granted))
+    }
+
+    pub fn vote(&mut self, lock: LockId, session: SessionId, question: Question) -> Verdict {
+        match question {
+            Question::Tell { telling, expired } => {
+                expired.into_iter().for_each(|(other, version)| self.expire(lock, other, version));
+                self.tell(lock, session, telling)
+            }
+            Question::Adopt(telling) => {
+                self.adopt(lock, session, telling);
+                Verdict::NotYet
+            }
+            Question::Check { granted, time, passage } if self.knows(lock, session, granted) => {
+                let (clock, entry) = (self.clock, self.entry(lock, session));
+                if entry.hold.spans.is_empty() {
+                    return Verdict::Unknown;
+                }
+                (entry.heard, entry.hold.time) = (clock, entry.hold.time.max(time));
+                passage.into_iter().for_each(|passage| self.pass(lock, session, passage));
+                Verdict::Yes(Legacy::default())
+            }
+            Question::Check { .. } => Verdict::Unknown,
+            Question::Look(tellers) => {
+                let holds = self.others(lock, session).map(|(_, entry)| &entry.hold);
+                let holds = holds.filter(|hold| tellers != Tellers::NotEarly || !hold.is_early);
+                let wrote = holds.filter_map(|hold| hold.wrote).collect();
+                let proof = if tellers == Tellers::Proven {
+                    self.proof_for(self.others(lock, session).map(|(_, entry)| entry))
+                } else {
+                    Proof::None
+                };
+                Verdict::Yes(Legacy { wrote, proof, ..Legacy::default() })
+            }
+            Question::Test(span) => {
+                let conflicts = self.conflicts(lock, session, span);
+                if conflicts.is_empty() {
+                    Verdict::Yes(Legacy::default())
+                } else {
+                    Verdict::Conflicts(conflicts)
+                }
+            }
+        }
+    }
+
+    fn pass(&mut self, lock: LockId, session: SessionId, passage: Passage) {
+        self.passing.insert((lock, session));
+        let Hold { passages, passed, .. } = &mut self.entry(lock, session).hold;
+        *passed = passage.last.max(*passed);
+        match passages.iter_mut().find(|known| known.process == passage.process) {
+            Some(known) => {
+                (known.number, known.last) = (known.number.max(passage.number), known.last.max(passage.last))
+            }
+            None => passages.push(passage),
+        }
+    }
+
+    /// Forgets the passages whose writes are no longer on their way.
+    pub fn settle(&mut self, is_settled: impl Fn(&Passage) -> bool) {
+        for key in std::mem::take(&mut self.passing) {
+            if self.settle_one(key, &is_settled) {
+                self.passing.insert(key);
+            }
+        }
+    }
+
+    /// Whether any are left.
+    fn settle_one(&mut self, key: (LockId, SessionId), is_settled: impl Fn(&Passage) -> bool) -> bool {
+        let Some(Entry { hold, .. }) = self.entries.get_mut(&key) else { return false };
+        let has_settled = hold.passages.extract_if(.., |passage| is_settled(passage)).count() > 0;
+        let are_left = !hold.passages.is_empty();
+        if has_settled && hold.spans.is_empty() {
+            self.lose_track(key);
+        }
+        are_left
+    }
+
+    /// The hold has ended, and only a roundup can find its last writes.
+    fn lose_track(&mut self, (lock, session): (LockId, SessionId)) {
+        let (roundup, number, entry) = (self.next_roundup, self.next_proof, self.entry(lock, session));
+        entry.settled_by = roundup;
+        // A creator succeeds only with its release, which says where it wrote.
+        if lock.0 != LockKind::Name {
+            entry.need(if entry.hold.is_early { Proof::All } else { Proof::Acknowledged }, number);
+        }
+        self.needed_roundup = roundup;
+    }
+
+    /// The floor has what the proof with this number found.
+    pub fn proven(&mut self, number: u64) {
+        let covered = self.entries.values_mut().filter(|entry| entry.proven_by <= number);
+        covered.for_each(|entry| entry.hold.proof = Proof::None);
+        self.has_lapse = false;
+    }
+
+    fn proof_for<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Proof {
+        let least = if self.has_lapse { Proof::All } else { Proof::None };
+        entries.map(|entry| entry.hold.proof).fold(least, Proof::max)
+    }
+
+    pub fn needed_proof(&self) -> Proof {
+        self.proof_for(self.entries.values())
+    }
+
+    /// The home nodes and processes for whose word ended holds wait.
+    pub fn awaited(&self) -> BTreeSet<(NodeId, u64)> {
+        let holds = self.passing.iter().filter_map(|key| Some(&self.entries.get(key)?.hold));
+        let passages = holds.filter(|hold| hold.spans.is_empty()).flat_map(|hold| &hold.passages);
+        passages.map(|passage| (passage.home, passage.process)).collect()
+    }
+
+    fn conflicts(&self, lock: LockId, session: SessionId, want: Span) -> Vec<Conflict> {
+        let conflict = |(session, entry): (SessionId, &Entry)| {
+            let span = *entry.hold.spans.iter().find(|span| span.conflicts(&want))?;
+            let has_expired = self.clock > entry.heard + LEASE;
+            Some(Conflict {
+                session,
+                version: entry.hold.version,
+                span,
+                has_expired,
+                closing: entry.hold.closing,
+            })
+        };
+        self.others(lock, session).filter_map(conflict).take(MOST_CONFLICTS).collect()
+    }
+
+    fn tell(&mut self, lock: LockId, session: SessionId, telling: Telling) -> Verdict {
+        let Telling { version, granted, held, want, wrote, unasked_until, saved, is_early, closing } =
+            telling;
+        self.settle_one((lock, session), |passage| passage.last <= saved);
+        let is_known = granted.is_none_or(|granted| self.knows(lock, session, granted));
+        let is_new = !self.entries.contains_key(&(lock, session));
+        if is_new && self.entries.len() >= MOST_HOLDS {
+            return Verdict::NotYet;
+        }
+        let verdict = match want {
+            _ if !is_known => Verdict::Unknown,
+            Some(want) => self.judge(lock, session, want),
+            None => Verdict::Yes(Legacy::default()),
+        };
+        if is_new
+            && granted.is_none()
+            && wrote.is_none()
+            && !(want.is_some() && matches!(verdict, Verdict::Yes(_)))
+        {
+            // A crowd that waits for a lock leaves nothing here.
+            return verdict;
+        }
+        let (clock, entry) = (self.clock, self.entry(lock, session));
+        if version < entry.hold.version || Some(version) <= entry.hold.expired {
+            // The session has said more since.
+            return if want.is_some() && is_known { Verdict::NotYet } else { verdict };
+        } else if want.is_some() && entry.hold.grants.is_some_and(|(_, last)| last == version) {
+            return verdict;
+        }
+        let hold = &mut entry.hold;
+        (hold.version, hold.wrote) = (version, wrote.or(hold.wrote));
+        (hold.is_early, hold.closing) = (is_early, closing);
+        if held.is_empty() && !hold.spans.is_empty() && want.is_none() && hold.passed > saved {
+            // The session has given up on a write, which its position does not cover.
+            self.lose_track((lock, session));
+        }
+        let entry = self.entry(lock, session);
+        let hold = &mut entry.hold;
+        if !is_known {
+            hold.spans.retain(|_| !held.is_empty());
+            return verdict;
+        }
+        if held.is_empty() && lock.0 == LockKind::Name && hold.expired.is_none() {
+            // What it wrote, if anything, is acknowledged, and the next holder waits for that.
+            hold.time = 0;
+        }
+        (entry.heard, hold.spans) = (clock, held);
+        if let (Some(want), Verdict::Yes(_)) = (want, &verdict) {
+            let first = hold.grants.filter(|_| granted.is_some()).map_or(version, |(first, _)| first);
+            (hold.grants, hold.time) = (Some((first, version)), hold.time.max(unasked_until));
+            hold.spans.push(want);
+        }
+        verdict
+    }
+
+    fn judge(&self, lock: LockId, session: SessionId, want: Span) -> Verdict {
+        let conflicts = self.conflicts(lock, session, want);
+        if !conflicts.is_empty() {
+            return Verdict::Conflicts(conflicts);
+        }
+        let all = self.entries.range((lock, 0)..=(lock, SessionId::MAX)).map(|(_, entry)| entry);
+        if all.clone().any(|entry| entry.is_unsettled(self.last_roundup)) {
+            return Verdict::NotYet;
+        }
+        let is_reservation = lock.0 == LockKind::Name && want == Span::RESERVATION;
+        let proof = if is_reservation { Proof::None } else { self.proof_for(all) };
+        let mut legacy = Legacy { proof, ..Legacy::default() };
+        for (other, Entry { hold, heard, .. }) in self.others(lock, session) {
+            legacy.wrote.extend(hold.wrote);
+            legacy.time = legacy.time.max(hold.time);
+            let expired = hold.expired.filter(|_| self.clock < *heard + ABANDONED);
+            legacy.expired.extend(expired.map(|version| (other, version)));
+        }
+        Verdict::Yes(legacy)
+    }
+
+    fn adopt(&mut self, lock: LockId, session: SessionId, telling: Telling) {
+        let Telling { version, granted, mut held, want, wrote, unasked_until, is_early, closing, .. } =
+            telling;
+        let Some(granted) = want.map(|_| version).or(granted) else { return };
+        let (clock, Entry { hold, heard, .. }) = (self.clock, self.entry(lock, session));
+        if version >= hold.version && Some(granted) > hold.expired {
+            held.extend(want);
+            (hold.is_early, hold.closing) = (is_early, closing);
+            (hold.time, hold.wrote) = (hold.time.max(unasked_until), wrote.or(hold.wrote));
+            (*heard, hold.version, hold.grants, hold.spans) =
+                (clock, version, Some((granted, granted)), held);
+        }
+    }
+
+    /// Ends a session's hold for good, unless it has been heard of within its lease.
+    fn expire(&mut self, lock: LockId, session: SessionId, version: Version) {
+        let (clock, entry) = (self.clock, self.entry(lock, session));
+        if entry.hold.spans.is_empty() {
+            entry.hold.expired = entry.hold.expired.max(Some(version));
+        } else if clock > entry.heard + LEASE {
+            entry.expire(version);
+            self.lose_track((lock, session));
+        }
+    }
+
+    /// Takes over what another voter knows.
+    pub fn merge(&mut self, lock: LockId, session: SessionId, mut theirs: Hold) {
+        let ours = std::mem::take(&mut self.entry(lock, session).hold.passages);
+        let passages = [ours, std::mem::take(&mut theirs.passages)].concat();
+        let (clock, number, entry) = (self.clock, self.next_proof, self.entry(lock, session));
+        let proof = entry.hold.proof.max(theirs.proof);
+        let (hold, heard) = (&mut entry.hold, &mut entry.heard);
+        let (time, expired) = (hold.time.max(theirs.time), hold.expired.max(theirs.expired));
+        // A voter that missed the grant has seen the versions, and has no spans.
+        let rank = |hold: &Hold| (hold.grants.map(|(_, last)| last), hold.version);
+        if rank(&theirs) > rank(hold) {
+            *hold = theirs;
+        }
+        (hold.time, hold.expired, *heard) = (time, expired, clock);
+        if hold.grants.is_some_and(|(first, _)| Some(first) <= expired) {
+            (hold.grants, hold.spans) = (None, Vec::new());
+        }
+        entry.need(proof, number);
+        passages.into_iter().for_each(|passage| self.pass(lock, session, passage));
+    }
+
+    /// Vouches no more for the holds that may have expired elsewhere. They still stand in others' way for a lease.
+    pub fn doubt(&mut self, is_sure: impl Fn(&(LockId, SessionId)) -> bool) {
+        self.entries
+            .iter_mut()
+            .filter(|(key, _)| !is_sure(key))
+            .for_each(|(_, entry)| entry.hold.grants = None);
+    }
+
+    /// Keeps of these locks only what earlier holders wrote.
+    pub fn give_away(&mut self, is_theirs: impl Fn(LockId) -> bool) {
+        for (_, Entry { hold, .. }) in self.entries.iter_mut().filter(|((lock, _), _)| is_theirs(*lock)) {
+            (hold.grants, hold.spans, hold.passages) = Default::default();
+        }
+    }
+
+    pub fn holds(&self) -> impl Iterator<Item = (LockId, SessionId, &Hold)> {
+        self.entries.iter().map(|(&(lock, session), entry)| (lock, session, &entry.hold))
+    }
+
+    /// Forgets the ended holds whose writes are in `floor`, and expires the abandoned ones.
+    pub fn sweep(
+        &mut self,
+        floor: &Cut,
+        is_ours: impl Fn(LockId) -> bool,
+        is_gone: impl Fn(Position) -> bool,
+    ) {
+        let mut expired = self.entries.values().filter(|entry| entry.hold.expired.is_some()).count();
+        let mut abandoned = Vec::new();
+        self.entries.retain(|&(lock, session), entry| {
+            let silence = self.clock - entry.heard;
+            if silence > HANDED_OVER && !is_ours(lock) {
+                return false;
+            } else if silence > ABANDONED && !entry.hold.spans.is_empty() {
+                entry.expire(0);
+                abandoned.push((lock, session));
+                return true;
+            }
+            entry.hold.wrote.take_if(|wrote| floor.contains(*wrote));
+            let is_hopeless = |wrote: &mut _| silence > ABANDONED || (silence > LINGER && is_gone(*wrote));
+            if entry.hold.wrote.take_if(is_hopeless).is_some() {
+                // It may never be published. A roundup can tell that from a long backlog.
+                entry.need(Proof::All, self.next_proof);
+            }
+            let Hold { spans, wrote, proof, .. } = &entry.hold;
+            let is_unsettled =
+                wrote.is_some() || *proof != Proof::None || entry.is_unsettled(self.last_roundup);
+            if !spans.is_empty() || is_unsettled || silence < LINGER {
+                return true;
+            }
+            let is_excess = entry.hold.expired.is_some() && expired > MOST_EXPIRED;
+            expired -= usize::from(is_excess);
+            entry.hold.expired.is_some() && !is_excess
+        });
+        abandoned.into_iter().for_each(|key| self.lose_track(key));
+    }
+}
+
+impl Entry {
+    /// Whether it has ended with writes that the voter's floor may lack.
+    fn is_unsettled(&self, last_roundup: u64) -> bool {
+        self.settled_by > last_roundup || (self.hold.spans.is_empty() && !self.hold.passages.is_empty())
+    }
+
+    fn need(&mut self, proof: Proof, number: u64) {
+        (self.hold.proof, self.proven_by) = (self.hold.proof.max(proof), number);
+    }
+
+    fn expire(&mut self, version: Version) {
+        let hold = &mut self.hold;
+        (hold.grants, hold.spans, hold.expired) = (None, Vec::new(), Some(hold.version.max(version)));
+    }
+}

@@ -1,0 +1,246 @@
+//! A node's votes on locks. It stores none, so after a start or a change of the site's nodes it first asks the others
+//! what they have granted, and finds a cut with all that earlier holders wrote. It does so once it is a witness, or
+//! when it is first asked.
+//!
+//! That roundup does without nodes that are down, so that look-ups go on. Where it may have missed a holder's write, votes
+//! ask for a [`Proof`] with each grant, until the voter has finished one of its own.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use plait_model::{Cut, CutName, NodeId, Position, SessionId};
+use plait_protocol::wire::locks::*;
+use plait_protocol::wire::peer::{Channel, Message, RequestId};
+use plait_protocol::{Now, ms};
+
+use super::panels::Panels;
+use super::recovery::Recovery;
+use super::table::{HANDED_OVER, Table};
+use crate::lane::roundup::Roundup;
+use crate::round::voter::Voter;
+use crate::state::context::Context;
+use crate::state::pace::Every;
+
+enum Phase {
+    Unasked,
+    Recovering(Recovery),
+    /// From the end of the roundup with this number.
+    Voting(u64),
+}
+
+pub struct LockVoter {
+    phase: Phase,
+    table: Table,
+    /// The panels under which it last voted, until it votes under the present ones.
+    former: Option<Arc<Panels>>,
+    /// Their size, until all nodes do.
+    former_size: Option<usize>,
+    last_left: Option<Former>,
+    /// When it last recovered, by its table's clock.
+    recovered: Now,
+    helped: u64,
+    /// The last recovery of each node that it has helped.
+    helping: BTreeMap<NodeId, RequestId>,
+    /// What it was asked before it could vote.
+    waiting: Vec<(NodeId, Vec<Ask>)>,
+    /// What home nodes have said meanwhile of their passages, which those asks may name.
+    settled_meanwhile: BTreeMap<u64, u64>,
+    pub roundup: Option<Roundup>,
+    pub proof: Option<Roundup>,
+    floor: Option<(CutName, Arc<Cut>)>,
+    /// The floor trails the published cut by a second or two, so that nearly every view covers it.
+    next_floor: Option<(CutName, Arc<Cut>)>,
+    sweeping: Every,
+    ticked: Now,
+}
+
+impl LockVoter {
+    pub fn new(cx: &Context) -> Self {
+        let (mut table, helping, waiting, sweeping): (Table, _, _, _) = Default::default();
+        (table.next_roundup, table.has_lapse) = (1, true);
+        Self {
+            phase: Phase::Unasked,
+            table,
+            former: None,
+            former_size: None,
+            last_left: None,
+            recovered: Now::ZERO,
+            helped: cx.incarnation,
+            helping,
+            waiting,
+            settled_meanwhile: BTreeMap::new(),
+            roundup: None,
+            proof: None,
+            floor: None,
+            next_floor: None,
+            sweeping,
+            ticked: cx.now,
+        }
+    }
+
+    fn is_voting(&self) -> bool {
+        matches!(self.phase, Phase::Voting(from) if from <= self.table.last_roundup)
+    }
+
+    pub fn has_recovered(&self) -> bool {
+        matches!(self.phase, Phase::Voting(_))
+    }
+
+    pub fn leave(&mut self, cx: &mut Context, panels: Arc<Panels>) {
+        if self.has_recovered() {
+            self.former_size = Some(self.former_size.map_or(panels.size(), |size| size.min(panels.size())));
+            self.last_left = Some(panels.as_former());
+            self.former = Some(panels);
+        }
+        self.phase = Phase::Unasked;
+        // The holds that it has may soon be nowhere else.
+        if self.former.is_some() {
+            self.recover(cx);
+        }
+    }
+
+    fn recover(&mut self, cx: &mut Context) {
+        self.phase = Phase::Recovering(Recovery::new(cx, self.table.clock));
+        cx.wake_now();
+    }
+
+    pub fn asked(&mut self, cx: &mut Context, panels: &Panels, from: NodeId, mut asks: Vec<Ask>) {
+        const MOST_WAITING: usize = 1024;
+        asks.retain(|ask| ask.panels == panels.checksum);
+        if matches!(self.phase, Phase::Unasked) {
+            self.recover(cx);
+        }
+        let Some((floor, _)) = self.floor.as_ref().filter(|_| self.is_voting()) else {
+            return self.waiting.extend((self.waiting.len() < MOST_WAITING).then_some((from, asks)));
+        };
+        let vote =
+            |ask: Ask| Vote { id: ask.id, verdict: self.table.vote(ask.lock, ask.session, ask.question) };
+        let votes = asks.into_iter().map(vote).collect();
+        cx.send(from, Message::Locks(LockMessage::Votes { helped: self.helped, floor: *floor, votes }));
+        if self.table.needed_roundup > self.table.last_roundup {
+            cx.wake_now();
+        }
+    }
+
+    pub fn help(&mut self, cx: &mut Context, panels: &Panels, to: NodeId, id: RequestId) {
+        if self.helping.insert(to, id) != Some(id) {
+            self.helped = self.helped.wrapping_add(1);
+        }
+        // With what they wrote, since its roundup misses a write whose two disks are cut off.
+        let theirs = self.table.holds().filter(|(lock, ..)| panels.of(*lock).contains(&to));
+        let holds: Vec<_> = theirs.map(|(lock, session, hold)| (lock, session, hold.clone())).collect();
+        let experience = match (&self.phase, &self.former) {
+            (Phase::Voting(_), _) => Experience::Present,
+            (_, Some(_)) => Experience::Earlier,
+            (_, None) => Experience::None,
+        };
+        let former_size = self.former.as_ref().map(|former| former.size()).or(self.former_size);
+        let former = self.last_left.filter(|_| former_size.is_some());
+        let memory = Memory { experience, former_size, former, is_whole: !self.table.has_lapse };
+        cx.send_on(to, Channel::Bulk, Message::Locks(LockMessage::Recovered { id, memory, holds }));
+    }
+
+    pub fn helped(
+        &mut self,
+        panels: &Panels,
+        answer: (NodeId, RequestId, Memory),
+        holds: Vec<(LockId, SessionId, Hold)>,
+    ) {
+        if let Phase::Recovering(recovery) = &mut self.phase
+            && recovery.note(panels, answer, &holds)
+        {
+            holds.into_iter().for_each(|(lock, session, hold)| self.table.merge(lock, session, hold));
+        }
+    }
+
+    pub fn settled(&mut self, cx: &mut Context, process: u64, below: u64) {
+        if !self.waiting.is_empty() {
+            self.settled_meanwhile.entry(process).and_modify(|it| *it = below.max(*it)).or_insert(below);
+        }
+        self.table.settle(|passage| passage.process == process && passage.number < below);
+        if self.table.needed_roundup > self.table.last_roundup {
+            cx.wake_now();
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, panels: &Panels, voter: &mut Voter) {
+        if let Phase::Recovering(recovery) = &mut self.phase
+            && recovery.advance(cx, panels, self.former.as_deref(), self.table.clock)
+        {
+            // It has heard nothing of those that now fall to others, who may yet ask for them.
+            let former = self.former.as_deref();
+            self.table
+                .doubt(|hold| !panels.of(hold.0).contains(&cx.me) || recovery.is_sure(panels, former, hold));
+            self.recovered = self.table.clock;
+            self.table.needed_roundup = self.table.next_roundup;
+            (self.table.has_lapse, self.proof) =
+                (!recovery.is_whole(cx.me, panels, self.former.as_deref()), None);
+            self.prove(cx);
+            (self.phase, self.former) = (Phase::Voting(self.table.next_roundup), None);
+        }
+        if self.proof.take_if(|proof| proof.advance(cx, voter)).is_some() {
+            self.table.proven(self.table.next_proof - 1);
+            (self.floor, self.next_floor) = (cx.cuts.published.clone(), None);
+        }
+        if self.roundup.take_if(|roundup| roundup.advance(cx, voter)).is_some() {
+            self.table.last_roundup = self.table.next_roundup - 1;
+            (self.floor, self.next_floor) = (cx.cuts.published.clone(), None);
+            for (from, asks) in std::mem::take(&mut self.waiting) {
+                self.asked(cx, panels, from, asks);
+            }
+            for (process, below) in std::mem::take(&mut self.settled_meanwhile) {
+                self.settled(cx, process, below);
+            }
+        }
+        if self.roundup.is_none() && self.table.needed_roundup > self.table.last_roundup {
+            self.table.next_roundup += 1;
+            self.roundup = Some(Roundup::lenient(cx));
+        }
+    }
+
+    fn prove(&mut self, cx: &mut Context) {
+        let needed = self.table.needed_proof();
+        if self.proof.is_none() && needed != Proof::None {
+            self.table.next_proof += 1;
+            self.proof = Some(Roundup::proving(cx, None, needed));
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, panels: &Panels, voter: &Voter) {
+        self.table.clock += (cx.now - std::mem::replace(&mut self.ticked, cx.now)).min(ms(250));
+        if matches!(self.phase, Phase::Unasked) && cx.doubt.is_none() && cx.is_caught_up() {
+            // The next node may stop before any holder asks.
+            self.recover(cx);
+        }
+        if self.is_voting() && self.sweeping.due(cx.now, ms(1000)) {
+            let next = std::mem::replace(&mut self.next_floor, cx.cuts.published.clone());
+            self.floor = next.or(self.floor.take());
+            // Others may yet ask which holds have ended under the former panels.
+            let is_ours = |lock| self.former_size.is_some() || panels.of(lock).contains(&cx.me);
+            let knows_all = voter.is_quorate(cx) && voter.has_recalled_all();
+            let published = cx.cuts.published.as_ref().filter(|_| knows_all);
+            let is_gone = |at: Position| published.is_some_and(|(_, cut)| cx.is_gone(cut, (at.lane, at.end)));
+            self.floor.iter().for_each(|(_, cut)| self.table.sweep(cut, is_ours, is_gone));
+            self.table.settle(|passage| cx.topology.member(passage.home).is_none());
+            for (home, process) in self.table.awaited() {
+                cx.send(home, Message::Locks(LockMessage::Settle { process }));
+            }
+            self.prove(cx);
+            self.end_transition(cx, panels);
+        }
+    }
+
+    /// It stops speaking for the holds that have gone to other panels, since it would not hear of their end.
+    fn end_transition(&mut self, cx: &Context, panels: &Panels) {
+        let needs_no_help = |node| {
+            let card = cx.directory.listings().get(&node).map(|listing| &listing.card);
+            card.is_some_and(|card| card.has_votes && card.topology == cx.topology_stamp)
+                || (cx.directory.has_card(node) && !cx.directory.is_up(node))
+        };
+        let is_over =
+            |_: &mut _| self.table.clock > self.recovered + HANDED_OVER || cx.members().all(needs_no_help);
+        if self.former_size.take_if(is_over).is_some() {
+            self.table.give_away(|lock| !panels.of(lock).contains(&cx.me));
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! How topologies pass from node to node. None undoes what is for good, whatever its version.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::access::{Policy, Setters};
+use plait_model::{NodeId, Topology};
+use plait_protocol::wire::access::Notice;
+use plait_protocol::wire::peer::{Message, Tidings};
+use plait_protocol::{Now, ms};
+
+use crate::state::context::{Context, stamp};
+use crate::state::pace::Every;
+
+/// The least gap between topologies sent to nodes that may not know this one, or that it does not know.
+const INTRODUCE_EVERY: Duration = ms(300);
+/// How long a node tells its neighbours that their site is retired, before it stops. They may have no other way to hear.
+const FAREWELL: Duration = ms(1000);
+const WARN_EVERY: Duration = ms(60_000);
+
+#[derive(Default)]
+pub struct Topologies {
+    introducing: Every,
+    warning: Every,
+    parting: Every,
+    /// The topology that ends this node, and when it takes that.
+    last: Option<(Arc<Topology>, Now)>,
+    is_mute: bool,
+}
+
+/// A node that has not caught up has only its file. That may come from a stale deployment directory, and give it the
+/// number of another, or have changes that nobody has confirmed.
+fn check(cx: &Context, from: NodeId, tidings: &Tidings, is_introduction: bool) -> Result<(), String> {
+    let (old, new) = (&cx.topology, &tidings.topology);
+    if let Some(setter) =
+        tidings.setter.as_ref().filter(|it| from.site != cx.me.site && it.is_revoked(&cx.policy))
+    {
+        return Err(format!("{} set it, with credentials that are revoked", setter.name));
+    }
+    new.check()?;
+    old.check_kept_by(new)?;
+    let destroys = new.lost != old.lost || old.member_ids().any(|node| new.member(node).is_none());
+    if is_introduction && old.moved_in(new).any(|node| node == from || old.member(from).is_none()) {
+        Err("only `plait admin apply` can move a node".into())
+    } else if is_introduction && destroys && old.member(from).is_none() {
+        Err("only `plait admin` can remove, retire or give up anything".into())
+    } else if let Some(heard) =
+        tidings.heard.as_ref().filter(|_| is_introduction && old.member(from).is_none())
+        && old.joined_in(new).any(|it| !heard.contains(&it))
+    {
+        // Members that are not installed yet would count against every majority.
+        Err("it waits for all of the nodes that it adds, or for `plait admin apply`".into())
+    } else {
+        Ok(())
+    }
+}
+
+/// An operator has sent this node a topology. A new node that runs it may be the only one that they reach.
+pub fn confirmed(cx: &mut Context, topology: &Topology) {
+    if !cx.is_caught_up() && *topology == *cx.topology {
+        cx.heard_as_newcomer = None;
+        let others: Vec<_> = cx.members().filter(|&node| node != cx.me).collect();
+        others.into_iter().for_each(|node| cx.send_topology(node));
+    }
+}
+
+impl Topologies {
+    pub fn offered(&mut self, cx: &mut Context, from: NodeId, tidings: Box<Tidings>, is_introduction: bool) {
+        let theirs = stamp(&tidings.topology);
+        if theirs <= cx.topology_stamp {
+            return cx.share_topology(from, theirs);
+        } else if let Err(reason) = check(cx, from, &tidings, is_introduction) {
+            if self.warning.due(cx.now, WARN_EVERY) {
+                tracing::warn!(%from, version = theirs.0, "refused a topology: {reason}");
+            }
+            return;
+        }
+        let Tidings { topology, setter, .. } = *tidings;
+        if let Some(setter) = setter {
+            let policy = Policy { setters: Setters::one(theirs, setter), ..Policy::default() };
+            cx.send(cx.me, Message::Access(Box::new(Notice::Policy(policy.into()))));
+        }
+        if from.site != cx.me.site && topology.site(cx.me.site).is_some_and(|site| site.retired) {
+            cx.is_parting = true;
+            self.last.get_or_insert((topology, cx.now + FAREWELL));
+        } else if topology.member(cx.me).is_none() && !cx.is_caught_up() {
+            // Stopping within a moment of its start would look like a failure to start. It has nothing to tell.
+            (cx.is_parting, self.is_mute) = (true, self.last.is_none() || self.is_mute);
+            self.last.get_or_insert((topology, cx.now + FAREWELL));
+        } else if self.last.is_none() {
+            tracing::info!(version = topology.version, "learned a newer topology");
+            cx.set_topology(topology);
+        }
+    }
+
+    /// Something has come from a node that this one does not list.
+    pub fn heard_a_stranger(&mut self, cx: &mut Context, from: NodeId) {
+        if self.introducing.due(cx.now, INTRODUCE_EVERY) {
+            cx.send_topology(from);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, is_quorate: bool, is_cutter: bool) {
+        if cx.is_caught_up() {
+            cx.heard_as_newcomer = None;
+        }
+        if let Some((last, _)) = self.last.take_if(|&mut (_, at)| at <= cx.now) {
+            cx.set_topology(last);
+        } else if let Some((last, _)) = &self.last {
+            if !self.is_mute && self.parting.due(cx.now, INTRODUCE_EVERY) {
+                let others: Vec<_> = cx.members().filter(|&node| node != cx.me).collect();
+                let tidings = Box::new(Tidings { topology: last.clone(), ..Tidings::default() });
+                others.into_iter().for_each(|node| cx.send(node, Message::Topology(tidings.clone())));
+            }
+        } else if !is_quorate || is_cutter {
+            // The others may not know that this node has been added, or it that it has been removed. And one that
+            // seems down may know none of the nodes that poll it.
+            let wanted: Vec<_> =
+                cx.members().filter(|&node| !is_quorate || !cx.directory.is_up(node)).collect();
+            if !wanted.is_empty()
+                && self.introducing.due(cx.now, INTRODUCE_EVERY)
+                && let Some(node) = cx.pick(&wanted)
+            {
+                cx.send_topology(node);
+            }
+        }
+    }
+}

@@ -1,0 +1,433 @@
+//! Every node's part in a round: report, store the proposed cut, and learn that it is published.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::cut::Elsewhere;
+use plait_model::disk::{Job, JobId};
+use plait_model::ids::later;
+use plait_model::{Cut, CutName, LaneId, NodeId, Offset, Time};
+use plait_protocol::wire::TopologyStamp;
+use plait_protocol::wire::floor::Checked;
+use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::round::*;
+use plait_protocol::{Error, Now};
+
+use super::echoes::Echoes;
+use crate::state::context::Context;
+
+/// No cutter's term. The stored cut has it until a disk that was empty has caught up, since a site that waits
+/// stores cuts too.
+const STILL_FILLING: u64 = 0;
+/// A ticket that has waited this long says nothing more of when its round began.
+const TICKET_LASTS: Duration = Duration::from_secs(60);
+
+/// The way back to a cutter.
+#[derive(Clone, Copy)]
+pub struct Route {
+    pub cutter: NodeId,
+    pub via: Option<NodeId>,
+}
+
+impl Route {
+    pub fn send(self, cx: &mut Context, message: ToCutter) {
+        match self.via {
+            Some(head) => cx.send(head, Message::Gather { cutter: self.cutter, message }),
+            None => cx.send(self.cutter, Message::ToCutter(message)),
+        }
+    }
+
+    fn direct(self) -> Self {
+        Self { via: None, ..self }
+    }
+}
+
+/// The cutter whose directory this node uses. It answers all others too.
+struct Followed {
+    cutter: NodeId,
+    term: u64,
+    /// The step of its directory that this node has.
+    step: u64,
+    quorate: bool,
+    precedence: Precedence,
+    waiting: bool,
+    recalled_all: bool,
+    heard: Now,
+    card_sent: Option<Arc<Card>>,
+    echoes: Echoes,
+}
+
+/// What the node's other roles have to report.
+pub struct Progress {
+    pub offers: Vec<Offer>,
+    pub indexed: Option<Vec<(LaneId, Offset)>>,
+    pub card: Card,
+    pub tails: Vec<(LaneId, Offset)>,
+    pub checked: Checked,
+}
+
+pub struct Voter {
+    pub witness: Witness,
+    /// The last admitting round that it has heard of in each term.
+    admitting: BTreeMap<u64, u64>,
+    had_data: bool,
+    /// The newest member when the process started.
+    newest: Option<NodeId>,
+    /// The later members that it has known to have caught up.
+    seasoned: BTreeSet<NodeId>,
+    /// Drawn at the start. The node counts toward majorities once it is served.
+    first_ticket: Ticket,
+    drawn: Ticket,
+    served: Option<Ticket>,
+    /// The last ticket that the cutter has been told of. Later callers share one that it has not.
+    sent: Ticket,
+    /// When those that are not served yet were sent.
+    sent_at: VecDeque<(Ticket, Now)>,
+    followed: Option<Followed>,
+    may_nudge: bool,
+    /// An operator is vouching for the site's disks.
+    pub is_vouched: bool,
+    saving: VecDeque<(JobId, Route, CutName)>,
+    /// The site's clock at a known moment.
+    clock: Option<(Time, Now)>,
+    /// When the published cut was last known to be the newest.
+    current_at: Now,
+    /// It is sure to have all that was published before this.
+    informed_at: Option<Now>,
+    pub site_topology: TopologyStamp,
+    /// The last round in which the site had hollow copies, until a later one has none.
+    hollow_in: Option<CutName>,
+}
+
+impl Voter {
+    pub fn new(cx: &mut Context, had_data: bool) -> Self {
+        let had_data = had_data && !cx.cuts.known.terms.contains_key(&STILL_FILLING);
+        Arc::make_mut(&mut cx.cuts.known).terms.remove(&STILL_FILLING);
+        let first_ticket = cx.random() >> 1;
+        Self {
+            witness: Witness { incarnation: cx.incarnation, admissions: 0 },
+            admitting: BTreeMap::new(),
+            had_data,
+            newest: cx.members().max(),
+            seasoned: BTreeSet::new(),
+            first_ticket,
+            drawn: first_ticket,
+            served: None,
+            sent: first_ticket,
+            sent_at: VecDeque::new(),
+            followed: None,
+            may_nudge: false,
+            is_vouched: false,
+            saving: VecDeque::new(),
+            clock: None,
+            current_at: cx.now,
+            informed_at: None,
+            site_topology: (0, 0),
+            hollow_in: None,
+        }
+    }
+
+    pub fn counts(&self) -> bool {
+        self.served.is_some()
+    }
+
+    pub fn has_data(&self) -> bool {
+        self.had_data || self.counts()
+    }
+
+    pub fn cutter(&self) -> Option<NodeId> {
+        self.followed.as_ref().map(|followed| followed.cutter)
+    }
+
+    pub fn follows(&self, term: u64) -> bool {
+        self.followed.as_ref().is_some_and(|followed| followed.term == term)
+    }
+
+    pub fn is_quorate(&self, cx: &Context) -> bool {
+        self.followed
+            .as_ref()
+            .is_some_and(|followed| followed.quorate && cx.now < followed.heard + cx.pace.suspicion)
+    }
+
+    /// Whether the site gives no views because it cannot know what it has published.
+    pub fn site_is_waiting(&self, cx: &Context) -> bool {
+        self.is_quorate(cx) && self.followed.as_ref().is_some_and(|followed| followed.waiting)
+    }
+
+    /// Whether waiting would bring back no more of the site's past than the published cut has.
+    pub fn has_recalled_all(&self) -> bool {
+        self.followed.as_ref().is_some_and(|followed| followed.recalled_all)
+    }
+
+    /// Whether other nodes of the site may well have newer cuts, or get rounds that this one cannot.
+    pub fn is_stale(&self, cx: &Context) -> bool {
+        cx.now > self.current_at + cx.pace.suspicion * 3
+    }
+
+    /// Why a call that needs a round fails at a node that is stale.
+    pub fn holdup(&self, cx: &Context) -> Error {
+        let reason = match self.site_is_waiting(cx) {
+            true => "the site has restarted, and gives no views until it has caught up",
+            false => "its node is not with a majority, as when most of its site is down",
+        };
+        Error::Unavailable(format!("{reason}; see `plait status`"))
+    }
+
+    /// Whether it has all that was published `within` this time.
+    pub fn is_in_touch(&self, cx: &Context, within: Duration) -> bool {
+        self.informed_at.is_some_and(|at| cx.now < at + within)
+    }
+
+    /// Whether it has all that was published by `time`.
+    pub fn is_informed_of(&self, time: Now) -> bool {
+        self.informed_at > Some(time)
+    }
+
+    /// Until when its published cut is recent enough for a read, without further word from a majority.
+    pub fn recent_until(&self, cx: &Context) -> Now {
+        self.informed_at.map_or(Now::ZERO, |at| at + cx.pace.suspicion * 2)
+    }
+
+    /// Whether the site may lack bytes that the records of this node's cuts name.
+    pub fn site_is_hollow(&self) -> bool {
+        self.hollow_in.is_some()
+    }
+
+    pub fn hear_of_copies(&mut self, round: CutName, hollow: bool) {
+        let is_news = self.hollow_in.is_none_or(|last| last.term != round.term || last.round < round.round);
+        if is_news && (hollow || self.follows(round.term)) {
+            self.hollow_in = hollow.then_some(round);
+        }
+    }
+
+    pub fn clock(&self, cx: &Context) -> Time {
+        self.clock.map_or(cx.wall, |(time, at)| later(time, cx.now - at))
+    }
+
+    /// Asks for a round that begins after this moment.
+    pub fn draw_ticket(&mut self, cx: &mut Context) -> Ticket {
+        if self.drawn == self.sent {
+            self.drawn += 1;
+            cx.wake_now();
+        }
+        self.drawn
+    }
+
+    /// Whether the published cut is from a round that began after the ticket was drawn.
+    pub fn is_served(&self, ticket: Ticket) -> bool {
+        self.served >= Some(ticket)
+    }
+
+    pub fn served(&self) -> Option<Ticket> {
+        self.served
+    }
+
+    fn want(&mut self, now: Now) -> Option<Want> {
+        if self.drawn > self.sent {
+            while self.sent_at.pop_front_if(|&mut (_, at)| at + TICKET_LASTS < now).is_some() {}
+            self.sent_at.push_back((self.drawn, now));
+        }
+        self.sent = self.drawn;
+        (!self.is_served(self.drawn)).then_some(Want { ticket: self.drawn, admit: !self.counts() })
+    }
+
+    /// Asks the cutter for a round if there is a new ticket, or `news` that it has not been nudged about.
+    pub fn advance(&mut self, cx: &mut Context, news: bool) {
+        if let Some(cutter) = self.cutter()
+            && (self.drawn > self.sent || (news && self.may_nudge))
+        {
+            self.may_nudge = false;
+            cx.send(cutter, Message::ToCutter(ToCutter::Nudge(self.want(cx.now))));
+        }
+    }
+
+    /// Takes in what a poll says, ahead of [`Self::report`].
+    pub fn polled(&mut self, cx: &mut Context, route: Route, poll: &Poll) {
+        if poll.admitting
+            && self.admitting.insert(poll.round.term, poll.round.round) != Some(poll.round.round)
+        {
+            self.witness.admissions += 1;
+        }
+        cx.share_topology(route.cutter, poll.topology);
+        cx.floor.cutters.extend(poll.quorate.then_some((route.cutter, cx.now)));
+        if let Some(name) = poll.published {
+            self.publish(cx, route, name, None);
+        }
+        let switches = |old: &Followed| {
+            let gone = old.cutter == route.cutter || cx.now > old.heard + cx.pace.suspicion / 2;
+            let outranks =
+                (poll.quorate, poll.precedence, route.cutter) > (old.quorate, old.precedence, old.cutter);
+            old.term != poll.round.term && (gone || outranks)
+        };
+        if self.followed.as_ref().is_none_or(switches) {
+            let (cutter, term) = (route.cutter, poll.round.term);
+            self.followed = Some(Followed {
+                cutter,
+                term,
+                step: 0,
+                quorate: false,
+                precedence: poll.precedence,
+                waiting: false,
+                recalled_all: false,
+                heard: cx.now,
+                card_sent: None,
+                echoes: Echoes::default(),
+            });
+        }
+        let Some(followed) = self.followed.as_mut().filter(|followed| followed.term == poll.round.term)
+        else {
+            return;
+        };
+        (followed.quorate, followed.waiting, followed.heard) = (poll.quorate, poll.waiting, cx.now);
+        (self.may_nudge, self.site_topology) = (!poll.busy, poll.topology);
+        self.clock = poll.clock.map(|time| (time, cx.now)).or(self.clock);
+        let current = poll.quorate
+            && !poll.waiting
+            && !poll.unheard.contains(&cx.me)
+            && poll.published.is_some_and(|name| cx.is_caught_up() && cx.cuts.publish(name));
+        let confirmed = followed.echoes.answer(cx.now, poll).filter(|_| !poll.echo.behind.contains(&cx.me));
+        if current {
+            (self.current_at, self.informed_at) = (cx.now, self.informed_at.max(confirmed));
+        }
+        followed.recalled_all = current && poll.recalled_all;
+        if poll.quorate {
+            cx.set_rations(&poll.rations);
+        }
+        self.hear_of_copies(poll.round, poll.hollow);
+        cx.pressure.hear(cx.now, poll.index_wait);
+        cx.directory.set_contacts(&poll.contacts);
+        cx.lookout.polled(cx.now, poll.outlook.clone());
+        if !self.learn(cx, poll.round.term, &poll.news) {
+            let step = self.followed.as_ref().map_or(0, |followed| followed.step);
+            route.direct().send(cx, ToCutter::LacksDirectory { term: poll.round.term, step });
+        }
+    }
+
+    /// Whether the news fits onto what the node has.
+    pub fn learn(&mut self, cx: &mut Context, term: u64, news: &News) -> bool {
+        let Some(followed) = self.followed.as_mut().filter(|followed| followed.term == term) else {
+            return true;
+        };
+        if (news.since..news.upto).contains(&followed.step) {
+            followed.step = news.upto;
+            cx.directory.update(&cx.topology, news.listings.iter().cloned());
+            cx.wake_now();
+        }
+        followed.step >= news.upto
+    }
+
+    pub fn report(&mut self, cx: &mut Context, route: Route, poll: &Poll, progress: Progress) {
+        let round = poll.round;
+        let Progress { offers, indexed, card, tails, checked } = progress;
+        let listed = cx.directory.listings().get(&cx.me).is_some_and(|listing| *listing.card == card);
+        let card = match self.followed.as_mut().filter(|followed| followed.term == round.term) {
+            Some(followed) if listed && followed.card_sent.as_deref() == Some(&card) => None,
+            Some(followed) => Some(followed.card_sent.insert(Arc::new(card)).clone()),
+            None => Some(Arc::new(card)),
+        };
+        let cutter_has_it = cx.cuts.known_name.is_some_and(|name| name.term == round.term);
+        let added = cx.members().filter(|&node| Some(node) > self.newest);
+        let has_data = |node: &NodeId| cx.directory.listings().get(node).is_some_and(|it| it.card.has_data);
+        self.seasoned.extend(added.clone().filter(has_data));
+        let report = Report {
+            polled: poll.echo.sent,
+            round,
+            witness: self.witness,
+            counts: self.counts(),
+            has_data: self.has_data(),
+            strangers: added.clone().filter(|&node| !cx.directory.has_card(node)).collect(),
+            novices: added.filter(|node| !self.seasoned.contains(node)).collect(),
+            is_vouched: self.is_vouched,
+            policy: poll.policy.is_some_and(|digest| digest != cx.policy_digest).then(|| cx.policy.clone()),
+            want: self.want(cx.now),
+            wants_outlook: cx.lookout.is_wanted(cx.now),
+            known: (!cutter_has_it).then(|| cx.cuts.known.clone()),
+            elsewhere: (!cutter_has_it).then(|| cx.cuts.elsewhere.clone()),
+            pledged: (!cutter_has_it)
+                .then(|| (cx.floor.pledge.bar.clone(), cx.floor.pledge.retained.floor.clone())),
+            offers,
+            indexed,
+            index_wait: cx.pressure.own,
+            card,
+            tails,
+            checked,
+            space: cx.disk.space(),
+            demands: cx.wan.demands(cx.now),
+            busy: cx.cpu.machine.map(|share| (100.0 * share) as u8),
+            delay: cx.disk.delays.typical(),
+            is_swamped: cx.disk.delays.is_swamped(),
+            clock: cx.wall,
+            topology: cx.topology_stamp,
+        };
+        route.send(cx, ToCutter::Report(Box::new(report)));
+    }
+
+    pub fn proposed(
+        &mut self,
+        cx: &mut Context,
+        route: Route,
+        name: CutName,
+        base: Option<CutName>,
+        change: Arc<Cut>,
+        elsewhere: Option<Arc<Elsewhere>>,
+    ) {
+        // A reminder must not lengthen a slow disk's queue.
+        if base == Some(name) && self.saving.iter().any(|&(.., saving)| saving == name) {
+            return;
+        }
+        let cut = match base.map(|base| cx.cuts.get(base)) {
+            None => change,
+            Some(None) => return route.direct().send(cx, ToCutter::LacksCut),
+            Some(Some(base)) => {
+                let mut cut = Cut::clone(base);
+                cut.join(&change);
+                Arc::new(cut)
+            }
+        };
+        if let Some(elsewhere) = elsewhere {
+            Arc::make_mut(&mut cx.cuts.elsewhere).join(&elsewhere);
+            cx.submit(Job::SaveElsewhere(cx.cuts.elsewhere.clone()));
+        }
+        cx.cuts.insert(name, cut, 2 * cx.topology.sites.iter().map(|site| site.nodes.len()).sum::<usize>());
+        let id = self.save_cut(cx);
+        self.saving.push_back((id, route, name));
+        // While the disk is stuck, only the newest proposals can still matter.
+        self.saving.drain(..self.saving.len().saturating_sub(16));
+        cx.wake_now();
+    }
+
+    fn save_cut(&self, cx: &mut Context) -> JobId {
+        let (id, mut cut) = (cx.next_id(), cx.cuts.known.clone());
+        if !self.has_data() {
+            Arc::make_mut(&mut cut).terms.insert(STILL_FILLING, 0);
+        }
+        cx.submit(Job::SaveCut { id, cut });
+        id
+    }
+
+    pub fn cut_saved(&mut self, cx: &mut Context, job: JobId) {
+        while let Some((_, route, name)) = self.saving.pop_front_if(|&mut (id, ..)| id <= job) {
+            route.send(cx, ToCutter::Stored { name, witness: self.witness });
+        }
+    }
+
+    pub fn publish(&mut self, cx: &mut Context, route: Route, name: CutName, ticket: Option<Ticket>) {
+        let ticket = ticket.filter(|ticket| (self.first_ticket..=self.drawn).contains(ticket));
+        // An earlier round may have counted on what this node's last process had stored.
+        if (self.counts() || ticket.is_some()) && cx.cuts.publish(name) {
+            let had_data = self.has_data();
+            self.served = self.served.max(ticket);
+            if !had_data {
+                self.save_cut(cx);
+            }
+            while let Some((_, at)) = self.sent_at.pop_front_if(|&mut (it, _)| Some(it) <= ticket) {
+                self.informed_at = self.informed_at.max(Some(at));
+            }
+            cx.wake_now();
+        } else if cx.cuts.get(name).is_none() {
+            route.direct().send(cx, ToCutter::LacksCut);
+        }
+        assert_eq!(self.counts(), cx.is_caught_up(), "a node votes and answers from the same moment");
+    }
+}

@@ -1,0 +1,127 @@
+//! What a stream to another site has sent and its puller has not confirmed.
+//!
+//! The window follows the rate of confirmations, so a backlog waits on the sender's disk rather than in
+//! a queue, where nothing could pass it. A fast stream that still queues is spread over more connections.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use plait_model::Offset;
+use plait_protocol::{Now, ms};
+
+use crate::state::pace::Meter;
+use crate::state::wan::Link;
+
+/// The window of an idle stream, on a link that has let nothing queue lately and on one that has.
+const FIRST_WINDOW: f64 = (1 << 20) as f64;
+const THIN_WINDOW: f64 = (256 << 10) as f64;
+/// The window covers two round trips, so that TCP can repair a loss without stalling, and this much more.
+const SLACK: Duration = ms(200);
+/// The window follows the best recent rate, which fades over this many seconds.
+const PEAK_LASTS: f64 = 2.0;
+/// A run is overdue this long after its confirmation could have come.
+const OVERDUE: Duration = ms(200);
+
+pub const MOST_STRIPES: usize = 8;
+/// A stream that queues gains a connection if each that it has brings this many bytes a second, and the
+/// last one gained raised its rate by this factor. Otherwise the link itself is taken to be the limit.
+const FAST_STRIPE: f64 = 4e6;
+const GAIN: f64 = 1.1;
+const RESTRIPE_AFTER: Duration = ms(1000);
+/// After this long it tries one more whatever the last one gained.
+const RETRY_AFTER: Duration = ms(30_000);
+
+struct Sent {
+    range: Range<Offset>,
+    at: Now,
+    stripe: usize,
+}
+
+/// One connection's part.
+#[derive(Default)]
+struct Stripe {
+    /// Bytes on their way.
+    load: u64,
+    confirmed: Meter,
+    rate: f64,
+}
+
+#[derive(Default)]
+pub struct Flight {
+    runs: VecDeque<Sent>,
+    stripes: [Stripe; MOST_STRIPES],
+    extra_stripes: usize,
+    /// When that last changed, and the peak rate then.
+    restriped: (Now, f64),
+    /// Bytes confirmed in a second.
+    pub rate: f64,
+    pub peak: f64,
+    confirmed_at: Now,
+    /// Bytes that were overdue at the last confirmation.
+    pub overdue: u64,
+}
+
+impl Flight {
+    /// Notes a run, and says which connection takes it: the one that will be through its load first.
+    pub fn send(&mut self, now: Now, range: Range<Offset>) -> usize {
+        let wait = |&number: &usize| self.stripes[number].load as f64 / (self.stripes[number].rate + 1.0);
+        let stripe = (0..=self.extra_stripes).min_by(|a, b| wait(a).total_cmp(&wait(b))).unwrap_or(0);
+        self.stripes[stripe].load += range.end - range.start;
+        self.runs.push_back(Sent { range, at: now, stripe });
+        stripe
+    }
+
+    /// The puller has all before `next`, and the runs that start at `early`.
+    pub fn confirm(&mut self, now: Now, link: &mut Link, next: Offset, early: &[Offset]) {
+        self.runs.retain(|Sent { range, at, stripe }| {
+            let arrived = range.end <= next || early.binary_search(&range.start).is_ok();
+            if arrived {
+                self.stripes[*stripe].load -= range.end - range.start;
+                self.stripes[*stripe].confirmed.count(range.end - range.start);
+                link.confirmed_after(now - *at);
+            }
+            !arrived
+        });
+        self.stripes.iter_mut().for_each(|stripe| stripe.rate = stripe.confirmed.per_second(now));
+        self.rate = self.stripes.iter().map(|stripe| stripe.rate).sum();
+        let elapsed = now - std::mem::replace(&mut self.confirmed_at, now);
+        self.peak = self.rate.max(self.peak / (1.0 + elapsed.as_secs_f64() / PEAK_LASTS));
+        let overdue = self.runs.iter().take_while(|run| now > run.at + link.round_trip() + OVERDUE);
+        self.overdue = overdue.map(|run| run.range.end - run.range.start).sum();
+        if self.overdue > 0 {
+            link.note_queue(now);
+        }
+        self.restripe(now, link);
+    }
+
+    fn restripe(&mut self, now: Now, link: &Link) {
+        let (since, peak_then) = self.restriped;
+        let queues = self.runs.front().is_some_and(|run| now > run.at + link.round_trip() + SLACK / 2);
+        let promising = self.peak > GAIN * peak_then || now > since + RETRY_AFTER;
+        let each = self.peak / (1 + self.extra_stripes) as f64;
+        if now < since + RESTRIPE_AFTER {
+            return;
+        } else if queues && promising && each > FAST_STRIPE && self.extra_stripes + 1 < MOST_STRIPES {
+            self.extra_stripes += 1;
+        } else if self.extra_stripes > 0 && each < FAST_STRIPE / 2.0 {
+            self.extra_stripes -= 1;
+        } else {
+            return;
+        }
+        self.restriped = (now, self.peak);
+    }
+
+    /// How many more bytes may be on their way.
+    pub fn room(&self, now: Now, link: &Link) -> u64 {
+        let least = if link.is_thin(now) { THIN_WINDOW } else { FIRST_WINDOW };
+        let window = least + self.peak * (2 * link.round_trip() + SLACK).as_secs_f64();
+        (window as u64).saturating_sub(self.stripes.iter().map(|stripe| stripe.load).sum())
+    }
+
+    /// The connections after the first that have runs on their way.
+    pub fn extra_stripes_in_use(&self) -> impl Iterator<Item = usize> + use<> {
+        let loads = self.stripes.each_ref().map(|stripe| stripe.load);
+        (1..MOST_STRIPES).filter(move |&stripe| loads[stripe] > 0)
+    }
+}

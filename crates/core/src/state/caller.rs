@@ -1,0 +1,44 @@
+//! Who waits for the answer to a call: a client's connection, or the node itself.
+
+use std::ops::RangeInclusive;
+
+use plait_model::Container;
+use plait_protocol::Error;
+use plait_protocol::wire::client::{At, CallId, Read, Response};
+
+use super::io::ConnId;
+
+/// A call, and the connection that it came on.
+pub type Caller = (ConnId, CallId);
+
+/// Stands for the node itself. No client's connection has this number.
+pub const OWN: ConnId = ConnId::MAX;
+
+pub fn all_on(conn: ConnId) -> RangeInclusive<Caller> {
+    (conn, 0)..=(conn, CallId::MAX)
+}
+
+/// A read that the node makes for itself, one at a time.
+#[derive(Default)]
+pub struct OwnReads {
+    pub asked: Option<(CallId, Container, At, Read)>,
+    /// The last read. An earlier one may still be under way, and nobody wants its answer.
+    awaited: Option<CallId>,
+    pub answered: Option<(CallId, Result<Response, Error>)>,
+}
+
+impl OwnReads {
+    pub fn ask(&mut self, id: CallId, container: Container, at: At, read: Read) {
+        (self.asked, self.awaited) = (Some((id, container, at, read)), Some(id));
+    }
+
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.awaited == Some(id)
+    }
+
+    pub fn finish(&mut self, id: CallId, result: Result<Response, Error>) {
+        if self.awaits(id) {
+            self.answered = Some((id, result));
+        }
+    }
+}

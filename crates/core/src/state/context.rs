@@ -1,0 +1,309 @@
+//! What all of a node's roles share: the time, what it knows of the cluster, and its outputs.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use plait_model::access::Policy;
+use plait_model::batch::Batch;
+use plait_model::disk::Job;
+use plait_model::topology::{MemberState, Site};
+use plait_model::{NodeId, SiteId, Time, Topology, codec};
+use plait_protocol::wire::TopologyStamp;
+use plait_protocol::wire::client::{Reply, Response};
+use plait_protocol::wire::peer::{Channel, Errand, Message, Tidings};
+use plait_protocol::wire::roundup::DoubtId;
+use plait_protocol::wire::wan::Class;
+use plait_protocol::{Error, Now};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::caller::{self, Caller, OwnReads};
+use super::cuts::Cuts;
+use super::directory::Directory;
+use super::hurry::Hurry;
+use super::io::{Clocks, ConnId, Cpu, Output, Setup};
+use super::ledger::Ledger;
+use super::lookout::Lookout;
+use super::pace::{Meter, Pace, Pacer};
+use super::pledges::Floor;
+use super::pressure::Pressure;
+use super::seals::Seals;
+use super::stages::Stages;
+use super::thinning::Thinning;
+use super::wan::Wan;
+
+pub struct Context {
+    pub me: NodeId,
+    /// Tells this process from the node's others.
+    pub incarnation: u64,
+    pub now: Now,
+    pub wall: Time,
+    /// Always lists this node's site.
+    pub topology: Arc<Topology>,
+    pub topology_stamp: TopologyStamp,
+    /// The last that is synced on its disk.
+    pub saved_topology: TopologyStamp,
+    /// While it has one, it may be on an empty or older disk, and is no witness. See [`crate::lane::doubt`].
+    pub doubt: Option<DoubtId>,
+    /// It has heard of a topology that ends it, and is about to take that.
+    pub is_parting: bool,
+    /// The nodes that it has heard, while its disk has never caught up and no operator has confirmed its topology.
+    pub heard_as_newcomer: Option<BTreeSet<NodeId>>,
+    /// No site up to this one was added after this node's own.
+    pub last_older_site: SiteId,
+    pub pace: Pace,
+    pub hurry: Hurry,
+    pub pressure: Pressure,
+    pub cpu: Cpu,
+    pub repair_after: Duration,
+    pub directory: Directory,
+    pub cuts: Cuts,
+    /// Revocations and quotas. Only the guard changes them.
+    pub policy: Arc<Policy>,
+    pub policy_digest: u64,
+    pub lookout: Lookout,
+    pub floor: Floor,
+    /// Of the snapshots, and of truncated files.
+    pub own_reads: OwnReads,
+    pub own_stats: OwnReads,
+    pub disk: Ledger,
+    pub seals: Seals,
+    pub wan: Wan,
+    pub stages: Stages,
+    pub outputs: Vec<Output>,
+    /// Messages from this node to itself.
+    pub loopback: VecDeque<Message>,
+    /// When some role next has something to do.
+    pub wake: Now,
+    written: Meter,
+    rng: StdRng,
+    last_id: u64,
+}
+
+pub fn stamp(topology: &Topology) -> TopologyStamp {
+    (topology.version, codec::checksum(&codec::encode(topology)))
+}
+
+impl Context {
+    pub fn new(setup: Setup, clocks: Clocks) -> Self {
+        let prevails = |stored: &Topology| {
+            let kept = stored.check_kept_by(&setup.topology);
+            let is_newer = stamp(stored) > stamp(&setup.topology);
+            if let (false, Err(reason)) = (is_newer, &kept) {
+                tracing::warn!("the node goes by its stored topology and not by its file, because {reason}");
+            }
+            is_newer || kept.is_err()
+        };
+        let known_losses = setup.disk.topology.as_ref().map_or(0, |stored| stored.lost.len());
+        let stored = setup.disk.topology.filter(prevails);
+        let topology =
+            Arc::new(stored.filter(|stored| stored.site(setup.me.site).is_some()).unwrap_or(setup.topology));
+        let founders = topology.sites.iter().map(|site| site.id).filter(|_| topology.version == 1);
+        let mut rng = StdRng::from_seed(setup.seed);
+        let pledged = setup.disk.pledge.unwrap_or_default();
+        let disk = Ledger::new(setup.disk.held, Thinning::new(setup.disk.thinned, pledged.intact));
+        let incarnation = rng.next_u64();
+        let mut context = Self {
+            me: setup.me,
+            incarnation,
+            now: clocks.now,
+            wall: clocks.wall,
+            topology: topology.clone(),
+            topology_stamp: (0, 0),
+            saved_topology: (0, 0),
+            doubt: Some(incarnation),
+            is_parting: false,
+            heard_as_newcomer: None,
+            last_older_site: founders.fold(setup.me.site, SiteId::max),
+            pace: Pace::new(0, 0.0, 0.0),
+            cpu: Cpu::default(),
+            written: Meter::default(),
+            hurry: Hurry::default(),
+            pressure: Pressure::default(),
+            repair_after: setup.repair_after,
+            directory: Directory::new(setup.me.site),
+            cuts: Cuts::new(setup.disk.cut, setup.disk.elsewhere),
+            policy_digest: setup.disk.policy.digest(),
+            policy: Arc::new(setup.disk.policy),
+            floor: Floor::new(setup.retention, pledged.pledge),
+            own_reads: OwnReads::default(),
+            own_stats: OwnReads::default(),
+            disk,
+            seals: Seals::default(),
+            wan: Wan::default(),
+            stages: Stages::default(),
+            lookout: Lookout::default(),
+            outputs: Vec::new(),
+            loopback: VecDeque::new(),
+            wake: clocks.now,
+            // Replies to an earlier process's requests may still arrive, and must match nothing.
+            last_id: rng.next_u64() >> 8,
+            rng,
+        };
+        context.doubt_copies_after_losses(known_losses, &topology);
+        context.set_topology(topology);
+        context
+    }
+
+    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        self.doubt_after_removals(&topology);
+        self.doubt_copies_after_losses(self.topology.lost.len(), &topology);
+        (self.topology_stamp, self.topology) = (stamp(&topology), topology.clone());
+        self.adjust_pace();
+        self.directory.reconfigure(&topology);
+        self.outputs.push(Output::Disk(Job::SaveTopology(topology.clone())));
+        self.outputs.push(Output::Topology(topology));
+        if self.topology.member(self.me).is_none() {
+            self.outputs.push(Output::Halt("this node has been removed from the cluster".into()));
+        }
+    }
+
+    pub fn adjust_pace(&mut self) {
+        let pace = Pace::new(self.members().count(), self.written.per_second(self.now), self.cpu.node);
+        self.pace = self.hurry.make_way(self.now, pace);
+    }
+
+    /// Sends the topology to a node that has shown an older one.
+    pub fn share_topology(&mut self, to: NodeId, theirs: TopologyStamp) {
+        if theirs < self.topology_stamp {
+            self.send_topology(to);
+        }
+    }
+
+    pub fn send_topology(&mut self, to: NodeId) {
+        let (topology, setter) =
+            (self.topology.clone(), self.policy.setters.of(self.topology_stamp).cloned());
+        let tidings = Box::new(Tidings { topology, setter, heard: self.heard_as_newcomer.clone() });
+        self.send(
+            to,
+            if self.is_caught_up() { Message::Topology(tidings) } else { Message::Introduction(tidings) },
+        );
+    }
+
+    pub fn site(&self) -> &Site {
+        self.topology.site(self.me.site).expect("a node's topology lists its site")
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.site().member_ids()
+    }
+
+    pub fn other_sites(&self) -> impl Iterator<Item = &Site> {
+        self.topology.live_sites().filter(|site| site.id != self.me.site)
+    }
+
+    pub fn majority(&self) -> usize {
+        self.members().count() / 2 + 1
+    }
+
+    /// Whether the node has all that its site had published when it started, and the revocations. Until then
+    /// it stores and acknowledges, but does not vote, answer or free.
+    pub fn is_caught_up(&self) -> bool {
+        self.cuts.published.is_some()
+    }
+
+    /// Whether it must confirm no write, copy or flush.
+    pub fn is_closed(&self) -> bool {
+        self.is_parting || self.topology.closed.contains(&self.me.site)
+    }
+
+    pub fn is_active(&self, node: NodeId) -> bool {
+        self.topology.member(node).is_some_and(|member| member.state == MemberState::Active)
+    }
+
+    pub fn is_draining(&self) -> bool {
+        !self.is_active(self.me)
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.rng.next_u64()
+    }
+
+    pub fn pick<T: Copy>(&mut self, from: &[T]) -> Option<T> {
+        from.get((self.random() as usize).checked_rem(from.len())?).copied()
+    }
+
+    pub fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn wake_at(&mut self, at: Now) {
+        self.wake = self.wake.min(at);
+    }
+
+    pub fn wake_now(&mut self) {
+        self.wake_at(self.now);
+    }
+
+    /// Whether `pacer` lets an event happen now. If not, the node wakes when it does.
+    pub fn paced(&mut self, pacer: &mut Pacer, gap: Duration) -> bool {
+        let allowed = pacer.next() <= self.now;
+        if allowed {
+            pacer.book(self.now, gap)
+        } else {
+            self.wake_at(pacer.next())
+        }
+        allowed
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        self.send_on(to, Channel::Control, message);
+    }
+
+    pub fn send_on(&mut self, to: NodeId, channel: Channel, message: Message) {
+        let confirms =
+            matches!(message, Message::Copied { .. } | Message::Flushed(..) | Message::PassOnFlushed(..));
+        if confirms && self.is_closed() {
+            return;
+        }
+        if to == self.me {
+            self.loopback.push_back(message)
+        } else if to.site != self.me.site {
+            self.send_far(to, channel, Class::Urgent, message)
+        } else {
+            self.outputs.push(Output::Send(to, channel, message))
+        }
+    }
+
+    /// For the cutter of `to`'s site, which `to` need not be.
+    pub fn send_errand(&mut self, to: NodeId, errand: Errand) {
+        self.send(to, Message::Errand { from: self.me, forwarded: false, errand });
+    }
+
+    pub fn reply(&mut self, conn: ConnId, reply: Reply) {
+        self.outputs.push(Output::Reply(conn, reply));
+    }
+
+    pub fn finish(&mut self, (conn, id): Caller, result: Result<Response, Error>) {
+        match conn {
+            caller::OWN if self.own_stats.awaits(id) => {
+                self.own_stats.finish(id, result);
+                self.wake_now();
+            }
+            caller::OWN => self.own_reads.finish(id, result),
+            _ => self.reply(conn, Reply::Done { id, result }),
+        }
+    }
+
+    pub fn submit(&mut self, job: Job) {
+        self.outputs.push(Output::Disk(job));
+    }
+
+    /// Writes consecutive batches, unless the disk has them or is writing them.
+    pub fn store(&mut self, batches: &[Batch]) {
+        let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return };
+        let (lane, range) = (first.header.lane, first.header.start..last.header.end());
+        if !self.disk.holds(lane, &range) && !self.disk.is_writing(lane, &range) {
+            let bytes = batches.iter().map(|batch| batch.bytes.len() as u64).sum();
+            self.written.count(bytes);
+            for Batch { header, .. } in batches.iter().filter(|batch| batch.is_thinned()) {
+                self.disk.thinning.doubt(lane, header.start..header.end());
+            }
+            self.disk.begin(lane, range, bytes, self.now);
+            self.submit(Job::Write { batches: batches.to_vec() });
+        }
+    }
+}

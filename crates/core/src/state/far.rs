@@ -1,0 +1,120 @@
+//! Sending to other sites, within the links' rations.
+
+use std::time::Duration;
+
+use plait_model::{LaneId, NodeId, Position, SiteId, codec};
+use plait_protocol::ms;
+use plait_protocol::wire::lasting::Lasting;
+use plait_protocol::wire::peer::{Channel, Errand, Message};
+use plait_protocol::wire::round::Contact;
+use plait_protocol::wire::wan::{Class, Ration};
+
+use super::context::Context;
+use super::io::Output;
+use super::rationing;
+
+/// Without fresh rations, a node keeps to an even share of each cap.
+const RATIONS_LAST: Duration = ms(2000);
+/// A message's length prefix and TLS record.
+const FRAMING: usize = 26;
+
+impl Context {
+    /// Whom to address at another site: its cutter while the way there works, and otherwise any node.
+    pub fn way_to(&mut self, site: SiteId, contact: Option<Contact>) -> Option<NodeId> {
+        contact.filter(|contact| contact.straight).map(|contact| contact.cutter).or_else(|| {
+            let members: Vec<_> = self.topology.site(site)?.member_ids().collect();
+            self.pick(&members)
+        })
+    }
+
+    /// That for each other site, as far as the directory knows.
+    pub fn ways_abroad(&mut self) -> Vec<NodeId> {
+        let sites: Vec<_> = self.other_sites().map(|site| site.id).collect();
+        let way = |site| self.way_to(site, self.directory.contacts().get(&site).copied());
+        sites.into_iter().filter_map(way).collect()
+    }
+
+    /// The cutter's word to another site. While that does not get through, the fault may lie with this node's own way
+    /// out, so it goes through any node of this site.
+    pub fn send_abroad(&mut self, to: NodeId, contact: Option<Contact>, errand: Errand) {
+        let is_straight = contact.is_some_and(|contact| contact.straight);
+        let ways: Vec<_> =
+            self.members().filter(|&node| !is_straight && self.directory.is_up(node)).collect();
+        match self.pick(&ways).filter(|&via| via != self.me) {
+            Some(via) => self.send(via, Message::PassOnErrand(to, errand)),
+            None => self.send_errand(to, errand),
+        }
+    }
+
+    /// For the cutter of `to`'s site, whatever wire version that has.
+    pub fn send_lasting(&mut self, to: NodeId, message: Lasting) {
+        self.send_on(to, Channel::Lasting, Message::Lasting(message));
+    }
+
+    /// Sends a message to another site, and counts it against the link's ration. Only the urgent channel
+    /// waits here: the shipper asks before it sends, and the rest is too small and too vital to wait.
+    pub fn send_far(&mut self, to: NodeId, channel: Channel, class: Class, message: Message) {
+        let size = match &message {
+            Message::Errand { .. } => self.wan.errands.entry(to.site).or_default().size(message.clone()),
+            _ => codec::size(&message),
+        };
+        let (link, bytes) = (self.wan.link(to.site), (size + FRAMING) as u64);
+        if channel == Channel::Urgent {
+            link.enqueue(self.now, to, message, bytes);
+            self.release_urgent();
+        } else {
+            link.charge(self.now, class, bytes);
+            self.outputs.push(Output::Send(to, channel, message));
+        }
+    }
+
+    pub fn release_urgent(&mut self) {
+        for link in self.wan.links.values_mut() {
+            while let Some((to, message)) = link.dequeue(self.now) {
+                self.outputs.push(Output::Send(to, Channel::Urgent, message));
+            }
+            self.wake = link.next_release(self.now).map_or(self.wake, |at| at.min(self.wake));
+        }
+    }
+
+    /// Takes the rations in a poll.
+    pub fn set_rations(&mut self, rations: &[Ration]) {
+        self.wan.rationed_at = Some(self.now);
+        let nodes = self.members().count() as u64;
+        for site in self.topology.clone().sites.iter().filter(|site| site.id != self.me.site) {
+            let even_share = self.topology.cap(self.me.site, site.id).map(|cap| cap / nodes.max(1));
+            let rations = rations.iter().filter(|ration| ration.to == site.id);
+            self.wan.link(site.id).set_rations(self.now, rations, even_share);
+        }
+    }
+
+    pub fn tend_links(&mut self) {
+        self.wan.awaited.expire(self.now);
+        if self.wan.rationed_at.is_none_or(|at| self.now > at + RATIONS_LAST) {
+            let even = self.other_sites().filter_map(|site| {
+                let cap = self.topology.cap(self.me.site, site.id)?;
+                Some(rationing::even(site.id, cap, self.members().count()))
+            });
+            self.set_rations(&even.collect::<Vec<_>>());
+        }
+    }
+
+    /// Something that this node sends or pulls is waiting for the lane.
+    pub fn note_awaited(&mut self, lane: LaneId) {
+        self.wan.awaited.note(self.now, lane);
+    }
+
+    /// A reader at this node wants more from where these came.
+    pub fn await_lanes(&mut self, positions: &[Position]) {
+        for &Position { lane, .. } in positions {
+            if lane.is_bulk()
+                && lane.author().site != self.me.site
+                && self.wan.awaited.may_tell(lane)
+                && let Some(keeper) = self.keeper_of(lane)
+            {
+                self.wan.awaited.tell(lane);
+                self.send(keeper, Message::Awaited(lane));
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! What the node knows of its own disk: the ranges that are synced there, and how it is coping.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use plait_model::ranges::LaneRanges;
+use plait_model::{LaneId, Offset, Ranges};
+use plait_protocol::wire::round::{Room, Space, Standing};
+use plait_protocol::{Now, ms};
+
+use super::delays::Delays;
+use super::thinning::Thinning;
+
+/// The disk counts as full with this much left, or an eighth if that is less. The rest is for writes
+/// already under way, deletes, the index and freeing.
+const RESERVE: u64 = 1 << 30;
+pub const SLOW_AFTER: std::time::Duration = ms(3000);
+/// How long a node counts as slow after it has failed to get second copies.
+const STALLED_FOR: std::time::Duration = ms(10_000);
+
+pub struct Ledger {
+    pub held: BTreeMap<LaneId, Ranges>,
+    pub thinning: Thinning,
+    pub scraps: LaneRanges,
+    /// The surplus copy that the disk has been told to delete.
+    pub giving_up: Option<(LaneId, Range<Offset>)>,
+    pub freed: u64,
+    /// `None` until the disk has reported.
+    space: Option<Space>,
+    writing: VecDeque<(LaneId, Range<Offset>, Now)>,
+    stalled_until: Now,
+    pub delays: Delays,
+}
+
+impl Ledger {
+    pub fn new(held: BTreeMap<LaneId, Ranges>, thinning: Thinning) -> Self {
+        let (scraps, writing, stalled_until, delays) = Default::default();
+        Self {
+            held,
+            thinning,
+            scraps,
+            giving_up: None,
+            freed: 0,
+            space: None,
+            writing,
+            stalled_until,
+            delays,
+        }
+    }
+
+    pub fn run_from(&self, lane: LaneId, offset: Offset) -> Offset {
+        self.held.get(&lane).map_or(offset, |ranges| ranges.run_from(offset))
+    }
+
+    pub fn holds(&self, lane: LaneId, range: &Range<Offset>) -> bool {
+        self.run_from(lane, range.start) >= range.end
+    }
+
+    /// The batches that are held, but that nobody may count on as a copy.
+    pub fn uncounted(&self) -> LaneRanges {
+        self.thinning.in_doubt().iter().chain(self.giving_up.clone()).collect()
+    }
+
+    pub fn space(&self) -> Space {
+        Space { freed: self.freed, ..self.space.unwrap_or_default() }
+    }
+
+    pub fn set_space(&mut self, free: u64, total: u64) {
+        self.space = Some(Space { free, total, ..self.space() });
+    }
+
+    pub fn room(&self) -> Room {
+        match self.space() {
+            Space { free, total, .. } if free < total / 3 => Room::Scarce,
+            Space { free, total, .. } if free > total / 2 => Room::Ample,
+            _ => Room::Enough,
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.has_less_than(1)
+    }
+
+    /// A full disk still takes other sites' data until this, because their deletes come behind it.
+    pub fn takes_foreign(&self, bytes: u64) -> bool {
+        !self.would_have_less_than(4, if self.is_full() { bytes } else { 0 })
+    }
+
+    /// From here on it takes only the records that may make room.
+    pub fn is_near_its_last(&self) -> bool {
+        self.has_less_than(8)
+    }
+
+    /// What is left then is for the site's own deletes.
+    pub fn is_at_its_last(&self) -> bool {
+        self.has_less_than(32)
+    }
+
+    fn has_less_than(&self, parts_of_reserve: u64) -> bool {
+        self.would_have_less_than(parts_of_reserve, 0)
+    }
+
+    fn would_have_less_than(&self, parts_of_reserve: u64, after: u64) -> bool {
+        self.space.is_some_and(|space| space.free < after + RESERVE.min(space.total / 8) / parts_of_reserve)
+    }
+
+    /// The node has stood still until now. Others should not hand its work back before it has run for a while.
+    pub fn note_pause(&mut self, now: Now) {
+        self.stalled_until = self.stalled_until.max(now + SLOW_AFTER);
+    }
+
+    /// No partner takes this node's copies in time, though some are fit. Another keeper may do better.
+    pub fn note_stall(&mut self, now: Now) {
+        self.stalled_until = now + STALLED_FOR;
+    }
+
+    pub fn standing(&self, now: Now) -> Standing {
+        match self.writing.front() {
+            _ if self.is_full() => Standing::Full,
+            Some(&(_, _, since)) if now > since + SLOW_AFTER => Standing::Slow,
+            _ if now < self.stalled_until => Standing::Slow,
+            _ => Standing::Fit,
+        }
+    }
+
+    /// For a tick that was due at `due`.
+    pub fn tick(&mut self, now: Now, due: Now) {
+        self.delays.tick(now - due, self.writing.front().map(|&(.., since)| now - since));
+    }
+
+    /// Bytes handed to the disk and not yet synced.
+    pub fn backlog(&self) -> u64 {
+        self.writing.iter().map(|(_, range, _)| range.end - range.start).sum()
+    }
+
+    pub fn writing(&self) -> impl Iterator<Item = (LaneId, Range<Offset>)> {
+        self.writing.iter().map(|(lane, range, _)| (*lane, range.clone()))
+    }
+
+    /// Whether a write that began no later than `time` is still under way.
+    pub fn has_writes_from(&self, time: Now) -> bool {
+        self.writing.front().is_some_and(|&(.., since)| since <= time)
+    }
+
+    pub fn is_writing(&self, lane: LaneId, range: &Range<Offset>) -> bool {
+        self.writing
+            .iter()
+            .any(|(other, run, _)| *other == lane && run.start <= range.start && range.end <= run.end)
+    }
+
+    /// Thinned batches take fewer `bytes` than their range.
+    pub fn begin(&mut self, lane: LaneId, range: Range<Offset>, bytes: u64, now: Now) {
+        if let Some(space) = &mut self.space {
+            space.free = space.free.saturating_sub(bytes);
+        }
+        self.delays.wrote = true;
+        self.writing.push_back((lane, range, now));
+    }
+
+    pub fn synced(&mut self, lane: LaneId, range: Range<Offset>) {
+        let held = self.held.entry(lane).or_default();
+        held.insert(range);
+        self.writing.retain(|(other, run, _)| *other != lane || !held.covers(run));
+    }
+
+    pub fn no_room(&mut self, lane: LaneId) {
+        self.set_space(0, self.space().total.max(RESERVE));
+        self.writing.retain(|(other, ..)| *other != lane);
+    }
+
+    /// The disk no longer holds the range.
+    pub fn forget(&mut self, lane: LaneId, range: Range<Offset>) {
+        self.writing.retain(|(other, run, _)| *other != lane || !overlap(run, &range));
+        self.thinning.forget(lane, range.clone());
+        self.held.entry(lane).or_default().remove(range);
+        self.held.retain(|_, ranges| !ranges.is_empty());
+    }
+}
+
+fn overlap(a: &Range<Offset>, b: &Range<Offset>) -> bool {
+    a.start < b.end && b.start < a.end
+}

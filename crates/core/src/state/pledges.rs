@@ -1,0 +1,147 @@
+//! What a node has pledged, and what it therefore refuses.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::disk::JobId;
+use plait_model::retained::{Claim, Pledge};
+use plait_model::{Cut, NodeId, Retained, codec};
+use plait_protocol::wire::client::lease_term;
+use plait_protocol::wire::floor::Revision;
+use plait_protocol::{Error, Now, ms};
+
+use super::refusal::Refusal;
+use super::windows::Windows;
+
+pub struct Floor {
+    pub retention: Duration,
+    pub pledge: Pledge,
+    pub bar_checksum: u32,
+    /// The last revision from the cutter that the node follows, and the last of them that is on its disk.
+    pub latest: Option<Arc<Revision>>,
+    pub revision: Option<Arc<Revision>>,
+    /// That cutter has no later one, so the bar covers every floor that the site knows.
+    pub is_current: bool,
+    /// The site cannot have gone on far without the node.
+    pub is_recent: bool,
+    /// A flush or a log waits for the site's holders to sweep.
+    pub is_awaited: bool,
+    /// The floor waits for the records up to here, even at a site that has no room for their data.
+    pub awaited_ends: Arc<Cut>,
+    pub saving: VecDeque<(JobId, Option<Arc<Revision>>)>,
+    /// When each node last polled this one as a cutter with a majority.
+    pub cutters: BTreeMap<NodeId, Now>,
+    /// The last bar that the published cut was found to cover.
+    reached: Arc<Cut>,
+    readable: bool,
+    pub windows: Windows,
+}
+
+pub fn kept_checksum(retained: &Retained) -> u32 {
+    codec::checksum(&codec::encode(&retained.kept))
+}
+
+pub fn bar_checksum(bar: &Cut) -> u32 {
+    codec::checksum(&codec::encode(&bar.lanes))
+}
+
+fn behind() -> Error {
+    Error::Unavailable("the node has yet to catch up with its site".into())
+}
+
+impl Floor {
+    pub fn new(retention: Duration, pledge: Pledge) -> Self {
+        Self {
+            retention,
+            bar_checksum: bar_checksum(&pledge.bar),
+            pledge,
+            latest: None,
+            revision: None,
+            is_current: false,
+            is_recent: false,
+            is_awaited: false,
+            awaited_ends: Arc::default(),
+            saving: VecDeque::new(),
+            cutters: BTreeMap::new(),
+            reached: Arc::default(),
+            readable: true,
+            windows: Windows::new(retention),
+        }
+    }
+
+    /// How often a session renews its leases.
+    pub fn renewal(&self) -> Duration {
+        (self.retention / 4).min(ms(5000))
+    }
+
+    /// How long a lease outlasts its last renewal.
+    pub fn lease_term(&self) -> Duration {
+        lease_term(self.renewal())
+    }
+
+    /// Another cutter that has had a majority `since` then.
+    pub fn rival_of(&self, cutter: NodeId, since: Now) -> Option<NodeId> {
+        self.cutters.iter().find(|&(&node, &at)| node != cutter && at > since).map(|(&node, _)| node)
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.saving.is_empty()
+    }
+
+    pub fn saved(&mut self, job: JobId) {
+        while let Some((_, revision)) = self.saving.pop_front_if(|&mut (id, _)| id <= job) {
+            self.revision = revision;
+        }
+    }
+
+    /// False while the site's cut is below the bar, as that of a new or emptied site is until it catches up.
+    pub fn is_readable(&self) -> bool {
+        self.readable
+    }
+
+    pub fn note_published(&mut self, published: Option<&Arc<Cut>>) {
+        if !Arc::ptr_eq(&self.reached, &self.pledge.bar) {
+            self.readable = published.is_some_and(|cut| cut.covers(&self.pledge.bar));
+            if self.readable {
+                self.reached = self.pledge.bar.clone();
+            }
+        }
+    }
+
+    /// The published cut of a window ago, if the node has run that long.
+    pub fn goal(&self, now: Now) -> Option<&Arc<Cut>> {
+        self.windows.own.goal(now)
+    }
+
+    /// Whether the node can take a record with this claim. It `knows_the_bar` if it has caught up, or the claim is too young
+    /// for its earlier processes to have pledged anything about it.
+    pub fn check(&self, claim: &Claim, knows_the_bar: bool) -> Result<(), Refusal> {
+        if !claim.allows(&self.pledge.bar) {
+            let what = if claim.cut.is_some() { "the view that the write read" } else { "the write's data" };
+            Err(Refusal::anywhere(self.expired(what)))
+        } else if knows_the_bar {
+            Ok(())
+        } else {
+            Err(Refusal::here(behind()))
+        }
+    }
+
+    /// Puts back the lanes that a session's cut leaves out.
+    pub fn restore(&self, cut: &mut Arc<Cut>) -> Result<(), Error> {
+        if cut.retired != 0 {
+            let failure = || {
+                if self.is_current && self.is_recent { self.expired("the view") } else { behind() }
+            };
+            *cut = self.pledge.restore(cut).ok_or_else(failure)?.into();
+        }
+        Ok(())
+    }
+
+    pub fn expired(&self, what: &str) -> Error {
+        Error::Expired(format!(
+            "{what} is older than the retention window ({:?}), and no lease or snapshot has kept it",
+            self.retention
+        ))
+    }
+}

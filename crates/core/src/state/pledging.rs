@@ -1,0 +1,78 @@
+//! How a node raises its pledge, and keeps it on disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use plait_model::disk::Job;
+use plait_model::retained::Pledged;
+use plait_model::{Cut, Topology};
+use plait_protocol::ms;
+use plait_protocol::wire::floor::Revision;
+
+use super::context::Context;
+use super::pledges::bar_checksum;
+
+impl Context {
+    pub fn raise_bar(&mut self, bar: Option<Arc<Cut>>) {
+        if bar.is_some_and(|bar| self.lift_bar(&bar)) {
+            self.save_pledge();
+        }
+    }
+
+    /// Whether it has risen.
+    fn lift_bar(&mut self, bar: &Cut) -> bool {
+        let floor = &mut self.floor;
+        let rises = !floor.pledge.bar.covers(bar);
+        if rises {
+            Arc::make_mut(&mut floor.pledge.bar).join(bar);
+            floor.bar_checksum = bar_checksum(&floor.pledge.bar);
+            floor.note_published(self.cuts.published.as_ref().map(|(_, cut)| cut));
+        }
+        rises
+    }
+
+    pub fn revise(&mut self, revision: Arc<Revision>) {
+        let old = std::mem::replace(&mut self.floor.pledge.retained, revision.retained.clone());
+        assert!(revision.retained.floor.covers(&old.floor), "a node's floor went back");
+        let names_more = revision.retained.revives(&old) || revision.retained.resumes(&old);
+        if names_more {
+            self.doubt_thinned_copies(&old.floor);
+        }
+        self.lift_bar(&revision.retained.floor);
+        self.floor.latest = Some(revision);
+        self.save_pledge();
+    }
+
+    /// A loss beyond those `known` can uncover records whose bytes were freed. So can one that was declared before
+    /// 0.6.0, since it may have hidden more then.
+    pub fn doubt_copies_after_losses(&mut self, known: usize, new: &Topology) {
+        let is_old = new.lost.first().is_some_and(|lost| lost.time == 0);
+        if (new.lost.len() > known || is_old) && self.disk.thinning.is_thinned {
+            self.doubt_thinned_copies(&self.floor.pledge.retained.floor.clone());
+            self.save_pledge();
+        }
+    }
+
+    fn doubt_thinned_copies(&mut self, floor: &Cut) {
+        if self.disk.thinning.is_thinned {
+            for (&lane, held) in &self.disk.held {
+                held.within(0..floor.upto(lane)).for_each(|range| self.disk.thinning.doubt(lane, range));
+            }
+        }
+    }
+
+    pub fn save_pledge(&mut self) {
+        let (id, intact) = (self.next_id(), self.disk.thinning.intact(&self.disk.held));
+        self.floor.saving.push_back((id, self.floor.latest.clone()));
+        self.submit(Job::SavePledge {
+            id,
+            pledge: Arc::new(Pledged { pledge: self.floor.pledge.clone(), intact }),
+        });
+        self.wake_now();
+    }
+
+    /// The time between surveys. Each carries a few whole cuts, so a large site has fewer.
+    pub fn survey_period(&self) -> Duration {
+        (self.floor.retention / 16).min(ms(5000)).max(ms(80)).max(ms(6) * self.site().nodes.len() as u32)
+    }
+}
