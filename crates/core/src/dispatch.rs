@@ -3,17 +3,17 @@
 use plait_model::NodeId;
 use plait_model::disk::{Job, Outcome};
 use plait_protocol::wire::peer::{Errand, Message};
-use plait_protocol::wire::round::{Card, OPEN, Poll, ToVoter};
+use plait_protocol::wire::round::ToVoter;
 use plait_protocol::wire::roundup::Roundup;
 use plait_protocol::wire::tails::Tails;
 
-use crate::Node;
+use crate::copies::outcomes;
 use crate::input::Input;
 use crate::lane::roundup;
-use crate::round::briefings;
-use crate::round::voter::{Progress, Route};
-use crate::state::context;
+use crate::round::voter::{self, Route};
+use crate::round::{briefings, relay, topologies};
 use crate::state::io::{IndexOutcome, Output};
+use crate::{Node, home};
 
 impl Node {
     /// During an inquest all inputs wait, but for those that it takes and those that this gives back.
@@ -36,7 +36,7 @@ impl Node {
         let cx = &mut self.cx;
         match input {
             Input::Peer(from, message) => {
-                cx.heard_as_newcomer.iter_mut().for_each(|heard| _ = heard.insert(from));
+                topologies::heard(cx, from);
                 self.receive(from, message)
             }
             Input::Connected(conn, principal) => {
@@ -65,17 +65,12 @@ impl Node {
         let cx = &mut self.cx;
         match outcome {
             Outcome::Synced { lane, range } => {
-                // A repair may have put freed data back into a range that the disk had.
-                if range.start < cx.floor.pledge.retained.floor.upto(lane) {
-                    self.reclaimer.sweeper.unsettle(lane, range.clone());
-                }
                 self.copies.synced(lane, range.end);
-                cx.disk.synced(lane, range);
+                self.reclaimer.synced(cx, lane, range);
                 self.holder.confirm_copies(cx);
-                cx.wake_now();
             }
             Outcome::NoRoom { lane } => {
-                cx.disk.no_room(lane);
+                outcomes::no_room(cx, lane);
                 self.holder.no_room(lane);
             }
             Outcome::Blocks { id, blocks } => self.holder.blocks_read(cx, id, blocks),
@@ -89,43 +84,19 @@ impl Node {
                 self.home.surveyor.outlines_read(cx, id, &outlines);
                 self.holder.outlines_read(cx, id, &outlines)
             }
-            Outcome::TopologySaved(topology) => {
-                cx.saved_topology = cx.saved_topology.max(context::stamp(&topology))
-            }
+            Outcome::TopologySaved(topology) => topologies::saved(cx, &topology),
             Outcome::CutSaved { id } => self.voter.cut_saved(cx, id),
             Outcome::PolicySaved { id } => self.guard.policy_saved(cx, id),
-            Outcome::PledgeSaved { id } => cx.floor.saved(id),
-            Outcome::Damaged { lane, range } => {
-                tracing::warn!(%lane, ?range, "damaged batches will be replaced from another copy");
-                self.reclaimer.sweeper.unsettle(lane, range.clone());
-                if lane.author().site == cx.me.site
-                    && range.end > cx.cuts.published.as_ref().map_or(0, |(_, cut)| cut.upto(lane))
-                {
-                    cx.doubt = Some(cx.next_id());
-                }
-                cx.disk.forget(lane, range);
-                cx.save_pledge();
-            }
-            Outcome::Released { lane, ranges } => {
-                for range in ranges.iter() {
-                    tracing::info!(%lane, ?range, "gave up a surplus copy");
-                    self.reclaimer.sweeper.unsettle(lane, range.clone());
-                    cx.disk.forget(lane, range);
-                    cx.save_pledge();
-                }
-                self.reclaimer.surplus.released(cx, &ranges);
-            }
+            Outcome::PledgeSaved { id } => self.member.pledge_saved(cx, id),
+            Outcome::Damaged { lane, range } => self.reclaimer.damaged(cx, lane, range),
+            Outcome::Released { lane, ranges } => self.reclaimer.released(cx, lane, &ranges),
             Outcome::Truncated { .. } => unreachable!("the inquest awaits it"),
-            Outcome::Thinner { lane, range } => {
-                cx.disk.thinning.doubt(lane, range);
-                cx.save_pledge();
-            }
+            Outcome::Thinner { lane, range } => outcomes::thinner(cx, lane, range),
             Outcome::Freed { id, put_off, total, lacking } => {
-                cx.disk.freed = total;
-                self.reclaimer.sweeper.freed(cx, id, put_off, (total, lacking));
+                self.reclaimer.sweeper.freed(cx, id, put_off, (total, lacking))
             }
-            Outcome::Scraps(scraps) => cx.disk.scraps = scraps,
-            Outcome::Space { free, total } => cx.disk.set_space(free, total),
+            Outcome::Scraps(scraps) => outcomes::scraps(cx, scraps),
+            Outcome::Space { free, total } => outcomes::space(cx, free, total),
             Outcome::Broken(reason) => {
                 cx.outputs.push(Output::Halt(format!("the disk is out of service: {reason}")))
             }
@@ -134,21 +105,10 @@ impl Node {
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
         let cx = &mut self.cx;
+        let Some(message) = self.topologies.screen(cx, from, message) else { return };
         match message {
-            // A node that is not listed yet may introduce itself. One that has been removed has no say.
-            Message::Topology(topology) if !cx.topology.is_removed(from) => {
-                self.topologies.offered(cx, from, topology, false)
-            }
-            Message::Introduction(topology) if !cx.topology.is_removed(from) => {
-                self.topologies.offered(cx, from, topology, true)
-            }
-            _ if cx.topology.member(from).is_none() => self.topologies.heard_a_stranger(cx, from),
             Message::Copy { run, hurried, bar_checksum, restarts } => {
-                if hurried {
-                    cx.hurry.for_partner(cx.now);
-                    cx.wake_now();
-                }
-                self.holder.copy(cx, (from, bar_checksum, restarts), &run)
+                self.holder.copy(cx, (from, bar_checksum, restarts), &run, hurried)
             }
             Message::Topology(_) | Message::Introduction(_) => {}
             Message::Access(notice) => self.guard.receive(cx, &self.voter, from, *notice),
@@ -157,10 +117,7 @@ impl Node {
             }
             Message::Copied { lane, range, bar, restarts } => {
                 cx.raise_bar(bar);
-                if let Some(keeper) = self.keepers.get_mut(lane).filter(|_| restarts == cx.directory.restarts)
-                {
-                    keeper.copied(cx, from, &range);
-                }
+                self.keepers.copied(cx, (from, restarts), lane, &range)
             }
             Message::Tails(it) => self.copies.receive(cx, &self.keepers, self.home.lanes(), from, it),
             Message::Pull(pull) => self.shipper.pull(cx, from, pull),
@@ -183,9 +140,7 @@ impl Node {
             Message::Keep(lane) => self.keepers.keep_for_neighbour(cx.now, lane),
             Message::Repair(orders) => self.repairer.order(cx, orders),
             Message::Fetch { id, blocks, late } => {
-                if late > 0 {
-                    cx.wan.link(from.site).note_late_reads(cx.now, late);
-                }
+                cx.note_late_reads(from.site, late);
                 self.holder.fetch(cx, from, id, &blocks)
             }
             Message::Suspect { lane, offset } => cx.submit(Job::Verify { lane, offset }),
@@ -223,26 +178,14 @@ impl Node {
             }
             Message::Lasting(message) => self.errand(from, false, Errand::Lasting(message)),
             Message::Errand { from, forwarded, errand } => self.errand(from, forwarded, errand),
-            Message::PassOnFlushed(to, id) if from.site == cx.me.site => cx.send(to, Message::Flushed(id)),
-            Message::PassOnErrand(to, errand) if from.site == cx.me.site => {
-                cx.send(to, Message::Errand { from, forwarded: false, errand })
+            Message::PassOnFlushed(to, id) => relay::pass_on(cx, from, to, Message::Flushed(id)),
+            Message::PassOnErrand(to, errand) => {
+                relay::pass_on(cx, from, to, Message::Errand { from, forwarded: false, errand })
             }
-            Message::PassOnFlushed(..) | Message::PassOnErrand(..) => {}
-            Message::AskTime(id) => {
-                cx.send(from, Message::Time { id, time: cx.is_caught_up().then_some(cx.cuts.known.time) })
-            }
+            Message::AskTime(id) => home::tell_time(cx, from, id),
             Message::Roundup(Roundup::Ask { id, container, ends_doubts }) => {
-                if ends_doubts {
-                    cx.directory.doubts_will_end(id);
-                }
-                roundup::answer(
-                    cx,
-                    &self.keepers,
-                    (self.home.lanes(), self.home.locks.has_passages()),
-                    from,
-                    id,
-                    container,
-                )
+                let own = (self.home.lanes(), self.home.locks.has_passages());
+                roundup::answer(cx, &self.keepers, own, (from, id), container, ends_doubts)
             }
             Message::Roundup(Roundup::Count { id, with_cut, survey }) => {
                 self.home.count(cx, &self.keepers, from, id, with_cut, survey)
@@ -260,11 +203,9 @@ impl Node {
     }
 
     fn errand(&mut self, from: NodeId, forwarded: bool, errand: Errand) {
-        let followed = self.voter.cutter().filter(|&cutter| cutter != self.cx.me && !forwarded);
-        match (&mut self.cutter, followed) {
-            (Some(cutter), _) => cutter.errand(&mut self.cx, from, errand),
-            (None, Some(cutter)) => self.cx.send(cutter, Message::Errand { from, forwarded: true, errand }),
-            (None, None) => {}
+        match &mut self.cutter {
+            Some(cutter) => cutter.errand(&mut self.cx, from, errand),
+            None => self.voter.forward(&mut self.cx, from, forwarded, errand),
         }
     }
 
@@ -283,14 +224,11 @@ impl Node {
                 self.voter.report(&mut self.cx, route, &poll, progress);
             }
             ToVoter::Survey(survey) => self.member.surveyed(cx, route, survey),
-            ToVoter::Await(ends) => cx.floor.awaited_ends = ends,
+            ToVoter::Await(ends) => self.member.await_ends(cx, ends),
             ToVoter::Revise { revision, kept } => self.member.revised(cx, revision, kept),
             ToVoter::Propose { name, base, change, elsewhere, bar, hollow } => {
                 cx.raise_bar(bar);
-                if base.is_none() && cx.cuts.drop_if_forsaken(&change, &cx.floor.pledge.bar) {
-                    tracing::info!(
-                        "the site has gone on without this disk's cut, so its writes count as new"
-                    );
+                if voter::drops_stored_cut(cx, base, &change) {
                     self.keepers.start_over(cx);
                 }
                 self.voter.hear_of_copies(name, hollow);
@@ -307,45 +245,5 @@ impl Node {
                 self.voter.learn(cx, term, &news);
             }
         }
-    }
-
-    fn progress(&mut self, poll: &Poll) -> Progress {
-        let cx = &mut self.cx;
-        let offers = self.keepers.offers(cx, poll.is_brief);
-        let (mut holdings, mut tails) = (cx.disk.held.clone(), Vec::new());
-        holdings.retain(|_, ranges| !ranges.is_empty());
-        // A growing lane is advertised without an end, so that the card stays the same while it grows.
-        for (lane, sealed) in
-            self.keepers.expected(cx).chain(self.holder.growing(cx.now).map(|lane| (lane, 0)))
-        {
-            let ranges = holdings.entry(lane).or_default();
-            if ranges.end() != OPEN {
-                let tail = ranges.end().max(sealed);
-                ranges.insert(tail..OPEN);
-                tails.push((lane, tail));
-            }
-        }
-        let (incarnation, lanes) = (self.voter.witness.incarnation, self.home.lanes().to_vec());
-        let card = Card {
-            incarnation,
-            lanes,
-            standing: cx.disk.standing(cx.now),
-            room: cx.disk.room(),
-            retention: Some(cx.floor.retention),
-            doubt: cx.doubt,
-            has_votes: self.home.locks.has_votes(cx),
-            has_data: self.voter.has_data(),
-            topology: cx.saved_topology,
-            seals: cx.seals(),
-            replicas: self.shards.advertised(),
-            stuck: self.shards.stuck(),
-            holdings,
-            in_doubt: cx.disk.uncounted(),
-            excused: cx.disk.thinning.excused.clone(),
-            gone: cx.disk.thinning.gone.clone(),
-            hollow: cx.disk.thinning.hollow.clone(),
-        };
-        let checked = self.reclaimer.sweeper.checked(cx, poll.round.term);
-        Progress { offers, indexed: self.shards.indexed(cx), card, tails, checked }
     }
 }

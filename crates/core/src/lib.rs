@@ -13,6 +13,7 @@ mod index;
 mod input;
 mod lane;
 mod locks;
+mod report;
 mod round;
 mod ship;
 mod state;
@@ -99,7 +100,7 @@ impl Node {
             topologies: Topologies::default(),
             cx,
         };
-        node.cx.heard_as_newcomer = (!node.voter.has_data()).then(|| [node.cx.me].into());
+        node.topologies = Topologies::new(&mut node.cx, node.voter.has_data());
         node
     }
 

@@ -1,9 +1,10 @@
-//! Frees what the site no longer retains, and fetches what it should have kept.
+//! What the disk holds: frees what the site no longer retains, and fetches what it should have kept or has too few of.
 //!
 //! A holder frees a byte only when one replica of every shard has answered one and the same question
 //! without naming it. Nothing is remembered that the next sweep could not find again, so a message that
 //! is lost, late or repeated, a restart and an empty disk all cost only time.
 
+pub mod outcomes;
 mod refill;
 mod relief;
 pub mod repair;

@@ -396,6 +396,7 @@ impl Sweeper {
         put_off: Vec<(LaneId, Range<Offset>)>,
         (total, lacking): (u64, Vec<Lack>),
     ) {
+        cx.disk.freed = total;
         let Some(Freeing { revision, checked, shown, .. }) = self.freeing.take_if(|it| it.job == id) else {
             return;
         };

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use plait_model::disk::JobId;
 use plait_model::status::{FloorHold, HoldCause};
 use plait_model::{Cut, LaneId, NodeId, Offset, Retained};
 use plait_protocol::Now;
@@ -54,6 +55,15 @@ impl Member {
             let lacks = ToCutter::LacksRevision { floor: cx.floor.pledge.retained.floor.clone() };
             Route { via: None, ..route }.send(cx, lacks);
         }
+    }
+
+    pub fn pledge_saved(&self, cx: &mut Context, job: JobId) {
+        cx.floor.saved(job);
+    }
+
+    /// The floor waits for the records up to `ends`.
+    pub fn await_ends(&self, cx: &mut Context, ends: Arc<Cut>) {
+        cx.floor.awaited_ends = ends;
     }
 
     /// The revision's kept cuts are left out if their checksum is given.

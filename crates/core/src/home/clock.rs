@@ -143,3 +143,8 @@ impl Clock {
         self.answer(if has_partner { Answer::Guess(time) } else { Answer::Alone }, is_over);
     }
 }
+
+/// Answers another node's question.
+pub fn tell_time(cx: &mut Context, to: NodeId, id: RequestId) {
+    cx.send(to, Message::Time { id, time: cx.is_caught_up().then_some(cx.cuts.known.time) })
+}

@@ -23,6 +23,7 @@ use self::admin::proxies::Proxies;
 use self::admin::stocktaking::{self, Stocktaking};
 use self::admin::survey::Surveyor;
 use self::bereaved::Bereaved;
+pub use self::clock::tell_time;
 use self::gathering::Gatherings;
 use self::newcomers::Newcomers;
 use self::opening::Openings;

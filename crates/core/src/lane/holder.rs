@@ -8,11 +8,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use plait_model::batch::{Batch, Outline};
 use plait_model::disk::{Job, JobId};
-use plait_model::{Block, Cut, LaneId, NodeId, Offset, ShardId, entry};
+use plait_model::{Block, Cut, LaneId, NodeId, Offset, Ranges, ShardId, entry};
 use plait_protocol::wire::peer::{Channel, Feed, Message, RequestId, Run, range_of};
+use plait_protocol::wire::round::OPEN;
 use plait_protocol::{Now, ms};
 use rustc_hash::FxHashMap;
 
+use super::keeper::Keepers;
 use super::tracker::needs_of;
 use crate::ship::room;
 use crate::state::context::Context;
@@ -56,7 +58,27 @@ impl Holder {
         self.grown.insert(lane, now);
     }
 
-    pub fn growing(&mut self, now: Now) -> impl Iterator<Item = LaneId> {
+    /// What the node tells its site that it holds, and where each growing lane ends now.
+    pub fn advertised(
+        &mut self,
+        cx: &Context,
+        keepers: &Keepers,
+    ) -> (BTreeMap<LaneId, Ranges>, Vec<(LaneId, Offset)>) {
+        let (mut holdings, mut tails) = (cx.disk.held.clone(), Vec::new());
+        holdings.retain(|_, ranges| !ranges.is_empty());
+        // A growing lane is advertised without an end, so that the card stays the same while it grows.
+        for (lane, sealed) in keepers.expected(cx).chain(self.growing(cx.now).map(|lane| (lane, 0))) {
+            let ranges = holdings.entry(lane).or_default();
+            if ranges.end() != OPEN {
+                let tail = ranges.end().max(sealed);
+                ranges.insert(tail..OPEN);
+                tails.push((lane, tail));
+            }
+        }
+        (holdings, tails)
+    }
+
+    fn growing(&mut self, now: Now) -> impl Iterator<Item = LaneId> {
         self.grown.retain(|_, at| now < *at + GROWING_FOR);
         self.grown.keys().copied()
     }
@@ -66,7 +88,12 @@ impl Holder {
         cx: &mut Context,
         (keeper, bar_checksum, restarts): (NodeId, u32, u32),
         run: &Run,
+        hurried: bool,
     ) {
+        if hurried {
+            cx.hurry.for_partner(cx.now);
+            cx.wake_now();
+        }
         let batches = run.verify();
         if cx.disk.backlog() < MOST_BACKLOG
             && let Some(batches) = room::fitted(cx, &batches)

@@ -262,6 +262,18 @@ impl Keepers {
         self.lanes.get_mut(&lane)
     }
 
+    pub fn copied(
+        &mut self,
+        cx: &mut Context,
+        (by, restarts): (NodeId, u32),
+        lane: LaneId,
+        range: &Range<Offset>,
+    ) {
+        if let Some(keeper) = self.get_mut(lane).filter(|_| restarts == cx.directory.restarts) {
+            keeper.copied(cx, by, range);
+        }
+    }
+
     /// The lanes that will grow here whenever their authors write, and where they end now.
     pub fn expected(&self, cx: &Context) -> impl Iterator<Item = (LaneId, Offset)> {
         let expected = |keeper: &&Keeper| keeper.puller.is_none() || cx.directory.is_authored(keeper.lane);

@@ -29,10 +29,13 @@ pub fn answer(
     cx: &mut Context,
     keepers: &Keepers,
     (own, has_passages): ([LaneId; 2], bool),
-    to: NodeId,
-    id: RequestId,
+    (to, id): (NodeId, RequestId),
     container: Option<Container>,
+    ends_doubts: bool,
 ) {
+    if ends_doubts {
+        cx.directory.doubts_will_end(id);
+    }
     let Some(seals) = cx.stated_seals().filter(|_| to.site == cx.me.site && cx.is_caught_up()) else {
         return;
     };

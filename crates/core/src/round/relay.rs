@@ -79,3 +79,10 @@ impl Relay {
         }
     }
 }
+
+/// Sends a message on for a node of this site whose own way to `to` may be broken.
+pub fn pass_on(cx: &mut Context, from: NodeId, to: NodeId, message: Message) {
+    if from.site == cx.me.site {
+        cx.send(to, message);
+    }
+}

@@ -64,8 +64,38 @@ pub fn confirmed(cx: &mut Context, topology: &Topology) {
     }
 }
 
+/// Something has come from the node.
+pub fn heard(cx: &mut Context, from: NodeId) {
+    cx.heard_as_newcomer.iter_mut().for_each(|heard| _ = heard.insert(from));
+}
+
+pub fn saved(cx: &mut Context, topology: &Topology) {
+    cx.saved_topology = cx.saved_topology.max(stamp(topology));
+}
+
 impl Topologies {
-    pub fn offered(&mut self, cx: &mut Context, from: NodeId, tidings: Box<Tidings>, is_introduction: bool) {
+    pub fn new(cx: &mut Context, has_data: bool) -> Self {
+        cx.heard_as_newcomer = (!has_data).then(|| [cx.me].into());
+        Self::default()
+    }
+
+    /// Takes the topologies and all that strangers send, and gives back the other messages.
+    pub fn screen(&mut self, cx: &mut Context, from: NodeId, message: Message) -> Option<Message> {
+        match message {
+            // A node that is not listed yet may introduce itself. One that has been removed has no say.
+            Message::Topology(tidings) if !cx.topology.is_removed(from) => {
+                self.offered(cx, from, tidings, false)
+            }
+            Message::Introduction(tidings) if !cx.topology.is_removed(from) => {
+                self.offered(cx, from, tidings, true)
+            }
+            _ if cx.topology.member(from).is_none() => self.heard_a_stranger(cx, from),
+            _ => return Some(message),
+        }
+        None
+    }
+
+    fn offered(&mut self, cx: &mut Context, from: NodeId, tidings: Box<Tidings>, is_introduction: bool) {
         let theirs = stamp(&tidings.topology);
         if theirs <= cx.topology_stamp {
             return cx.share_topology(from, theirs);
@@ -94,7 +124,7 @@ impl Topologies {
     }
 
     /// Something has come from a node that this one does not list.
-    pub fn heard_a_stranger(&mut self, cx: &mut Context, from: NodeId) {
+    fn heard_a_stranger(&mut self, cx: &mut Context, from: NodeId) {
         if self.introducing.due(cx.now, INTRODUCE_EVERY) {
             cx.send_topology(from);
         }

@@ -10,7 +10,7 @@ use plait_model::ids::later;
 use plait_model::{Cut, CutName, LaneId, NodeId, Offset, Time};
 use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::floor::Checked;
-use plait_protocol::wire::peer::Message;
+use plait_protocol::wire::peer::{Errand, Message};
 use plait_protocol::wire::round::*;
 use plait_protocol::{Error, Now};
 
@@ -138,6 +138,13 @@ impl Voter {
 
     pub fn cutter(&self) -> Option<NodeId> {
         self.followed.as_ref().map(|followed| followed.cutter)
+    }
+
+    /// Passes an errand on to the cutter, unless another node has done so.
+    pub fn forward(&self, cx: &mut Context, from: NodeId, forwarded: bool, errand: Errand) {
+        if let Some(cutter) = self.cutter().filter(|&cutter| cutter != cx.me && !forwarded) {
+            cx.send(cutter, Message::Errand { from, forwarded: true, errand });
+        }
     }
 
     pub fn follows(&self, term: u64) -> bool {
@@ -430,4 +437,13 @@ impl Voter {
         }
         assert_eq!(self.counts(), cx.is_caught_up(), "a node votes and answers from the same moment");
     }
+}
+
+/// Drops the disk's cut if a proposal shows that the site has gone on without it. Whether it did.
+pub fn drops_stored_cut(cx: &mut Context, base: Option<CutName>, change: &Cut) -> bool {
+    let drops = base.is_none() && cx.cuts.drop_if_forsaken(change, &cx.floor.pledge.bar);
+    if drops {
+        tracing::info!("the site has gone on without this disk's cut, so its writes count as new");
+    }
+    drops
 }

@@ -99,6 +99,13 @@ impl Context {
         }
     }
 
+    /// A reader at that site has waited too long for so many bytes.
+    pub fn note_late_reads(&mut self, site: SiteId, bytes: u64) {
+        if bytes > 0 {
+            self.wan.link(site).note_late_reads(self.now, bytes);
+        }
+    }
+
     /// Something that this node sends or pulls is waiting for the lane.
     pub fn note_awaited(&mut self, lane: LaneId) {
         self.wan.awaited.note(self.now, lane);

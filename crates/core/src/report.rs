@@ -1,0 +1,36 @@
+//! Gathers what the node's roles have to tell the cutter in a round.
+
+use plait_protocol::wire::round::{Card, Poll};
+
+use crate::Node;
+use crate::round::voter::Progress;
+
+impl Node {
+    pub(super) fn progress(&mut self, poll: &Poll) -> Progress {
+        let cx = &mut self.cx;
+        let offers = self.keepers.offers(cx, poll.is_brief);
+        let (holdings, tails) = self.holder.advertised(cx, &self.keepers);
+        let (incarnation, lanes) = (self.voter.witness.incarnation, self.home.lanes().to_vec());
+        let card = Card {
+            incarnation,
+            lanes,
+            standing: cx.disk.standing(cx.now),
+            room: cx.disk.room(),
+            retention: Some(cx.floor.retention),
+            doubt: cx.doubt,
+            has_votes: self.home.locks.has_votes(cx),
+            has_data: self.voter.has_data(),
+            topology: cx.saved_topology,
+            seals: cx.seals(),
+            replicas: self.shards.advertised(),
+            stuck: self.shards.stuck(),
+            holdings,
+            in_doubt: cx.disk.uncounted(),
+            excused: cx.disk.thinning.excused.clone(),
+            gone: cx.disk.thinning.gone.clone(),
+            hollow: cx.disk.thinning.hollow.clone(),
+        };
+        let checked = self.reclaimer.sweeper.checked(cx, poll.round.term);
+        Progress { offers, indexed: self.shards.indexed(cx), card, tails, checked }
+    }
+}
