@@ -51,7 +51,7 @@ impl Node {
                 self.guard.disconnected(cx, conn);
                 self.home.disconnected(conn);
             }
-            Input::Cpu(cpu) => cx.cpu = cpu,
+            Input::Cpu(cpu) => cx.set_cpu(cpu),
             Input::Key(key) => self.guard.key = key,
             Input::Disk(outcome) => self.disk_outcome(outcome),
             Input::Index(shard, IndexOutcome::Surveyed { id, found }) => {
@@ -80,7 +80,7 @@ impl Node {
                 self.shipper.read(cx, id, &batches)
             }
             Outcome::Outlines { id, outlines } => {
-                cx.seals.outlines_read(id, &outlines);
+                cx.seals_read(id, &outlines);
                 self.home.surveyor.outlines_read(cx, id, &outlines);
                 self.holder.outlines_read(cx, id, &outlines)
             }
@@ -97,9 +97,7 @@ impl Node {
             }
             Outcome::Scraps(scraps) => outcomes::scraps(cx, scraps),
             Outcome::Space { free, total } => outcomes::space(cx, free, total),
-            Outcome::Broken(reason) => {
-                cx.outputs.push(Output::Halt(format!("the disk is out of service: {reason}")))
-            }
+            Outcome::Broken(reason) => cx.emit(Output::Halt(format!("the disk is out of service: {reason}"))),
         }
     }
 
@@ -126,7 +124,7 @@ impl Node {
             Message::Shipped { stream, after, run, head } => {
                 let batches = run.verify();
                 if let Some(keeper) = self.keepers.get_mut(run.lane) {
-                    self.holder.note_growth(cx.now, run.lane);
+                    self.holder.note_growth(cx.now(), run.lane);
                     keeper.shipped(cx, stream, (after, &batches), head);
                 }
                 self.repairer.shipped(cx, run.lane, stream, (after, &batches));
@@ -137,7 +135,7 @@ impl Node {
                 }
                 self.repairer.idle(cx, lane, from, stream, at, live);
             }
-            Message::Keep(lane) => self.keepers.keep_for_neighbour(cx.now, lane),
+            Message::Keep(lane) => self.keepers.keep_for_neighbour(cx.now(), lane),
             Message::Repair(orders) => self.repairer.order(cx, orders),
             Message::Fetch { id, blocks, late } => {
                 cx.note_late_reads(from.site, late);
@@ -238,7 +236,7 @@ impl Node {
                 if let Some(policy) = policy {
                     self.guard.catch_up(cx, &self.voter, &mut self.home, route.cutter, &policy);
                 }
-                self.voter.publish(cx, route, name, tickets.get(&cx.me).copied())
+                self.voter.publish(cx, route, name, tickets.get(&cx.me()).copied())
             }
             ToVoter::Directory { term, news, onward } => {
                 briefings::pass_on(cx, term, &news, &onward);

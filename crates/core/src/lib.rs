@@ -106,23 +106,23 @@ impl Node {
 
     /// When [`Self::advance`] is next due, if nothing arrives first.
     pub fn wake_at(&self) -> Now {
-        self.cx.wake
+        self.cx.wake()
     }
 
     /// Until then an input is so likely that an owner with a core to spare should poll for it.
     pub fn hurried_until(&self) -> Now {
-        if self.cx.cpu.machine.is_some_and(|busy| busy > 0.5) { Now::ZERO } else { self.cx.hurry.until() }
+        if self.cx.cpu().machine.is_some_and(|busy| busy > 0.5) { Now::ZERO } else { self.cx.hurry().until() }
     }
 
     /// A write that comes before [`next_batch`] is acknowledged no sooner, unless its writer waits for each.
     pub fn batch_gap(&self) -> Duration {
-        self.cx.pace.batch
+        self.cx.pace().batch
     }
 
     pub fn outputs(&mut self) -> impl Iterator<Item = Output> {
         self.guard.outgoing(&mut self.cx);
         self.home.reads.hand_over(&mut self.cx);
-        self.cx.outputs.drain(..)
+        self.cx.io_mut().outputs.drain(..)
     }
 
     /// The owner takes these with the outputs. It may offer a request to any of them before it gives that to the node.
@@ -169,26 +169,26 @@ impl Node {
 
     /// The cut that new reads use.
     pub fn published(&self) -> Option<&Arc<Cut>> {
-        self.cx.cuts.published.as_ref().map(|(_, cut)| cut)
+        self.cx.cuts().published.as_ref().map(|(_, cut)| cut)
     }
 
     /// The join of all cuts that the node has.
     pub fn known(&self) -> &Cut {
-        &self.cx.cuts.known
+        &self.cx.cuts().known
     }
 
     /// What the node's site keeps, as far as it knows.
     pub fn retained(&self) -> &Arc<Retained> {
-        &self.cx.floor.pledge.retained
+        &self.cx.floor().pledge.retained
     }
 
     /// What the site's cut must cover for the node to serve reads.
     pub fn bar(&self) -> &Arc<Cut> {
-        &self.cx.floor.pledge.bar
+        &self.cx.floor().pledge.bar
     }
 
     fn set_clocks(&mut self, clocks: Clocks) {
-        let gap = clocks.now.saturating_sub(self.cx.now);
+        let gap = clocks.now.saturating_sub(self.cx.now());
         if gap > 4 * TICK {
             self.election.overslept(gap - TICK);
             self.home.leases.overslept(gap - TICK);
@@ -196,10 +196,11 @@ impl Node {
                 cutter.overslept(gap - TICK);
             }
         }
-        if gap > self.cx.pace.suspicion {
-            self.cx.disk.note_pause(clocks.now);
+        if gap > self.cx.pace().suspicion {
+            self.cx.note_pause(clocks.now);
         }
-        (self.cx.now, self.cx.wall) = (self.cx.now + gap, clocks.wall);
+        let io = self.cx.io_mut();
+        (io.now, io.wall) = (io.now + gap, clocks.wall);
     }
 
     pub fn handle(&mut self, clocks: Clocks, input: Input) {
@@ -216,8 +217,8 @@ impl Node {
     }
 
     fn loop_back(&mut self) {
-        while let Some(message) = self.cx.loopback.pop_front() {
-            self.receive(self.cx.me, message);
+        while let Some(message) = self.cx.io_mut().loopback.pop_front() {
+            self.receive(self.cx.me(), message);
         }
     }
 
@@ -230,14 +231,14 @@ impl Node {
             return;
         }
         self.set_clocks(clocks);
-        while self.cx.wake <= self.cx.now {
-            if self.cx.now >= self.next_tick {
-                self.cx.disk.tick(self.cx.now, self.next_tick);
-                self.next_tick = self.cx.now + TICK;
+        while self.cx.wake() <= self.cx.now() {
+            if self.cx.now() >= self.next_tick {
+                self.cx.note_tick(self.next_tick);
+                self.next_tick = self.cx.now() + TICK;
                 self.tick();
             }
             let cx = &mut self.cx;
-            cx.wake = self.next_tick;
+            cx.io_mut().wake = self.next_tick;
             self.keepers.advance(cx);
             self.guard.advance(cx, &mut self.voter, &mut self.home);
             self.home.advance(cx, &mut self.voter, &mut self.keepers);

@@ -32,14 +32,14 @@ impl Node {
         self.set_clocks(clocks);
         let cx = &mut self.cx;
         Vitals {
-            topology: cx.topology.clone(),
+            topology: cx.topology().clone(),
             clock: self.voter.clock(cx),
             quorate: self.voter.is_quorate(cx),
-            space: Some(cx.disk.space()).filter(|space| space.total > 0),
-            full: cx.disk.is_full(),
-            reclaimed_bytes: cx.disk.freed,
-            floor_time: Some(cx.floor.pledge.retained.floor.time).filter(|&time| time > 0),
-            stages: cx.stages.clone(),
+            space: Some(cx.disk().space()).filter(|space| space.total > 0),
+            full: cx.disk().is_full(),
+            reclaimed_bytes: cx.disk().freed,
+            floor_time: Some(cx.floor().pledge.retained.floor.time).filter(|&time| time > 0),
+            stages: cx.stages().clone(),
             site: self.cutter.as_mut().map(|cutter| cutter.status(cx)),
         }
     }

@@ -37,12 +37,12 @@ pub struct Calls {
 
 /// How far the lanes go that may have writes which wait for the revocations.
 fn waiting_lanes(cx: &Context, voter: &Voter) -> BTreeMap<LaneId, Offset> {
-    let known = &cx.cuts.known;
+    let known = &cx.cuts().known;
     let holding =
         known.lanes.iter().filter(|(_, cut)| !cut.held.is_empty()).map(|(&lane, cut)| (lane, cut.upto));
-    let stored = cx.disk.held.iter().map(|(&lane, ranges)| (lane, ranges.end()));
+    let stored = cx.disk().held.iter().map(|(&lane, ranges)| (lane, ranges.end()));
     let is_beyond =
-        |&(lane, end): &(LaneId, Offset)| lane.author().site == cx.me.site && end > known.upto(lane);
+        |&(lane, end): &(LaneId, Offset)| lane.author().site == cx.me().site && end > known.upto(lane);
     holding.chain(stored.filter(is_beyond).filter(|_| has_no_views(cx, voter))).collect()
 }
 
@@ -64,16 +64,16 @@ fn amend(
     acts.spared.values_mut().for_each(|lanes| *lanes = waiting_lanes(cx, voter));
     let mut amendment = acts.on_the_word_of(author.clone());
     // What an administrator did before her first revocation stands, on the word of whoever revokes her.
-    let earlier = cx.policy.unchecked.iter().filter(|(by, _)| acts.spared.contains_key(&by.key));
+    let earlier = cx.policy().unchecked.iter().filter(|(by, _)| acts.spared.contains_key(&by.key));
     amendment.unchecked.entry(author).or_default().extend(earlier.flat_map(|(_, hers)| hers).cloned());
     if gossip.can_check(cx) {
         amendment = amendment.in_force();
     }
-    amendment.join(&cx.policy);
+    amendment.join(cx.policy());
     if codec::encode(&amendment).len() > limits::POLICY {
         return Err(Error::Invalid(format!("revocations and quotas may take {} bytes", limits::POLICY)));
     }
-    gossip.join(cx, voter, &amendment, cx.me);
+    gossip.join(cx, voter, &amendment, cx.me());
     Ok(())
 }
 
@@ -98,13 +98,13 @@ impl Calls {
     ) -> Option<Call> {
         match call {
             Call::Policy => {
-                let policy = Policy { secrets: Default::default(), ..Policy::clone(&cx.policy) };
+                let policy = Policy { secrets: Default::default(), ..Policy::clone(cx.policy()) };
                 cx.finish(caller, Ok(Value::Policy(Box::new(policy)).into()));
             }
             Call::Amend(amendment) => {
                 let awaited = Awaited::Saved(of_nodes(&amendment));
                 match amend(cx, voter, gossip, amendment, who.bearer()) {
-                    Ok(()) => _ = self.waiting.insert(caller, (awaited, cx.now)),
+                    Ok(()) => _ = self.waiting.insert(caller, (awaited, cx.now())),
                     Err(error) => cx.finish(caller, Err(error)),
                 }
             }
@@ -117,18 +117,18 @@ impl Calls {
                 Err(error) => cx.finish(caller, Err(error)),
             },
             Call::Reconfigure(topology) => {
-                if cx.topology.check_successor(&topology).is_ok() && !gossip.can_check(cx) {
+                if cx.topology().check_successor(&topology).is_ok() && !gossip.can_check(cx) {
                     let setters = Setters::one(context::stamp(&topology), who.bearer());
-                    gossip.join(cx, voter, &Policy { setters, ..Policy::default() }, cx.me);
+                    gossip.join(cx, voter, &Policy { setters, ..Policy::default() }, cx.me());
                 }
                 topologies::confirmed(cx, &topology);
                 return Some(Call::Reconfigure(topology));
             }
             Call::Canvass { except } => self.canvasses.begin(cx, caller, &except),
-            Call::Usage => match cx.policy.quota(container) {
+            Call::Usage => match cx.policy().quota(container) {
                 Some(quota) => {
                     let ticket = accounts.draw(cx, container);
-                    self.waiting.insert(caller, (Awaited::Count(container.clone(), quota, ticket), cx.now));
+                    self.waiting.insert(caller, (Awaited::Count(container.clone(), quota, ticket), cx.now()));
                 }
                 None => cx.finish(caller, Ok(Value::Usage(None).into())),
             },
@@ -141,7 +141,7 @@ impl Calls {
     pub fn advance(&mut self, cx: &mut Context, gossip: &Gossip, accounts: &Accounts) {
         self.waiting.retain(|&caller, (awaited, since)| {
             let (value, trouble) = match awaited {
-                Awaited::Saved(of_nodes) if !cx.policy.includes(of_nodes) => {
+                Awaited::Saved(of_nodes) if !cx.policy().includes(of_nodes) => {
                     (None, "its site has restarted, and shuts out no node's key until it has heard another")
                 }
                 Awaited::Saved(_) => {
@@ -155,7 +155,7 @@ impl Calls {
                     )
                 }
             };
-            let waits = value.is_none() && cx.now < *since + GIVE_UP_AFTER;
+            let waits = value.is_none() && cx.now() < *since + GIVE_UP_AFTER;
             if !waits {
                 cx.finish(caller, value.map(Into::into).ok_or_else(|| Error::Unavailable(trouble.into())));
             }

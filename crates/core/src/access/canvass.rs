@@ -34,9 +34,10 @@ pub struct Canvasses(BTreeMap<Caller, Canvass>);
 
 impl Canvasses {
     pub fn begin(&mut self, cx: &mut Context, caller: Caller, except: &BTreeSet<NodeId>) {
-        let keys = cx.topology.member_ids().filter(|it| !except.contains(it)).map(|it| (it, None)).collect();
-        let (id, wanted) = (cx.next_id(), cx.policy.clone());
-        self.0.insert(caller, Canvass { id, wanted, keys, since: cx.now, asking: Every::default() });
+        let keys =
+            cx.topology().member_ids().filter(|it| !except.contains(it)).map(|it| (it, None)).collect();
+        let (id, wanted) = (cx.next_id(), cx.policy().clone());
+        self.0.insert(caller, Canvass { id, wanted, keys, since: cx.now(), asking: Every::default() });
     }
 
     pub fn forget(&mut self, conn: ConnId) {
@@ -53,12 +54,12 @@ impl Canvasses {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.0.retain(|&caller, Canvass { id, keys, since, asking, .. }| {
-            let is_done = keys.values().all(Option::is_some) || cx.now > *since + PATIENCE;
+            let is_done = keys.values().all(Option::is_some) || cx.now() > *since + PATIENCE;
             if is_done {
                 cx.finish(caller, Ok(Value::Keys(std::mem::take(keys)).into()));
-            } else if asking.due(cx.now, ASK_EVERY) {
+            } else if asking.due(cx.now(), ASK_EVERY) {
                 for (&node, _) in keys.iter().filter(|(_, key)| key.is_none()) {
-                    tell(cx, node, Notice::Canvass { id: *id, digest: cx.policy_digest });
+                    tell(cx, node, Notice::Canvass { id: *id, digest: cx.policy_digest() });
                 }
             }
             !is_done

@@ -34,18 +34,18 @@ pub struct Ceiling {
 
 impl Ceiling {
     fn clock(&self, cx: &Context) -> Time {
-        later(self.clock.0, cx.now.saturating_sub(self.clock.1))
+        later(self.clock.0, cx.now().saturating_sub(self.clock.1))
     }
 
     pub fn follow(&mut self, cx: &Context, clock: Time) {
-        let early = cx.lookout.outlook.as_ref().map_or(0, |outlook| outlook.ready.assume_arrived().time);
+        let early = cx.lookout().outlook.as_ref().map_or(0, |outlook| outlook.ready.assume_arrived().time);
         self.by_cuts = self.by_cuts(cx).max(early.saturating_add(BEYOND_CUT));
-        self.clock = (self.clock(cx).max(clock), cx.now);
+        self.clock = (self.clock(cx).max(clock), cx.now());
     }
 
     fn by_cuts(&self, cx: &Context) -> Time {
-        let grown = later(self.by_cuts, cx.now.saturating_sub(self.clock.1) / SLOWER);
-        grown.max(cx.cuts.known.time.saturating_add(BEYOND_CUT))
+        let grown = later(self.by_cuts, cx.now().saturating_sub(self.clock.1) / SLOWER);
+        grown.max(cx.cuts().known.time.saturating_add(BEYOND_CUT))
     }
 
     /// The ceiling of credentials for all containers.

@@ -87,7 +87,7 @@ impl Client {
     fn audit_last(&self, cx: &mut Context, event: AuditEvent, count: usize) {
         let container = self.session.as_ref().map(|session| session.container.clone());
         let omitted = count.saturating_sub(MOST_LOGGED + 1) as u64;
-        cx.outputs.push(Output::Audit(Box::new(Audit { who: self.who.clone(), container, event, omitted })));
+        cx.emit(Output::Audit(Box::new(Audit { who: self.who.clone(), container, event, omitted })));
     }
 
     pub fn deny(&mut self, cx: &mut Context, reason: String) -> Error {

@@ -80,8 +80,8 @@ pub fn has_no_views(cx: &Context, voter: &Voter) -> bool {
 
 /// The stored cut, and the site's own logs that it holds back. Those are all that the site has taken while it waits.
 fn all_acknowledged(cx: &Context) -> Arc<Cut> {
-    let own = cx.cuts.known.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me.site);
-    let mut cut = Cut::clone(&cx.cuts.known);
+    let own = cx.cuts().known.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me().site);
+    let mut cut = Cut::clone(&cx.cuts().known);
     cut.join(&Cut { lanes: own.map(|(&lane, it)| (lane, LaneCut::at(it.upto))).collect(), ..Cut::default() });
     cut.into()
 }
@@ -112,16 +112,16 @@ fn report_stored(cx: &mut Context, to: NodeId, container: &Container, (usage, cu
 
 impl Part {
     fn ask(&mut self, cx: &mut Context, id: RequestId, container: &Container, cut: &Arc<Cut>) {
-        (self.asked, self.attempts) = (cx.now, self.attempts + 1);
-        let mut replicas = cx.directory.replicas(self.shard).to_vec();
+        (self.asked, self.attempts) = (cx.now(), self.attempts + 1);
+        let mut replicas = cx.directory().replicas(self.shard).to_vec();
         replicas.sort_by_key(|&(_, ready)| !ready);
         let Some(turn) = (self.attempts - 1).checked_rem(replicas.len()) else { return };
         // A walk that outlasts the retention window can only go on at a later cut.
-        let cut = match &cx.cuts.published {
-            Some((_, newest)) if !cut.covers(&cx.floor.pledge.bar) => newest,
+        let cut = match &cx.cuts().published {
+            Some((_, newest)) if !cut.covers(&cx.floor().pledge.bar) => newest,
             _ => cut,
         };
-        let cut = if self.attempts == 1 { cx.cuts.refer(cut) } else { CutRef::Whole(cut.clone()) };
+        let cut = if self.attempts == 1 { cx.cuts().refer(cut) } else { CutRef::Whole(cut.clone()) };
         let scope = Scope { cut, ahead: Vec::new(), since: None };
         let asks =
             vec![Ask { container: container.clone(), query: Query::Usage { after: self.after.clone() } }];
@@ -131,7 +131,7 @@ impl Part {
 
 impl Walk {
     fn add_part(&mut self, cx: &mut Context, container: &Container, shard: ShardId, after: Option<Path>) {
-        let (id, mut part) = (cx.next_id(), Part { shard, after, attempts: 0, asked: cx.now });
+        let (id, mut part) = (cx.next_id(), Part { shard, after, attempts: 0, asked: cx.now() });
         part.ask(cx, id, container, &self.cut);
         self.parts.insert(id, part);
     }
@@ -145,15 +145,15 @@ impl Tally {
     }
 
     fn begin(&mut self, cx: &mut Context, voter: &Voter, container: &Container) {
-        if self.walk.is_some() || cx.now < self.not_before || !cx.cuts.has_any() {
+        if self.walk.is_some() || cx.now() < self.not_before || !cx.cuts().has_any() {
             return;
         }
         let is_unsure = has_no_views(cx, voter);
-        let published = cx.cuts.published.as_ref().filter(|_| !is_unsure);
+        let published = cx.cuts().published.as_ref().filter(|_| !is_unsure);
         let cut = published.map_or_else(|| all_acknowledged(cx), |(_, cut)| cut.clone());
-        let (shards, askers) = (cx.directory.layout(cx.site().shards), std::mem::take(&mut self.askers));
+        let (shards, askers) = (cx.directory().layout(cx.site().shards), std::mem::take(&mut self.askers));
         let (usage, parts) = Default::default();
-        let walk = self.walk.insert(Walk { began: cx.now, cut, is_unsure, shards, usage, parts, askers });
+        let walk = self.walk.insert(Walk { began: cx.now(), cut, is_unsure, shards, usage, parts, askers });
         ShardId::all(shards).for_each(|shard| walk.add_part(cx, container, shard, None));
     }
 }
@@ -169,7 +169,7 @@ impl Counter {
     ) {
         let tally = self.tallies.entry(container.clone()).or_default();
         tally.askers.insert(from, ticket);
-        tally.wanted = cx.now;
+        tally.wanted = cx.now();
         if let Some(stored) = tally.stored.as_ref().filter(|_| has_no_views(cx, voter)) {
             report_stored(cx, from, &container, stored);
         } else if let Some((usage, cut)) = &tally.slow {
@@ -201,18 +201,18 @@ impl Counter {
                 continue;
             };
             // A small container whose count met a stalled node is still a small one.
-            let slow = cx.now > began + SLOW && usage.files > plait_model::limits::PAGE as u64;
-            let rest = (cx.now - began) * REST;
-            tally.not_before = cx.now + if slow { rest } else { rest.min(LONGEST_QUICK_REST) };
+            let slow = cx.now() > began + SLOW && usage.files > plait_model::limits::PAGE as u64;
+            let rest = (cx.now() - began) * REST;
+            tally.not_before = cx.now() + if slow { rest } else { rest.min(LONGEST_QUICK_REST) };
             if is_unsure {
                 let stored = tally.stored.insert((usage, cut));
                 askers.into_keys().for_each(|to| report_stored(cx, to, container, stored));
             } else {
-                if cx.now < tally.told + TELL_EVERY {
+                if cx.now() < tally.told + TELL_EVERY {
                     tally.due = tally.told + TELL_EVERY;
                 } else {
                     (tally.told, tally.due) =
-                        (cx.now, cx.now + IDLE_REST.0.max((cx.now - began) * IDLE_REST.1));
+                        (cx.now(), cx.now() + IDLE_REST.0.max((cx.now() - began) * IDLE_REST.1));
                     for to in cx.members().filter(|it| !askers.contains_key(it)).collect::<Vec<_>>() {
                         tell(cx, to, Notice::LastCount { container: container.clone(), usage });
                     }
@@ -227,16 +227,16 @@ impl Counter {
 
     /// Counts the container that is longest overdue, of those with a quota.
     fn refresh(&mut self, cx: &mut Context, voter: &Voter) {
-        let policy = cx.policy.in_force();
+        let policy = cx.policy().in_force();
         for container in policy.quotas.keys().filter(|it| policy.quota(it).is_some()) {
-            self.tallies.entry(container.clone()).or_default().wanted = cx.now;
+            self.tallies.entry(container.clone()).or_default().wanted = cx.now();
         }
         if self.tallies.values().flat_map(|tally| &tally.walk).any(|walk| walk.askers.is_empty()) {
             return;
         }
         let overdue = self.tallies.iter_mut().filter(|(container, tally)| {
             tally.walk.is_none()
-                && tally.due.max(tally.not_before) <= cx.now
+                && tally.due.max(tally.not_before) <= cx.now()
                 && policy.quota(container).is_some()
         });
         if let Some((container, tally)) = overdue.min_by_key(|(_, tally)| tally.due) {
@@ -245,15 +245,15 @@ impl Counter {
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
-        let leads = voter.cutter() == Some(cx.me) && voter.is_quorate(cx) && !has_no_views(cx, voter);
-        if leads && self.refreshing.due(cx.now, TELL_EVERY) {
+        let leads = voter.cutter() == Some(cx.me()) && voter.is_quorate(cx) && !has_no_views(cx, voter);
+        if leads && self.refreshing.due(cx.now(), TELL_EVERY) {
             self.refresh(cx, voter);
         }
-        self.tallies.retain(|_, tally| cx.now < tally.wanted + FORGET);
+        self.tallies.retain(|_, tally| cx.now() < tally.wanted + FORGET);
         for (container, tally) in &mut self.tallies {
             tally.stored.take_if(|_| !has_no_views(cx, voter));
             let is_outdated = |walk: &mut Walk| {
-                walk.shards != cx.directory.layout(cx.site().shards)
+                walk.shards != cx.directory().layout(cx.site().shards)
                     || (walk.is_unsure && !has_no_views(cx, voter))
             };
             if let Some(walk) = tally.walk.take_if(is_outdated) {
@@ -263,7 +263,7 @@ impl Counter {
             }
             if let Some(Walk { parts, cut, .. }) = &mut tally.walk {
                 for (&id, part) in parts {
-                    if cx.now > part.asked + ASK_AGAIN * part.attempts.min(20) as u32 {
+                    if cx.now() > part.asked + ASK_AGAIN * part.attempts.min(20) as u32 {
                         part.ask(cx, id, container, cut);
                     }
                 }

@@ -39,7 +39,7 @@ fn paced_paths(op: &Op) -> impl Iterator<Item = &Path> {
 impl Depths {
     pub fn must_wait(&self, cx: &mut Context, container: &Container, op: &Op) -> bool {
         let turn = self.0.get(container).map(|turns| turns.pacer.next());
-        let turn = turn.filter(|&turn| cx.now < turn && paced_paths(op).next().is_some());
+        let turn = turn.filter(|&turn| cx.now() < turn && paced_paths(op).next().is_some());
         turn.inspect(|&turn| cx.wake_at(turn)).is_some()
     }
 

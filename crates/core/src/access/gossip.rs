@@ -5,7 +5,6 @@
 //! Each node also compares digests with its cutter now and then, which makes up for lost messages.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::access::{Policy, Secret};
@@ -55,7 +54,7 @@ pub fn tell(cx: &mut Context, to: NodeId, notice: Notice) {
 }
 
 fn neighbours(cx: &Context) -> Vec<NodeId> {
-    let (after, before) = (cx.members().filter(|&it| it > cx.me), cx.members().filter(|&it| it < cx.me));
+    let (after, before) = (cx.members().filter(|&it| it > cx.me()), cx.members().filter(|&it| it < cx.me()));
     after.chain(before).take(NEIGHBOURS).collect()
 }
 
@@ -63,7 +62,7 @@ fn neighbours(cx: &Context) -> Vec<NodeId> {
 fn abroad(cx: &mut Context) -> Vec<NodeId> {
     let mut nodes = cx.ways_abroad();
     for node in nodes.clone() {
-        let site = cx.topology.site(node.site).into_iter().flat_map(Site::member_ids);
+        let site = cx.topology().site(node.site).into_iter().flat_map(Site::member_ids);
         let others: Vec<_> = site.filter(|&other| other != node).collect();
         nodes.extend(cx.pick(&others));
     }
@@ -72,14 +71,14 @@ fn abroad(cx: &mut Context) -> Vec<NodeId> {
 
 impl Gossip {
     pub fn new(cx: &mut Context) -> Self {
-        cx.outputs.push(Output::Policy(cx.policy.clone()));
+        cx.emit(Output::Policy(cx.policy().clone()));
         Self {
             saving: None,
             start: cx.next_id(),
             catching: None,
             has_compared: false,
             has_heard_abroad: false,
-            ticked: cx.now,
+            ticked: cx.now(),
             comparing: Every::default(),
         }
     }
@@ -91,7 +90,7 @@ impl Gossip {
     /// Whether it knows enough revocations to tell whose acts may stand.
     pub fn can_check(&self, cx: &Context) -> bool {
         let is_alone = || cx.is_caught_up() && cx.other_sites().next().is_none();
-        self.is_informed(cx.now) && (self.has_heard_abroad || is_alone())
+        self.is_informed(cx.now()) && (self.has_heard_abroad || is_alone())
     }
 
     pub fn is_saved(&self) -> bool {
@@ -104,82 +103,83 @@ impl Gossip {
 
     /// Takes in `other`, and passes on the result if that changed anything.
     pub fn join(&mut self, cx: &mut Context, voter: &Voter, other: &Policy, from: NodeId) {
-        let mut joined = Policy::clone(&cx.policy);
+        let mut joined = Policy::clone(cx.policy());
         joined.join(other);
         if self.can_check(cx) {
             joined.check_authors();
             // A site is also alone once somebody has retired the others.
             if self.has_heard_abroad
-                && joined.setters.of(cx.topology_stamp).is_some_and(|it| !it.is_revoked(&joined))
+                && joined.setters.of(cx.topology_stamp()).is_some_and(|it| !it.is_revoked(&joined))
             {
-                joined.setters.pass(cx.topology.version);
+                joined.setters.pass(cx.topology().version);
             }
         }
-        if joined == *cx.policy {
+        if joined == **cx.policy() {
             return;
         }
-        (cx.policy_digest, cx.policy) = (joined.digest(), Arc::new(joined));
+        cx.set_policy(joined);
         let id = *self.saving.insert(cx.next_id());
-        cx.submit(Job::SavePolicy { id, policy: cx.policy.clone() });
-        cx.outputs.push(Output::Policy(cx.policy.clone()));
+        cx.submit(Job::SavePolicy { id, policy: cx.policy().clone() });
+        cx.emit(Output::Policy(cx.policy().clone()));
         let onward = match voter.cutter() {
-            Some(cutter) if cutter == cx.me => [cx.members().collect(), abroad(cx)].concat(),
+            Some(cutter) if cutter == cx.me() => [cx.members().collect(), abroad(cx)].concat(),
             Some(cutter) if voter.is_quorate(cx) => vec![cutter],
             _ => neighbours(cx),
         };
         for node in onward {
-            if node != from && node != cx.me {
-                tell(cx, node, Notice::Policy(cx.policy.clone()));
+            if node != from && node != cx.me() {
+                tell(cx, node, Notice::Policy(cx.policy().clone()));
             }
         }
     }
 
     pub fn compare(&self, cx: &mut Context, from: NodeId, start: u64, digest: u64) {
-        let differing = (digest != cx.policy_digest).then(|| cx.policy.clone());
-        let informed = cx.is_caught_up() && self.is_informed(cx.now);
+        let differing = (digest != cx.policy_digest()).then(|| cx.policy().clone());
+        let informed = cx.is_caught_up() && self.is_informed(cx.now());
         let can_check = self.has_heard_abroad && self.can_check(cx);
         tell(cx, from, Notice::Compared { start, informed, can_check, differing });
     }
 
     pub fn compared(&mut self, cx: &mut Context, voter: &Voter, from: NodeId, theirs: &Policy) {
         self.join(cx, voter, theirs, from);
-        if *theirs != *cx.policy {
-            tell(cx, from, Notice::Policy(cx.policy.clone()));
+        if *theirs != **cx.policy() {
+            tell(cx, from, Notice::Policy(cx.policy().clone()));
         }
     }
 
     /// Notes that this node has all of the policy that `from` had after `start` was drawn.
     pub fn heard(&mut self, cx: &Context, from: NodeId, start: u64, informed: bool, can_check: bool) {
         self.has_compared |= start == self.start;
-        self.has_heard_abroad |= start == self.start && (can_check || (informed && from.site != cx.me.site));
+        self.has_heard_abroad |=
+            start == self.start && (can_check || (informed && from.site != cx.me().site));
         let Some(catching) = self.catching.as_mut().filter(|_| start == self.start) else { return };
         catching.heard.insert(from);
         let everyone = || {
             neighbours(cx).iter().all(|node| catching.heard.contains(node))
                 && cx.other_sites().all(|site| catching.heard.iter().any(|node| node.site == site.id))
         };
-        if (informed && from.site == cx.me.site) || everyone() {
+        if (informed && from.site == cx.me().site) || everyone() {
             self.catching = None;
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
-        if cx.now >= std::mem::replace(&mut self.ticked, cx.now) + ABSENCE {
-            self.catching = Some(Catching { since: cx.now, heard: BTreeSet::new() });
+        if cx.now() >= std::mem::replace(&mut self.ticked, cx.now()) + ABSENCE {
+            self.catching = Some(Catching { since: cx.now(), heard: BTreeSet::new() });
             self.start = cx.next_id();
         }
-        self.catching.take_if(|catching| cx.now > catching.since + GRACE);
-        let leads = voter.cutter() == Some(cx.me);
+        self.catching.take_if(|catching| cx.now() > catching.since + GRACE);
+        let leads = voter.cutter() == Some(cx.me());
         let period = if self.catching.is_some() || !self.has_compared {
-            cx.pace.heartbeat
+            cx.pace().heartbeat
         } else {
-            (8 * cx.pace.heartbeat).max(ms(1000))
+            (8 * cx.pace().heartbeat).max(ms(1000))
         };
-        if !self.comparing.due(cx.now, period) {
+        if !self.comparing.due(cx.now(), period) {
             return;
         }
-        if !cx.policy.unchecked.is_empty() || cx.policy.setters.of(cx.topology_stamp).is_some() {
-            self.join(cx, voter, &Policy::default(), cx.me);
+        if !cx.policy().unchecked.is_empty() || cx.policy().setters.of(cx.topology_stamp()).is_some() {
+            self.join(cx, voter, &Policy::default(), cx.me());
         }
         let near = neighbours(cx);
         let mut asked: BTreeSet<_> = voter.cutter().into_iter().collect();
@@ -192,10 +192,10 @@ impl Gossip {
         } else if leads || !voter.is_quorate(cx) {
             asked.extend(cx.pick(&near));
         }
-        asked.remove(&cx.me);
-        asked
-            .into_iter()
-            .for_each(|node| tell(cx, node, Notice::Compare { start: self.start, digest: cx.policy_digest }));
+        asked.remove(&cx.me());
+        asked.into_iter().for_each(|node| {
+            tell(cx, node, Notice::Compare { start: self.start, digest: cx.policy_digest() })
+        });
         if leads && self.catching.is_none() && (cx.is_caught_up() || voter.site_is_waiting(cx)) {
             self.renew_secret(cx, voter);
         }
@@ -204,9 +204,9 @@ impl Gossip {
     /// A new secret each day makes worthless, in time, those that a former node knows.
     fn renew_secret(&mut self, cx: &mut Context, voter: &Voter) {
         let made = voter.clock(cx);
-        if cx.policy.secrets.last().is_none_or(|newest| made.saturating_sub(newest.made) > SECRET_EVERY) {
+        if cx.policy().secrets.last().is_none_or(|newest| made.saturating_sub(newest.made) > SECRET_EVERY) {
             let secret = Secret { made, key: std::array::from_fn(|_| cx.random() as u8) };
-            self.join(cx, voter, &Policy { secrets: [secret].into(), ..Policy::default() }, cx.me);
+            self.join(cx, voter, &Policy { secrets: [secret].into(), ..Policy::default() }, cx.me());
         }
     }
 }

@@ -80,7 +80,7 @@ impl Guard {
     pub fn new(cx: &mut Context) -> Self {
         let gossip = Gossip::new(cx);
         let (clients, holding, expiring, sequels, accounts, counter, calls, reassuring) = Default::default();
-        let (enforced, clock) = (cx.policy.clone(), cx.wall);
+        let (enforced, clock) = (cx.policy().clone(), cx.wall());
         Self {
             key: KeyId::default(),
             clients,
@@ -157,7 +157,7 @@ impl Guard {
                 self.gossip.join(cx, voter, &policy, from)
             }
             Notice::Canvass { id, digest } if self.gossip.is_saved() => {
-                let differing = (digest != cx.policy_digest).then(|| cx.policy.clone());
+                let differing = (digest != cx.policy_digest()).then(|| cx.policy().clone());
                 gossip::tell(cx, from, Notice::Canvassed { id, key: self.key, differing });
             }
             Notice::Canvass { .. } => {}
@@ -206,8 +206,8 @@ impl Guard {
     fn end_lapsed(&mut self, cx: &mut Context, home: &mut Home) {
         let expired = self.expiring.iter().take_while(|&&(expiry, _)| expiry <= self.clock);
         let mut suspects: BTreeSet<_> = expired.map(|&(_, conn)| conn).collect();
-        if !Arc::ptr_eq(&self.enforced, &cx.policy) {
-            self.enforced = cx.policy.clone();
+        if !Arc::ptr_eq(&self.enforced, cx.policy()) {
+            self.enforced = cx.policy().clone();
             suspects.extend(self.clients.keys());
         }
         for conn in suspects {
@@ -236,12 +236,12 @@ impl Guard {
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.gossip.tick(cx, voter);
         self.counter.tick(cx, voter);
-        self.depths.tick(cx.now);
+        self.depths.tick(cx.now());
         self.calls.canvasses.tick(cx);
-        if self.summing_up.due(cx.now, ms(1000)) {
+        if self.summing_up.due(cx.now(), ms(1000)) {
             self.clients.values_mut().for_each(|client| client.sum_up_denials(cx));
         }
-        if self.reassuring.due(cx.now, ms(100)) {
+        if self.reassuring.due(cx.now(), ms(100)) {
             // At a node that was paused or is alone, a session whose greeting is held hears nothing, and so tries another.
             let is_brief = is_catching_up(cx, voter);
             let greeted = |conn: &&ConnId| {

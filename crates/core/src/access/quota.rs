@@ -87,7 +87,7 @@ impl Account {
     /// Drops the charges that the count includes, and those of writes that it has passed and that never show.
     fn settle_charges(&mut self, cx: &Context, count: &Count) {
         self.charges.retain(|&(position, usage, ref bearer)| {
-            let never_shows = cx.policy.withholds_for_good(bearer, position);
+            let never_shows = cx.policy().withholds_for_good(bearer, position);
             let is_settled = count.lanes.iter().any(|(lane, cut)| {
                 let reach = if never_shows { cut.upto } else { cut.reach(position.log) };
                 *lane == position.lane && position.end <= reach
@@ -124,7 +124,7 @@ pub struct Accounts {
 impl Accounts {
     fn of(&mut self, cx: &Context, container: &Container) -> &mut Account {
         let account = self.open.entry(container.clone()).or_default();
-        account.used = cx.now;
+        account.used = cx.now();
         account
     }
 
@@ -167,16 +167,16 @@ impl Accounts {
         };
         // The rest of a change that has begun cannot be left out.
         if (charge.usage.bytes > 0 || charge.may_create) && (!spender.mid_change || op.payload.is_some()) {
-            let since = spender.waiting_since.unwrap_or(cx.now);
+            let since = spender.waiting_since.unwrap_or(cx.now());
             // A site that waits answers no ticket.
             let is_final = voter.site_is_waiting(cx) && account.stored.or(account.counted).is_some();
             let is_cut_off = voter.is_stale(cx) && !voter.site_is_waiting(cx);
             let patience = if is_cut_off { LAST_CHANCE } else { PATIENCE };
-            if !account.slow && !is_final && cx.now < since + patience {
+            if !account.slow && !is_final && cx.now() < since + patience {
                 let doubtful =
                     spender.waiting_since.is_none() || account.unacknowledged + account.charges.len() > 0;
                 let answered = spender.ticket.is_some_and(|ticket| ticket <= account.answered.0);
-                let outdated = cx.now > account.answered.1 + 2 * RECOUNT || (excess.is_some() && doubtful);
+                let outdated = cx.now() > account.answered.1 + 2 * RECOUNT || (excess.is_some() && doubtful);
                 if spender.ticket.is_none() || (answered && outdated) {
                     spender.ticket = Some(account.draw(cx));
                 }
@@ -188,7 +188,7 @@ impl Accounts {
             // If no count came in all that time, later writes need not each find that out.
             account.slow |= spender.waiting_since.take().is_some()
                 && !is_final
-                && cx.now >= account.answered.1 + PATIENCE;
+                && cx.now() >= account.answered.1 + PATIENCE;
             if let Some((most, held, unit)) = excess {
                 let reason = format!("container {container} may hold {most} {unit}, and has about {held}");
                 return Decision::Refuse(Error::OverQuota(reason));
@@ -244,7 +244,7 @@ impl Accounts {
         if ticket.is_some_and(|ticket| !(account.answered.0..=account.drawn).contains(&ticket)) {
             return;
         }
-        account.answered = ticket.map_or(account.answered, |ticket| (ticket, cx.now));
+        account.answered = ticket.map_or(account.answered, |ticket| (ticket, cx.now()));
         (account.counted, account.stored, account.slow) = (Some(count.usage), None, count.slow);
         account.settle_charges(cx, &count);
         self.last.insert(container.clone(), count.usage);
@@ -264,18 +264,19 @@ impl Accounts {
     /// Asks for the counts that are wanted or due.
     pub fn advance(&mut self, cx: &mut Context, voter: &Voter) {
         self.open.retain(|_, account| {
-            account.unacknowledged > 0 || !account.charges.is_empty() || cx.now < account.used + FORGET
+            account.unacknowledged > 0 || !account.charges.is_empty() || cx.now() < account.used + FORGET
         });
         for (container, account) in &mut self.open {
-            let waited = cx.now - account.sent.1;
+            let waited = cx.now() - account.sent.1;
             // A held-back log may never show.
-            let is_owed = !account.charges.is_empty() && (cx.now < account.used + FORGET || waited > FORGET);
+            let is_owed =
+                !account.charges.is_empty() && (cx.now() < account.used + FORGET || waited > FORGET);
             let active = account.used > account.answered.1 || is_owed;
             if (account.sent.0 > account.answered.0 && waited > RECOUNT / 4) || (active && waited > RECOUNT) {
                 account.draw(cx);
             }
             if let Some(cutter) = voter.cutter().filter(|_| account.drawn > account.sent.0) {
-                account.sent = (account.drawn, cx.now);
+                account.sent = (account.drawn, cx.now());
                 tell(cx, cutter, Notice::Count { container: container.clone(), ticket: account.drawn });
             }
         }

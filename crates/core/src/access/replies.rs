@@ -14,7 +14,7 @@ use crate::state::io::{AuditEvent, ConnId, Output};
 impl Guard {
     /// Sees the replies among the node's outputs, just before they leave.
     pub fn outgoing(&mut self, cx: &mut Context) {
-        let mut outputs = std::mem::take(&mut cx.outputs);
+        let mut outputs = cx.withhold_outputs();
         let mut allowances = Vec::new();
         for output in &mut outputs {
             if let Output::Reply(conn, reply) = output {
@@ -25,14 +25,13 @@ impl Guard {
         }
         // A session has the allowance before it hears of the time that needs it.
         outputs.splice(..0, allowances);
-        outputs.append(&mut cx.outputs);
-        cx.outputs = outputs;
+        cx.release_outputs(outputs);
     }
 
     fn reply(&mut self, cx: &mut Context, conn: ConnId, reply: &mut Reply) -> Option<Allowance> {
         let client = self.clients.get_mut(&conn)?;
         let container = &client.session.as_ref()?.container;
-        let signer = || Signer::new(&cx.policy, self.clock, container);
+        let signer = || Signer::new(cx.policy(), self.clock, container);
         let mut allowance = None;
         if client.is_limited() {
             if let Reply::Welcome(Welcome { clock, .. }) | Reply::Acked { clock, .. } = *reply {
@@ -44,7 +43,7 @@ impl Guard {
             }
             if let Reply::Done { result: Ok(response), .. } = reply {
                 // A pinned view is the client's own word.
-                let is_shown = |deps: &Deps| !deps.is_empty() && cx.cuts.known.satisfies(deps);
+                let is_shown = |deps: &Deps| !deps.is_empty() && cx.cuts().known.satisfies(deps);
                 let deps = Some(response.beyond_its_container()).filter(is_shown);
                 response.proof = deps.and_then(|deps| Some(signer()?.show(&deps)));
             }

@@ -68,13 +68,13 @@ impl Guard {
 
     fn judge(&mut self, cx: &mut Context, voter: &Voter, conn: ConnId, request: Request) -> Verdict {
         let Some(client) = self.clients.get_mut(&conn) else { return Verdict::Handled };
-        let policy = &*cx.policy.clone();
+        let policy = &*cx.policy().clone();
         let Some(container) = client.session.as_ref().map(|session| session.container.clone()) else {
             // A node that has started and heard nobody could acknowledge nothing either.
             let is_alone = !cx.is_caught_up() && !self.gossip.has_compared;
             let lacks_secret = client.is_limited() && policy.secrets.is_empty();
             let waits =
-                is_alone || is_catching_up(cx, voter) || !self.gossip.is_informed(cx.now) || lacks_secret;
+                is_alone || is_catching_up(cx, voter) || !self.gossip.is_informed(cx.now()) || lacks_secret;
             return match &request {
                 Request::Hello(_) if waits => Verdict::Hold(request),
                 Request::Hello(hello) => match client.greet(cx, policy, voter.clock(cx), hello) {
@@ -117,7 +117,7 @@ impl Guard {
                 match policy.quota(&container).map_or(Decision::Admit, decide) {
                     Decision::Admit => {
                         client.admitted(cx, &op);
-                        self.depths.admitted(cx.now, &container, &op);
+                        self.depths.admitted(cx.now(), &container, &op);
                         Verdict::Pass(Request::Write(op))
                     }
                     Decision::Wait => Verdict::Hold(Request::Write(op)),

@@ -31,12 +31,12 @@ use crate::state::context::Context;
 
 /// The time from one sweep to the next.
 fn interval(cx: &Context) -> Duration {
-    (cx.floor.retention / 4).clamp(ms(200), ms(10_000))
+    (cx.floor().retention / 4).clamp(ms(200), ms(10_000))
 }
 
 /// Whether room is urgent.
 fn is_scarce(cx: &Context) -> bool {
-    cx.disk.room() == Room::Scarce
+    cx.disk().room() == Room::Scarce
 }
 
 /// Whether more can be dead by one than by the other.
@@ -86,7 +86,7 @@ impl Reclaimer {
     pub fn tick(&mut self, cx: &mut Context, replicas: &[(ShardId, bool)]) {
         self.surveyors.retain(|shard, _| replicas.iter().any(|(open, _)| open == shard));
         for &(shard, _) in replicas.iter().filter(|(_, ready)| *ready) {
-            self.surveyors.entry(shard).or_insert_with(|| Surveyor::new(cx.now, shard)).tick(cx);
+            self.surveyors.entry(shard).or_insert_with(|| Surveyor::new(cx.now(), shard)).tick(cx);
         }
         self.supplier.release(cx);
         self.sweeper.tick(cx);

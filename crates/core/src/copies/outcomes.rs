@@ -11,19 +11,19 @@ use crate::state::context::Context;
 impl Reclaimer {
     pub fn synced(&mut self, cx: &mut Context, lane: LaneId, range: Range<Offset>) {
         // A repair may have put freed data back into a range that the disk had.
-        if range.start < cx.floor.pledge.retained.floor.upto(lane) {
+        if range.start < cx.floor().pledge.retained.floor.upto(lane) {
             self.sweeper.unsettle(lane, range.clone());
         }
-        cx.disk.synced(lane, range);
+        cx.disk_mut().synced(lane, range);
         cx.wake_now();
     }
 
     pub fn damaged(&mut self, cx: &mut Context, lane: LaneId, range: Range<Offset>) {
         tracing::warn!(%lane, ?range, "damaged batches will be replaced from another copy");
-        if lane.author().site == cx.me.site
-            && range.end > cx.cuts.published.as_ref().map_or(0, |(_, cut)| cut.upto(lane))
+        if lane.author().site == cx.me().site
+            && range.end > cx.cuts().published.as_ref().map_or(0, |(_, cut)| cut.upto(lane))
         {
-            cx.doubt = Some(cx.next_id());
+            cx.begin_doubt();
         }
         self.forget(cx, lane, range);
     }
@@ -38,25 +38,25 @@ impl Reclaimer {
 
     fn forget(&mut self, cx: &mut Context, lane: LaneId, range: Range<Offset>) {
         self.sweeper.unsettle(lane, range.clone());
-        cx.disk.forget(lane, range);
+        cx.disk_mut().forget(lane, range);
         cx.save_pledge();
     }
 }
 
 /// The range has lost bytes that records may name.
 pub fn thinner(cx: &mut Context, lane: LaneId, range: Range<Offset>) {
-    cx.disk.thinning.doubt(lane, range);
+    cx.disk_mut().thinning.doubt(lane, range);
     cx.save_pledge();
 }
 
 pub fn no_room(cx: &mut Context, lane: LaneId) {
-    cx.disk.no_room(lane);
+    cx.disk_mut().no_room(lane);
 }
 
 pub fn scraps(cx: &mut Context, scraps: LaneRanges) {
-    cx.disk.scraps = scraps;
+    cx.disk_mut().scraps = scraps;
 }
 
 pub fn space(cx: &mut Context, free: u64, total: u64) {
-    cx.disk.set_space(free, total);
+    cx.disk_mut().set_space(free, total);
 }

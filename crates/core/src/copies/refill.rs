@@ -73,16 +73,16 @@ impl Seeker {
     /// Those that are known to be gone come last, and the rest take turns, so that none keeps another out.
     pub fn seek(&mut self, cx: &mut Context, mut lacks: Vec<Lack>) {
         // A full disk only finds out whether the bytes still exist.
-        lacks.retain(|lack| !(cx.disk.is_full() && is_on_offer(cx, lack)));
+        lacks.retain(|lack| !(cx.disk().is_full() && is_on_offer(cx, lack)));
         lacks.sort_by_cached_key(|lack| (!is_gone(cx, lack), cx.random()));
         let gone = lacks.partition_point(|lack| is_gone(cx, lack));
         lacks.drain(..gone.saturating_sub(MOST_AT_ONCE));
-        self.waiting = (lacks, cx.now + BEGIN_WITHIN);
+        self.waiting = (lacks, cx.now() + BEGIN_WITHIN);
         self.begin_some(cx);
     }
 
     fn begin_some(&mut self, cx: &mut Context) {
-        if cx.now >= self.waiting.1 || self.found.1 >= MOST_FOUND {
+        if cx.now() >= self.waiting.1 || self.found.1 >= MOST_FOUND {
             self.waiting.0.clear();
         }
         while self.searches.len() <= self.window
@@ -93,12 +93,12 @@ impl Seeker {
                 continue;
             }
             let holders = cx
-                .directory
+                .directory()
                 .holders(lack.lane)
                 .filter(|(_, held)| held.bytes_within(lack.batches.clone()) > 0);
             let (mut holders, absent): (Vec<_>, Vec<_>) =
-                holders.map(|(node, _)| node).partition(|&node| cx.directory.is_up(node));
-            holders.sort_by_key(|&node| (node.site == cx.me.site, node.number ^ cx.me.number));
+                holders.map(|(node, _)| node).partition(|&node| cx.directory().is_up(node));
+            holders.sort_by_key(|&node| (node.site == cx.me().site, node.number ^ cx.me().number));
             let sees_all = absent.is_empty() && knows_every_card(cx);
             self.go_on(cx, Search { lack, holders, is_thorough: true, sees_all });
         }
@@ -106,22 +106,23 @@ impl Seeker {
 
     fn go_on(&mut self, cx: &mut Context, mut search: Search) {
         // Each that has fallen silent since the search began would cost a whole time-out.
-        while search.holders.pop_if(|holder| !cx.directory.is_up(*holder)).is_some() {
+        while search.holders.pop_if(|holder| !cx.directory().is_up(*holder)).is_some() {
             search.is_thorough = false;
         }
         let Lack { lane, batches, bytes, .. } = &search.lack;
         if bytes.is_empty() {
         } else if let Some(holder) = search.holders.pop() {
             let id = cx.next_id();
-            let seek = Sweep::Seek { id, asked: cx.now, lack: search.lack.clone() };
+            let seek = Sweep::Seek { id, asked: cx.now(), lack: search.lack.clone() };
             cx.send_on(holder, Channel::Bulk, Message::Sweep(seek));
-            self.searches.insert(id, (search, Asked { at: cx.now, holder, process: process_of(cx, holder) }));
+            self.searches
+                .insert(id, (search, Asked { at: cx.now(), holder, process: process_of(cx, holder) }));
         } else if search.is_thorough
             && (search.sees_all || was_sought_in_vain(cx, &search.lack))
             && !is_gone(cx, &search.lack)
         {
             tracing::warn!(%lane, ?batches, bytes = bytes.bytes(), "a record names bytes that no holder has");
-            cx.disk.thinning.gone.extend(bytes.iter().map(|range| (*lane, range)));
+            cx.disk_mut().thinning.gone.extend(bytes.iter().map(|range| (*lane, range)));
             self.has_news = true;
         }
     }
@@ -134,10 +135,10 @@ impl Seeker {
     ) {
         let mut search = self.searches.remove(&id).map(|(search, _)| search);
         // Only an answer with data says anything of the link. One to an earlier process may seem to be from later.
-        if !batches.is_empty() && asked <= cx.now {
-            self.latency = cx.now - self.silent.get(&from.site).map_or(asked, |&until| until.max(asked));
+        if !batches.is_empty() && asked <= cx.now() {
+            self.latency = cx.now() - self.silent.get(&from.site).map_or(asked, |&until| until.max(asked));
         }
-        self.window = match cx.now < asked + PROMPTLY {
+        self.window = match cx.now() < asked + PROMPTLY {
             true => (self.window + 1).min(MOST_AT_ONCE - 1),
             false => self.window / 2,
         };
@@ -150,7 +151,7 @@ impl Seeker {
                     .for_each(|it| search.lack.bytes = search.lack.bytes.without(&it.remains().ranges));
             }
             if let Some(batch) =
-                batch.filter(|it| is_held(cx, it) && cx.disk.takes_foreign(self.found.1 as u64))
+                batch.filter(|it| is_held(cx, it) && cx.disk().takes_foreign(self.found.1 as u64))
             {
                 (self.found.1, self.has_news) = (self.found.1 + bytes.len(), true);
                 add(self.found.0.entry(lane).or_default(), batch);
@@ -163,12 +164,12 @@ impl Seeker {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        let silent = cx.directory.contacts().iter().filter(|(_, contact)| !contact.reachable);
-        self.silent.extend(silent.map(|(&site, _)| (site, cx.now)));
+        let silent = cx.directory().contacts().iter().filter(|(_, contact)| !contact.reachable);
+        self.silent.extend(silent.map(|(&site, _)| (site, cx.now())));
         // Only a process that can still answer gets the time that a slow link needs.
         let is_overdue = |asked: &Asked| {
             let is_gone = process_of(cx, asked.holder) != asked.process;
-            cx.now >= asked.at + LEAST_PATIENCE && (is_gone || cx.now >= asked.at + self.latency * 3)
+            cx.now() >= asked.at + LEAST_PATIENCE && (is_gone || cx.now() >= asked.at + self.latency * 3)
         };
         let overdue: Vec<_> = self.searches.extract_if(.., |_, it| is_overdue(&it.1)).collect();
         for (_, (search, _)) in overdue {
@@ -180,28 +181,28 @@ impl Seeker {
 }
 
 fn is_held(cx: &Context, Batch { header, .. }: &Batch) -> bool {
-    cx.disk.holds(header.lane, &(header.start..header.end()))
+    cx.disk().holds(header.lane, &(header.start..header.end()))
 }
 
 /// The incarnation of a node that is up.
 fn process_of(cx: &Context, node: NodeId) -> Option<u64> {
-    cx.directory.listings().get(&node).filter(|_| cx.directory.is_up(node)).map(|it| it.card.incarnation)
+    cx.directory().listings().get(&node).filter(|_| cx.directory().is_up(node)).map(|it| it.card.incarnation)
 }
 
 /// Whether a live holder says that it has the bytes.
 fn is_on_offer(cx: &Context, lack: &Lack) -> bool {
-    cx.directory.holders(lack.lane).any(|(node, held)| {
-        let copies = held.without(&cx.directory.listings()[&node].card.lacks(lack.lane));
-        node != cx.me && cx.directory.is_up(node) && copies.covers(&lack.batches)
+    cx.directory().holders(lack.lane).any(|(node, held)| {
+        let copies = held.without(&cx.directory().listings()[&node].card.lacks(lack.lane));
+        node != cx.me() && cx.directory().is_up(node) && copies.covers(&lack.batches)
     })
 }
 
 /// Whether every site is heard, and each of its nodes has said what it holds. After a site's restart, those that
 /// have yet to start are listed with empty cards.
 fn knows_every_card(cx: &Context) -> bool {
-    let has_spoken = |node| cx.directory.listings().get(&node).is_some_and(|it| !it.card.lanes.is_empty());
-    cx.other_sites().all(|site| cx.directory.contacts().get(&site.id).is_some_and(|it| it.reachable))
-        && cx.topology.live_sites().flat_map(|site| site.member_ids()).all(has_spoken)
+    let has_spoken = |node| cx.directory().listings().get(&node).is_some_and(|it| !it.card.lanes.is_empty());
+    cx.other_sites().all(|site| cx.directory().contacts().get(&site.id).is_some_and(|it| it.reachable))
+        && cx.topology().live_sites().flat_map(|site| site.member_ids()).all(has_spoken)
 }
 
 /// A disk takes one form of each batch at a time, and several holders may each have a part of it.
@@ -216,14 +217,14 @@ fn add(found: &mut Vec<Batch>, batch: Batch) {
 /// cannot ask, as its own would from before they fell silent.
 fn was_sought_in_vain(cx: &Context, lack: &Lack) -> bool {
     let others =
-        cx.directory.holders(lack.lane).filter(|&(node, _)| node != cx.me && cx.directory.is_up(node));
-    let cards = others.filter_map(|(node, _)| Some(&cx.directory.listings().get(&node)?.card));
+        cx.directory().holders(lack.lane).filter(|&(node, _)| node != cx.me() && cx.directory().is_up(node));
+    let cards = others.filter_map(|(node, _)| Some(&cx.directory().listings().get(&node)?.card));
     let gone: Ranges = cards.flat_map(|card| card.gone.of(lack.lane).iter()).collect();
     lack.bytes.iter().all(|range| gone.covers(&range))
 }
 
 pub fn is_gone(cx: &Context, lack: &Lack) -> bool {
-    lack.bytes.iter().all(|range| cx.disk.thinning.gone.of(lack.lane).covers(&range))
+    lack.bytes.iter().all(|range| cx.disk().thinning.gone.of(lack.lane).covers(&range))
 }
 
 #[cfg(test)]

@@ -73,10 +73,10 @@ impl Copying {
 
     /// Whether it goes on.
     fn advance(&mut self, cx: &mut Context, lane: LaneId, is_quiet: bool) -> bool {
-        self.synced(cx.now, cx.disk.run_from(lane, self.progress.done), is_quiet);
+        self.synced(cx.now(), cx.disk().run_from(lane, self.progress.done), is_quiet);
         let Self { puller, progress, moved, transit, .. } = self;
-        let moving = puller.has_source() || cx.now < *moved + STALLED_AFTER;
-        let going = progress.done < progress.limit && moving && !cx.disk.is_full();
+        let moving = puller.has_source() || cx.now() < *moved + STALLED_AFTER;
+        let going = progress.done < progress.limit && moving && !cx.disk().is_full();
         if going && progress.next < progress.limit {
             // A source may send beyond its credit, and what has already come would seem too quick.
             let before = puller.credit().max(progress.next);
@@ -85,7 +85,7 @@ impl Copying {
                 cx.send(neighbour, Message::Repair(vec![(lane, progress.next..progress.limit)]));
             }
             if puller.credit() > before {
-                transit.began(cx.now, puller.credit());
+                transit.began(cx.now(), puller.credit());
             }
         } else {
             puller.stop(cx)
@@ -118,7 +118,7 @@ impl Repairer {
         let mut fresh = puller.accept(cx, stream, run, progress.next);
         fresh.retain(|batch| batch.header.start < progress.limit);
         if !fresh.is_empty() {
-            (progress.next, *moved) = (range_of(&fresh).end, cx.now);
+            (progress.next, *moved) = (range_of(&fresh).end, cx.now());
             room::store(cx, &fresh);
         }
     }
@@ -138,14 +138,14 @@ impl Repairer {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        if !Arc::ptr_eq(&self.cut, &cx.cuts.known) {
-            self.cut = cx.cuts.known.clone();
-            self.quiet_from = if self.copying.is_empty() { cx.now } else { cx.now + LATELY };
+        if !Arc::ptr_eq(&self.cut, &cx.cuts().known) {
+            self.cut = cx.cuts().known.clone();
+            self.quiet_from = if self.copying.is_empty() { cx.now() } else { cx.now() + LATELY };
         }
-        let is_quiet = cx.now >= self.quiet_from;
+        let is_quiet = cx.now() >= self.quiet_from;
         self.copying.retain(|&lane, copying| copying.advance(cx, lane, is_quiet));
         let going = self.copying.len();
-        if going == 0 && self.orders.is_empty() && self.relieving.due(cx.now, RELIEVE_EVERY) {
+        if going == 0 && self.orders.is_empty() && self.relieving.due(cx.now(), RELIEVE_EVERY) {
             self.orders.extend(relief::next(cx, self.relieved));
             self.relieved = self.orders.first().map(|&(lane, _)| lane);
         }
@@ -153,11 +153,11 @@ impl Repairer {
             if self.copying.len() >= AT_ONCE || self.copying.contains_key(lane) {
                 return true;
             }
-            self.copying.insert(*lane, Copying::new(cx.now, *lane, range.clone()));
+            self.copying.insert(*lane, Copying::new(cx.now(), *lane, range.clone()));
             cx.wake_now();
             false
         });
-        if self.draining.due(cx.now, DRAIN_EVERY) || self.copying.len() > going {
+        if self.draining.due(cx.now(), DRAIN_EVERY) || self.copying.len() > going {
             self.copying.values_mut().for_each(Copying::drain);
         }
     }

@@ -61,14 +61,14 @@ impl Supplier {
             let (lane, range) = (batch.header.lane, batch.header.start..batch.header.end());
             let missed =
                 supply.lack.bytes.within(batch.header.data()).collect::<Ranges>().without(&wanted.ranges);
-            if supply.asker.site == cx.me.site
+            if supply.asker.site == cx.me().site
                 && !missed.is_empty()
                 && !self.doubted.of(lane).covers(&range)
-                && cx.disk.thinning.lacks().of(lane).bytes_within(range.clone()) == 0
+                && cx.disk().thinning.lacks().of(lane).bytes_within(range.clone()) == 0
             {
                 self.doubted.insert(lane, range.clone());
                 let Lack { bare, .. } = Lack::new(lane, range, missed, &batch.remains().ranges);
-                bare.iter().for_each(|range| cx.disk.thinning.doubt(lane, range));
+                bare.iter().for_each(|range| cx.disk_mut().thinning.doubt(lane, range));
             }
             supply.lack.batches.start = batch.header.end();
         }
@@ -84,15 +84,14 @@ impl Supplier {
     /// Sends the answers that are ready, as far as the rations allow.
     pub fn release(&mut self, cx: &mut Context) {
         let may_go = |cx: &mut Context, it: &Supply| {
-            let is_free = it.asker.site == cx.me.site || it.answer.batches.is_empty();
-            it.reading.is_none()
-                && (is_free || cx.wan.link(it.asker.site).blocked_until(cx.now, Class::Bulk).is_none())
+            let is_free = it.asker.site == cx.me().site || it.answer.batches.is_empty();
+            it.reading.is_none() && (is_free || cx.may_send_bulk(it.asker.site))
         };
         while let Some(at) = self.supplies.iter().position(|it| may_go(cx, it))
             && let Some(Supply { asker, answer, .. }) = self.supplies.remove(at)
         {
             let message = Message::Sweep(Sweep::Refill(answer));
-            if asker.site == cx.me.site {
+            if asker.site == cx.me().site {
                 cx.send_on(asker, Channel::Bulk, message);
             } else {
                 cx.send_far(asker, Channel::Bulk, Class::Bulk, message);
@@ -104,7 +103,7 @@ impl Supplier {
 impl Supply {
     fn read_on(&mut self, cx: &mut Context) {
         let Lack { lane, batches, .. } = &self.lack;
-        if let Some(range) = cx.disk.held.get(lane).and_then(|held| held.within(batches.clone()).next()) {
+        if let Some(range) = cx.disk().held.get(lane).and_then(|held| held.within(batches.clone()).next()) {
             let id = *self.reading.insert(cx.next_id());
             cx.submit(Job::ReadBatches { id, lane: *lane, range, budget: RUN_BYTES });
         }

@@ -76,41 +76,42 @@ pub struct Surplus {
 }
 
 fn state_of_site(cx: &Context) -> (TopologyStamp, u32) {
-    (cx.topology_stamp, cx.directory.restarts)
+    (cx.topology_stamp(), cx.directory().restarts)
 }
 
 /// Whether the disk has the batches, with all their bytes that records name.
 fn has_copy(cx: &Context, lane: LaneId, range: &Range<Offset>) -> bool {
-    cx.disk.holds(lane, range) && !cx.disk.thinning.may_lack(lane, range)
+    cx.disk().holds(lane, range) && !cx.disk().thinning.may_lack(lane, range)
 }
 
 fn read(cx: &mut Context, lane: LaneId, from: Offset) -> JobId {
-    let (id, range) = (cx.next_id(), from..cx.disk.run_from(lane, from));
+    let (id, range) = (cx.next_id(), from..cx.disk().run_from(lane, from));
     cx.submit(Job::ReadBatches { id, lane, range, budget: RUN_BYTES });
     id
 }
 
 /// The live holders that should keep the lane rather than this node: those with room, and then those that it falls to.
 fn better_holders(cx: &Context, lane: LaneId) -> Vec<(NodeId, &Ranges)> {
-    let holders: BTreeMap<_, _> = cx.directory.holders(lane).collect();
+    let holders: BTreeMap<_, _> = cx.directory().holders(lane).collect();
     let mut nodes: Vec<_> = cx.ring_of(lane.author()).map(|(node, _)| node).collect();
     nodes.sort_by_key(|&node| {
-        (cx.directory.standing(node) == Standing::Full, cx.directory.room(node) == Room::Scarce)
+        (cx.directory().standing(node) == Standing::Full, cx.directory().room(node) == Room::Scarce)
     });
-    let better = nodes.into_iter().take_while(|&node| node != cx.me).filter(|&node| cx.directory.is_up(node));
+    let better =
+        nodes.into_iter().take_while(|&node| node != cx.me()).filter(|&node| cx.directory().is_up(node));
     better.filter_map(|node| Some((node, *holders.get(&node)?))).collect()
 }
 
 impl Surplus {
     /// The first range of the lane that the directory shows on enough better holders, and those.
     fn find(&self, cx: &Context, lane: LaneId, held: &Ranges) -> Option<(Range<Offset>, BTreeSet<NodeId>)> {
-        let own: Ranges = held.within(0..cx.floor.pledge.retained.floor.upto(lane)).collect();
+        let own: Ranges = held.within(0..cx.floor().pledge.retained.floor.upto(lane)).collect();
         let own = Some(own.without(self.tried.of(lane))).filter(|own| !own.is_empty())?;
         let (holders, copies) = (better_holders(cx, lane), cx.copies_due(lane));
         let runs = holders.iter().flat_map(|(_, held)| held.iter()).chain(own.iter());
         let starts: BTreeSet<_> = runs.map(|run| run.start).filter(|&at| own.run_from(at) > at).collect();
         starts.into_iter().find_map(|start| {
-            let mut machines = BTreeSet::from([cx.machine(cx.me)]);
+            let mut machines = BTreeSet::from([cx.machine(cx.me())]);
             let counts = |(node, held): &&(NodeId, &Ranges)| {
                 held.run_from(start) > start && machines.insert(cx.machine(*node))
             };
@@ -123,41 +124,41 @@ impl Surplus {
     pub fn tick(&mut self, cx: &mut Context) {
         // The disk may still be deleting.
         self.run.take_if(|run| !matches!(run.step, Step::Releasing) && !run.is_current(cx));
-        if self.run.is_some() || !self.reviewing.due(cx.now, interval(cx)) {
+        if self.run.is_some() || !self.reviewing.due(cx.now(), interval(cx)) {
             return;
         }
         if !is_scarce(cx) || std::mem::replace(&mut self.site, state_of_site(cx)) != self.site {
             self.retry = Default::default();
         }
-        if cx.now >= self.retry.0 {
+        if cx.now() >= self.retry.0 {
             let pause = (2 * self.retry.1).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-            (self.tried, self.retry) = (LaneRanges::default(), (cx.now + pause, pause));
+            (self.tried, self.retry) = (LaneRanges::default(), (cx.now() + pause, pause));
         }
         if !is_scarce(cx) || !cx.is_caught_up() || cx.is_draining() {
             return;
         }
-        let found = cx.disk.held.iter().find_map(|(&lane, held)| Some((lane, self.find(cx, lane, held)?)));
+        let found = cx.disk().held.iter().find_map(|(&lane, held)| Some((lane, self.find(cx, lane, held)?)));
         self.run = found.map(|(lane, (Range { start, end }, witnesses))| Run {
             lane,
             proved: start..start,
-            since: cx.now,
+            since: cx.now(),
             end,
             witnesses,
             site: state_of_site(cx),
             step: Step::Reading(read(cx, lane, start)),
-            deadline: cx.now + PATIENCE,
+            deadline: cx.now() + PATIENCE,
         });
     }
 
     /// Goes on from the end of what is proved.
     fn read_on(&mut self, cx: &mut Context) {
         let Some(run) = &mut self.run else { return };
-        if run.proved.is_empty() || cx.now > run.since + PROOF_LASTS {
-            (run.proved.start, run.since) = (run.proved.end, cx.now);
+        if run.proved.is_empty() || cx.now() > run.since + PROOF_LASTS {
+            (run.proved.start, run.since) = (run.proved.end, cx.now());
         }
-        if run.proved.end < run.end && cx.disk.run_from(run.lane, run.proved.end) > run.proved.end {
+        if run.proved.end < run.end && cx.disk().run_from(run.lane, run.proved.end) > run.proved.end {
             run.step = Step::Reading(read(cx, run.lane, run.proved.end));
-            run.deadline = cx.now + PATIENCE;
+            run.deadline = cx.now() + PATIENCE;
         } else {
             (self.run, self.reviewing) = Default::default();
         }
@@ -174,7 +175,7 @@ impl Surplus {
         let within = batches.partition_point(|batch| batch.header.end() <= run.end);
         let Some(end) = batches[..within].last().map(|last| last.header.end()) else {
             // A run may end within a batch, but the next must begin with one.
-            let unread = cx.disk.run_from(run.lane, run.proved.end);
+            let unread = cx.disk().run_from(run.lane, run.proved.end);
             self.tried.insert(run.lane, run.proved.end..batches.first().map_or(unread, |it| it.header.end()));
             (self.run, self.reviewing) = Default::default();
             return;
@@ -199,7 +200,7 @@ impl Surplus {
         run.proved.end = *end;
         if is_whole && has_copy(cx, run.lane, &run.proved) {
             run.step = Step::Releasing;
-            cx.disk.giving_up = Some((run.lane, run.proved.clone()));
+            cx.disk_mut().giving_up = Some((run.lane, run.proved.clone()));
             cx.submit(Job::Release { lane: run.lane, range: run.proved.clone() });
         } else {
             run.proved.start = run.proved.end;
@@ -208,9 +209,9 @@ impl Surplus {
     }
 
     pub fn released(&mut self, cx: &mut Context, ranges: &Ranges) {
-        cx.disk.giving_up = None;
+        cx.disk_mut().giving_up = None;
         if let Some(run) = self.run.as_mut().filter(|_| !ranges.is_empty()) {
-            (run.proved.start, run.since) = (ranges.end(), cx.now);
+            (run.proved.start, run.since) = (ranges.end(), cx.now());
         }
         self.read_on(cx);
     }
@@ -254,8 +255,8 @@ impl Surplus {
 
 impl Run {
     fn is_current(&self, cx: &Context) -> bool {
-        cx.now < self.deadline
+        cx.now() < self.deadline
             && self.site == state_of_site(cx)
-            && self.witnesses.iter().all(|&node| cx.directory.is_up(node))
+            && self.witnesses.iter().all(|&node| cx.directory().is_up(node))
     }
 }

@@ -69,7 +69,7 @@ impl Surveyor {
             [self.waiting.get(&from), self.running.as_ref().and_then(|pass| pass.questions.get(&from))];
         if known.into_iter().flatten().any(|known| known.id == question.id) {
             self.answer(cx, from, &question, Finding::Pending);
-        } else if question.losses > cx.topology.lost.len() {
+        } else if question.losses > cx.topology().lost.len() {
             self.answer(cx, from, &question, Finding::Unable);
         } else {
             self.waiting.insert(from, question);
@@ -77,20 +77,20 @@ impl Surveyor {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        let Some(revision) = cx.floor.revision.clone() else { return };
+        let Some(revision) = cx.floor().revision.clone() else { return };
         if self.recalled.back().is_none_or(|last| !Arc::ptr_eq(last, &revision)) {
             self.recalled.retain(|it| it.term == revision.term);
             self.recalled.push_back(revision.clone());
             self.thin_out();
         }
         let haste = self.waiting.values().map(|question| question.haste).max().unwrap_or(Haste::None);
-        if self.running.is_some() || cx.now < self.rested[haste as usize] {
+        if self.running.is_some() || cx.now() < self.rested[haste as usize] {
             return;
         }
         let is_news =
             |last: &Arc<Revision>| differ(&revision, last) || (may_prune(&revision) && !may_prune(last));
         let has_news = self.last.as_ref().is_none_or(is_news);
-        let is_due = cx.now > self.rested[0] + interval(cx) * UNASKED && (!self.is_pruned || has_news);
+        let is_due = cx.now() > self.rested[0] + interval(cx) * UNASKED && (!self.is_pruned || has_news);
         // The others wait for a revision that is on its way here, or for the node to follow their cutter.
         let is_hopeless = |question: &Question| {
             question.term == revision.term
@@ -139,13 +139,13 @@ impl Surveyor {
         let questions: Questions = self.waiting.extract_if(.., |_, it| is_served(it)).collect();
         let furthest = questions.values().filter_map(|it| self.horizon_of(it)).max_by_key(|it| it.id);
         let horizon = furthest.unwrap_or(&basis).retained.horizon.clone();
-        let (id, retained, topology) = (cx.next_id(), basis.retained.clone(), cx.topology.clone());
+        let (id, retained, topology) = (cx.next_id(), basis.retained.clone(), cx.topology().clone());
         let listed = questions.values().flat_map(|question| question.listed.iter().copied()).collect();
         let shown = basis.shown.clone().filter(|_| questions.values().any(|it| it.asks_what_shows));
         let (lacked, prunes) = (basis.lacked.clone(), may_prune(&basis));
         let job = IndexJob::Survey { id, retained, horizon, topology, listed, lacked, shown, prunes };
-        cx.outputs.push(Output::Index(self.shard, job));
-        self.running = Some(Pass { id, began: cx.now, revision: basis.id, questions });
+        cx.emit(Output::Index(self.shard, job));
+        self.running = Some(Pass { id, began: cx.now(), revision: basis.id, questions });
         self.last = Some(basis);
     }
 
@@ -154,9 +154,9 @@ impl Surveyor {
         let Some(Pass { began, revision, questions, .. }) = self.running.take_if(|pass| pass.id == id) else {
             return;
         };
-        let took = cx.now - began;
+        let took = cx.now() - began;
         let least = (took * LEAST_RESTS).max(interval(cx) / 2);
-        self.rested = [(took * RESTS).min(LONG_REST).max(least), least, took].map(|rest| cx.now + rest);
+        self.rested = [(took * RESTS).min(LONG_REST).max(least), least, took].map(|rest| cx.now() + rest);
         self.is_pruned = found.as_ref().is_some_and(|&(_, had_dead)| !had_dead);
         for (to, question) in questions {
             let exact = revision == *question.revisions.end();

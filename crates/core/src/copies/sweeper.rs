@@ -108,7 +108,7 @@ pub struct Sweeper {
 }
 
 fn may_free(cx: &Context, revision: &Revision) -> bool {
-    revision.permit.processes.get(&cx.me) == Some(&cx.incarnation)
+    revision.permit.processes.get(&cx.me()) == Some(&cx.incarnation())
 }
 
 fn regions_of(ranges: &LaneRanges) -> impl Iterator<Item = Region> {
@@ -131,28 +131,29 @@ fn sufficient(
     }
     for lack in lacking {
         let needed = lack.bytes.without(&unshown.of(lack.lane).within(lack.batches.clone()).collect());
-        if needed.iter().all(|range| cx.disk.thinning.gone.of(lack.lane).covers(&range)) {
+        if needed.iter().all(|range| cx.disk().thinning.gone.of(lack.lane).covers(&range)) {
             needed.iter().for_each(|range| sufficient.remove(lack.lane, range));
         } else {
             sufficient.remove(lack.lane, lack.batches.clone());
         }
     }
-    sufficient.without(&cx.disk.thinning.unchecked)
+    sufficient.without(&cx.disk().thinning.unchecked)
 }
 
 impl Sweeper {
     pub fn new(cx: &Context) -> Self {
-        Self { floor: cx.floor.pledge.retained.floor.clone(), ..Self::default() }
+        Self { floor: cx.floor().pledge.retained.floor.clone(), ..Self::default() }
     }
 
     /// What the cutter of this term may count on.
     pub fn checked(&self, cx: &Context, term: u64) -> Checked {
         let (asking, freeing) =
             (self.asking.as_ref().map(|it| &it.revision), self.freeing.as_ref().map(|it| &it.revision));
-        let mut in_use = freeing.into_iter().chain(asking).chain(&cx.floor.revision).chain(&cx.floor.latest);
+        let mut in_use =
+            freeing.into_iter().chain(asking).chain(&cx.floor().revision).chain(&cx.floor().latest);
         if !in_use.clone().all(|revision| revision.term == term) {
             Checked::No
-        } else if !cx.disk.thinning.is_thinned {
+        } else if !cx.disk().thinning.is_thinned {
             Checked::Whole(in_use.next().map_or(0, |revision| revision.id))
         } else {
             self.swept.as_ref().filter(|it| it.term == term).map_or(Checked::No, |it| Checked::Swept(it.id))
@@ -161,21 +162,21 @@ impl Sweeper {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.seeker.tick(cx);
-        let revision = cx.floor.revision.clone().filter(|_| cx.is_caught_up());
+        let revision = cx.floor().revision.clone().filter(|_| cx.is_caught_up());
         self.asking.take_if(|asking| revision.as_ref().is_none_or(|it| it.term != asking.revision.term));
         // The copies that a revived snapshot puts in doubt are checked only by a revision that keeps it.
         let is_outdated =
-            |it: &Revision| cx.floor.latest.as_ref().is_some_and(|latest| latest.oldest > it.id);
-        let is_idle = self.freeing.is_none() && self.seeker.is_idle(cx.now);
+            |it: &Revision| cx.floor().latest.as_ref().is_some_and(|latest| latest.oldest > it.id);
+        let is_idle = self.freeing.is_none() && self.seeker.is_idle(cx.now());
         let Some(revision) = revision.filter(|it| is_idle && !is_outdated(it)) else { return };
-        let is_hurried = cx.floor.is_awaited || self.asks_again || self.seeker.has_news;
-        if self.asked.is_some_and(|at| cx.now < at + if is_hurried { HURRIED } else { interval(cx) }) {
+        let is_hurried = cx.floor().is_awaited || self.asks_again || self.seeker.has_news;
+        if self.asked.is_some_and(|at| cx.now() < at + if is_hurried { HURRIED } else { interval(cx) }) {
             return;
         }
-        self.asked = Some(cx.now);
+        self.asked = Some(cx.now());
         let haste = match () {
             () if is_hurried => Haste::Awaited,
-            () if is_scarce(cx) || !cx.disk.thinning.in_doubt().is_empty() => Haste::Scarce,
+            () if is_scarce(cx) || !cx.disk().thinning.in_doubt().is_empty() => Haste::Scarce,
             () => Haste::None,
         };
         self.asking.take_if(|asking| {
@@ -189,7 +190,7 @@ impl Sweeper {
             reminders.all += 1;
             // Nothing that waits should wait for one slow replica.
             let others =
-                cx.directory.replicas(shard).iter().filter(|&&(node, ready)| ready && node != *first);
+                cx.directory().replicas(shard).iter().filter(|&&(node, ready)| ready && node != *first);
             let others = others.filter(|_| haste > Haste::None && reminders.all > 2).map(|&(node, _)| node);
             for replica in others.chain([*first]).collect::<Vec<_>>() {
                 cx.send_on(replica, Channel::Bulk, Message::Sweep(Sweep::Ask(shard, question.clone())));
@@ -201,10 +202,10 @@ impl Sweeper {
     fn due(&mut self, cx: &Context, revision: &Revision, tallies: &BTreeMap<Region, Tally>) -> Vec<Region> {
         self.settled.retain(|region, settled| {
             tallies.get(region).is_some_and(|now| now.held == settled.held)
-                && cx.now < settled.at + LIST_AGAIN_AFTER
+                && cx.now() < settled.at + LIST_AGAIN_AFTER
         });
         let mut doubtful = self.named_anew.clone();
-        doubtful.extend(regions_of(&cx.disk.thinning.lacks()));
+        doubtful.extend(regions_of(&cx.disk().thinning.lacks()));
         let is_unsettled = |region: &Region| may_free(cx, revision) && !self.settled.contains_key(region);
         let mut due: Vec<_> =
             tallies.keys().copied().filter(|it| doubtful.contains(it) || is_unsettled(it)).collect();
@@ -220,7 +221,7 @@ impl Sweeper {
         if may_free(cx, &revision) && self.spared != revision.permit.spared {
             (self.spared, self.settled) = (revision.permit.spared.clone(), BTreeMap::new());
         }
-        for (&lane, held) in &cx.disk.held {
+        for (&lane, held) in &cx.disk().held {
             let below_floor = held.within(0..retained.floor.upto(lane));
             for (region, part) in below_floor.flat_map(|range| Region::split(lane, range)) {
                 let empty = Tally {
@@ -233,7 +234,7 @@ impl Sweeper {
                 tallies.entry(region).or_insert(empty).held += part.end - part.start;
             }
         }
-        let (due, thinning) = (self.due(cx, &revision, &tallies), &cx.disk.thinning);
+        let (due, thinning) = (self.due(cx, &revision, &tallies), &cx.disk().thinning);
         let swept = self.swept.as_ref().filter(|it| it.term == revision.term).map(|it| it.id);
         let has_deaths = self.freed_by.as_ref().is_none_or(|last| differ(&revision, last));
         let has_work = (may_free(cx, &revision)
@@ -247,24 +248,24 @@ impl Sweeper {
             return None;
         }
         // An earlier revision than any that a copy was thinned by would name blocks that are rightly gone.
-        let has_new_copies = cx.disk.thinning.begin_check();
+        let has_new_copies = cx.disk_mut().thinning.begin_check();
         let earliest = swept.filter(|_| !has_new_copies).unwrap_or(revision.id).max(revision.oldest);
 
-        let layout = cx.directory.layout(cx.site().shards);
+        let layout = cx.directory().layout(cx.site().shards);
         let choose = |shard| {
-            let ready = cx.directory.replicas(shard).iter().filter(|(_, ready)| *ready);
+            let ready = cx.directory().replicas(shard).iter().filter(|(_, ready)| *ready);
             let ready: Vec<_> = ready.map(|&(node, _)| node).collect();
             Some((shard, (cx.pick(&ready)?, Reminders::default())))
         };
         let awaited = ShardId::all(layout).map(choose).collect::<Option<_>>()?;
-        let lacks = revision.shown.as_ref().map(|_| cx.disk.thinning.lacks()).unwrap_or_default();
+        let lacks = revision.shown.as_ref().map(|_| cx.disk().thinning.lacks()).unwrap_or_default();
         let shown: BTreeMap<_, _> = regions_of(&lacks).map(|region| (region, Vec::new())).collect();
         let above_floor = shown.keys().filter(|region| !tallies.contains_key(region)).take(MOST_LISTED);
         let question = Arc::new(Question {
             id: cx.next_id(),
             term: revision.term,
             revisions: earliest..=revision.id,
-            losses: cx.topology.lost.len(),
+            losses: cx.topology().lost.len(),
             lanes: tallies.keys().chain(shown.keys()).map(|region| region.lane).collect(),
             listed: due.into_iter().chain(above_floor.copied()).collect(),
             asks_what_shows: !shown.is_empty(),
@@ -273,7 +274,7 @@ impl Sweeper {
         Some(Asking {
             question,
             revision,
-            since: cx.disk.thinning.horizon.clone(),
+            since: cx.disk().thinning.horizon.clone(),
             awaited,
             tallies,
             shown,
@@ -290,12 +291,12 @@ impl Sweeper {
             Finding::Found { survey, exact } => {
                 asking.exact &= exact;
                 asking.awaited.remove(&shard);
-                asking.add(survey, &cx.topology);
+                asking.add(survey, cx.topology());
             }
         }
         let Some(asking) = self.asking.take_if(|asking| asking.awaited.is_empty()) else { return };
         let is_thinned = |region: &Region| {
-            cx.disk.thinning.is_thinned && region.range().start < self.floor.upto(region.lane)
+            cx.disk().thinning.is_thinned && region.range().start < self.floor.upto(region.lane)
         };
         let is_further = !asking.since.reaches(&asking.revision.retained.horizon);
         let anew =
@@ -312,7 +313,7 @@ impl Sweeper {
         let Asking { question, revision, tallies, shown, exact, .. } = asking;
         let (floor, permitted) = (&revision.retained.floor, may_free(cx, &revision));
         assert!(
-            cx.is_caught_up() && cx.floor.pledge.retained.floor.covers(floor),
+            cx.is_caught_up() && cx.floor().pledge.retained.floor.covers(floor),
             "a node frees only below its floor"
         );
         assert!(revision.retained.horizon.reaches(floor), "the shards have every record below the floor");
@@ -320,8 +321,9 @@ impl Sweeper {
         if exact && permitted {
             self.freed_by = Some(revision.clone());
         }
-        let patience = if is_scarce(cx) { Duration::ZERO } else { MOST_PATIENCE.min(cx.floor.retention * 4) };
-        let (mut lanes, in_doubt) = (BTreeMap::<LaneId, Unnamed>::new(), cx.disk.thinning.in_doubt());
+        let patience =
+            if is_scarce(cx) { Duration::ZERO } else { MOST_PATIENCE.min(cx.floor().retention * 4) };
+        let (mut lanes, in_doubt) = (BTreeMap::<LaneId, Unnamed>::new(), cx.disk().thinning.in_doubt());
         let new = |lane| {
             let (ranges, checked, refills) = (Judged::default(), Ranges::default(), Vec::new());
             let spared = revision.permit.spared.upto(lane);
@@ -341,16 +343,18 @@ impl Sweeper {
                 if !is_settled {
                     self.settled.remove(&region);
                 }
-                let held = cx.disk.held.get(&lane).filter(|_| is_named_anew).map(|held| held.within(thinned));
-                cx.disk.thinning.unchecked.extend(held.into_iter().flatten().map(|range| (lane, range)));
+                let held =
+                    cx.disk().held.get(&lane).filter(|_| is_named_anew).map(|held| held.within(thinned));
+                let held: Vec<_> = held.into_iter().flatten().map(|range| (lane, range)).collect();
+                cx.disk_mut().thinning.unchecked.extend(held);
                 continue;
             };
             if permitted {
-                self.settled.insert(region, Settled { held, used, at: cx.now });
+                self.settled.insert(region, Settled { held, used, at: cx.now() });
             }
             let (unnamed, stretch) =
                 (lanes.entry(lane).or_insert_with(|| new(lane)), start..end.min(floor.upto(lane)));
-            let is_doubted = [&in_doubt, &cx.disk.thinning.gone]
+            let is_doubted = [&in_doubt, &cx.disk().thinning.gone]
                 .iter()
                 .any(|it| it.of(lane).bytes_within(stretch.clone()) > 0);
             if is_named_anew || is_doubted {
@@ -359,7 +363,7 @@ impl Sweeper {
             unnamed.ranges.0.push((stretch, blocks));
         }
         // Above the floor a copy should have all of its data.
-        for (lane, range) in in_doubt.iter().chain(cx.disk.thinning.gone.iter()) {
+        for (lane, range) in in_doubt.iter().chain(cx.disk().thinning.gone.iter()) {
             if range.end > floor.upto(lane) {
                 lanes
                     .entry(lane)
@@ -374,10 +378,10 @@ impl Sweeper {
             lanes.entry(lane).or_insert_with(|| new(lane)).refills = refills;
         }
         // Copies that came after the question may have been thinned by a later floor.
-        let later = &cx.disk.thinning.unchecked;
+        let later = &cx.disk().thinning.unchecked;
         let mut checked = LaneRanges::default();
         for Unnamed { lane, checked: stretches, .. } in lanes.values_mut() {
-            let held = cx.disk.held.get(lane).cloned().unwrap_or_default().without(later.of(*lane));
+            let held = cx.disk().held.get(lane).cloned().unwrap_or_default().without(later.of(*lane));
             *stretches = stretches.iter().flat_map(|stretch| held.within(stretch)).collect();
             checked.extend(stretches.iter().map(|range| (*lane, range)));
         }
@@ -396,7 +400,7 @@ impl Sweeper {
         put_off: Vec<(LaneId, Range<Offset>)>,
         (total, lacking): (u64, Vec<Lack>),
     ) {
-        cx.disk.freed = total;
+        cx.disk_mut().freed = total;
         let Some(Freeing { revision, checked, shown, .. }) = self.freeing.take_if(|it| it.job == id) else {
             return;
         };
@@ -409,7 +413,7 @@ impl Sweeper {
         let absent: LaneRanges =
             lacking.iter().flat_map(|it| it.bytes.iter().map(|range| (it.lane, range))).collect();
         let sufficient = sufficient(cx, shown, &checked, &lacking);
-        let thinning = &mut cx.disk.thinning;
+        let thinning = &mut cx.disk_mut().thinning;
         thinning.sought = std::mem::take(&mut thinning.sought).without(&checked);
         thinning.sought.extend(sought.iter());
         thinning.hollow = hollow;

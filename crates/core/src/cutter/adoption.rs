@@ -18,7 +18,7 @@ pub fn adopt(
     must_not: impl Fn(&Cut) -> bool,
 ) {
     // A site with a newer topology may have passed over a lost range that this one still holds and would show.
-    if sites.others.values().any(|other| other.topology > cx.topology_stamp) {
+    if sites.others.values().any(|other| other.topology > cx.topology_stamp()) {
         return;
     }
     let heard = sites.others.values().filter_map(|it| Some(&it.uncovered[it.newest_within(&ready)?].1));

@@ -57,7 +57,7 @@ fn has_reached(cx: &Context, cut: &Cut, goal: &Cut) -> bool {
     let nothing = LaneCut::default();
     let is_reached = |(lane, goal): (&LaneId, &LaneCut)| {
         let ours = cut.lanes.get(lane).unwrap_or(&nothing);
-        ours.covers(goal) || (ours.upto >= goal.upto && cx.topology.lost.iter().any(|it| it.lane == *lane))
+        ours.covers(goal) || (ours.upto >= goal.upto && cx.topology().lost.iter().any(|it| it.lane == *lane))
     };
     goal.lanes.differing(&cut.lanes).all(is_reached)
 }
@@ -81,7 +81,7 @@ impl CatchUp {
 
     /// With nobody to ask, the best that it can do is to give its other nodes a moment.
     fn holdup_alone(&mut self, cx: &Context, quorum: &Quorum) -> Option<Waiting> {
-        let waited = cx.now - *self.short_since.get_or_insert(cx.now);
+        let waited = cx.now() - *self.short_since.get_or_insert(cx.now());
         let is_enough = quorum.is_whole || (quorum.has_every_cut(cx) && waited > ALONE_WAITS);
         (!is_enough).then_some(Waiting::ForNodes)
     }
@@ -99,7 +99,7 @@ impl CatchUp {
             self.asking = Every::default();
             Question { id: cx.random(), incarnations: incarnations().collect(), answers: BTreeMap::new() }
         });
-        question.answers.retain(|&site, _| cx.topology.site(site).is_some_and(|it| !it.retired));
+        question.answers.retain(|&site, _| cx.topology().site(site).is_some_and(|it| !it.retired));
         if question.answers.is_empty() {
             return Some(Waiting::ForAnotherSite);
         }
@@ -116,13 +116,13 @@ impl CatchUp {
         // The goal would do, but jobs at a new or wiped site would miss files that are old news at the others.
         // One that has fallen silent might as well not have answered, as long as another has.
         let answers = self.question.iter().flat_map(|it| &it.answers).filter(|_| quorum.with_data == 0);
-        let is_heard = |site| cx.directory.contacts().get(site).is_some_and(|it| it.reachable);
+        let is_heard = |site| cx.directory().contacts().get(site).is_some_and(|it| it.reachable);
         let hears_any = answers.clone().any(|(site, _)| is_heard(site));
         let shown = answers.filter(|(site, _)| !hears_any || is_heard(site));
         self.wanted = Cut::default();
         shown.clone().for_each(|(_, cut)| self.wanted.join(cut));
         let wanted = shown.map(|(_, cut)| &**cut).chain([&self.goal]);
-        if cx.topology.version < self.topology_version {
+        if cx.topology().version < self.topology_version {
             Some(Waiting::ForTopology { version: self.topology_version })
         } else {
             let lacks = wanted.filter(|wanted| !has_reached(cx, cut, wanted)).map(|wanted| lead(wanted, cut));
@@ -133,13 +133,13 @@ impl CatchUp {
     /// Whether the site has the revocations, and none of them withholds this write.
     pub fn lets_pass(&self, cx: &Context, bearer: &Bearer, write: Position) -> bool {
         let is_told = self.question.as_ref().is_some_and(|question| !question.answers.is_empty());
-        (self.waiting.is_none() || is_told) && !cx.policy.withholds(bearer, write)
+        (self.waiting.is_none() || is_told) && !cx.policy().withholds(bearer, write)
     }
 
     /// Asks the sites that have yet to answer.
     pub fn ask(&mut self, cx: &mut Context) {
         let Some(question) = self.question.as_ref().filter(|_| self.waiting.is_some()) else { return };
-        if self.asking.due(cx.now, cx.pace.heartbeat) {
+        if self.asking.due(cx.now(), cx.pace().heartbeat) {
             for to in cx.ways_abroad().into_iter().filter(|to| !question.answers.contains_key(&to.site)) {
                 cx.send_lasting(to, Lasting::Ask(question.id));
             }
@@ -154,9 +154,9 @@ impl CatchUp {
         }
         // The node takes this in before the next round is judged.
         let revocations = Policy { revoked, revoked_before, unchecked, ..Policy::default() };
-        cx.send(cx.me, Message::Access(Box::new(Notice::Told(revocations.into()))));
+        cx.send(cx.me(), Message::Access(Box::new(Notice::Told(revocations.into()))));
         // A flush can return before word of the cut that published it has left the site.
-        let own = cut.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me.site);
+        let own = cut.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me().site);
         let due = |(&lane, shown): (&LaneId, &LaneCut)| {
             let mut due = shown.clone();
             // A log that this site held back stays so in the other's word of it, unless that has confirmed a flush.
@@ -168,7 +168,7 @@ impl CatchUp {
         self.goal.join(&Cut { lanes: own.map(due).collect(), ..Cut::default() });
         self.goal.join(&published);
         self.has_a_past |= !published.lanes.is_empty();
-        self.is_known |= from <= cx.last_older_site || self.has_a_past;
+        self.is_known |= from <= cx.last_older_site() || self.has_a_past;
         self.topology_version = self.topology_version.max(topology_version);
         question.answers.insert(from, cut);
     }

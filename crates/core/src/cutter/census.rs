@@ -79,7 +79,7 @@ impl Census {
     /// The parts of `range` that have no copy, apart from the first `losses` lost ranges.
     pub fn gaps(&self, cx: &Context, lane: LaneId, range: Range<Offset>, losses: usize) -> Ranges {
         let held = self.holders(lane).iter().flat_map(|(_, ranges)| ranges.iter());
-        let lost = cx.topology.lost.iter().take(losses).filter(|lost| lost.lane == lane);
+        let lost = cx.topology().lost.iter().take(losses).filter(|lost| lost.lane == lane);
         held.chain(lost.map(|lost| lost.range.clone())).collect::<Ranges>().gaps(range)
     }
 
@@ -108,9 +108,12 @@ impl Census {
                 // An open end says only what a node expects to get.
                 let has_it = |held: &Ranges| (range.end..OPEN).contains(&held.run_from(range.start));
                 self.holders(lane).iter().any(|(_, held)| has_it(held))
-                    || cx.directory.holders(lane).any(|(node, held)| has_it(held) && cx.directory.is_up(node))
+                    || cx
+                        .directory()
+                        .holders(lane)
+                        .any(|(node, held)| has_it(held) && cx.directory().is_up(node))
             };
-            let lost = cx.topology.lost.iter().filter(|lost| lost.lane == lane && !is_held(&lost.range));
+            let lost = cx.topology().lost.iter().filter(|lost| lost.lane == lane && !is_held(&lost.range));
             let lost: Ranges = lost.map(|lost| lost.range.clone()).collect();
             let ranges = self.holders(lane).iter().flat_map(|(_, ranges)| ranges.iter()).chain(lost.iter());
             let mut edges: Vec<_> =
@@ -171,7 +174,7 @@ fn nowhere(roster: &Roster) -> LaneRanges {
 pub fn gone(cx: &Context, roster: &Roster) -> LaneRanges {
     let cards = roster.reports().filter_map(|(node, _)| Some(&roster.listing(node)?.card));
     let excused = cards.flat_map(|card| card.excused.iter()).collect();
-    let lost = cx.topology.lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect();
+    let lost = cx.topology().lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect();
     Some(nowhere(roster).without(&lost))
         .filter(|it| !it.clone().without(&excused).is_empty())
         .unwrap_or_default()
@@ -198,7 +201,7 @@ pub fn order_repairs(cx: &mut Context, roster: &Roster, cut: &Cut, worst: Presen
             .find(|&(node, member)| able(node) && !machines.contains(&member.machine.as_str()));
         let has_source = |&(_, ranges): &(NodeId, &Ranges)| ranges.run_from(range.start) > range.start;
         if let Some((node, _)) = target
-            && cx.directory.holders(lane).filter(has_source).any(|(holder, _)| cx.directory.is_up(holder))
+            && cx.directory().holders(lane).filter(has_source).any(|(holder, _)| cx.directory().is_up(holder))
         {
             orders.entry(node).or_default().push((lane, range));
         }

@@ -126,7 +126,7 @@ impl Checks {
         let present = roster.attendees.keys().filter(|&&node| roster.presence(node) != Presence::Gone);
         let copies = present.flat_map(|&node| roster.copies(node));
         copies.for_each(|(lane, copy)| copy.iter().for_each(|range| hollow.remove(lane, range)));
-        cx.topology.lost.iter().for_each(|lost| hollow.remove(lost.lane, lost.range.clone()));
+        cx.topology().lost.iter().for_each(|lost| hollow.remove(lost.lane, lost.range.clone()));
         !hollow.is_empty()
     }
 }

@@ -59,58 +59,58 @@ impl Election {
     }
 
     fn note_doze(&mut self, cx: &Context) {
-        if std::mem::take(&mut self.dozed) > cx.pace.suspicion {
-            self.humble_until = cx.now + cx.pace.suspicion;
+        if std::mem::take(&mut self.dozed) > cx.pace().suspicion {
+            self.humble_until = cx.now() + cx.pace().suspicion;
         }
     }
 
     pub fn polled(&mut self, cx: &Context, from: NodeId, poll: &Poll, cutter: &mut Option<Cutter>) {
         let changed = self.last_cutter.replace(from).is_some_and(|last| last != from);
-        (self.heard_any, self.unrest) = (cx.now, (self.unrest(cx.now) + f64::from(changed), cx.now));
+        (self.heard_any, self.unrest) = (cx.now(), (self.unrest(cx.now()) + f64::from(changed), cx.now()));
         if poll.quorate {
-            (self.heard_quorate, self.last_quorate) = (cx.now, Some(from));
+            (self.heard_quorate, self.last_quorate) = (cx.now(), Some(from));
         }
         self.note_doze(cx);
         self.rivalry.polled(cx, from, poll);
-        let outranks = |mine: &Cutter| (poll.precedence, from) > (mine.precedence, cx.me);
+        let outranks = |mine: &Cutter| (poll.precedence, from) > (mine.precedence, cx.me());
         let gives_way = |mine: &mut Cutter| match (mine.is_quorate(), poll.quorate) {
-            (true, theirs) => theirs && (outranks(mine) || cx.now < self.humble_until),
+            (true, theirs) => theirs && (outranks(mine) || cx.now() < self.humble_until),
             (false, theirs) => {
                 (theirs || outranks(mine))
-                    && cx.now > mine.since + if theirs { cx.pace.suspicion } else { TRIAL }
+                    && cx.now() > mine.since + if theirs { cx.pace().suspicion } else { TRIAL }
             }
         };
-        if from != cx.me && cutter.take_if(gives_way).is_some() {
-            tracing::info!(to = %cx.topology.node_name(from), "no longer the cutter");
-            self.heard_quorate = cx.now;
+        if from != cx.me() && cutter.take_if(gives_way).is_some() {
+            tracing::info!(to = %cx.topology().node_name(from), "no longer the cutter");
+            self.heard_quorate = cx.now();
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context, cutter: &mut Option<Cutter>) {
         self.note_doze(cx);
-        let is_served = cx.now < self.heard_any.min(self.heard_quorate) + cx.pace.suspicion;
+        let is_served = cx.now() < self.heard_any.min(self.heard_quorate) + cx.pace().suspicion;
         if cutter.is_some() || (is_served && !self.rivalry.is_seen()) {
             return;
         }
         let goes_first =
-            |&node: &NodeId| node > cx.me && cx.directory.is_up(node) && Some(node) != self.last_cutter;
+            |&node: &NodeId| node > cx.me() && cx.directory().is_up(node) && Some(node) != self.last_cutter;
         let rank = cx.members().filter(goes_first).count() as u32;
         let most = cx.members().count() / NODES_PER_STRETCH;
-        let stretch = (self.unrest(cx.now) / UNREST.0).min(most as f64).max(1.0);
+        let stretch = (self.unrest(cx.now()) / UNREST.0).min(most as f64).max(1.0);
         let silent =
-            cx.now > self.heard_any + (cx.pace.suspicion + cx.pace.heartbeat * rank).mul_f64(stretch);
+            cx.now() > self.heard_any + (cx.pace().suspicion + cx.pace().heartbeat * rank).mul_f64(stretch);
         // A node that has yet to catch up serves nothing, so at a small site it gives no trial to a cutter
         // that has lost its majority.
         let is_pressed = !cx.is_caught_up()
             && most == 0
             && self.last_quorate.is_some_and(|it| self.last_cutter == Some(it));
         let trial =
-            if is_pressed { cx.pace.suspicion + cx.pace.heartbeat * rank } else { TRIAL * (2 + rank) };
-        if silent || cx.now > self.heard_quorate + trial.mul_f64(stretch) {
+            if is_pressed { cx.pace().suspicion + cx.pace().heartbeat * rank } else { TRIAL * (2 + rank) };
+        if silent || cx.now() > self.heard_quorate + trial.mul_f64(stretch) {
             tracing::info!("now the cutter");
             *cutter = Some(Cutter::new(cx, self.last_cutter.filter(|_| silent), 0));
         } else if let Some(precedence) =
-            self.rivalry.step_in(cx.now, (cx.pace.heartbeat * rank).mul_f64(stretch))
+            self.rivalry.step_in(cx.now(), (cx.pace().heartbeat * rank).mul_f64(stretch))
         {
             tracing::info!("now the cutter, in place of two that do not hear each other");
             *cutter = Some(Cutter::new(cx, None, precedence));

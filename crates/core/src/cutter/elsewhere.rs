@@ -30,7 +30,7 @@ pub struct Heard {
 impl Heard {
     pub fn new(cx: &Context) -> Self {
         let (proposed, flushed, saving, announcing) = Default::default();
-        Self { all: Elsewhere::clone(&cx.cuts.elsewhere), proposed, flushed, saving, announcing }
+        Self { all: Elsewhere::clone(&cx.cuts().elsewhere), proposed, flushed, saving, announcing }
     }
 
     pub fn join(&mut self, other: &Elsewhere) {
@@ -46,7 +46,7 @@ impl Heard {
     /// The round under way confirms these flushes.
     pub fn flushed(&mut self, cx: &Context, positions: impl Iterator<Item = Position>) {
         let mut is_news = false;
-        for Position { lane, log, end } in positions.filter(|it| it.lane.author().site != cx.me.site) {
+        for Position { lane, log, end } in positions.filter(|it| it.lane.author().site != cx.me().site) {
             let flushed = self.flushed.entry((lane, log)).or_default();
             (*flushed, is_news) = (end.max(*flushed), true);
         }
@@ -70,7 +70,7 @@ impl Heard {
 
     /// What the next proposal should add, if anything is due.
     pub fn take_change(&mut self, cx: &Context) -> Option<Arc<Elsewhere>> {
-        (self.all != *self.proposed && self.saving.due(cx.now, SAVE_EVERY)).then(|| {
+        (self.all != *self.proposed && self.saving.due(cx.now(), SAVE_EVERY)).then(|| {
             let earlier = std::mem::replace(&mut self.proposed, Arc::new(self.all.clone()));
             Arc::new(self.all.change_from(&earlier))
         })
@@ -79,21 +79,22 @@ impl Heard {
     /// The answer to `site`, from a cutter that has got to `cut`.
     pub fn past_of(&self, cx: &Context, site: SiteId, cut: &Arc<Cut>) -> Past {
         // The other site would wait for a topology that it refuses.
-        let is_refused = cx.policy.setters.of(cx.topology_stamp).is_some_and(|it| it.is_revoked(&cx.policy));
+        let is_refused =
+            cx.policy().setters.of(cx.topology_stamp()).is_some_and(|it| it.is_revoked(cx.policy()));
         Past {
             published: self.all.0.get(&site).cloned().unwrap_or_default(),
             cut: cut.clone(),
-            topology_version: if is_refused { 0 } else { cx.topology.version },
-            revoked: cx.policy.revoked.clone(),
-            revoked_before: cx.policy.revoked_before.clone(),
+            topology_version: if is_refused { 0 } else { cx.topology().version },
+            revoked: cx.policy().revoked.clone(),
+            revoked_before: cx.policy().revoked_before.clone(),
         }
     }
 
     /// A site that sends no digests may run another wire version, and then gets none either.
     pub fn announce(&mut self, cx: &mut Context, sites: &Sites, published: &Arc<Cut>) {
-        if self.announcing.due(cx.now, ANNOUNCE_EVERY) {
+        if self.announcing.due(cx.now(), ANNOUNCE_EVERY) {
             for to in cx.ways_abroad() {
-                if !sites.is_reachable(cx.now, to.site) {
+                if !sites.is_reachable(cx.now(), to.site) {
                     cx.send_lasting(to, Lasting::Published(published.clone()));
                 }
             }

@@ -45,9 +45,9 @@ pub struct Flushes(BTreeMap<Flush, Ask>);
 
 impl Flushes {
     pub fn ask(&mut self, cx: &Context, round: u64, flush: Flush, losses: u32, via: NodeId) {
-        let new = Ask { round, losses, covered: None, asked: cx.now, via: None, is_done: false };
+        let new = Ask { round, losses, covered: None, asked: cx.now(), via: None, is_done: false };
         let ask = self.0.entry(flush).or_insert(new);
-        (ask.asked, ask.via) = (cx.now, Some(via).filter(|&via| via != cx.me).or(ask.via));
+        (ask.asked, ask.via) = (cx.now(), Some(via).filter(|&via| via != cx.me()).or(ask.via));
     }
 
     pub fn expire(&mut self, now: Now) {
@@ -64,7 +64,7 @@ impl Flushes {
         cut: &Cut,
     ) -> bool {
         // Below the bar, as a new site can be, it could show nothing if the other were lost.
-        if self.0.is_empty() || !cut.covers(&cx.floor.pledge.bar) {
+        if self.0.is_empty() || !cut.covers(&cx.floor().pledge.bar) {
             return false;
         }
         let (mut verdicts, mut wants_round) = (BTreeMap::new(), false);
@@ -80,9 +80,9 @@ impl Flushes {
                 let holds = copies.holds(cx, cut, ask.losses as usize);
                 if holds || round <= ask.round {
                 } else if checks.has_hollow_copies(cx, roster) {
-                    checks.await_sweeps(cx.now, covered);
+                    checks.await_sweeps(cx.now(), covered);
                 } else if checks.are_pending(roster, since) {
-                    checks.await_sweeps(cx.now, since);
+                    checks.await_sweeps(cx.now(), since);
                 }
                 holds
             });

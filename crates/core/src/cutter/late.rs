@@ -64,19 +64,19 @@ impl Late {
                 continue;
             }
             let is_published = |cx: &Context| {
-                let mut cuts = cx.other_sites().filter_map(|site| cx.cuts.elsewhere.0.get(&site.id));
-                let is_retired = cx.topology.site(lane.author().site).is_none_or(|site| site.retired);
+                let mut cuts = cx.other_sites().filter_map(|site| cx.cuts().elsewhere.0.get(&site.id));
+                let is_retired = cx.topology().site(lane.author().site).is_none_or(|site| site.retired);
                 cuts.any(|cut| cut.contains(position))
                     || (is_retired && was_read(offers, position, need.session))
             };
             let was_given_up =
-                given_up.contains(&position) || cx.floor.pledge.retained.is_abandoned(position);
+                given_up.contains(&position) || cx.floor().pledge.retained.is_abandoned(position);
             let is_clearing_lost =
-                borrowed.may_clear_at.is_some_and(|at| cx.topology.lost_at(lane, at).is_some());
+                borrowed.may_clear_at.is_some_and(|at| cx.topology().lost_at(lane, at).is_some());
             let is_unwanted = may_be_uncleared
                 && (was_given_up || !is_clearing_lost)
                 && !had_shown(position)
-                && !cx.cuts.elsewhere.0.values().any(|cut| cut.contains(position))
+                && !cx.cuts().elsewhere.0.values().any(|cut| cut.contains(position))
                 && !was_read(offers, position, need.session);
             // Sweeps no longer seek the bytes of one that was given up, so they say nothing of them.
             if is_unwanted && (is_overtaken || was_given_up) {
@@ -119,7 +119,7 @@ impl Late {
             } else if is_hopeless {
                 self.hopeless.entry((lane, *log)).or_default().extend(lacking.iter());
             } else if let Some(since) = since.filter(|&since| checks.are_pending(roster, since)) {
-                checks.await_sweeps(cx.now, since.max(checks.doubted));
+                checks.await_sweeps(cx.now(), since.max(checks.doubted));
             }
         }
     }
@@ -151,7 +151,8 @@ fn was_read(offers: &[(&Offer, Offset)], chunk: Position, session: u16) -> bool 
 /// Whether every other site has sought some of these bytes in vain.
 fn is_gone_elsewhere(cx: &Context, ranges: &LaneRanges) -> bool {
     cx.other_sites().all(|site| {
-        let mut cards = site.member_ids().filter_map(|node| Some(&cx.directory.listings().get(&node)?.card));
+        let mut cards =
+            site.member_ids().filter_map(|node| Some(&cx.directory().listings().get(&node)?.card));
         cards.any(|card| ranges.iter().any(|(lane, range)| card.gone.of(lane).bytes_within(range) > 0))
     })
 }

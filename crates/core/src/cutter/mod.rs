@@ -124,12 +124,12 @@ impl Cutter {
     pub fn new(cx: &mut Context, silent: Option<NodeId>, precedence: Precedence) -> Self {
         cx.wake_now();
         Self {
-            since: cx.now,
+            since: cx.now(),
             precedence,
             round: CutName { term: cx.random(), round: 0 },
             phase: Phase::Idle,
-            began: cx.now,
-            polled: cx.now,
+            began: cx.now(),
+            polled: cx.now(),
             wanted: true,
             progressed: false,
             quorate: false,
@@ -137,17 +137,17 @@ impl Cutter {
             heard: Heard::new(cx),
             failures: 0,
             pacer: Pacer::default(),
-            base: cx.cuts.known.clone(),
-            is_base_tentative: !cx.cuts.has_any(),
+            base: cx.cuts().known.clone(),
+            is_base_tentative: !cx.cuts().has_any(),
             proposed: None,
             published: None,
-            published_at: cx.now,
+            published_at: cx.now(),
             tickets: Tickets::default(),
             roster: Roster::new(cx, silent),
             announced_step: 0,
             briefings: Briefings::default(),
             gate: Gate::default(),
-            brevity: Brevity::new(cx.now),
+            brevity: Brevity::new(cx.now()),
             sites: Sites::new(cx),
             stragglers: Stragglers::default(),
             outlook: None,
@@ -200,7 +200,7 @@ impl Cutter {
                     .iter()
                     .chain(self.proposed.iter().filter(|_| self.proposed != self.published))
                 {
-                    let bar = Some(cx.floor.pledge.bar.clone());
+                    let bar = Some(cx.floor().pledge.bar.clone());
                     let (change, elsewhere) = (cut.clone(), Some(self.heard.proposed.clone()));
                     let (name, hollow) = (*name, self.hollow);
                     tell(cx, ToVoter::Propose { name, base: None, change, elsewhere, bar, hollow });
@@ -235,18 +235,18 @@ impl Cutter {
         report.elsewhere.take().inspect(|elsewhere| self.heard.join(elsewhere));
         if let Some(policy) = report.policy.take() {
             // The node takes this in before the round is judged.
-            cx.send(cx.me, Message::Access(Box::new(Notice::Policy(policy))));
+            cx.send(cx.me(), Message::Access(Box::new(Notice::Policy(policy))));
         }
         self.tickets.note(from, report.want);
         let last = self.roster.attendees.get(&from).and_then(|attendee| attendee.report.as_ref());
         if last.is_none_or(|last| last.round.round <= report.round.round) {
-            self.roster.reported(cx.now, from, report);
+            self.roster.reported(cx.now(), from, report);
         }
     }
 
     /// A node's offers leave out what its cut satisfies, so they are used only with that. A forsaken cut is left out.
     fn join_known(&mut self, cx: &mut Context, report: &mut Report) {
-        let (Some(known), bar) = (report.known.take(), &cx.floor.pledge.bar) else { return };
+        let (Some(known), bar) = (report.known.take(), &cx.floor().pledge.bar) else { return };
         if !report.counts && is_forsaken(&known, &self.base, bar) {
             return report.offers.clear();
         }
@@ -269,8 +269,8 @@ impl Cutter {
                 }
                 self.sites.digest(cx, &mut self.roster, self.round.term, from, *digest)
             }
-            Errand::Lasting(message) if from.site != cx.me.site => self.lasting(cx, from, message),
-            Errand::Tell(id, past, unchecked) if from.site != cx.me.site => {
+            Errand::Lasting(message) if from.site != cx.me().site => self.lasting(cx, from, message),
+            Errand::Tell(id, past, unchecked) if from.site != cx.me().site => {
                 self.catch_up.told(cx, from.site, id, *past, unchecked);
                 self.wanted = true;
             }
@@ -281,7 +281,7 @@ impl Cutter {
             }
             Errand::Floor(account) => self.surveyor.account(cx, from.site, *account),
             Errand::Status(id) => {
-                self.status_calls.add(cx.now, self.round.round, from, id);
+                self.status_calls.add(cx.now(), self.round.round, from, id);
                 self.wanted = true;
             }
         }
@@ -294,8 +294,9 @@ impl Cutter {
             // Only a majority is sure to have all that the site has stored.
             Lasting::Ask(id) if self.quorate && self.proposed.is_some() => {
                 let past = self.heard.past_of(cx, from.site, &self.base);
-                if let Some(to) = cx.way_to(from.site, self.sites.contacts(cx.now).get(&from.site).copied()) {
-                    match cx.policy.unchecked.clone() {
+                if let Some(to) = cx.way_to(from.site, self.sites.contacts(cx.now()).get(&from.site).copied())
+                {
+                    match cx.policy().unchecked.clone() {
                         none if none.is_empty() => cx.send_lasting(to, Lasting::Tell(id, past.into())),
                         unchecked => cx.send_errand(to, Errand::Tell(id, past.into(), unchecked)),
                     }
@@ -334,7 +335,7 @@ impl Cutter {
     fn is_publishing(&self, cx: &Context) -> bool {
         self.published.is_some()
             && self.catch_up.waiting.is_none()
-            && cx.now < self.published_at + cx.pace.suspicion * 2
+            && cx.now() < self.published_at + cx.pace().suspicion * 2
     }
 
     fn visible(&self) -> Arc<Cut> {
@@ -343,9 +344,9 @@ impl Cutter {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.roster.review(cx);
-        self.flushes.expire(cx.now);
+        self.flushes.expire(cx.now());
         let cut = self.visible();
-        self.stragglers.note(cx.now, &cut);
+        self.stragglers.note(cx.now(), &cut);
         let scene = Scene {
             roster: &self.roster,
             sites: &self.sites,
@@ -379,19 +380,19 @@ impl Cutter {
         if self.quorate {
             self.balancer.tick(cx, &mut self.roster);
         }
-        if self.quorate && self.repairs.due(cx.now, cx.pace.suspicion) {
+        if self.quorate && self.repairs.due(cx.now(), cx.pace().suspicion) {
             let settled = std::mem::replace(&mut self.settled, cut);
             // What a node held is unknown until it has reported to this cutter.
             // A draining node's copies do not count anyway.
             let counted = |(&node, it): (&NodeId, &Attendee)| it.report.is_some() || !cx.is_active(node);
-            if self.roster.attendees.iter().all(counted) || cx.now > self.since + cx.repair_after {
+            if self.roster.attendees.iter().all(counted) || cx.now() > self.since + cx.repair_after() {
                 census::order_repairs(cx, &self.roster, &settled, Presence::Down);
             }
         }
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        while let Some((nodes, news)) = self.briefings.next(cx.now, |step| self.roster.news(step, None)) {
+        while let Some((nodes, news)) = self.briefings.next(cx.now(), |step| self.roster.news(step, None)) {
             briefings::send(cx, self.round.term, news, &nodes);
         }
         if matches!(self.phase, Phase::Polling) {
@@ -411,11 +412,11 @@ impl Cutter {
             let status = self.status(cx);
             cx.send(to, Message::Status(id, Box::new(status)));
         }
-        let heartbeat_due = cx.now >= self.polled + cx.pace.heartbeat;
+        let heartbeat_due = cx.now() >= self.polled + cx.pace().heartbeat;
         let due =
             heartbeat_due || self.wanted || (self.tickets.want_round() && self.catch_up.waiting.is_none());
         match self.phase {
-            Phase::Idle if due && cx.paced(&mut self.pacer, cx.pace.round) => self.begin(cx),
+            Phase::Idle if due && cx.paced(&mut self.pacer, cx.pace().round) => self.begin(cx),
             Phase::Polling | Phase::Storing(_) if heartbeat_due => self.poll(cx),
             _ => {}
         }
@@ -424,8 +425,8 @@ impl Cutter {
     fn begin(&mut self, cx: &mut Context) {
         self.round.round += 1;
         self.tickets.begin_round();
-        self.brevity.begin(cx.now, &self.base, self.status_calls.are_waiting());
-        (self.phase, self.began, self.wanted) = (Phase::Polling, cx.now, false);
+        self.brevity.begin(cx.now(), &self.base, self.status_calls.are_waiting());
+        (self.phase, self.began, self.wanted) = (Phase::Polling, cx.now(), false);
         self.poll(cx);
     }
 
@@ -436,8 +437,8 @@ impl Cutter {
     }
 
     fn poll(&mut self, cx: &mut Context) {
-        let echo = echo(&self.roster, self.polled, cx.now);
-        (self.polled, self.quorate) = (cx.now, self.roster.reports().count() >= cx.majority());
+        let echo = echo(&self.roster, self.polled, cx.now());
+        (self.polled, self.quorate) = (cx.now(), self.roster.reports().count() >= cx.majority());
         if self.polled > self.began && matches!(self.phase, Phase::Polling) {
             // The heads of groups may be what is failing.
             self.roster.attendees.values_mut().for_each(|attendee| attendee.prompt = false);
@@ -452,22 +453,22 @@ impl Cutter {
             waiting,
             unheard: cx.members().filter(is_unheard).collect(),
             echo,
-            policy: (admitting || !cx.is_caught_up()).then_some(cx.policy_digest),
+            policy: (admitting || !cx.is_caught_up()).then_some(cx.policy_digest()),
             admitting,
             busy: self.progressed && self.roster.attendees.len() > relay::DIRECT_UP_TO,
             published: self.published.as_ref().map(|&(name, _)| name),
             recalled_all: self.has_recalled_all(cx),
             clock: self.roster.clock(cx),
-            topology: cx.topology_stamp,
+            topology: cx.topology_stamp(),
             news: briefings::for_all(self.roster.news(announced, None)),
-            contacts: self.sites.contacts(cx.now),
+            contacts: self.sites.contacts(cx.now()),
             rations: rationing::rations(cx, self.roster.reports().map(|(_, report)| &report.demands)),
             index_wait: Pressure::of_site(self.roster.reports().filter_map(|(_, report)| report.index_wait)),
-            unindexed: self.gate.overdue(cx.now, cx.pace.feed_patience()),
+            unindexed: self.gate.overdue(cx.now(), cx.pace().feed_patience()),
             is_brief: self.brevity.is_brief,
             outlook: self.outlook.clone(),
             revision: self.surveyor.revision().map_or(0, |revision| revision.id),
-            awaits_sweeps: self.checks.are_awaited(cx.now),
+            awaits_sweeps: self.checks.are_awaited(cx.now()),
             hollow: self.hollow,
         };
         self.wanted |= poll.busy;
@@ -489,9 +490,9 @@ impl Cutter {
         let prompt = self.roster.attendees.values().filter(|attendee| attendee.prompt);
         let missing = prompt.clone().filter(|attendee| !has_reported(attendee)).count();
         // At a large site some node is always late, and its lanes can go in the next round.
-        let patience = if missing <= prompt.count() / 8 { cx.pace.round / 4 } else { cx.pace.round };
-        let latest = self.began + patience.min(ms(100)) + self.brevity.patience.min(cx.pace.suspicion / 2);
-        if missing > 0 && cx.now < latest {
+        let patience = if missing <= prompt.count() / 8 { cx.pace().round / 4 } else { cx.pace().round };
+        let latest = self.began + patience.min(ms(100)) + self.brevity.patience.min(cx.pace().suspicion / 2);
+        if missing > 0 && cx.now() < latest {
             return cx.wake_at(latest);
         }
         let Some(quorum) = Quorum::of(cx, &self.roster, round) else { return };
@@ -525,7 +526,7 @@ impl Cutter {
             Some((name, cut)) => (Some(name), Arc::new(self.base.change_from(&cut))),
             None => (None, self.base.clone()),
         };
-        let bar = Some(&cx.floor.pledge.bar)
+        let bar = Some(&cx.floor().pledge.bar)
             .filter(|bar| base.is_none() || self.tickets.are_admitting() || !self.base.covers(bar))
             .cloned();
         self.spread(cx, &ToVoter::Propose { name: round, base, change, elsewhere, bar, hollow: self.hollow });
@@ -546,12 +547,12 @@ impl Cutter {
         let allowed = |offer: &Offer| offer.upto.min(indexed(offer.lane));
         let ready = |lane| by_lane.get(&lane).map_or(0, |offer| allowed(offer)).max(self.base.upto(lane));
         let offers: Vec<_> = by_lane.values().map(|&offer| (offer, allowed(offer))).collect();
-        self.gate.note_held(cx.now, &offers);
+        self.gate.note_held(cx.now(), &offers);
         self.wanted |= limits.will_rise && self.gate.is_holding();
         let mut base = Cut::clone(&self.base);
-        base.share_with(&cx.cuts.known);
+        base.share_with(&cx.cuts().known);
         let (bar, goal, is_waiting) =
-            (cx.floor.pledge.bar.clone(), &self.catch_up.goal, self.catch_up.waiting.is_some());
+            (cx.floor().pledge.bar.clone(), &self.catch_up.goal, self.catch_up.waiting.is_some());
         let had_shown = |position| bar.contains(position) || goal.contains(position);
         self.late.review(
             cx,
@@ -567,14 +568,14 @@ impl Cutter {
             self.checks.doubt(cx.next_id());
         }
         self.barred = unchecked::barred(&offers, |position, bearer| {
-            let is_shown_elsewhere = || cx.cuts.elsewhere.0.values().any(|cut| cut.contains(position));
+            let is_shown_elsewhere = || cx.cuts().elsewhere.0.values().any(|cut| cut.contains(position));
             self.catch_up.lets_pass(cx, bearer, position) || had_shown(position) || is_shown_elsewhere()
         });
         let is_barred = |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
-        let mut cut = closure::extend(&base, &offers, &cx.topology.lost, &bar, is_barred);
+        let mut cut = closure::extend(&base, &offers, &cx.topology().lost, &bar, is_barred);
         // What follows a declaration sorts after it, also if its time is another site's. No typo uses up the clock.
-        let declared = cx.topology.lost.iter().map(|lost| lost.time).max().unwrap_or(0);
-        cut.time = cut.time.max(declared.min(cx.wall.saturating_add(MOST_AHEAD)));
+        let declared = cx.topology().lost.iter().map(|lost| lost.time).max().unwrap_or(0);
+        cut.time = cut.time.max(declared.min(cx.wall().saturating_add(MOST_AHEAD)));
         self.late.note_taken(cx, &mut self.checks, &cut);
         self.base = Arc::new(cut);
     }
@@ -587,7 +588,7 @@ impl Cutter {
         }
         self.published = self.proposed.clone();
         self.flushes.confirm(cx);
-        let policy = self.tickets.are_admitting().then(|| cx.policy.clone());
+        let policy = self.tickets.are_admitting().then(|| cx.policy().clone());
         let tickets = self.tickets.take_served();
         if let Some((name, cut)) =
             self.published.as_ref().filter(|(name, _)| *name == self.round || !tickets.is_empty())
@@ -595,7 +596,7 @@ impl Cutter {
             assert!(cut.covers_name(*name), "a published cut has its own name");
             self.spread(cx, &ToVoter::Publish { name: *name, tickets: Arc::new(tickets), policy });
         }
-        (self.phase, self.published_at) = (Phase::Idle, cx.now);
+        (self.phase, self.published_at) = (Phase::Idle, cx.now());
         self.wanted |= self.roster.step > self.announced_step;
     }
 }

@@ -30,15 +30,15 @@ pub fn survey(
 ) -> Option<Arc<Outlook>> {
     roster.reports().find(|(_, report)| report.wants_outlook)?;
     let (mut ready, mut goals, mut current) = (Cut::default(), BTreeMap::new(), true);
-    for (_, other) in sites.others.iter().filter(|&(&site, _)| sites.is_reachable(cx.now, site)) {
+    for (_, other) in sites.others.iter().filter(|&(&site, _)| sites.is_reachable(cx.now(), site)) {
         let cuts = &other.uncovered;
         let newest_ready = other.newest_within(&indexed);
         if let Some(at) = newest_ready {
             ready.join(&cuts[at].1);
         }
         let mut unready = cuts.iter().skip(newest_ready.map_or(0, |at| at + 1));
-        current &= unready.clone().all(|&(heard, _)| cx.now < heard + CURRENT_WITHIN);
-        let overdue = unready.rfind(|&&(heard, _)| cx.now >= heard + OVERDUE_AFTER);
+        current &= unready.clone().all(|&(heard, _)| cx.now() < heard + CURRENT_WITHIN);
+        let overdue = unready.rfind(|&&(heard, _)| cx.now() >= heard + OVERDUE_AFTER);
         for (&lane, cut) in overdue.iter().flat_map(|(_, cut)| &cut.lanes) {
             if cut.upto > indexed(lane) {
                 let goal = goals.entry(lane).or_default();

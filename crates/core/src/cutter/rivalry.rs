@@ -32,17 +32,17 @@ pub struct Rivalry {
 
 impl Rivalry {
     pub fn polled(&mut self, cx: &Context, from: NodeId, poll: &Poll) {
-        let is_recent = |at: Now| cx.now < at + cx.pace.suspicion;
+        let is_recent = |at: Now| cx.now() < at + cx.pace().suspicion;
         self.cutters.retain(|_, &mut at| is_recent(at));
         // Another node may just have stepped in.
         self.seen.take_if(|&mut (_, last)| !is_recent(last) || poll.precedence > self.precedence);
         self.precedence = poll.precedence.max(if self.cutters.is_empty() { 0 } else { self.precedence });
-        if from == cx.me || poll.unheard.contains(&cx.me) {
+        if from == cx.me() || poll.unheard.contains(&cx.me()) {
             return;
         }
-        self.cutters.insert(from, cx.now);
+        self.cutters.insert(from, cx.now());
         if self.cutters.keys().any(|other| poll.unheard.contains(other)) {
-            self.seen = Some((self.seen.map_or(cx.now, |(first, _)| first), cx.now));
+            self.seen = Some((self.seen.map_or(cx.now(), |(first, _)| first), cx.now()));
         }
     }
 

@@ -37,10 +37,10 @@ impl Roster {
     /// Starts from the node's own directory. `silent` is a node known to have stopped answering.
     pub fn new(cx: &Context, silent: Option<NodeId>) -> Self {
         let listings =
-            cx.directory.listings().iter().map(|(&node, listing)| (node, (1, listing.clone()))).collect();
+            cx.directory().listings().iter().map(|(&node, listing)| (node, (1, listing.clone()))).collect();
         let mut roster = Self { attendees: BTreeMap::new(), listings, step: 1 };
         roster.review(cx);
-        if let Some(node) = silent.filter(|&node| node != cx.me && roster.attendees.contains_key(&node)) {
+        if let Some(node) = silent.filter(|&node| node != cx.me() && roster.attendees.contains_key(&node)) {
             roster.set_presence(node, Presence::Down);
         }
         roster
@@ -78,7 +78,7 @@ impl Roster {
             self.amend(node, |listing| listing.duties.retain(|&other| other != duty));
         }
         self.amend(to, |listing| {
-            listing.duties.retain(|other| cx.topology.member(other.author).is_some());
+            listing.duties.retain(|other| cx.topology().member(other.author).is_some());
             listing.duties.push(duty);
         });
     }
@@ -162,7 +162,7 @@ impl Roster {
     /// The median of the members' clocks, if most have told theirs.
     pub fn clock(&self, cx: &Context) -> Option<Time> {
         let reading = |attendee: &Attendee| {
-            Some(later(attendee.report.as_ref()?.clock, cx.now.saturating_sub(attendee.heard)))
+            Some(later(attendee.report.as_ref()?.clock, cx.now().saturating_sub(attendee.heard)))
         };
         let mut clocks: Vec<_> = self.attendees.values().filter_map(reading).collect();
         clocks.sort_unstable();
@@ -176,16 +176,23 @@ impl Roster {
 
     /// Follows the topology, and marks the nodes that have fallen silent.
     pub fn review(&mut self, cx: &Context) {
-        self.attendees.retain(|&node, _| cx.topology.member(node).is_some());
-        self.listings.retain(|&node, _| !cx.topology.is_removed(node));
+        self.attendees.retain(|&node, _| cx.topology().member(node).is_some());
+        self.listings.retain(|&node, _| !cx.topology().is_removed(node));
         for node in cx.members() {
-            let attendee =
-                self.attendees.entry(node).or_insert(Attendee { heard: cx.now, report: None, prompt: false });
-            let silence = cx.now.saturating_sub(attendee.heard);
+            let attendee = self.attendees.entry(node).or_insert(Attendee {
+                heard: cx.now(),
+                report: None,
+                prompt: false,
+            });
+            let silence = cx.now().saturating_sub(attendee.heard);
             match self.listing(node).map(|listing| listing.presence) {
                 None => self.set_presence(node, Presence::Up),
-                Some(Presence::Up) if silence > cx.pace.suspicion => self.set_presence(node, Presence::Down),
-                Some(Presence::Down) if silence > cx.repair_after => self.set_presence(node, Presence::Gone),
+                Some(Presence::Up) if silence > cx.pace().suspicion => {
+                    self.set_presence(node, Presence::Down)
+                }
+                Some(Presence::Down) if silence > cx.repair_after() => {
+                    self.set_presence(node, Presence::Gone)
+                }
                 _ => {}
             }
         }

@@ -82,11 +82,11 @@ pub struct Sites {
 
 impl Sites {
     pub fn new(cx: &Context) -> Self {
-        let inherited = cx.directory.contacts().iter().filter(|(_, contact)| contact.reachable);
+        let inherited = cx.directory().contacts().iter().filter(|(_, contact)| contact.reachable);
         let others = inherited.map(|(&site, contact)| {
             (site, OtherSite { cutter: Some(contact.cutter), ..OtherSite::default() })
         });
-        Self { since: cx.now, others: others.collect(), sending: Every::default() }
+        Self { since: cx.now(), others: others.collect(), sending: Every::default() }
     }
 
     pub fn contacts(&self, now: Now) -> BTreeMap<SiteId, Contact> {
@@ -116,13 +116,13 @@ impl Sites {
         cx.share_topology(from, digest.topology);
         cx.raise_bar(digest.bar.clone());
         let other = self.others.entry(from.site).or_default();
-        let recent = other.heard.is_some_and(|heard| cx.now < heard + SEEK_AFTER);
+        let recent = other.heard.is_some_and(|heard| cx.now() < heard + SEEK_AFTER);
         let rank = (digest.quorate, digest.precedence);
         if recent && other.cutter.is_some_and(|cutter| cutter != from && (other.rank, cutter) > (rank, from))
         {
             return;
         }
-        (other.cutter, other.heard, other.rank) = (Some(from), Some(cx.now), rank);
+        (other.cutter, other.heard, other.rank) = (Some(from), Some(cx.now()), rank);
         (other.complete, other.topology) = (digest.complete, digest.topology.max(other.topology));
         (other.has_forgotten, other.reminder) = (!descends(&digest.cut, &other.covered), digest.forgotten);
         other.is_deaf = !digest.hears;
@@ -140,7 +140,7 @@ impl Sites {
                 keep
             });
         }
-        other.uncovered.push_back((cx.now, digest.cut.clone()));
+        other.uncovered.push_back((cx.now(), digest.cut.clone()));
         Arc::make_mut(&mut other.cut).join(&digest.cut);
         // A site whose disks have gone back no longer has all that it has shown.
         other.lacks = digest.lacks;
@@ -161,7 +161,7 @@ impl Sites {
     /// Whether every other site has heard this cutter, and has nothing to remind it of beyond `cut`.
     pub fn has_recalled_all(&self, cx: &Context, cut: &Cut) -> bool {
         cx.other_sites().all(|site| {
-            self.is_reachable(cx.now, site.id)
+            self.is_reachable(cx.now(), site.id)
                 && self.others.get(&site.id).is_some_and(|other| {
                     other.acknowledged > 0 && other.reminder.as_ref().is_none_or(|it| descends(cut, it))
                 })
@@ -178,7 +178,7 @@ impl Sites {
     }
 
     pub fn are_digests_due(&mut self, cx: &Context) -> bool {
-        self.sending.due(cx.now, cx.pace.heartbeat)
+        self.sending.due(cx.now(), cx.pace().heartbeat)
     }
 
     pub fn send_digests(
@@ -191,22 +191,22 @@ impl Sites {
         complete: bool,
     ) {
         self.note_progress(cut);
-        let topology = cx.topology.clone();
+        let topology = cx.topology().clone();
         self.others.retain(|&site, _| topology.site(site).is_some_and(|site| !site.retired));
         let mut lacks = census::lacks(cx, roster, cut);
         lacks.coarsen(MOST_LACKS);
-        let (here, contacts) = (cx.me.site, self.contacts(cx.now));
+        let (here, contacts) = (cx.me().site, self.contacts(cx.now()));
         for site in topology.sites.iter().filter(|site| site.id != here) {
             let Some(to) = cx.way_to(site.id, contacts.get(&site.id).copied()) else { continue };
             let other = self.others.entry(site.id).or_default();
-            let hears = other.is_heard(cx.now, self.since);
+            let hears = other.is_heard(cx.now(), self.since);
             if (other.heard.is_none() || !hears) && cx.random().is_multiple_of(8) {
                 // A site that has not been told of this one, or of its new gateways, has no way to answer.
                 let gateways: Vec<_> = topology.gateways(site.id).map(|(node, _)| node).collect();
                 let told = cx.pick(&gateways).unwrap_or(to);
                 cx.send_topology(told);
             }
-            let news = other.underway.pass(cx.now, roster.news(other.acknowledged, Some(here)));
+            let news = other.underway.pass(cx.now(), roster.news(other.acknowledged, Some(here)));
             let digest = Digest {
                 term,
                 quorate,
@@ -216,11 +216,11 @@ impl Sites {
                 complete: complete && lacks.is_empty(),
                 lacks: lacks.clone(),
                 forgotten: other.has_forgotten.then(|| other.covered.clone()),
-                bar: (news.since == 0).then(|| cx.floor.pledge.bar.clone()),
+                bar: (news.since == 0).then(|| cx.floor().pledge.bar.clone()),
                 news,
                 received: other.received,
                 hears,
-                topology: cx.topology_stamp,
+                topology: cx.topology_stamp(),
             };
             cx.send_abroad(to, contacts.get(&site.id).copied(), Errand::Digest(Box::new(digest)));
         }

@@ -54,7 +54,7 @@ pub fn beyond_gaps(
 ) -> Vec<(LaneId, Offset)> {
     let held = held_beyond(roster, written);
     let was_sealed = |&&(node, lane, end): &&(NodeId, LaneId, Offset)| {
-        match lane.author().site == cx.me.site
+        match lane.author().site == cx.me().site
     {
         true if seal(roster, node, lane) == Some(Seal::Unstated) => {
             held.iter().any(|it| it.1 == lane && it.2 >= end && cx.machine(it.0) != cx.machine(node))
@@ -86,8 +86,8 @@ pub fn is_complete(cx: &Context, roster: &Roster, cut: &Cut) -> bool {
     let written = written(roster, cut);
     // A node looks at a gap only once it has heard that the lane's author is gone.
     let is_judged = |&(node, lane, _): &(NodeId, LaneId, Offset)| {
-        lane.author().site != cx.me.site
-            || cx.directory.is_authored(lane)
+        lane.author().site != cx.me().site
+            || cx.directory().is_authored(lane)
             || seal(roster, node, lane).is_some_and(|seal| seal != Seal::Unread)
             || roster.presence(node) != Presence::Up
     };
@@ -98,13 +98,13 @@ pub fn is_complete(cx: &Context, roster: &Roster, cut: &Cut) -> bool {
 
 /// Whether each node of each site has said what it holds, or has had the time.
 fn has_looked(cx: &Context, sites: &Sites) -> bool {
-    let is_heard = |node| cx.directory.has_card(node) || !cx.directory.is_up(node);
+    let is_heard = |node| cx.directory().has_card(node) || !cx.directory().is_up(node);
     // The directory hears of a contact one poll after the cutter.
     let is_listed = |site: &Site| {
-        let is_contact = cx.directory.contacts().get(&site.id).is_some_and(|contact| contact.reachable);
-        sites.has_had_time(cx.now, site.id) && (is_contact || !sites.is_reachable(cx.now, site.id))
+        let is_contact = cx.directory().contacts().get(&site.id).is_some_and(|contact| contact.reachable);
+        sites.has_had_time(cx.now(), site.id) && (is_contact || !sites.is_reachable(cx.now(), site.id))
     };
-    cx.topology.member_ids().all(is_heard) && cx.other_sites().all(is_listed)
+    cx.topology().member_ids().all(is_heard) && cx.other_sites().all(is_listed)
 }
 
 /// `cut` is the last one published.
@@ -122,7 +122,7 @@ pub fn describe(
     let held_back = held_back(cx, &needs, (stragglers, late, &unshown), cut);
     let written = written(roster, cut);
     let unflushed =
-        written.iter().filter(|(lane, _)| lane.author().site == cx.me.site).map(|(&lane, &end)| {
+        written.iter().filter(|(lane, _)| lane.author().site == cx.me().site).map(|(&lane, &end)| {
             let lacking = sites.others.values().map(|other| other.lacking(lane, 0..end));
             lacking.reduce(|a, b| a.without(&a.without(&b))).map_or(end, |everywhere| everywhere.bytes())
         });
@@ -141,7 +141,7 @@ pub fn describe(
     let late = late.hopeless.iter().filter(|(log, _)| is_listed(log));
     let late: LaneRanges = late.flat_map(|(_, lacks)| lacks.iter()).collect();
     missing.extend(listed(census::gone(cx, roster).without(&late).iter()));
-    let strays = held_beyond(roster, &written).into_iter().filter(|it| it.1.author().site == cx.me.site);
+    let strays = held_beyond(roster, &written).into_iter().filter(|it| it.1.author().site == cx.me().site);
     let before_strays =
         strays.map(|(_, lane, end)| (lane, due.get(&lane).map_or(0, |&due| due.min(end))..end));
     let gaps = absent(cx, sites, &written, before_strays.collect());
@@ -150,8 +150,8 @@ pub fn describe(
     Status {
         voided: None,
         site: cx.site().name.clone(),
-        cutter: cx.topology.node_name(cx.me),
-        topology_version: cx.topology.version,
+        cutter: cx.topology().node_name(cx.me()),
+        topology_version: cx.topology().version,
         publishing,
         waiting: catch_up.waiting,
         unshown: unshown.into_values().take(MOST_LISTED).collect(),
@@ -162,11 +162,11 @@ pub fn describe(
             && is_complete(cx, roster, cut)
             && missing.is_empty()
             && census::lacks(cx, roster, cut).is_empty()
-            && cut.covers(&cx.floor.pledge.bar)
+            && cut.covers(&cx.floor().pledge.bar)
             && has_looked
-            && cx.topology.sites.iter().all(|site| hiding(site).is_empty()),
+            && cx.topology().sites.iter().all(|site| hiding(site).is_empty()),
         nodes: nodes(cx, roster),
-        hiding: hiding(cx.site()).into_iter().map(|node| cx.topology.node_name(node)).collect(),
+        hiding: hiding(cx.site()).into_iter().map(|node| cx.topology().node_name(node)).collect(),
         unflushed_bytes,
         short_of_copies_bytes: shortages
             .iter()
@@ -188,7 +188,7 @@ pub fn describe(
 fn lacks_only_the_dead(cx: &Context, roster: &Roster, late: &LaneRanges) -> bool {
     let mut cards = roster.attendees.keys().filter_map(|&node| Some(&roster.listing(node)?.card));
     late.is_empty()
-        && cx.topology.lost.is_empty()
+        && cx.topology().lost.is_empty()
         && cards.all(|card| card.gone.clone().without(&card.excused).is_empty())
 }
 
@@ -196,7 +196,7 @@ fn lacks_only_the_dead(cx: &Context, roster: &Roster, late: &LaneRanges) -> bool
 fn gone_bytes(cx: &Context, roster: &Roster) -> (u64, u64) {
     let cards = roster.attendees.keys().filter_map(|&node| Some(&roster.listing(node)?.card));
     let gone: LaneRanges = cards.flat_map(|card| card.gone.iter()).collect();
-    let lost: LaneRanges = cx.topology.lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect();
+    let lost: LaneRanges = cx.topology().lost.iter().map(|lost| (lost.lane, lost.range.clone())).collect();
     let declared = lost.iter().map(|(lane, range)| gone.of(lane).bytes_within(range)).sum();
     (gone.iter().map(|(_, range)| range.end - range.start).sum(), declared)
 }
@@ -209,13 +209,13 @@ fn nodes(cx: &Context, roster: &Roster) -> Vec<NodeStatus> {
         let shards =
             |ready| card.replicas.iter().filter(|it| it.1 == ready).map(|it| it.0.to_string()).collect();
         NodeStatus {
-            name: cx.topology.node_name(node),
+            name: cx.topology().node_name(node),
             address: member.address.clone(),
             state: member.state,
             up: report.is_some() && roster.presence(node) == Presence::Up,
             in_doubt: card.doubt.is_some() || !card.has_votes,
             // Nodes go on refusing writes until the directory has told them of the room.
-            has_room: card.standing != Standing::Full && cx.directory.standing(node) != Standing::Full,
+            has_room: card.standing != Standing::Full && cx.directory().standing(node) != Standing::Full,
             held_bytes: roster
                 .holdings(node)
                 .map(|(_, ranges)| ranges.bytes())
@@ -233,13 +233,13 @@ fn nodes(cx: &Context, roster: &Roster) -> Vec<NodeStatus> {
 
 fn links(cx: &Context, sites: &Sites, cut: &Cut) -> Vec<LinkStatus> {
     let unheard = OtherSite::default();
-    let age = |at| cx.now.saturating_sub(at).as_secs_f64();
+    let age = |at| cx.now().saturating_sub(at).as_secs_f64();
     let describe = |site: &Site| {
         let other = sites.others.get(&site.id).unwrap_or(&unheard);
         LinkStatus {
             site: site.name.clone(),
             silent_s: other.heard.map(age),
-            reachable: sites.is_reachable(cx.now, site.id),
+            reachable: sites.is_reachable(cx.now(), site.id),
             lag_s: other.covered_at.map(age),
             lag_bytes: lead(&other.cut, cut),
             lead_bytes: lead(cut, &other.cut),
@@ -267,9 +267,11 @@ type UnshownLogs = BTreeMap<(LaneId, LogId), Unshown>;
 fn unshown(cx: &Context, first_needs: &Needs<'_>, barred: &BTreeSet<Position>) -> UnshownLogs {
     let describe = |(&(lane, log), need): (&(LaneId, LogId), &&Need)| {
         let write = Position { lane, log, end: need.end };
-        let bearer =
-            need.unchecked.as_ref().filter(|it| barred.contains(&write) && cx.policy.withholds(it, write))?;
-        let (principal, node) = (bearer.name.clone(), cx.topology.node_name(lane.author()));
+        let bearer = need
+            .unchecked
+            .as_ref()
+            .filter(|it| barred.contains(&write) && cx.policy().withholds(it, write))?;
+        let (principal, node) = (bearer.name.clone(), cx.topology().node_name(lane.author()));
         Some(((lane, log), Unshown { principal, node, lane: lane.to_string(), log }))
     };
     first_needs.iter().filter_map(describe).collect()
@@ -317,7 +319,7 @@ fn held_back(
 ) -> Vec<HeldBack> {
     let awaited = |need: &Need| {
         let awaited = |(lane, offset): (LaneId, _)| Awaited {
-            node: cx.topology.node_name(lane.author()),
+            node: cx.topology().node_name(lane.author()),
             lane: lane.to_string(),
             offset,
         };
@@ -329,17 +331,17 @@ fn held_back(
             && !unshown.contains_key(&(lane, log))
     });
     let describe = |(lane, log, at): (LaneId, _, _)| HeldBack {
-        node: cx.topology.node_name(lane.author()),
+        node: cx.topology().node_name(lane.author()),
         lane: lane.to_string(),
         log,
         container: first_needs.get(&(lane, log)).and_then(|need| Some(need.container.as_ref()?.to_string())),
         at,
-        held_s: cx.now.saturating_sub(stragglers.since(cx.now, (lane, log, at))).as_secs_f64(),
+        held_s: cx.now().saturating_sub(stragglers.since(cx.now(), (lane, log, at))).as_secs_f64(),
         lacks: listed(late.hopeless.get(&(lane, log)).into_iter().flat_map(LaneRanges::iter)),
         waits_for: first_needs.get(&(lane, log)).map(|need| awaited(need)).unwrap_or_default(),
     };
     let mut held: Vec<_> = held.collect();
-    held.sort_by_cached_key(|&hold| stragglers.since(cx.now, hold));
+    held.sort_by_cached_key(|&hold| stragglers.since(cx.now(), hold));
     shorten(&mut held, first_needs, cut);
     held.into_iter().map(describe).collect()
 }
@@ -356,9 +358,9 @@ fn due(
 ) -> BTreeMap<LaneId, Offset> {
     let mut ends = written.clone();
     // The bar may come from a site that is gone, and reads wait for it.
-    let cuts = sites.others.values().map(|other| &other.cut).chain([&cx.floor.pledge.bar]);
+    let cuts = sites.others.values().map(|other| &other.cut).chain([&cx.floor().pledge.bar]);
     // A site that has forgotten what it published would wait for that at its next restart.
-    let recalled = cx.cuts.elsewhere.0.iter().filter(|(site, _)| sites.is_reachable(cx.now, **site));
+    let recalled = cx.cuts().elsewhere.0.iter().filter(|(site, _)| sites.is_reachable(cx.now(), **site));
     let cuts = cuts.chain(recalled.map(|(_, cut)| cut)).map(|cut| &**cut).chain(goals);
     let elsewhere = cuts.flat_map(|cut| &cut.lanes).map(|(&lane, cut)| (lane, cut.upto));
     let awaited =
@@ -378,7 +380,7 @@ fn due(
     let read_from = needs.values().flat_map(|need| &need.deps.positions).filter_map(|read| {
         let change = needs.get(&(read.lane, read.log)).filter(|need| need.kind == NeedKind::Unfinished)?;
         let is_given_up = |lost: &Lost| lost.lane == read.lane && lost.range.start >= change.end;
-        (read.end > change.from && !cx.topology.lost.iter().any(is_given_up))
+        (read.end > change.from && !cx.topology().lost.iter().any(is_given_up))
             .then(|| (read.lane, ends.get(&read.lane).map_or(0, |end| end + 1)))
     });
     let beyond = beyond_gaps(cx, roster, &ends);
@@ -397,11 +399,11 @@ fn absent(
     ranges: LaneRanges,
 ) -> Vec<Missing> {
     let gaps = ranges.iter().flat_map(|(lane, range)| {
-        let holders = cx.directory.holders(lane).filter(|&(node, _)| cx.directory.is_up(node));
-        let lost = cx.topology.lost.iter().filter(|lost| lost.lane == lane).map(|lost| lost.range.clone());
+        let holders = cx.directory().holders(lane).filter(|&(node, _)| cx.directory().is_up(node));
+        let lost = cx.topology().lost.iter().filter(|lost| lost.lane == lane).map(|lost| lost.range.clone());
         // An open end says only what a node expects to get. Its site has no more than it has shown.
         let shown = |node: NodeId| match sites.others.get(&node.site) {
-            _ if node == lane.author() && cx.directory.is_authored(lane) => OPEN,
+            _ if node == lane.author() && cx.directory().is_authored(lane) => OPEN,
             Some(other) => other.cut.upto(lane),
             None => written.get(&lane).copied().unwrap_or(0),
         };

@@ -30,7 +30,7 @@ impl StatusCalls {
             roster.attendees.iter().all(|(&node, attendee)| {
                 // Without a majority no later round begins.
                 attendee.has_reported_after(round)
-                    || attendee.heard > at + cx.pace.heartbeat * 2
+                    || attendee.heard > at + cx.pace().heartbeat * 2
                     || roster.presence(node) != Presence::Up
             })
         };

@@ -22,7 +22,7 @@ pub struct Storing {
 
 impl Storing {
     pub fn new(cx: &Context, voters: Voters) -> Self {
-        Self { voters, lacking: cx.majority(), since: cx.now, asked: cx.now }
+        Self { voters, lacking: cx.majority(), since: cx.now(), asked: cx.now() }
     }
 
     pub fn stored(&mut self, by: NodeId, witness: Witness) {
@@ -38,13 +38,13 @@ impl Storing {
     /// Slow disks get longer with each of the `failures` in a row, unless too few voters are left.
     pub fn has_failed(&self, cx: &Context, failures: u32) -> bool {
         let doublings = if self.voters.len() < self.lacking { 0 } else { failures };
-        cx.now > self.since + backoff(cx.pace.suspicion / 2, doublings)
+        cx.now() > self.since + backoff(cx.pace().suspicion / 2, doublings)
     }
 
     /// Proposes the cut again, as no change to itself, so that a lost message does not cost all of a long wait.
     pub fn remind(&mut self, cx: &mut Context, name: CutName, hollow: bool) {
-        if cx.now > self.asked + cx.pace.suspicion / 2 {
-            self.asked = cx.now;
+        if cx.now() > self.asked + cx.pace().suspicion / 2 {
+            self.asked = cx.now();
             let (base, change) = (Some(name), Arc::default());
             let again = ToVoter::Propose { name, base, change, elsewhere: None, bar: None, hollow };
             self.voters.keys().for_each(|&voter| cx.send(voter, Message::ToVoter(again.clone())));

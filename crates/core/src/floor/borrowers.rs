@@ -28,13 +28,13 @@ pub struct Borrowers {
 impl Borrowers {
     /// A record with this claim goes into the batch that starts at `batch`.
     pub fn note(&mut self, cx: &Context, claim: Claim, batch: Offset) {
-        let span = cx.survey_period().max(cx.floor.retention / 64);
-        match self.groups.back_mut().filter(|group| cx.now < group.since + span) {
+        let span = cx.survey_period().max(cx.floor().retention / 64);
+        match self.groups.back_mut().filter(|group| cx.now() < group.since + span) {
             Some(group) => {
                 group.claim.merge(&claim);
                 (group.last, group.end) = (batch, None);
             }
-            None => self.groups.push_back(Group { claim, since: cx.now, last: batch, end: None }),
+            None => self.groups.push_back(Group { claim, since: cx.now(), last: batch, end: None }),
         }
         // While the bar stands still, the oldest groups become one.
         if self.groups.len() > 256

@@ -43,17 +43,18 @@ impl Leases {
             return;
         }
         // Lanes that the node does not know are beyond its wish anyway, and a client could invent any number.
-        let known = &cx.cuts.known.lanes;
+        let known = &cx.cuts().known.lanes;
         claim.staged = claim.staged.into_iter().take(known.len() + 64).collect();
         if let Some(cut) = claim.cut.as_mut().filter(|cut| cut.entries() > 2 * known.len() + 64) {
-            Arc::make_mut(cut).meet(&cx.cuts.known);
+            Arc::make_mut(cut).meet(&cx.cuts().known);
         }
         // The lanes that a session's cut leaves out are at the bar, and so is all that it has lost.
-        claim.cut.iter_mut().for_each(|cut| Arc::make_mut(cut).join(&cx.floor.pledge.bar));
+        claim.cut.iter_mut().for_each(|cut| Arc::make_mut(cut).join(&cx.floor().pledge.bar));
         // The session may be cut off just before its next renewal.
-        let ends = cx.now + cx.floor.renewal() + cx.floor.lease_term();
-        let arrived = self.sessions.get(&conn).map_or(cx.now, |lease| lease.arrived);
-        let is_beyond_window = cx.floor.windows.longest().1.goal(cx.now).is_some_and(|it| !claim.allows(it));
+        let ends = cx.now() + cx.floor().renewal() + cx.floor().lease_term();
+        let arrived = self.sessions.get(&conn).map_or(cx.now(), |lease| lease.arrived);
+        let is_beyond_window =
+            cx.floor().windows.longest().1.goal(cx.now()).is_some_and(|it| !claim.allows(it));
         // A lease that has an age when it arrives was taken at another node.
         let is_belated =
             is_beyond_window && self.sessions.get(&conn).map_or(age.is_zero(), |it| it.is_belated);
@@ -63,8 +64,8 @@ impl Leases {
                 claim,
                 principal,
                 arrived,
-                renewed: cx.now,
-                age: age.min(cx.floor.lease_term()),
+                renewed: cx.now(),
+                age: age.min(cx.floor().lease_term()),
                 ends,
                 is_belated,
                 is_orphan: false,
@@ -74,7 +75,7 @@ impl Leases {
 
     /// The node's oldest read is slow. Its view stays for a while after the last such call.
     pub fn cover_read(&mut self, cx: &Context, principal: &str, cut: &Arc<Cut>) {
-        let (renewed, ends) = (cx.now, cx.now + cx.floor.lease_term() / 4);
+        let (renewed, ends) = (cx.now(), cx.now() + cx.floor().lease_term() / 4);
         self.reads.pop_if(|last| last.claim.cut.as_ref().is_some_and(|it| Arc::ptr_eq(it, cut)));
         let (claim, principal) = (Claim { cut: Some(cut.clone()), ..Claim::default() }, principal.into());
         self.reads.push(Lease {
@@ -91,7 +92,7 @@ impl Leases {
 
     /// The connections whose leases have been here for a good part of a term.
     pub fn settled(&self, cx: &Context) -> impl Iterator<Item = ConnId> {
-        let is_settled = |lease: &Lease| cx.now > lease.arrived + cx.floor.lease_term() / 4;
+        let is_settled = |lease: &Lease| cx.now() > lease.arrived + cx.floor().lease_term() / 4;
         self.sessions.iter().filter(move |(_, lease)| is_settled(lease)).map(|(&conn, _)| conn)
     }
 

@@ -37,40 +37,41 @@ fn removed_nodes(cx: &Context) -> usize {
 
 impl Member {
     pub fn new(cx: &Context) -> Self {
-        let (leases_arrive, removed) = (cx.now + cx.floor.lease_term(), removed_nodes(cx));
+        let (leases_arrive, removed) = (cx.now() + cx.floor().lease_term(), removed_nodes(cx));
         let (term, first, count, open, is_late, asking) = Default::default();
         Self { leases_arrive, removed, term, first, count, open, is_late, asking }
     }
 
     /// Takes a poll of the cutter that the node follows. Another cutter's revisions say nothing of its cuts.
     pub fn polled(&mut self, cx: &mut Context, route: Route, poll: &Poll) {
-        let floor = &mut cx.floor;
+        let is_caught_up = cx.is_caught_up();
+        let floor = cx.floor_mut();
         if std::mem::replace(&mut self.term, poll.round.term) != poll.round.term {
             (floor.latest, floor.revision) = (None, None);
             floor.saving.iter_mut().for_each(|(_, revision)| *revision = None);
         }
         let has_it = floor.latest.as_ref().map_or(0, |it| it.id) >= poll.revision;
-        (floor.is_current, floor.is_awaited) = (has_it && cx.cuts.published.is_some(), poll.awaits_sweeps);
-        if !has_it && self.asking.due(cx.now, cx.pace.heartbeat) {
-            let lacks = ToCutter::LacksRevision { floor: cx.floor.pledge.retained.floor.clone() };
+        (floor.is_current, floor.is_awaited) = (has_it && is_caught_up, poll.awaits_sweeps);
+        if !has_it && self.asking.due(cx.now(), cx.pace().heartbeat) {
+            let lacks = ToCutter::LacksRevision { floor: cx.floor().pledge.retained.floor.clone() };
             Route { via: None, ..route }.send(cx, lacks);
         }
     }
 
     pub fn pledge_saved(&self, cx: &mut Context, job: JobId) {
-        cx.floor.saved(job);
+        cx.floor_mut().saved(job);
     }
 
     /// The floor waits for the records up to `ends`.
     pub fn await_ends(&self, cx: &mut Context, ends: Arc<Cut>) {
-        cx.floor.awaited_ends = ends;
+        cx.floor_mut().awaited_ends = ends;
     }
 
     /// The revision's kept cuts are left out if their checksum is given.
     pub fn revised(&mut self, cx: &mut Context, mut revision: Arc<Revision>, kept: Option<u32>) {
-        let own = cx.floor.pledge.retained.clone();
+        let own = cx.floor().pledge.retained.clone();
         let is_later =
-            revision.term == self.term && cx.floor.latest.as_ref().is_none_or(|it| it.id < revision.id);
+            revision.term == self.term && cx.floor().latest.as_ref().is_none_or(|it| it.id < revision.id);
         if is_later
             && revision.retained.floor.covers(&own.floor)
             && kept.is_none_or(|it| it == kept_checksum(&own))
@@ -85,22 +86,22 @@ impl Member {
 
     pub fn surveyed(&mut self, cx: &mut Context, route: Route, survey: Arc<Survey>) {
         cx.raise_bar(Some(survey.bar.clone()));
-        let window = |node| cx.directory.listings().get(&node)?.card.retention;
+        let window = |node| cx.directory().listings().get(&node)?.card.retention;
         let windows: Vec<_> = cx.members().map(|node| (node, window(node))).collect();
-        cx.floor.windows.review(windows.into_iter());
+        cx.floor_mut().windows.review(windows.into_iter());
         if std::mem::replace(&mut self.removed, removed_nodes(cx)) < self.removed {
-            self.leases_arrive = cx.now + cx.floor.lease_term();
+            self.leases_arrive = cx.now() + cx.floor().lease_term();
         }
         if let Some((counted, count)) = &survey.counted
             && self.first.is_some_and(|(term, id)| term == survey.term && id <= *counted)
-            && !count.silent.contains(&cx.me)
+            && !count.silent.contains(&cx.me())
             && self.count.as_ref().is_none_or(|own| !own.allows(&count.silent))
         {
             self.count = Some(count.clone());
         }
         self.is_late = self.open.is_some();
         let since = self.open.as_ref().filter(|(_, open, _)| open.id == survey.id).map(|&(.., since)| since);
-        self.open = Some((route, survey, since.unwrap_or(cx.now)));
+        self.open = Some((route, survey, since.unwrap_or(cx.now())));
     }
 
     /// `ends` says where the records of the node's own lanes end that a bar does not allow.
@@ -110,11 +111,14 @@ impl Member {
         leases: &mut Leases,
         ends: impl FnOnce(&Cut) -> Option<[(LaneId, Offset); 2]>,
     ) {
-        leases.expire(cx.now);
-        cx.cuts.published.iter().for_each(|(_, published)| cx.floor.windows.remember(cx.now, published));
+        leases.expire(cx.now());
+        if let Some((_, published)) = cx.cuts().published.clone() {
+            let now = cx.now();
+            cx.floor_mut().windows.remember(now, &published);
+        }
         let Some((route, survey, since)) = self.open.clone() else { return };
         // The cutter counts what the disk holds of other nodes' lanes, so nothing older may be on its way there.
-        let is_settled = cx.is_caught_up() && cx.floor.is_saved() && !cx.disk.has_writes_from(since);
+        let is_settled = cx.is_caught_up() && cx.floor().is_saved() && !cx.disk().has_writes_from(since);
         let (ends, is_late) =
             (is_settled.then(|| ends(&survey.bar)).flatten(), std::mem::take(&mut self.is_late));
         if ends.is_none() && !is_late {
@@ -122,11 +126,11 @@ impl Member {
         }
         let consent = Consent {
             id: survey.id,
-            incarnation: cx.incarnation,
-            topology: cx.topology_stamp,
+            incarnation: cx.incarnation(),
+            topology: cx.topology_stamp(),
             ends,
             short: self.short_of(cx, leases, (route.cutter, &survey), ends.is_some()),
-            bar: Some(cx.floor.pledge.bar.clone()).filter(|own| !survey.bar.covers(own)),
+            bar: Some(cx.floor().pledge.bar.clone()).filter(|own| !survey.bar.covers(own)),
             count: self.count.clone(),
         };
         if ends.is_some() {
@@ -145,10 +149,10 @@ impl Member {
         consents: bool,
     ) -> Option<(Arc<Cut>, FloorHold)> {
         // Each of two cutters goes on without the nodes that only the other hears, whose sessions have no cause to move.
-        if let Some(rival) = cx.floor.rival_of(cutter, cx.now.saturating_sub(cx.pace.suspicion)) {
+        if let Some(rival) = cx.floor().rival_of(cutter, cx.now().saturating_sub(cx.pace().suspicion)) {
             return Some((
                 Arc::default(),
-                FloorHold { by: cx.topology.node_name(rival), cause: HoldCause::Silent },
+                FloorHold { by: cx.topology().node_name(rival), cause: HoldCause::Silent },
             ));
         }
         let (mut wish, mut cause, nothing) = (survey.goal.clone(), None, Arc::<Cut>::default());
@@ -159,17 +163,17 @@ impl Member {
                 cause.get_or_insert(why);
             }
         };
-        if cx.now < self.leases_arrive {
+        if cx.now() < self.leases_arrive {
             lower_to(None, HoldCause::Starting);
         }
-        lower_to(cx.cuts.published.as_ref().map(|(_, cut)| cut), HoldCause::Behind);
-        let (owner, longest) = cx.floor.windows.longest();
+        lower_to(cx.cuts().published.as_ref().map(|(_, cut)| cut), HoldCause::Behind);
+        let (owner, longest) = cx.floor().windows.longest();
         if longest.length > survey.retention {
-            lower_to(longest.goal(cx.now), HoldCause::LongerWindow);
+            lower_to(longest.goal(cx.now()), HoldCause::LongerWindow);
         }
         let leased = leases.lower(&mut wish).map(|holder| HoldCause::Lease(holder.into()));
         let cause = leased.or(cause)?;
-        let by = owner.filter(|_| cause == HoldCause::LongerWindow).unwrap_or(cx.me);
-        Some((wish, FloorHold { by: cx.topology.node_name(by), cause }))
+        let by = owner.filter(|_| cause == HoldCause::LongerWindow).unwrap_or(cx.me());
+        Some((wish, FloorHold { by: cx.topology().node_name(by), cause }))
     }
 }

@@ -46,17 +46,17 @@ const LOST_WRITES: &str = "its site has lost every copy of writes that it had no
 
 /// The parts of the site's own lanes that `deps` name, and that its cut lacks and none of its nodes is known to hold.
 fn unfounded<'a>(cx: &'a Context, deps: &'a Deps) -> impl Iterator<Item = (LaneId, Offset)> {
-    let lanes = deps.whole.iter().flat_map(|whole| whole.lanes.differing(&cx.cuts.known.lanes));
+    let lanes = deps.whole.iter().flat_map(|whole| whole.lanes.differing(&cx.cuts().known.lanes));
     let ends = deps.positions.iter().map(|it| (it.lane, it.end));
     ends.chain(lanes.map(|(&lane, it)| (lane, it.upto))).filter(|&(lane, end)| {
         // An open end says only what a node expects to get.
         let has_it = |(node, held): (NodeId, &Ranges)| {
-            node.site == cx.me.site && (end..OPEN).contains(&held.run_from(end - 1))
+            node.site == cx.me().site && (end..OPEN).contains(&held.run_from(end - 1))
         };
-        lane.author().site == cx.me.site
-            && cx.cuts.known.upto(lane) < end
-            && !cx.directory.is_authored(lane)
-            && !cx.directory.holders(lane).any(has_it)
+        lane.author().site == cx.me().site
+            && cx.cuts().known.upto(lane) < end
+            && !cx.directory().is_authored(lane)
+            && !cx.directory().holders(lane).any(has_it)
     })
 }
 
@@ -72,14 +72,14 @@ fn must_wait(cx: &Context, turn: &Turn, directory: Knowledge) -> bool {
     let Some(silent) = unheard.next() else { return true };
     // The partner of a node that has just failed lists that node's lanes without an end.
     let may_have = |lane, end: Offset| {
-        cx.directory.holders(lane).any(|(node, held)| {
-            node.site == cx.me.site
+        cx.directory().holders(lane).any(|(node, held)| {
+            node.site == cx.me().site
                 && held.run_from(end - 1) >= end
                 && cx.testimony(node) == Testimony::Witness
         })
     };
     if directory == Knowledge::Awaited {
-        return causes.any(|(lane, end)| cx.disk.run_from(lane, end - 1) < end && !may_have(lane, end));
+        return causes.any(|(lane, end)| cx.disk().run_from(lane, end - 1) < end && !may_have(lane, end));
     }
     directory == Knowledge::Current
         && unheard.all(|node| cx.machine(node) == cx.machine(silent))
@@ -118,7 +118,9 @@ impl Bereaved {
     /// The turns that may be offered again.
     pub fn release(&mut self, cx: &Context, voter: &Voter) -> Vec<(ConnId, Vec<Turn>)> {
         self.directory = match voter.is_quorate(cx) {
-            _ if cx.now < *self.first_tick.get_or_insert(cx.now) + DIRECTORY_COMES_IN => Knowledge::Awaited,
+            _ if cx.now() < *self.first_tick.get_or_insert(cx.now()) + DIRECTORY_COMES_IN => {
+                Knowledge::Awaited
+            }
             true => Knowledge::Current,
             false => Knowledge::Stale,
         };
@@ -133,17 +135,17 @@ impl Bereaved {
         voter: &mut Voter,
         calls: impl Iterator<Item = (ConnId, &'a Basis, Now)>,
     ) -> Vec<ConnId> {
-        if !self.reviewing.due(cx.now, REVIEW_EVERY) {
+        if !self.reviewing.due(cx.now(), REVIEW_EVERY) {
             return Vec::new();
         }
-        let Some((_, cut)) = &cx.cuts.published else { return Vec::new() };
+        let Some((_, cut)) = &cx.cuts().published else { return Vec::new() };
         let is_doomed = |turn: &Turn| match turn {
             Turn::Write(op) => unfounded(cx, &op.deps).any(|cause| cx.is_gone(cut, cause)),
             _ => false,
         };
         let doomed = self.detained.iter().filter(|(_, turns)| is_doomed(&turns[0]));
         let mut losses: BTreeMap<_, _> = calls
-            .filter(|&(.., since)| cx.now > since + SUSPECT_AFTER)
+            .filter(|&(.., since)| cx.now() > since + SUSPECT_AFTER)
             .filter_map(|(conn, basis, _)| Some((conn, loss(cx, cut, basis)?)))
             .chain(doomed.map(|(&conn, _)| (conn, LOST_WRITES)))
             .collect();

@@ -68,15 +68,15 @@ impl Clock {
     /// The answer for a session that has heard the time before, if it takes no waiting.
     pub fn recent(&self, cx: &Context, voter: &Voter) -> Option<Answer> {
         if voter.is_in_touch(cx, RECENT) {
-            return Some(Answer::Known(cx.cuts.known.time));
+            return Some(Answer::Known(cx.cuts().known.time));
         }
-        let surveyed = self.surveyed.filter(|&(_, since)| cx.now < since + RECENT);
+        let surveyed = self.surveyed.filter(|&(_, since)| cx.now() < since + RECENT);
         surveyed.map(|(time, _)| Answer::Known(time))
     }
 
     /// `ticket` was drawn after the question came.
     pub fn ask(&mut self, cx: &mut Context, asker: Asker, ticket: Ticket, is_first: bool) {
-        self.waiting.insert(asker, Question { ticket, since: cx.now, is_first });
+        self.waiting.insert(asker, Question { ticket, since: cx.now(), is_first });
         self.lowest.get_or_insert(ticket);
         cx.wake_now();
     }
@@ -93,7 +93,7 @@ impl Clock {
 
     pub fn take_answers(&mut self, cx: &Context, voter: &Voter) -> Vec<(Asker, Answer)> {
         if self.lowest.is_some_and(|ticket| voter.is_served(ticket)) {
-            self.answer(Answer::Known(cx.cuts.known.time), |_, question| voter.is_served(question.ticket));
+            self.answer(Answer::Known(cx.cuts().known.time), |_, question| voter.is_served(question.ticket));
         }
         if self.lowest.is_some() && voter.site_is_waiting(cx) {
             self.answer(Answer::Waiting, |_, _| true);
@@ -104,7 +104,7 @@ impl Clock {
     /// `time` is `None` from a node that has not caught up.
     pub fn heard(&mut self, cx: &mut Context, from: NodeId, id: RequestId, time: Option<Time>) {
         let Some(survey) = self.survey.as_mut().filter(|survey| survey.id == id) else { return };
-        survey.has_partner |= cx.machine(from) != cx.machine(cx.me);
+        survey.has_partner |= cx.machine(from) != cx.machine(cx.me());
         survey.heard.extend(time.map(|_| from));
         survey.time = survey.time.max(time.unwrap_or(0));
         if meet_every_majority(cx, survey.heard.len()) {
@@ -116,16 +116,16 @@ impl Clock {
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
-        let (now, is_stale) = (cx.now, voter.is_stale(cx));
+        let (now, is_stale) = (cx.now(), voter.is_stale(cx));
         self.survey.take_if(|survey| self.waiting.values().all(|question| question.since >= survey.since));
-        let is_due = |it: &Question| !it.is_first || is_stale || now > it.since + cx.pace.suspicion;
+        let is_due = |it: &Question| !it.is_first || is_stale || now > it.since + cx.pace().suspicion;
         if self.survey.is_none() && self.waiting.values().any(is_due) {
             let (id, heard) = (cx.next_id(), BTreeSet::new());
             self.survey =
                 Some(Survey { id, since: now, repeated: Now::ZERO, heard, has_partner: false, time: 0 });
         }
         let Some(survey) = &mut self.survey else { return };
-        if now > survey.repeated + cx.pace.suspicion / 2 {
+        if now > survey.repeated + cx.pace().suspicion / 2 {
             survey.repeated = now;
             let unheard: Vec<_> = cx.members().filter(|node| !survey.heard.contains(node)).collect();
             unheard.into_iter().for_each(|node| cx.send(node, Message::AskTime(survey.id)));
@@ -134,9 +134,9 @@ impl Clock {
         // A greeting need not wait, since a session that is welcomed with a guess asks again before it writes.
         let patience = |(_, call): Asker, question: &Question| match call {
             _ if !is_stale => GUESS_AFTER,
-            Some(_) if !has_partner => cx.pace.suspicion,
+            Some(_) if !has_partner => cx.pace().suspicion,
             Some(_) if question.is_first => GUESS_AFTER,
-            _ => cx.pace.heartbeat,
+            _ => cx.pace().heartbeat,
         };
         let is_over =
             |asker, question: &Question| now > since.max(question.since) + patience(asker, question);
@@ -146,5 +146,5 @@ impl Clock {
 
 /// Answers another node's question.
 pub fn tell_time(cx: &mut Context, to: NodeId, id: RequestId) {
-    cx.send(to, Message::Time { id, time: cx.is_caught_up().then_some(cx.cuts.known.time) })
+    cx.send(to, Message::Time { id, time: cx.is_caught_up().then_some(cx.cuts().known.time) })
 }

@@ -26,7 +26,7 @@ impl Gatherings {
     }
 
     pub fn begin(&mut self, cx: &Context, caller: Caller, basis: Basis, roundup: Roundup) {
-        self.0.insert(caller, (basis, roundup, cx.now));
+        self.0.insert(caller, (basis, roundup, cx.now()));
     }
 
     /// Each call's connection and basis, and when it began.
@@ -44,13 +44,13 @@ impl Gatherings {
 
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) {
         self.0.retain(|&caller, (basis, roundup, since)| {
-            let response = roundup.advance(cx, voter).then(|| cx.cuts.respond(basis, Value::Nothing));
+            let response = roundup.advance(cx, voter).then(|| cx.cuts().respond(basis, Value::Nothing));
             let result = match response.flatten() {
                 Some(response) => {
-                    let view = cx.cuts.published.as_ref().map(|(_, cut)| View::from(cut.clone()));
+                    let view = cx.cuts().published.as_ref().map(|(_, cut)| View::from(cut.clone()));
                     Ok(Response { view, ..response })
                 }
-                None if cx.now < *since + GIVE_UP_AFTER => return true,
+                None if cx.now() < *since + GIVE_UP_AFTER => return true,
                 None if voter.is_stale(cx) => Err(voter.holdup(cx)),
                 None => match roundup.holdup(cx) {
                     Some(error) => Err(error),

@@ -90,7 +90,7 @@ impl Home {
             locks: Locks::new(cx),
             bereaved,
             referrals: Referrals::default(),
-            losses: cx.topology.lost.len(),
+            losses: cx.topology().lost.len(),
         }
     }
 
@@ -212,9 +212,9 @@ impl Home {
         match call {
             Call::Read { at, read } | Call::ReadEarly { at, read, .. } => {
                 let ticket = basis.fresh.then(|| *ticket.get_or_insert_with(|| voter.draw_ticket(cx)));
-                let mut reading = Reading::new(caller, container.clone(), basis, ticket, at, read, cx.now);
+                let mut reading = Reading::new(caller, container.clone(), basis, ticket, at, read, cx.now());
                 if let Some(early) = early {
-                    cx.lookout.want(cx.now);
+                    cx.want_outlook();
                     reading.make_early(early);
                 }
                 self.reads.begin(cx, voter, reading.into());
@@ -238,7 +238,7 @@ impl Home {
             }
             Call::VouchFor(site, _) => self.proxies.begin(cx, caller, site),
             Call::Inventory { site, survey } => self.stocktaking.begin(cx, caller, site, survey),
-            Call::Status => self.errands.status(cx, voter, caller, cx.me.site),
+            Call::Status => self.errands.status(cx, voter, caller, cx.me().site),
             Call::StatusOf(site) => self.errands.status(cx, voter, caller, site),
             Call::Topology => self.errands.topology(cx, voter, caller),
             // The guard answers these.
@@ -292,11 +292,9 @@ impl Home {
         }
         self.writes.advance(cx, keepers, voter);
         self.locks.settle(cx, voter, self.writes.sealed(), |conn| self.writes.appended(conn));
-        for (id, container, at, read) in
-            cx.own_reads.asked.take().into_iter().chain(cx.own_stats.asked.take())
-        {
+        for (id, container, at, read) in cx.take_own_reads() {
             let reading =
-                Reading::new((caller::OWN, id), container, Basis::default(), None, at, read, cx.now);
+                Reading::new((caller::OWN, id), container, Basis::default(), None, at, read, cx.now());
             self.reads.begin(cx, voter, reading.into());
         }
         self.reads.advance(cx, voter, keepers);
@@ -313,8 +311,8 @@ impl Home {
     /// Must follow each change of the topology at once, so that no session gets an answer by a loss that it has not
     /// heard of.
     pub fn tell_of_losses(&mut self, cx: &mut Context) {
-        if std::mem::replace(&mut self.losses, cx.topology.lost.len()) != self.losses {
-            self.welcomed().for_each(|conn| cx.reply(conn, Reply::Lost(cx.topology.lost.clone())));
+        if std::mem::replace(&mut self.losses, cx.topology().lost.len()) != self.losses {
+            self.welcomed().for_each(|conn| cx.reply(conn, Reply::Lost(cx.topology().lost.clone())));
         }
     }
 
@@ -345,7 +343,7 @@ impl Home {
         if !joined.is_empty() {
             self.welcomed().for_each(|conn| cx.reply(conn, Reply::Joined(joined.clone())));
         }
-        for conn in self.referrals.tick(cx, self.writes.light_writers(cx.now)) {
+        for conn in self.referrals.tick(cx, self.writes.light_writers(cx.now())) {
             self.disconnected(conn);
         }
         let leaving: Vec<_> = if cx.is_draining() && self.errands.is_idle() && self.stocktaking.is_idle() {

@@ -20,11 +20,11 @@ impl Newcomers {
 
     /// The addresses of some that have come up since the last call.
     pub fn arrived(&mut self, cx: &Context) -> Vec<String> {
-        let (site, members) = (cx.me.site, &cx.site().nodes);
+        let (site, members) = (cx.me().site, &cx.site().nodes);
         let joined = members.iter().skip(self.listed).map(|member| NodeId { site, number: member.number });
         self.awaited.extend(joined);
         self.listed = members.len();
-        let up = self.awaited.extract_if(.., |node| cx.directory.is_up(*node)).take(NODES_NAMED);
-        up.filter_map(|node| cx.topology.member(node)).map(|member| member.address.clone()).collect()
+        let up = self.awaited.extract_if(.., |node| cx.directory().is_up(*node)).take(NODES_NAMED);
+        up.filter_map(|node| cx.topology().member(node)).map(|member| member.address.clone()).collect()
     }
 }

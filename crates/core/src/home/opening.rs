@@ -25,8 +25,8 @@ pub struct Openings {
 
 fn time_of(cx: &Context, answer: Answer) -> Time {
     match answer {
-        Answer::Known(time) | Answer::Guess(time) => time.max(cx.cuts.known.time),
-        Answer::Waiting | Answer::Alone => cx.cuts.known.time,
+        Answer::Known(time) | Answer::Guess(time) => time.max(cx.cuts().known.time),
+        Answer::Waiting | Answer::Alone => cx.cuts().known.time,
     }
 }
 
@@ -41,21 +41,21 @@ fn tell_time(cx: &mut Context, caller: Caller, answer: Answer) {
 
 fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, answer: Answer) {
     let start = cx.random() as usize;
-    let up = cx.ring(start).filter(|&(node, _)| node != cx.me && cx.directory.is_up(node));
+    let up = cx.ring(start).filter(|&(node, _)| node != cx.me() && cx.directory().is_up(node));
     let others = up.clone().map(|(_, member)| member);
     let beside = |member: &&Member| {
         member.machine == machine || member.address.rsplit_once(':').is_some_and(|(host, _)| host == machine)
     };
-    let is_beside = cx.topology.member(cx.me).is_some_and(|me| beside(&me));
+    let is_beside = cx.topology().member(cx.me()).is_some_and(|me| beside(&me));
     let apart = others.clone().find(|member| is_beside && !beside(member));
     let nearer = up
-        .filter(|&(node, _)| !cx.directory.is_shunned(node))
+        .filter(|&(node, _)| !cx.directory().is_shunned(node))
         .map(|(_, member)| member)
         .find(beside)
         .filter(|_| !is_beside);
     let named = nearer.or(apart).into_iter().chain(others).take(NODES_NAMED);
     let nodes = named.map(|member| member.address.clone()).collect();
-    let (clock, time, lost) = (voter.clock(cx), time_of(cx, answer), cx.topology.lost.clone());
+    let (clock, time, lost) = (voter.clock(cx), time_of(cx, answer), cx.topology().lost.clone());
     cx.reply(
         conn,
         Reply::Welcome(Welcome {
@@ -68,7 +68,7 @@ fn welcome(cx: &mut Context, voter: &Voter, conn: ConnId, machine: &str, answer:
             nearer: nearer.is_some(),
             is_beside: apart.is_some(),
             lost,
-            renewal: cx.floor.renewal(),
+            renewal: cx.floor().renewal(),
         }),
     );
 }

@@ -26,7 +26,7 @@ const KEEPERS_EACH: usize = 4;
 pub fn deliver(cx: &mut Context, feeds: Vec<Feed>) {
     let mut by_node = BTreeMap::<NodeId, Vec<Feed>>::new();
     for feed in feeds {
-        for &(node, _) in cx.directory.replicas(feed.shard) {
+        for &(node, _) in cx.directory().replicas(feed.shard) {
             by_node.entry(node).or_default().push(feed.clone());
         }
     }
@@ -54,8 +54,8 @@ impl Outbound {
         }
         let groups = nodes.isqrt() as u16;
         let is_fit =
-            |&node: &NodeId| cx.directory.is_up(node) && cx.directory.standing(node) == Standing::Fit;
-        let group = cx.members().filter(|node| node.number % groups == cx.me.number % groups);
+            |&node: &NodeId| cx.directory().is_up(node) && cx.directory().standing(node) == Standing::Fit;
+        let group = cx.members().filter(|node| node.number % groups == cx.me().number % groups);
         let (size, fit): (_, Vec<_>) = (group.clone().count(), group.filter(is_fit).collect());
         // The first nodes have the replicas, and the last ones relay the rounds.
         self.couriers.extend(fit.iter().skip(fit.len() * 2 / 3).take(size / KEEPERS_EACH));
@@ -66,9 +66,9 @@ impl Outbound {
         if !busy || self.couriers.is_empty() {
             (self.beat, self.is_set) = (None, false);
         } else if !std::mem::replace(&mut self.is_set, true) {
-            self.beat = Some(cx.now + cx.pace.round * 3 / 8);
+            self.beat = Some(cx.now() + cx.pace().round * 3 / 8);
         }
-        cx.wake_at(self.beat.unwrap_or(cx.now));
+        cx.wake_at(self.beat.unwrap_or(cx.now()));
     }
 
     /// Whether to send now. A beat with nothing to send is skipped.
@@ -76,15 +76,15 @@ impl Outbound {
         match self.beat {
             None => {
                 // A courier waits too.
-                let gap = cx.pace.round / if self.couriers.is_empty() { 1 } else { 2 };
+                let gap = cx.pace().round / if self.couriers.is_empty() { 1 } else { 2 };
                 has_feeds && cx.paced(&mut self.pacer, gap)
             }
-            Some(beat) if cx.now < beat => {
+            Some(beat) if cx.now() < beat => {
                 cx.wake_at(beat);
                 false
             }
             Some(_) => {
-                (self.beat, self.is_set) = (Some(cx.now + cx.pace.round), false);
+                (self.beat, self.is_set) = (Some(cx.now() + cx.pace().round), false);
                 has_feeds
             }
         }
@@ -114,7 +114,7 @@ pub struct Courier {
 impl Courier {
     pub fn take(&mut self, cx: &mut Context, feeds: Vec<Feed>) {
         if self.waiting.is_empty() {
-            self.leaves = cx.now + cx.pace.round / 6;
+            self.leaves = cx.now() + cx.pace().round / 6;
         }
         self.bytes += feeds.iter().map(|feed| feed.entries.len()).sum::<usize>();
         self.waiting.extend(feeds);
@@ -122,7 +122,7 @@ impl Courier {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        if self.bytes > URGENT || cx.now >= self.leaves {
+        if self.bytes > URGENT || cx.now() >= self.leaves {
             self.bytes = 0;
             deliver(cx, std::mem::take(&mut self.waiting));
         } else {

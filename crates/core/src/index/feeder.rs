@@ -61,9 +61,9 @@ impl Feeder {
         if end <= from {
             return;
         }
-        if std::mem::replace(&mut self.revision, cx.directory.revision) != cx.directory.revision {
+        if std::mem::replace(&mut self.revision, cx.directory().revision) != cx.directory().revision {
             let in_use: Vec<_> =
-                cx.directory.shards().map(|shard| shard.of).chain([cx.site().shards]).collect();
+                cx.directory().shards().map(|shard| shard.of).chain([cx.site().shards]).collect();
             self.layouts.retain(|of, _| in_use.contains(of));
             for of in in_use {
                 let empty = |_| Unsent::new(self.upto);

@@ -130,7 +130,7 @@ impl Replica {
     /// `upto` is sealed at this site. It is forgotten unless it is wanted again, in case it is not.
     pub fn want(&mut self, cx: &Context, lane: LaneId, upto: Offset) {
         if upto > self.next(lane) {
-            let (scan_from, expires) = (cx.now + cx.pace.round * 2, cx.now + PARKED_FOR);
+            let (scan_from, expires) = (cx.now() + cx.pace().round * 2, cx.now() + PARKED_FOR);
             let new =
                 || Gap { upto, scan_from, expires, scanner: Scanner::default(), early: VecDeque::new() };
             let gap = self.gaps.entry(lane).or_insert_with(new);
@@ -146,12 +146,12 @@ impl Replica {
     pub fn feed(&mut self, cx: &mut Context, feed: Feed, scanned: bool) {
         let (lane, next) = (feed.lane, self.next(feed.lane));
         if let Some(gap) = self.gaps.get_mut(&lane).filter(|_| scanned) {
-            gap.scanner.answered(cx.now, feed.range.end > next);
+            gap.scanner.answered(cx.now(), feed.range.end > next);
         }
         if feed.range.start > next && !scanned {
             self.want(cx, lane, feed.range.start);
             let gap = self.gaps.get_mut(&lane).expect("the feed starts beyond what is accepted");
-            gap.scan_from = cx.now;
+            gap.scan_from = cx.now();
             gap.early.push_back(feed);
             gap.early.drain(..gap.early.len().saturating_sub(MOST_EARLY));
         } else {
@@ -180,7 +180,7 @@ impl Replica {
     }
 
     pub fn applied(&mut self, cx: &mut Context, reached: Vec<(LaneId, Offset)>) {
-        self.applying.end(cx.now);
+        self.applying.end(cx.now());
         self.ahead.extend(reached.iter().map(|&(lane, _)| lane));
         self.applied.extend(reached);
         for query in std::mem::take(&mut self.parked) {
@@ -203,8 +203,8 @@ impl Replica {
             cx.send(asker.0, Message::Answered { id: asker.1, answers: Err(Unanswered::Busy) });
         } else if self.answering.insert(asker) {
             self.paging.extend(pages.map(|container| (asker, container)));
-            let job = IndexJob::Answer { asker, view, since, topology: cx.topology.clone(), asks };
-            cx.outputs.push(Output::Index(self.shard, job));
+            let job = IndexJob::Answer { asker, view, since, topology: cx.topology().clone(), asks };
+            cx.emit(Output::Index(self.shard, job));
         }
         None
     }
@@ -227,55 +227,55 @@ impl Replica {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        let mut scanning = self.gaps.values().filter(|gap| gap.scanner.is_busy(cx.now)).count();
+        let mut scanning = self.gaps.values().filter(|gap| gap.scanner.is_busy(cx.now())).count();
         let mut lost = Vec::new();
         for (&lane, gap) in &mut self.gaps {
             let next = self.accepted.get(&lane).copied().unwrap_or(0);
-            if let Some(gone) = cx.topology.lost_at(lane, next) {
+            if let Some(gone) = cx.topology().lost_at(lane, next) {
                 lost.push(Feed { shard: self.shard, lane, range: gone.range.clone(), entries: Bytes::new() });
             } else if scanning < SCANS_AT_ONCE
                 && self.queued_bytes < MOST_QUEUED / 2
-                && gap.scan_from <= cx.now
-                && !gap.scanner.is_busy(cx.now)
+                && gap.scan_from <= cx.now()
+                && !gap.scanner.is_busy(cx.now())
             {
                 gap.scanner.ask(cx, lane, next..gap.upto, Some(self.shard));
-                scanning += usize::from(gap.scanner.is_busy(cx.now));
+                scanning += usize::from(gap.scanner.is_busy(cx.now()));
             }
         }
         lost.into_iter().for_each(|feed| self.feed(cx, feed, false));
         if self.applying.is_idle() && !self.queue.is_empty() {
-            self.applying.begin(cx.now, std::mem::take(&mut self.queued_bytes));
-            cx.outputs.push(Output::Index(self.shard, IndexJob::Apply(std::mem::take(&mut self.queue))));
+            self.applying.begin(cx.now(), std::mem::take(&mut self.queued_bytes));
+            cx.emit(Output::Index(self.shard, IndexJob::Apply(std::mem::take(&mut self.queue))));
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
         // Left to the next query, a rebuild would begin when the site may no longer have the nodes for it.
-        if std::mem::replace(&mut self.losses, cx.topology.lost.len()) < self.losses {
-            cx.outputs.push(Output::Index(self.shard, IndexJob::CheckLosses(cx.topology.clone())));
+        if std::mem::replace(&mut self.losses, cx.topology().lost.len()) < self.losses {
+            cx.emit(Output::Index(self.shard, IndexJob::CheckLosses(cx.topology().clone())));
         }
-        self.gaps.retain(|_, gap| cx.now < gap.expires);
-        let now = cx.now;
+        self.gaps.retain(|_, gap| cx.now() < gap.expires);
+        let now = cx.now();
         for query in self.parked.extract_if(.., |query| now > query.arrived + PARKED_FOR) {
             cx.send(query.asker.0, Message::Answered { id: query.asker.1, answers: Err(Unanswered::Unable) });
         }
-        if !cx.cuts.has_any() {
+        if !cx.cuts().has_any() {
             return;
         }
-        let (known, prompt) = (cx.cuts.known.clone(), cx.now < self.goal.1 + READY_LAG);
+        let (known, prompt) = (cx.cuts().known.clone(), cx.now() < self.goal.1 + READY_LAG);
         match self.goal.0.clone() {
             Some(goal) if !self.covers(&goal) => {
                 self.ready &= prompt;
                 self.want_cut(cx, &known);
             }
             Some(goal) if Arc::ptr_eq(&goal, &known) => {
-                (self.ready, self.goal.1, self.reached) = (true, cx.now, goal)
+                (self.ready, self.goal.1, self.reached) = (true, cx.now(), goal)
             }
             reached => {
                 self.ready |= prompt && reached.is_some();
                 self.reached = reached.unwrap_or_default();
                 self.want_cut(cx, &known);
-                self.goal = (Some(known), cx.now);
+                self.goal = (Some(known), cx.now());
             }
         }
     }

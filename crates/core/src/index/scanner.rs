@@ -57,7 +57,7 @@ impl Scanner {
 
     pub fn ask(&mut self, cx: &mut Context, lane: LaneId, range: Range<Offset>, shard: Option<ShardId>) {
         let patience = |attempts: u32| backoff(ms(150), (attempts / 2).min(3));
-        if let Some(holder) = self.0.next(cx.now, &cx.sources(lane, range.start), patience) {
+        if let Some(holder) = self.0.next(cx.now(), &cx.sources(lane, range.start), patience) {
             cx.send(holder, Message::Scan { lane, range, shard });
         }
     }

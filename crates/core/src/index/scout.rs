@@ -25,13 +25,14 @@ pub struct Scout {
 impl Scout {
     /// Asks for what lies beyond the feeder, unless the data, which is here up to `received`, has caught up.
     pub fn advance(&mut self, cx: &mut Context, lane: LaneId, feeder: &Feeder, received: Offset) {
-        let range = feeder.upto()..cx.lookout.goal(lane);
-        if range.end <= range.start.max(received) || self.rota.is_busy(cx.now) || cx.disk.is_full() {
+        let range = feeder.upto()..cx.lookout().goal(lane);
+        if range.end <= range.start.max(received) || self.rota.is_busy(cx.now()) || cx.disk().is_full() {
             return;
         }
         let mut sources = cx.sources(lane, range.start);
-        sources.retain(|&node| node.site != cx.me.site && cx.directory.is_up(node));
-        if let Some(holder) = self.rota.next(cx.now, &sources, |attempts| backoff(ms(1000), attempts.min(2)))
+        sources.retain(|&node| node.site != cx.me().site && cx.directory().is_up(node));
+        if let Some(holder) =
+            self.rota.next(cx.now(), &sources, |attempts| backoff(ms(1000), attempts.min(2)))
         {
             self.asked = Some(range.start);
             cx.send(holder, Message::Scan { lane, range, shard: Some(WHOLE_INDEX) });
@@ -46,10 +47,10 @@ impl Scout {
             Ok(entries) if !feed.range.is_empty() => {
                 feeder.take_in(cx, entries.into_iter(), feed.range.end);
                 self.asked = None;
-                self.rota.helped(cx.now);
+                self.rota.helped(cx.now());
                 cx.wake_now();
             }
-            _ => self.rota.failed(cx.now, ms(20)),
+            _ => self.rota.failed(cx.now(), ms(20)),
         }
     }
 }

@@ -36,7 +36,7 @@ pub struct Shards {
 impl Shards {
     pub fn open(&mut self, cx: &mut Context, shard: ShardId) {
         self.slots.insert(shard, Slot::Opening);
-        cx.outputs.push(Output::Index(shard, IndexJob::Open));
+        cx.emit(Output::Index(shard, IndexJob::Open));
     }
 
     fn replica(&mut self, shard: ShardId) -> Option<&mut Replica> {
@@ -61,13 +61,13 @@ impl Shards {
     pub fn indexed(&mut self, cx: &Context) -> Option<Vec<(LaneId, Offset)>> {
         self.has_news = false;
         let mut ready = self.replicas().filter(|replica| replica.ready);
-        let (sets, ahead) = (Sets::at(cx), ready.next()?.beyond(&cx.cuts.known));
+        let (sets, ahead) = (Sets::at(cx), ready.next()?.beyond(&cx.cuts().known));
         let mut least: Vec<_> =
-            ahead.filter(|&(lane, _)| sets.of_lane(lane) == sets.of_node(cx.me)).collect();
+            ahead.filter(|&(lane, _)| sets.of_lane(lane) == sets.of_node(cx.me())).collect();
         for replica in ready {
             least.iter_mut().for_each(|(lane, upto)| *upto = replica.has(*lane).min(*upto));
         }
-        least.retain(|&(lane, upto)| upto > cx.cuts.known.upto(lane));
+        least.retain(|&(lane, upto)| upto > cx.cuts().known.upto(lane));
         Some(least)
     }
 
@@ -86,7 +86,7 @@ impl Shards {
     /// A replica that missed some early entries pulls them, unless their author is out of reach.
     fn want_early(&mut self, cx: &Context, cut: &EarlyCut) {
         for (&lane, &LaneCut { upto, .. }) in &cut.assume_arrived().lanes {
-            if upto > cx.cuts.known.upto(lane) && cx.directory.is_up(lane.author()) {
+            if upto > cx.cuts().known.upto(lane) && cx.directory().is_up(lane.author()) {
                 self.want(cx, &[(lane, upto)]);
             }
         }
@@ -103,15 +103,17 @@ impl Shards {
         if let CutRef::Early(cut) = &scope.cut {
             self.want_early(cx, cut);
         }
-        let since = scope.since.as_ref().map(|since| cx.cuts.resolve(since));
-        let unanswered = match (self.replica(shard), cx.cuts.resolve(&scope.cut), since) {
+        let since = scope.since.as_ref().map(|since| cx.cuts().resolve(since));
+        let unanswered = match (self.replica(shard), cx.cuts().resolve(&scope.cut), since) {
             (None, ..) => Unanswered::Unable,
             (_, None, _) | (_, _, Some(None)) => Unanswered::UnknownCut,
             (Some(replica), Some(cut), since) => {
                 let name = if let CutRef::Named(name) = scope.cut { Some(name) } else { None };
                 let view = View { cut, ahead: scope.ahead };
-                return replica
-                    .query(cx, Parked { asker, name, view, since: since.flatten(), asks, arrived: cx.now });
+                return replica.query(
+                    cx,
+                    Parked { asker, name, view, since: since.flatten(), asks, arrived: cx.now() },
+                );
             }
         };
         cx.send(asker.0, Message::Answered { id: asker.1, answers: Err(unanswered) });
@@ -125,7 +127,7 @@ impl Shards {
                 }
                 // Its sessions must hear of a loss before an answer that goes by it.
                 if let Some(asker) =
-                    cx.directory.listings().get(&node).filter(|_| !cx.topology.lost.is_empty())
+                    cx.directory().listings().get(&node).filter(|_| !cx.topology().lost.is_empty())
                 {
                     cx.share_topology(node, asker.card.topology);
                 }
@@ -133,7 +135,7 @@ impl Shards {
                 cx.send(node, Message::Answered { id, answers });
             }
             (IndexOutcome::Opened(frontier), Some(slot @ (Slot::Opening | Slot::Open(_)))) => {
-                *slot = Slot::Open(Box::new(Replica::new(shard, frontier, cx.now)));
+                *slot = Slot::Open(Box::new(Replica::new(shard, frontier, cx.now())));
             }
             (IndexOutcome::Applied(reached), Some(Slot::Open(replica))) => {
                 replica.applied(cx, reached);
@@ -142,8 +144,8 @@ impl Shards {
             }
             (IndexOutcome::Failed, Some(slot @ (Slot::Opening | Slot::Open(_)))) => {
                 tracing::warn!(%shard, "an index replica failed, and will be rebuilt");
-                *slot = Slot::Closing(Some(cx.now + ms(1000)));
-                cx.outputs.push(Output::Index(shard, IndexJob::Close));
+                *slot = Slot::Closing(Some(cx.now() + ms(1000)));
+                cx.emit(Output::Index(shard, IndexJob::Close));
             }
             (IndexOutcome::Closed, Some(&mut Slot::Closing(again))) => {
                 self.slots.remove(&shard);
@@ -159,28 +161,28 @@ impl Shards {
 
     /// Replicas only move while the cutter hears a majority: a node that is cut off thinks all others gone.
     pub fn tick(&mut self, cx: &mut Context, quorate: bool) {
-        if self.revision == 0 || (quorate && self.revision != cx.directory.revision) {
-            self.revision = cx.directory.revision;
+        if self.revision == 0 || (quorate && self.revision != cx.directory().revision) {
+            self.revision = cx.directory().revision;
             self.rearrange(cx);
         }
-        let due = self.slots.iter().filter(|(_, slot)| matches!(slot, Slot::Closed(at) if *at <= cx.now));
+        let due = self.slots.iter().filter(|(_, slot)| matches!(slot, Slot::Closed(at) if *at <= cx.now()));
         for shard in due.map(|(&shard, _)| shard).collect::<Vec<_>>() {
             self.open(cx, shard);
         }
         self.replicas().for_each(|replica| replica.tick(cx));
         self.observe_lags(cx);
-        cx.pressure.own = self.replicas().filter_map(|replica| replica.wait(cx.now)).max();
+        cx.set_index_wait(self.replicas().filter_map(|replica| replica.wait(cx.now())).max());
     }
 
     fn observe_lags(&mut self, cx: &Context) {
         self.lags.retain(|shard, _| self.slots.contains_key(shard));
         // No replica is ready before the node has been sent a cut.
-        for (&shard, slot) in self.slots.iter().filter(|_| cx.cuts.has_any()) {
+        for (&shard, slot) in self.slots.iter().filter(|_| cx.cuts().has_any()) {
             let lacking = match slot {
-                Slot::Open(replica) => (!replica.ready).then(|| replica.lacking(&cx.cuts.known)),
+                Slot::Open(replica) => (!replica.ready).then(|| replica.lacking(&cx.cuts().known)),
                 Slot::Opening | Slot::Closing(_) | Slot::Closed(_) => Some(u64::MAX),
             };
-            self.lags.entry(shard).or_default().observe(cx.now, lacking, cx.repair_after);
+            self.lags.entry(shard).or_default().observe(cx.now(), lacking, cx.repair_after());
         }
     }
 
@@ -188,21 +190,21 @@ impl Shards {
         let layout = cx.site().shards;
         for shard in ShardId::all(layout) {
             match self.slots.get_mut(&shard) {
-                None if cx.homes_of(shard).contains(&cx.me) => self.open(cx, shard),
-                Some(Slot::Closing(again @ None)) if cx.homes_of(shard).contains(&cx.me) => {
-                    *again = Some(cx.now)
+                None if cx.homes_of(shard).contains(&cx.me()) => self.open(cx, shard),
+                Some(Slot::Closing(again @ None)) if cx.homes_of(shard).contains(&cx.me()) => {
+                    *again = Some(cx.now())
                 }
                 _ => {}
             }
         }
         for (&shard, slot) in &mut self.slots {
             let replaced = match shard.of == layout {
-                true => !cx.homes_of(shard).contains(&cx.me) && cx.is_settled(shard),
+                true => !cx.homes_of(shard).contains(&cx.me()) && cx.is_settled(shard),
                 false => ShardId::all(layout).all(|shard| cx.is_settled(shard)),
             };
             if replaced && matches!(slot, Slot::Open(_)) {
                 *slot = Slot::Closing(None);
-                cx.outputs.push(Output::Index(shard, IndexJob::Close));
+                cx.emit(Output::Index(shard, IndexJob::Close));
             }
         }
     }

@@ -254,7 +254,8 @@ impl Author {
         log.has_unchecked |= op.follows_unchecked || !cx.is_caught_up();
         if slot == self.chunks.len() {
             // A log that carries on from one that may never show shares its fate, and is listed with it.
-            let is_shown = || log.opening.iter().chain([&op.deps]).all(|deps| cx.cuts.known.satisfies(deps));
+            let is_shown =
+                || log.opening.iter().chain([&op.deps]).all(|deps| cx.cuts().known.satisfies(deps));
             let is_checked = !log.has_unchecked || log.opening.is_none() || (cx.is_caught_up() && is_shown());
             let position = Position { lane: self.lane, log: log.id, end: 0 };
             self.chunks.push(OpenChunk {
@@ -283,7 +284,7 @@ impl Author {
         let chunk = &mut self.chunks[slot];
         (chunk.ack.seq, chunk.time) = (op.seq, chunk.time.max(op.time));
         chunk.ack.staged.extend(staged.map(|piece| (op.seq, piece)));
-        chunk.is_unproven |= log.is_limited && !cx.cuts.known.satisfies(&op.deps);
+        chunk.is_unproven |= log.is_limited && !cx.cuts().known.satisfies(&op.deps);
         chunk.deps.merge(op.deps);
         chunk.ack.claim.merge(&claims.exact);
         chunk.stated.merge(&claims.stated);
@@ -301,7 +302,7 @@ impl Author {
         }
         if log.eager {
             self.is_awaited = true;
-            cx.hurry.for_own_writer(cx.now);
+            cx.hurry_for_own_writer();
         }
         if !self.finished.is_empty() {
             cx.wake_now();
@@ -408,7 +409,7 @@ impl Author {
         let unproven = self.chunks.iter().filter(|chunk| chunk.is_unproven);
         let mut unproven: Vec<_> = unproven.map(|chunk| chunk.ack.position.log).collect();
         unproven.sort_unstable();
-        let (topology, claims) = (cx.topology.version, Some(claims));
+        let (topology, claims) = (cx.topology().version, Some(claims));
         let (chunks, hints, sealed) = (chunks.collect(), hints.collect(), Some(self.sealed));
         let cleared = std::mem::take(&mut self.cleared);
         let index = BatchIndex { topology, chunks, hints, claims, unproven, sealed, cleared };
@@ -418,7 +419,8 @@ impl Author {
         if !self.chunks.is_empty() {
             self.last_size = batch.bytes.len().min(FULL) * 5 / 4;
         }
-        (self.not_before, self.is_awaited, self.is_owed) = (next_batch(cx.now, cx.pace.batch), false, false);
+        (self.not_before, self.is_awaited, self.is_owed) =
+            (next_batch(cx.now(), cx.pace().batch), false, false);
         let ack = |chunk: OpenChunk| {
             // Neither a staged block nor the first part of a change is a write yet.
             let (borrows, writes) = match chunk.part {
@@ -451,16 +453,16 @@ impl Author {
     fn closes_at(&self, cx: &Context) -> Option<Now> {
         match self.unsealed.len() {
             _ if self.chunks.is_empty() && !self.is_owed => None,
-            0 if self.is_awaited => Some(cx.now),
+            0 if self.is_awaited => Some(cx.now()),
             0 => Some(self.not_before),
-            unsealed => (unsealed < IN_FLIGHT && cx.pace.batch.as_millis() > 0).then_some(self.not_before),
+            unsealed => (unsealed < IN_FLIGHT && cx.pace().batch.as_millis() > 0).then_some(self.not_before),
         }
     }
 
     /// The batches to seal next.
     pub fn take_batches(&mut self, cx: &mut Context) -> Vec<Batch> {
         match self.closes_at(cx) {
-            Some(at) if at <= cx.now => self.finish(cx),
+            Some(at) if at <= cx.now() => self.finish(cx),
             Some(at) => cx.wake_at(at),
             None => {}
         }

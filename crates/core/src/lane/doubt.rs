@@ -48,8 +48,8 @@ impl Doubts {
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
         match *message {
-            roundup::Roundup::Cleared(doubt) if from.site == cx.me.site => {
-                cx.doubt.take_if(|own| doubt.is_none_or(|doubt| doubt == *own));
+            roundup::Roundup::Cleared(doubt) if from.site == cx.me().site => {
+                cx.doubt_mut().take_if(|own| doubt.is_none_or(|doubt| doubt == *own));
             }
             _ => self.roundup.iter_mut().for_each(|roundup| roundup.receive(cx, from, message)),
         }
@@ -63,21 +63,21 @@ impl Doubts {
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
-        let site = cx.me.site;
+        let site = cx.me().site;
         let added = cx.site().nodes.iter().skip(self.listed).map(|it| NodeId { site, number: it.number });
         self.added.extend(added.map(|node| (node, None)));
         self.listed = cx.site().nodes.len();
-        if !self.reviewing.due(cx.now, cx.pace.heartbeat) {
+        if !self.reviewing.due(cx.now(), cx.pace().heartbeat) {
             return;
         }
         self.clear_newcomers(cx);
-        let is_wanted = voter.cutter() == Some(cx.me)
+        let is_wanted = voter.cutter() == Some(cx.me())
             && cx.is_caught_up()
             && cx.members().any(|node| cx.testimony(node) == Testimony::InDoubt)
             && cx.site().hiding(|node| cx.testimony(node)).is_empty();
         self.roundup = is_wanted.then(|| {
             self.roundup.take().unwrap_or_else(|| {
-                let doubt = |node| Some((node, cx.directory.listings().get(&node)?.card.doubt?));
+                let doubt = |node| Some((node, cx.directory().listings().get(&node)?.card.doubt?));
                 self.earlier = cx.members().filter_map(doubt).collect();
                 Roundup::to_end_doubts(cx)
             })
@@ -87,9 +87,10 @@ impl Doubts {
     /// A node's first process has had no earlier disk. Its first doubt is named after the process.
     fn clear_newcomers(&mut self, cx: &mut Context) {
         self.added.retain(|&node, first| {
-            let Some(listing) = cx.directory.listings().get(&node).filter(|_| cx.directory.has_card(node))
+            let Some(listing) =
+                cx.directory().listings().get(&node).filter(|_| cx.directory().has_card(node))
             else {
-                return cx.topology.member(node).is_some();
+                return cx.topology().member(node).is_some();
             };
             let first = *first.get_or_insert(listing.card.incarnation);
             let is_first = listing.card.doubt == Some(first);

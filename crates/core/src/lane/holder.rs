@@ -64,10 +64,10 @@ impl Holder {
         cx: &Context,
         keepers: &Keepers,
     ) -> (BTreeMap<LaneId, Ranges>, Vec<(LaneId, Offset)>) {
-        let (mut holdings, mut tails) = (cx.disk.held.clone(), Vec::new());
+        let (mut holdings, mut tails) = (cx.disk().held.clone(), Vec::new());
         holdings.retain(|_, ranges| !ranges.is_empty());
         // A growing lane is advertised without an end, so that the card stays the same while it grows.
-        for (lane, sealed) in keepers.expected(cx).chain(self.growing(cx.now).map(|lane| (lane, 0))) {
+        for (lane, sealed) in keepers.expected(cx).chain(self.growing(cx.now()).map(|lane| (lane, 0))) {
             let ranges = holdings.entry(lane).or_default();
             if ranges.end() != OPEN {
                 let tail = ranges.end().max(sealed);
@@ -91,19 +91,18 @@ impl Holder {
         hurried: bool,
     ) {
         if hurried {
-            cx.hurry.for_partner(cx.now);
-            cx.wake_now();
+            cx.hurry_for_partner();
         }
         let batches = run.verify();
-        if cx.disk.backlog() < MOST_BACKLOG
+        if cx.disk().backlog() < MOST_BACKLOG
             && let Some(batches) = room::fitted(cx, &batches)
         {
-            self.note_growth(cx.now, run.lane);
+            self.note_growth(cx.now(), run.lane);
             let has_claims = |batch: &Batch| {
                 batch.outline().decode().is_ok_and(|index| index.claims.is_some_and(|it| !it.is_empty()))
             };
-            let is_news = keeper == run.lane.author() && bar_checksum != cx.floor.bar_checksum;
-            let bar = (is_news && batches.iter().any(has_claims)).then(|| cx.floor.pledge.bar.clone());
+            let is_news = keeper == run.lane.author() && bar_checksum != cx.floor().bar_checksum;
+            let bar = (is_news && batches.iter().any(has_claims)).then(|| cx.floor().pledge.bar.clone());
             self.copies.push(Copying { keeper, lane: run.lane, range: range_of(&batches), bar, restarts });
             cx.store(&batches);
             self.confirm_copies(cx);
@@ -112,7 +111,7 @@ impl Holder {
 
     pub fn confirm_copies(&mut self, cx: &mut Context) {
         self.copies.retain(|Copying { keeper, lane, range, bar, restarts }| {
-            let synced = cx.disk.holds(*lane, range);
+            let synced = cx.disk().holds(*lane, range);
             if synced {
                 cx.send(
                     *keeper,
@@ -144,7 +143,7 @@ impl Holder {
             let message = Message::Fetched { id, blocks };
             let channel = match message.weight() {
                 // A reader is waiting, so it passes the backlog.
-                _ if asker.site != cx.me.site => Channel::Urgent,
+                _ if asker.site != cx.me().site => Channel::Urgent,
                 weight if weight > 128 << 10 => Channel::Bulk,
                 _ => Channel::Control,
             };
@@ -162,7 +161,7 @@ impl Holder {
     ) {
         let id = cx.next_id();
         self.scans.insert(id, Scanning { asker, lane, from: range.start, shard });
-        match range.start..range.end.min(cx.disk.run_from(lane, range.start)) {
+        match range.start..range.end.min(cx.disk().run_from(lane, range.start)) {
             range if range.is_empty() => self.outlines_read(cx, id, &[]),
             range => cx.submit(Job::ReadOutlines { id, lane, range, budget: SCAN_BYTES }),
         }
@@ -192,7 +191,7 @@ impl Holder {
             Some(shard) => Message::ScannedEntries(Feed { shard, lane, range, entries: entries.into() }),
             None => Message::ScannedNeeds { lane, range, needs, cleared, sealed: sealed.unwrap_or_default() },
         };
-        let is_rationed = asker.site != cx.me.site && answer.weight() > SMALL_SCAN;
+        let is_rationed = asker.site != cx.me().site && answer.weight() > SMALL_SCAN;
         cx.send_on(asker, if is_rationed { Channel::Urgent } else { Channel::Control }, answer);
     }
 }

@@ -93,7 +93,7 @@ impl Keeper {
     pub fn shipped(&mut self, cx: &mut Context, stream: RequestId, run: (Offset, &[Batch]), head: Offset) {
         let next = self.next();
         let Some(puller) = &mut self.puller else { return };
-        self.intake.arrived(cx.now, puller.accept(cx, stream, run, next), stream, head);
+        self.intake.arrived(cx.now(), puller.accept(cx, stream, run, next), stream, head);
         cx.wake_now();
     }
 
@@ -120,7 +120,7 @@ impl Keeper {
         cleared: &[(LogId, Offset)],
         sealed: Range<Offset>,
     ) {
-        self.scanner.answered(cx.now, !range.is_empty());
+        self.scanner.answered(cx.now(), !range.is_empty());
         self.tracker.read.add(range.clone(), sealed);
         self.tracker.scanned(range, needs);
         self.tracker.clear(cleared);
@@ -132,12 +132,12 @@ impl Keeper {
     }
 
     fn scan(&mut self, cx: &mut Context) {
-        let told = std::mem::replace(&mut self.losses, cx.topology.lost.len());
-        for lost in cx.topology.lost.iter().skip(told).filter(|lost| lost.lane == self.lane) {
+        let told = std::mem::replace(&mut self.losses, cx.topology().lost.len());
+        for lost in cx.topology().lost.iter().skip(told).filter(|lost| lost.lane == self.lane) {
             self.tracker.forget(&lost.range);
         }
         let Some(range) = self.tracker.wanted_scan() else { return };
-        match cx.topology.lost_at(self.lane, range.start) {
+        match cx.topology().lost_at(self.lane, range.start) {
             Some(lost) => self.tracker.scanned(lost.range.clone(), Vec::new()),
             None => self.scanner.ask(cx, self.lane, range, None),
         }
@@ -145,38 +145,40 @@ impl Keeper {
 
     /// Takes in what has become sealed, whether by this keeper or by another.
     pub fn seal(&mut self, cx: &mut Context) {
-        let is_remote = self.lane.author().site != cx.me.site;
+        let is_remote = self.lane.author().site != cx.me().site;
         for batch in self.sealer.take_sealed(cx) {
             let (outline, range) = (batch.outline(), batch.header.start..batch.header.end());
             let Ok(index) = outline.decode() else {
                 let reason = format!("lane {} holds a batch that this version cannot read", self.lane);
-                return cx.outputs.push(Output::Halt(reason));
+                return cx.emit(Output::Halt(reason));
             };
             if is_remote && let Some(chunk) = index.chunks.iter().find(|chunk| !repeats_a_truncation(chunk)) {
-                cx.stages.remote_age.record(Duration::from_nanos(cx.wall.saturating_sub(chunk.time)));
+                let age = Duration::from_nanos(cx.wall().saturating_sub(chunk.time));
+                cx.stages_mut().remote_age.record(age);
             }
             self.feeder.record(cx, &index, range.end);
-            self.tracker.record(&index, range, &cx.cuts.known);
-            self.recent.push_back((batch, cx.now));
+            self.tracker.record(&index, range, &cx.cuts().known);
+            self.recent.push_back((batch, cx.now()));
         }
-        let lost = cx.topology.lost_at(self.lane, self.sealed()).filter(|_| self.puller.is_some());
-        let passed = cx.cuts.known.upto(self.lane).max(lost.map_or(0, |lost| lost.range.end));
+        let lost = cx.topology().lost_at(self.lane, self.sealed()).filter(|_| self.puller.is_some());
+        let passed = cx.cuts().known.upto(self.lane).max(lost.map_or(0, |lost| lost.range.end));
         if passed > self.sealed() {
             let outrun = passed > self.next();
             self.sealer.skip_to(passed);
             self.feeder.skip_to(passed);
-            self.tracker.skip_to(passed, &cx.cuts.known);
+            self.tracker.skip_to(passed, &cx.cuts().known);
             self.recent.clear();
             if outrun && let Some(puller) = &mut self.puller {
                 puller.stop(cx);
             }
         }
         if is_remote {
-            self.unpublished.advance(&mut cx.stages.remote_publish, cx.now, self.sealer.sealed, passed);
+            let now = cx.now();
+            self.unpublished.advance(&mut cx.stages_mut().remote_publish, now, self.sealer.sealed, passed);
         }
-        self.intake.sealed(cx.now, self.sealer.sealed);
+        self.intake.sealed(cx.now(), self.sealer.sealed);
         let stale = |(batch, at): &mut (Batch, Now)| {
-            *at + RECENT_AGE < cx.now || batch.header.end() + RECENT_BYTES < self.sealer.sealed
+            *at + RECENT_AGE < cx.now() || batch.header.end() + RECENT_BYTES < self.sealer.sealed
         };
         while self.recent.pop_front_if(stale).is_some() {}
     }
@@ -185,14 +187,14 @@ impl Keeper {
     fn ask_for_help(&mut self, cx: &mut Context) {
         let next = self.next();
         if let Some(neighbour) = self.puller.as_mut().and_then(|puller| puller.neighbour_to_ask(cx, next))
-            && cx.keeper_of(self.lane) == Some(cx.me)
+            && cx.keeper_of(self.lane) == Some(cx.me())
         {
             cx.send(neighbour, Message::Keep(self.lane));
         }
     }
 
     fn pull(&mut self, cx: &mut Context) {
-        let fresh = self.intake.take_fresh(cx.now, cx.pressure.site(cx.now));
+        let fresh = self.intake.take_fresh(cx.now(), cx.pressure().site(cx.now()));
         self.take_in(cx, &fresh);
         let progress = Progress {
             next: self.next(),
@@ -211,7 +213,7 @@ impl Head for Keeper {
 
     fn is_live(&self, cx: &Context) -> bool {
         // A node that pulls one of its own lanes has restarted since it wrote there.
-        self.puller.as_ref().is_none_or(|puller| puller.is_direct() && self.lane.author() != cx.me)
+        self.puller.as_ref().is_none_or(|puller| puller.is_direct() && self.lane.author() != cx.me())
     }
 
     fn recent(&self, from: Offset) -> Vec<Batch> {
@@ -269,14 +271,14 @@ impl Keepers {
         lane: LaneId,
         range: &Range<Offset>,
     ) {
-        if let Some(keeper) = self.get_mut(lane).filter(|_| restarts == cx.directory.restarts) {
+        if let Some(keeper) = self.get_mut(lane).filter(|_| restarts == cx.directory().restarts) {
             keeper.copied(cx, by, range);
         }
     }
 
     /// The lanes that will grow here whenever their authors write, and where they end now.
     pub fn expected(&self, cx: &Context) -> impl Iterator<Item = (LaneId, Offset)> {
-        let expected = |keeper: &&Keeper| keeper.puller.is_none() || cx.directory.is_authored(keeper.lane);
+        let expected = |keeper: &&Keeper| keeper.puller.is_none() || cx.directory().is_authored(keeper.lane);
         self.lanes.values().filter(expected).map(|keeper| (keeper.lane, keeper.sealed()))
     }
 
@@ -309,34 +311,34 @@ impl Keepers {
 
     /// Of the logs that wait in the site's own lanes, those that a roundup for `container` may leave out.
     pub fn exempt(&self, cx: &Context, container: Option<&Container>) -> Vec<Exempt> {
-        let own = self.lanes.values().filter(|keeper| keeper.lane.author().site == cx.me.site);
-        own.flat_map(|keeper| keeper.tracker.exempt(container, &cx.policy, &cx.floor.pledge.bar)).collect()
+        let own = self.lanes.values().filter(|keeper| keeper.lane.author().site == cx.me().site);
+        own.flat_map(|keeper| keeper.tracker.exempt(container, cx.policy(), &cx.floor().pledge.bar)).collect()
     }
 
     pub fn offers(&mut self, cx: &mut Context, is_brief: bool) -> Vec<Offer> {
         let offer = |keeper: &mut Keeper| {
             keeper.seal(cx);
-            keeper.tracker.offer(&cx.cuts.known, is_brief)
+            keeper.tracker.offer(&cx.cuts().known, is_brief)
         };
         self.lanes.values_mut().filter_map(offer).collect()
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        if self.revision != cx.directory.revision || self.review.due(cx.now, ms(1000)) {
-            self.revision = cx.directory.revision;
+        if self.revision != cx.directory().revision || self.review.due(cx.now(), ms(1000)) {
+            self.revision = cx.directory().revision;
             self.reassign(cx);
             self.outbound.choose_couriers(cx);
         }
         for keeper in self.lanes.values_mut() {
-            let is_urgent = !cx.floor.is_readable() || keeper.lane.author().site == cx.me.site;
-            let mut backlog = keeper.intake.tick(cx.now, cx.pressure.site(cx.now), is_urgent);
+            let is_urgent = !cx.floor().is_readable() || keeper.lane.author().site == cx.me().site;
+            let mut backlog = keeper.intake.tick(cx.now(), cx.pressure().site(cx.now()), is_urgent);
             // The holders that expect more of the lane would get it from this keeper.
             let has_it = |(node, held): (NodeId, &Ranges), offset| {
                 let end = held.run_from(offset);
-                end > offset && (end < OPEN || node.site != cx.me.site) && cx.directory.is_up(node)
+                end > offset && (end < OPEN || node.site != cx.me().site) && cx.directory().is_up(node)
             };
-            let is_on_offer = |offset| cx.directory.holders(keeper.lane).any(|it| has_it(it, offset));
-            backlog.extend(keeper.intake.take_last_copies(cx.now, is_on_offer));
+            let is_on_offer = |offset| cx.directory().holders(keeper.lane).any(|it| has_it(it, offset));
+            backlog.extend(keeper.intake.take_last_copies(cx.now(), is_on_offer));
             keeper.take_in(cx, &backlog);
             keeper.sealer.tick(cx);
             keeper.ask_for_help(cx);
@@ -347,20 +349,20 @@ impl Keepers {
 
     /// Keeps the lanes that fall to this node and have something that the site's cut lacks.
     fn reassign(&mut self, cx: &mut Context) {
-        let known = cx.cuts.known.clone();
+        let known = cx.cuts().known.clone();
         // A neighbour that asked as a partition began needs no help when it ends.
         let is_in_reach = |lane: LaneId| {
-            let is_source = |node: NodeId| node.site != cx.me.site || node.site == lane.author().site;
-            cx.directory.holders(lane).any(|(node, _)| is_source(node) && cx.directory.is_up(node))
+            let is_source = |node: NodeId| node.site != cx.me().site || node.site == lane.author().site;
+            cx.directory().holders(lane).any(|(node, _)| is_source(node) && cx.directory().is_up(node))
         };
-        self.asked.retain(|&lane, until| cx.now < *until && is_in_reach(lane));
+        self.asked.retain(|&lane, until| cx.now() < *until && is_in_reach(lane));
         let is_due = |cx: &Context, lane: LaneId| {
             let (upto, holds) =
                 known.lanes.get(&lane).map_or((0, false), |cut| (cut.upto, !cut.held.is_empty()));
-            (cx.keeper_of(lane) == Some(cx.me) || self.asked.contains_key(&lane))
+            (cx.keeper_of(lane) == Some(cx.me()) || self.asked.contains_key(&lane))
                 && (holds
-                    || cx.directory.is_on_offer(lane, upto)
-                    || cx.topology.lost_at(lane, upto).is_some())
+                    || cx.directory().is_on_offer(lane, upto)
+                    || cx.topology().lost_at(lane, upto).is_some())
         };
         self.lanes.retain(|&lane, keeper| match &mut keeper.puller {
             Some(puller) if !is_due(cx, lane) => {
@@ -369,8 +371,8 @@ impl Keepers {
             }
             _ => true,
         });
-        let lost = cx.topology.lost.iter().map(|lost| lost.lane);
-        for lane in cx.directory.lanes().chain(known.lanes.keys().copied()).chain(lost) {
+        let lost = cx.topology().lost.iter().map(|lost| lost.lane);
+        for lane in cx.directory().lanes().chain(known.lanes.keys().copied()).chain(lost) {
             if !self.lanes.contains_key(&lane) && is_due(cx, lane) {
                 self.lanes.insert(lane, Keeper::new(lane, Some(Puller::new(lane))));
             }

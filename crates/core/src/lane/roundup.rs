@@ -34,16 +34,16 @@ pub fn answer(
     ends_doubts: bool,
 ) {
     if ends_doubts {
-        cx.directory.doubts_will_end(id);
+        cx.doubts_will_end(id);
     }
-    let Some(seals) = cx.stated_seals().filter(|_| to.site == cx.me.site && cx.is_caught_up()) else {
+    let Some(seals) = cx.stated_seals().filter(|_| to.site == cx.me().site && cx.is_caught_up()) else {
         return;
     };
-    let published = |lane| cx.cuts.published.as_ref().map_or(0, |(_, cut)| cut.upto(lane));
+    let published = |lane| cx.cuts().published.as_ref().map_or(0, |(_, cut)| cut.upto(lane));
     let is_open = |(lane, ranges): &(&LaneId, &Ranges)| {
-        lane.author().site == cx.me.site && ranges.end() > published(**lane)
+        lane.author().site == cx.me().site && ranges.end() > published(**lane)
     };
-    let held = cx.disk.held.iter().filter(is_open).map(|(&lane, ranges)| (lane, ranges.clone())).collect();
+    let held = cx.disk().held.iter().filter(is_open).map(|(&lane, ranges)| (lane, ranges.clone())).collect();
     let exempt = keepers.exempt(cx, container.as_ref());
     let sealed = own.into_iter().filter_map(|lane| Some((lane, keepers.get(lane)?.sealed()))).collect();
     cx.send(
@@ -55,7 +55,7 @@ pub fn answer(
             sealed,
             has_passages,
             seals,
-            doubt: cx.doubt,
+            doubt: cx.doubt(),
         }),
     );
 }
@@ -91,7 +91,7 @@ impl Roundup {
     pub fn new(cx: &mut Context, container: Option<Container>) -> Self {
         let (asking, heard, seals, held, ticket, goal, exempt, sealed) = Default::default();
         cx.wake_now();
-        let (awaits_held, id, began) = (container.is_some(), cx.next_id(), cx.now);
+        let (awaits_held, id, began) = (container.is_some(), cx.next_id(), cx.now());
         Self {
             container,
             ends_doubts: false,
@@ -132,7 +132,7 @@ impl Roundup {
         else {
             return;
         };
-        if *id != self.id || from.site != cx.me.site {
+        if *id != self.id || from.site != cx.me().site {
             return;
         }
         self.exempt.extend(exempt.iter().map(|it| ((it.lane, it.log), *it)));
@@ -158,7 +158,7 @@ impl Roundup {
         if self.ticket.is_some() || self.goal.is_some() {
             return None;
         }
-        let names: Vec<_> = self.silent(cx).take(8).map(|it| cx.topology.node_name(it)).collect();
+        let names: Vec<_> = self.silent(cx).take(8).map(|it| cx.topology().node_name(it)).collect();
         let names = names.join(", ");
         Some(Error::Unavailable(format!(
             "no answer from {names}, which may hold the only copies of a write; see `plait status`"
@@ -176,8 +176,8 @@ impl Roundup {
     }
 
     fn has_heard_enough(&self, cx: &Context) -> bool {
-        let are_others_down = || self.silent(cx).all(|node| !cx.directory.is_up(node));
-        self.silent(cx).all(|node| node != cx.me)
+        let are_others_down = || self.silent(cx).all(|node| !cx.directory().is_up(node));
+        self.silent(cx).all(|node| node != cx.me())
             && (cx.site().hiding(|node| self.testimony(node)).is_empty()
                 || (self.is_lenient && self.heard.len() >= cx.majority() && are_others_down()))
     }
@@ -188,10 +188,10 @@ impl Roundup {
             self.ticket = Some(voter.draw_ticket(cx));
         }
         let is_served = self.ticket.is_some_and(|ticket| voter.is_served(ticket));
-        let cut = cx.cuts.published.as_ref().map(|(_, cut)| cut.clone());
+        let cut = cx.cuts().published.as_ref().map(|(_, cut)| cut.clone());
         if let Some(cut) = cut.as_ref().filter(|_| is_served) {
             self.set_goal(cx, cut);
-            if cx.now > self.began + RENEW_AFTER {
+            if cx.now() > self.began + RENEW_AFTER {
                 let goal = self.goal.take();
                 let Self { awaits_held, awaits_provisional, is_lenient, awaits_passages, .. } = *self;
                 *self = Self {
@@ -207,7 +207,7 @@ impl Roundup {
         let lagging = cut.zip(self.goal.as_ref()).map(|(cut, goal)| self.lagging(&cut, goal));
         if lagging.as_ref().is_some_and(Vec::is_empty) {
             return true;
-        } else if self.asking.due(cx.now, cx.pace.heartbeat) {
+        } else if self.asking.due(cx.now(), cx.pace().heartbeat) {
             let is_wanted = |&node: &NodeId| match self.testimony(node) {
                 Testimony::Silent => true,
                 Testimony::InDoubt => cx.testimony(node) == Testimony::Witness,
@@ -241,7 +241,7 @@ impl Roundup {
             Some(goal) => goal.iter_mut().for_each(|(&lane, end)| *end = reach(lane).min(*end)),
             None => {
                 let holding = cut.lanes.iter().filter(|(_, it)| !it.held.is_empty()).map(|(lane, _)| lane);
-                let lanes = holding.chain(self.held.keys()).filter(|lane| lane.author().site == cx.me.site);
+                let lanes = holding.chain(self.held.keys()).filter(|lane| lane.author().site == cx.me().site);
                 self.goal = Some(lanes.map(|&lane| (lane, reach(lane))).collect());
             }
         }

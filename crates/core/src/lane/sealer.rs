@@ -80,14 +80,14 @@ impl Sealer {
         let span = Span {
             range: range_of(&batches),
             batches,
-            begun: cx.now,
+            begun: cx.now(),
             synced_here: None,
             copied: self.is_alone(cx),
             copied_promptly: false,
         };
-        let taker = cx.directory.taker(Duty { author: self.lane.author(), second: true });
+        let taker = cx.directory().taker(Duty { author: self.lane.author(), second: true });
         let moved = std::mem::replace(&mut self.taker, taker) != taker;
-        let returns = self.spans.is_empty() && cx.now > self.chosen_at + RETURN_AFTER;
+        let returns = self.spans.is_empty() && cx.now() > self.chosen_at + RETURN_AFTER;
         if self.partner.is_none() || moved || returns {
             self.choose_partner(cx);
         }
@@ -98,12 +98,13 @@ impl Sealer {
     }
 
     fn is_alone(&self, cx: &Context) -> bool {
-        self.lane.author().site != cx.me.site && cx.site().remote_copies == 1
+        self.lane.author().site != cx.me().site && cx.site().remote_copies == 1
     }
 
     /// A partner that has restarted may have lost what it confirmed while this node's disk was still syncing.
     fn copy_again_after_restarts(&mut self, cx: &mut Context) {
-        if std::mem::replace(&mut self.restarts, cx.directory.restarts) != self.restarts && !self.is_alone(cx)
+        if std::mem::replace(&mut self.restarts, cx.directory().restarts) != self.restarts
+            && !self.is_alone(cx)
         {
             self.spans.iter_mut().for_each(|span| span.copied = false);
             self.spans.iter().for_each(|span| self.copy(cx, span));
@@ -113,8 +114,8 @@ impl Sealer {
     fn copy(&self, cx: &mut Context, span: &Span) {
         if let Some(partner) = self.partner.filter(|_| !span.copied) {
             let (is_own, is_small) =
-                (self.lane.author() == cx.me, span.range.end - span.range.start <= SMALL);
-            let hurried = is_own && is_small && cx.hurry.is_own(cx.now);
+                (self.lane.author() == cx.me(), span.range.end - span.range.start <= SMALL);
+            let hurried = is_own && is_small && cx.hurry().is_own(cx.now());
             let channel =
                 if hurried || (is_own && !self.lane.is_bulk()) { Channel::Prompt } else { Channel::Bulk };
             cx.send_on(
@@ -123,8 +124,8 @@ impl Sealer {
                 Message::Copy {
                     run: Run::of(&span.batches),
                     hurried,
-                    bar_checksum: cx.floor.bar_checksum,
-                    restarts: cx.directory.restarts,
+                    bar_checksum: cx.floor().bar_checksum,
+                    restarts: cx.directory().restarts,
                 },
             );
         }
@@ -136,15 +137,15 @@ impl Sealer {
         if untried.is_none() {
             self.stalled.clear();
         }
-        (self.partner, self.chosen_at) = (untried.or(partners.first()).copied(), cx.now);
+        (self.partner, self.chosen_at) = (untried.or(partners.first()).copied(), cx.now());
     }
 
     pub fn copied(&mut self, cx: &mut Context, by: NodeId, range: &Range<Offset>) {
-        if by.site == cx.me.site && cx.machine(by) != cx.machine(cx.me) {
+        if by.site == cx.me().site && cx.machine(by) != cx.machine(cx.me()) {
             let within = |span: &&mut Span| range.start <= span.range.start && span.range.end <= range.end;
             for span in self.spans.iter_mut().filter(within) {
                 span.copied = true;
-                span.copied_promptly |= cx.now < span.begun + PROMPTLY;
+                span.copied_promptly |= cx.now() < span.begun + PROMPTLY;
             }
             cx.wake_now();
         }
@@ -154,7 +155,7 @@ impl Sealer {
     pub fn take_sealed(&mut self, cx: &mut Context) -> Vec<Batch> {
         self.copy_again_after_restarts(cx);
         for span in self.spans.iter_mut().filter(|span| span.synced_here.is_none()) {
-            span.synced_here = cx.disk.holds(self.lane, &span.range).then_some(cx.now);
+            span.synced_here = cx.disk().holds(self.lane, &span.range).then_some(cx.now());
         }
         let mut sealed = Vec::new();
         while !cx.is_closed()
@@ -162,7 +163,8 @@ impl Sealer {
         {
             assert!(span.range.start <= self.sealed, "a lane is sealed without a gap");
             let syncing = span.synced_here.map(|at| at - span.begun);
-            cx.stages.sealed(self.lane.author() == cx.me, syncing, cx.now - span.begun);
+            let (is_own, sealing) = (self.lane.author() == cx.me(), cx.now() - span.begun);
+            cx.stages_mut().sealed(is_own, syncing, sealing);
             sealed.extend(span.batches.into_iter().filter(|batch| batch.header.start >= self.sealed));
             self.sealed = span.range.end;
             self.stalled.clear();
@@ -184,15 +186,15 @@ impl Sealer {
 
     /// Whether the fault may lie on the way from this node: its partner is fit, or it hears only its own machine.
     fn another_may_do_better(&self, cx: &Context) -> bool {
-        let is_fit = |node| cx.directory.is_up(node) && cx.directory.standing(node) == Standing::Fit;
+        let is_fit = |node| cx.directory().is_up(node) && cx.directory().standing(node) == Standing::Fit;
         self.partner.is_some_and(is_fit)
-            || (!cx.partners(self.lane).into_iter().any(|node| cx.directory.is_up(node))
-                && cx.ring(0).any(|(node, _)| node != cx.me && is_fit(node)))
+            || (!cx.partners(self.lane).into_iter().any(|node| cx.directory().is_up(node))
+                && cx.ring(0).any(|(node, _)| node != cx.me() && is_fit(node)))
     }
 
     /// Moves on from a partner that stalls, and writes again what found no room.
     pub fn tick(&mut self, cx: &mut Context) {
-        if !self.spans.is_empty() && self.rewrite.due(cx.now, ms(200)) {
+        if !self.spans.is_empty() && self.rewrite.due(cx.now(), ms(200)) {
             self.spans
                 .iter()
                 .filter(|span| span.synced_here.is_none())
@@ -200,16 +202,16 @@ impl Sealer {
         }
         let Some(span) = self.spans.iter().find(|span| !span.copied) else { return };
         let Some(synced) = span.synced_here else { return };
-        if cx.now > synced + SLOW_AFTER && self.lane.author() != cx.me && self.another_may_do_better(cx) {
-            cx.disk.note_stall(cx.now);
+        if cx.now() > synced + SLOW_AFTER && self.lane.author() != cx.me() && self.another_may_do_better(cx) {
+            cx.note_stall();
         }
         let patience = match self.partner {
-            Some(partner) if cx.directory.is_up(partner) => {
+            Some(partner) if cx.directory().is_up(partner) => {
                 backoff(PARTNER_SLACK, self.stalls / 2) + MOST_ALLOWANCE.min((synced - span.begun) * 3)
             }
             _ => backoff(PARTNER_SLACK, self.stalls / 2) / 2,
         };
-        if cx.now > synced.max(self.chosen_at) + patience {
+        if cx.now() > synced.max(self.chosen_at) + patience {
             self.stalled.extend(self.partner);
             self.stalls = (self.stalls + 1).min(7);
             self.choose_partner(cx);

@@ -36,13 +36,13 @@ fn partners(cx: &Context, author: NodeId) -> impl Iterator<Item = NodeId> {
 
 /// How far some site has taken the lane, or an operator has given it up.
 fn settled(cx: &Context, lane: LaneId) -> Offset {
-    let cuts = cx.cuts.elsewhere.0.values().chain([&cx.cuts.known]).map(|cut| cut.upto(lane));
-    let lost = cx.topology.lost.iter().filter(|lost| lost.lane == lane).map(|lost| lost.range.end);
+    let cuts = cx.cuts().elsewhere.0.values().chain([&cx.cuts().known]).map(|cut| cut.upto(lane));
+    let lost = cx.topology().lost.iter().filter(|lost| lost.lane == lane).map(|lost| lost.range.end);
     cuts.chain(lost).max().unwrap_or(0)
 }
 
 fn held(cx: &Context, lane: LaneId) -> Offset {
-    cx.disk.held.get(&lane).map_or(0, |ranges| ranges.end())
+    cx.disk().held.get(&lane).map_or(0, |ranges| ranges.end())
 }
 
 /// What this process knows of the copies that its node has had of its neighbours' lanes.
@@ -62,16 +62,16 @@ impl Copies {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        if !self.asking.due(cx.now, ASK_EVERY) {
+        if !self.asking.due(cx.now(), ASK_EVERY) {
             return;
         }
-        self.since.retain(|_, &mut (_, then)| then == cx.topology_stamp);
+        self.since.retain(|_, &mut (_, then)| then == cx.topology_stamp());
         let has_new_lane = |node: &NodeId| {
-            let mut lanes = cx.directory.listings().get(node).into_iter().flat_map(|it| &it.card.lanes);
-            cx.directory.is_up(*node) && lanes.any(|lane| !self.since.contains_key(lane))
+            let mut lanes = cx.directory().listings().get(node).into_iter().flat_map(|it| &it.card.lanes);
+            cx.directory().is_up(*node) && lanes.any(|lane| !self.since.contains_key(lane))
         };
-        for node in partners(cx, cx.me).filter(has_new_lane).collect::<Vec<_>>() {
-            cx.send(node, Message::Tails(Tails::AskWritten { asker: cx.incarnation }));
+        for node in partners(cx, cx.me()).filter(has_new_lane).collect::<Vec<_>>() {
+            cx.send(node, Message::Tails(Tails::AskWritten { asker: cx.incarnation() }));
         }
     }
 
@@ -88,10 +88,10 @@ impl Copies {
         let answer = match it {
             Tails::AskWritten { asker } => Tails::Written {
                 asker,
-                topology: cx.topology_stamp,
+                topology: cx.topology_stamp(),
                 lanes: own.map(|it| (it, taken(it))).into(),
             },
-            Tails::Written { asker, topology, lanes } if asker == cx.incarnation => {
+            Tails::Written { asker, topology, lanes } if asker == cx.incarnation() => {
                 return lanes
                     .into_iter()
                     .for_each(|(lane, end)| _ = self.since.entry(lane).or_insert((end, topology)));
@@ -99,10 +99,11 @@ impl Copies {
             Tails::AskCopied { asker, topology: theirs, lanes } => {
                 // The asker would wait in vain for a node that is down.
                 let is_whole =
-                    theirs == cx.topology_stamp && partners(cx, from).all(|it| cx.directory.is_up(it));
+                    theirs == cx.topology_stamp() && partners(cx, from).all(|it| cx.directory().is_up(it));
                 let end = |lane| {
                     let &(since, _) = self.since.get(&lane).filter(|it| is_whole && it.1 == theirs)?;
-                    let writing = cx.disk.writing().filter(|(it, _)| *it == lane).map(|(_, range)| range.end);
+                    let writing =
+                        cx.disk().writing().filter(|(it, _)| *it == lane).map(|(_, range)| range.end);
                     let had = [since, taken(lane), held(cx, lane), settled(cx, lane)];
                     writing.chain(had).chain(self.stored.get(&lane).copied()).max()
                 };
@@ -130,24 +131,24 @@ pub struct Inquest {
 
 impl Inquest {
     pub fn new(cx: &Context) -> Option<Self> {
-        let own = cx.disk.held.keys().filter(|lane| lane.author() == cx.me);
+        let own = cx.disk().held.keys().filter(|lane| lane.author() == cx.me());
         let tails: BTreeMap<_, _> = own
             .map(|&lane| (lane, settled(cx, lane)))
             .filter(|&(lane, from)| from < held(cx, lane))
             .collect();
-        let unheard: BTreeSet<_> = partners(cx, cx.me).collect();
+        let unheard: BTreeSet<_> = partners(cx, cx.me()).collect();
         (!tails.is_empty() && !unheard.is_empty()).then(|| Self {
             tails,
             unheard,
             is_discarding: false,
-            until: cx.now + PATIENCE,
+            until: cx.now() + PATIENCE,
             asking: Every::default(),
         })
     }
 
     /// A partner's answer.
     pub fn copied(&mut self, cx: &mut Context, from: NodeId, asker: u64, lanes: Vec<(LaneId, Offset)>) {
-        if asker == cx.incarnation && self.unheard.remove(&from) {
+        if asker == cx.incarnation() && self.unheard.remove(&from) {
             for (lane, end) in lanes {
                 self.tails.entry(lane).and_modify(|from| *from = end.max(*from));
             }
@@ -159,7 +160,7 @@ impl Inquest {
     pub fn truncated(&mut self, cx: &mut Context, lane: LaneId, ranges: &Ranges) {
         for range in ranges.iter() {
             tracing::info!(%lane, ?range, "discarded writes that were never acknowledged");
-            cx.disk.forget(lane, range);
+            cx.note_discarded(lane, range);
         }
         self.tails.remove(&lane);
         cx.wake_now();
@@ -174,10 +175,10 @@ impl Inquest {
             self.tails.iter().for_each(|(&lane, &from)| cx.submit(Job::Truncate { lane, from }));
         } else if self.asking.due(now, ASK_EVERY) {
             let lanes = self.tails.keys().copied().collect();
-            let ask = Tails::AskCopied { asker: cx.incarnation, topology: cx.topology_stamp, lanes };
+            let ask = Tails::AskCopied { asker: cx.incarnation(), topology: cx.topology_stamp(), lanes };
             self.unheard.iter().for_each(|&node| cx.send(node, Message::Tails(ask.clone())));
         }
-        cx.wake = now + ASK_EVERY;
+        cx.sleep_until(now + ASK_EVERY);
         false
     }
 }

@@ -75,7 +75,7 @@ fn lock_of((session, container): &Holder, key: LockKey) -> (LockId, SessionId) {
 
 /// The next holder's writes may have to sort after `time`, so a wild one must not count.
 fn tame(cx: &Context, voter: &Voter, time: Time) -> Time {
-    time.min(voter.clock(cx).max(cx.cuts.known.time).saturating_add(60 * SECOND))
+    time.min(voter.clock(cx).max(cx.cuts().known.time).saturating_add(60 * SECOND))
 }
 
 fn rule(cx: &mut Context, caller: Caller, ruling: Ruling) {
@@ -89,11 +89,11 @@ impl Locks {
     }
 
     fn panels(&mut self, cx: &mut Context) -> Arc<Panels> {
-        if let Some((_, panels)) = self.panels.as_ref().filter(|(stamp, _)| *stamp == cx.topology_stamp) {
+        if let Some((_, panels)) = self.panels.as_ref().filter(|(stamp, _)| *stamp == cx.topology_stamp()) {
             return panels.clone();
         }
         let panels = Arc::new(Panels::new(cx));
-        if let Some((_, old)) = self.panels.replace((cx.topology_stamp, panels.clone()))
+        if let Some((_, old)) = self.panels.replace((cx.topology_stamp(), panels.clone()))
             && old.checksum != panels.checksum
         {
             self.voter.leave(cx, old);
@@ -105,7 +105,7 @@ impl Locks {
     /// Whether the node has what the others have granted, so that one of them may stop.
     pub fn has_votes(&self, cx: &Context) -> bool {
         self.voter.has_recovered()
-            && self.panels.as_ref().is_some_and(|(stamp, _)| *stamp == cx.topology_stamp)
+            && self.panels.as_ref().is_some_and(|(stamp, _)| *stamp == cx.topology_stamp())
     }
 
     pub fn has_passages(&self) -> bool {
@@ -131,7 +131,7 @@ impl Locks {
             LockCall::Pause(attempts) => {
                 let longest =
                     Duration::from_micros((250 << attempts.min(6)) + 500 * u64::from(attempts.min(2000)));
-                let until = cx.now + longest.mul_f64((cx.random() % 1024) as f64 / 1024.0);
+                let until = cx.now() + longest.mul_f64((cx.random() % 1024) as f64 / 1024.0);
                 self.calls.insert(caller, Stage::Pausing(until));
                 return cx.wake_at(until);
             }
@@ -209,7 +209,7 @@ impl Locks {
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: LockMessage) {
         let panels = self.panels(cx);
         match message {
-            _ if from.site != cx.me.site => {}
+            _ if from.site != cx.me().site => {}
             LockMessage::Asks(asks) => self.voter.asked(cx, &panels, from, asks),
             LockMessage::Votes { helped, floor, votes } => {
                 self.polls.voted(cx, &panels, (from, helped, floor), votes)
@@ -267,7 +267,7 @@ impl Locks {
             for grant in grants {
                 let passage = fence.passage.filter(|_| is_on_file(&grant));
                 let passage =
-                    passage.map(|number| Passage { home: cx.me, process: cx.incarnation, number, last });
+                    passage.map(|number| Passage { home: cx.me(), process: cx.incarnation(), number, last });
                 let question = Question::Check { granted: grant.version, time, passage };
                 self.polls.begin(
                     cx,
@@ -306,7 +306,7 @@ impl Locks {
                 let proof = (legacy.proof != Proof::None)
                     .then(|| Box::new(Roundup::proving(cx, Some(container), legacy.proof)));
                 self.calls
-                    .insert(caller, Stage::Granted { basis, ticket, legacy, floors, since: cx.now, proof });
+                    .insert(caller, Stage::Granted { basis, ticket, legacy, floors, since: cx.now(), proof });
             }
             (Decision::Yes(..), None) => rule(cx, caller, Ruling::Yes { enough: Vec::new() }),
             (Decision::No(ruling), _) => rule(cx, caller, ruling),
@@ -315,7 +315,7 @@ impl Locks {
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
-        if self.panels.is_some() || cx.doubt.is_none() {
+        if self.panels.is_some() || cx.doubt().is_none() {
             let panels = self.panels(cx);
             self.voter.tick(cx, &panels, voter);
             self.polls.tick(cx, &panels);
@@ -328,16 +328,16 @@ fn finish(cx: &mut Context, voter: &mut Voter, caller: Caller, stage: &mut Stage
     if let Stage::Granted { proof, floors, .. } = stage
         && proof.take_if(|proof| proof.advance(cx, voter)).is_some()
     {
-        floors.extend(cx.cuts.published.as_ref().map(|&(name, _)| name));
+        floors.extend(cx.cuts().published.as_ref().map(|&(name, _)| name));
     }
     let result = match stage {
         Stage::Polling(_) => return false,
-        Stage::Pausing(until) if cx.now < *until => {
+        Stage::Pausing(until) if cx.now() < *until => {
             cx.wake_at(*until);
             return false;
         }
         Stage::Pausing(_) => Ok(Value::Nothing.into()),
-        Stage::Granted { proof: Some(_), since, .. } if cx.now < *since + GIVE_UP_AFTER => return false,
+        Stage::Granted { proof: Some(_), since, .. } if cx.now() < *since + GIVE_UP_AFTER => return false,
         Stage::Granted { proof: Some(_), .. } if voter.is_stale(cx) => Err(voter.holdup(cx)),
         Stage::Granted { proof: Some(proof), .. } => match proof.holdup(cx) {
             Some(error) => Err(error),
@@ -349,9 +349,9 @@ fn finish(cx: &mut Context, voter: &mut Voter, caller: Caller, stage: &mut Stage
                     && floors.iter().all(|&floor| cut.covers_name(floor))
                     && legacy.wrote.iter().all(|&position| cut.contains(position))
             };
-            let response = cx.cuts.published.as_ref().filter(suits).and_then(|&(name, _)| {
+            let response = cx.cuts().published.as_ref().filter(suits).and_then(|&(name, _)| {
                 let enough = if legacy.wrote.is_empty() { floors.clone() } else { vec![name] };
-                cx.cuts.respond(basis, Value::Lock(Ruling::Yes { enough }))
+                cx.cuts().respond(basis, Value::Lock(Ruling::Yes { enough }))
             });
             match response {
                 Some(response) => {

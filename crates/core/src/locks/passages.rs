@@ -55,7 +55,7 @@ impl Passages {
     }
 
     pub fn asked(&mut self, cx: &mut Context, voter: NodeId, process: u64) {
-        if process == cx.incarnation {
+        if process == cx.incarnation() {
             tell(cx, voter, process, self.first_open());
         } else if self.has_rounded_up {
             tell(cx, voter, process, u64::MAX);
@@ -81,7 +81,7 @@ impl Passages {
         while let Some(first) = self.open.first_entry().filter(|first| is_sealed(first.get())) {
             voters.extend(first.remove().voters);
         }
-        voters.into_iter().for_each(|node| tell(cx, node, cx.incarnation, self.first_open()));
+        voters.into_iter().for_each(|node| tell(cx, node, cx.incarnation(), self.first_open()));
         if self.roundup.take_if(|roundup| roundup.advance(cx, voter)).is_some() {
             self.has_rounded_up = true;
             std::mem::take(&mut self.askers).into_iter().for_each(|(node, old)| self.asked(cx, node, old));

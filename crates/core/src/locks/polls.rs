@@ -51,7 +51,7 @@ impl Polls {
         (lock, session): (LockId, SessionId),
         question: Question,
     ) {
-        let poll = Poll { lock, session, question, began: cx.now, asked: cx.now, votes: Vec::new() };
+        let poll = Poll { lock, session, question, began: cx.now(), asked: cx.now(), votes: Vec::new() };
         self.restart(cx, panels, asker, poll);
     }
 
@@ -106,10 +106,10 @@ impl Polls {
     }
 
     fn review(&mut self, cx: &mut Context, panels: &Panels, id: RequestId, asker: Asker, mut poll: Poll) {
-        let decision = match poll.tally(cx.now, panels.of(poll.lock), |node| cx.directory.is_up(node)) {
-            Tally::Open if cx.now > poll.began + GIVE_UP_AFTER => {
+        let decision = match poll.tally(cx.now(), panels.of(poll.lock), |node| cx.directory().is_up(node)) {
+            Tally::Open if cx.now() > poll.began + GIVE_UP_AFTER => {
                 let silent = panels.of(poll.lock).iter().filter(|&&node| !poll.has_voted(node));
-                let names = silent.map(|&node| cx.topology.node_name(node)).collect::<Vec<_>>().join(", ");
+                let names = silent.map(|&node| cx.topology().node_name(node)).collect::<Vec<_>>().join(", ");
                 let reason = format!("no majority of a lock's nodes answers: there is no vote from {names}");
                 Decision::Failed(Error::Unavailable(reason))
             }
@@ -140,12 +140,12 @@ impl Polls {
 
     pub fn tick(&mut self, cx: &mut Context, panels: &Panels) {
         for (id, (asker, mut poll)) in std::mem::take(&mut self.open) {
-            if cx.now > poll.asked + REPEAT_AFTER {
+            if cx.now() > poll.asked + REPEAT_AFTER {
                 ask(cx, &mut self.outgoing, panels, id, &mut poll);
             }
             self.review(cx, panels, id, asker, poll);
         }
-        self.agreed.retain(|_, poll| cx.now < poll.asked + 5 * REPEAT_AFTER);
+        self.agreed.retain(|_, poll| cx.now() < poll.asked + 5 * REPEAT_AFTER);
     }
 }
 
@@ -161,7 +161,7 @@ fn ask(
         let ask = Ask { id, panels: panels.checksum, lock, session, question: question.clone() };
         outgoing.entry(node).or_default().push(ask);
     }
-    poll.asked = cx.now;
+    poll.asked = cx.now();
     cx.wake_now();
 }
 

@@ -129,7 +129,8 @@ impl Recovery {
         clock: Now,
     ) -> bool {
         let is_late = clock > self.began + LEASE;
-        let is_silent = |node: &NodeId| !self.heard.contains_key(node) && cx.topology.member(*node).is_some();
+        let is_silent =
+            |node: &NodeId| !self.heard.contains_key(node) && cx.topology().member(*node).is_some();
         let is_settled = |panel: &Vec<NodeId>| {
             let silent = panel.iter().filter(|node| is_silent(node)).count();
             let (informed, majority) =
@@ -141,10 +142,10 @@ impl Recovery {
         };
         let silent: Vec<_> = cx.members().filter(is_silent).collect();
         // Under earlier panels, which a new node does not know, any other may have had its locks.
-        let has_asked_all = cx.is_caught_up() && !silent.iter().any(|&node| cx.directory.is_up(node));
-        if (is_late || has_asked_all) && relevant(cx.me, panels, former).all(is_settled) {
+        let has_asked_all = cx.is_caught_up() && !silent.iter().any(|&node| cx.directory().is_up(node));
+        if (is_late || has_asked_all) && relevant(cx.me(), panels, former).all(is_settled) {
             return true;
-        } else if self.asking.due(cx.now, cx.pace.heartbeat * 2) {
+        } else if self.asking.due(cx.now(), cx.pace().heartbeat * 2) {
             let ask = LockMessage::Recover { id: self.id, panels: panels.checksum };
             silent.into_iter().for_each(|node| cx.send(node, Message::Locks(ask.clone())));
         }

@@ -65,7 +65,7 @@ impl LockVoter {
             former_size: None,
             last_left: None,
             recovered: Now::ZERO,
-            helped: cx.incarnation,
+            helped: cx.incarnation(),
             helping,
             waiting,
             settled_meanwhile: BTreeMap::new(),
@@ -74,7 +74,7 @@ impl LockVoter {
             floor: None,
             next_floor: None,
             sweeping,
-            ticked: cx.now,
+            ticked: cx.now(),
         }
     }
 
@@ -169,22 +169,23 @@ impl LockVoter {
         {
             // It has heard nothing of those that now fall to others, who may yet ask for them.
             let former = self.former.as_deref();
-            self.table
-                .doubt(|hold| !panels.of(hold.0).contains(&cx.me) || recovery.is_sure(panels, former, hold));
+            self.table.doubt(|hold| {
+                !panels.of(hold.0).contains(&cx.me()) || recovery.is_sure(panels, former, hold)
+            });
             self.recovered = self.table.clock;
             self.table.needed_roundup = self.table.next_roundup;
             (self.table.has_lapse, self.proof) =
-                (!recovery.is_whole(cx.me, panels, self.former.as_deref()), None);
+                (!recovery.is_whole(cx.me(), panels, self.former.as_deref()), None);
             self.prove(cx);
             (self.phase, self.former) = (Phase::Voting(self.table.next_roundup), None);
         }
         if self.proof.take_if(|proof| proof.advance(cx, voter)).is_some() {
             self.table.proven(self.table.next_proof - 1);
-            (self.floor, self.next_floor) = (cx.cuts.published.clone(), None);
+            (self.floor, self.next_floor) = (cx.cuts().published.clone(), None);
         }
         if self.roundup.take_if(|roundup| roundup.advance(cx, voter)).is_some() {
             self.table.last_roundup = self.table.next_roundup - 1;
-            (self.floor, self.next_floor) = (cx.cuts.published.clone(), None);
+            (self.floor, self.next_floor) = (cx.cuts().published.clone(), None);
             for (from, asks) in std::mem::take(&mut self.waiting) {
                 self.asked(cx, panels, from, asks);
             }
@@ -207,21 +208,21 @@ impl LockVoter {
     }
 
     pub fn tick(&mut self, cx: &mut Context, panels: &Panels, voter: &Voter) {
-        self.table.clock += (cx.now - std::mem::replace(&mut self.ticked, cx.now)).min(ms(250));
-        if matches!(self.phase, Phase::Unasked) && cx.doubt.is_none() && cx.is_caught_up() {
+        self.table.clock += (cx.now() - std::mem::replace(&mut self.ticked, cx.now())).min(ms(250));
+        if matches!(self.phase, Phase::Unasked) && cx.doubt().is_none() && cx.is_caught_up() {
             // The next node may stop before any holder asks.
             self.recover(cx);
         }
-        if self.is_voting() && self.sweeping.due(cx.now, ms(1000)) {
-            let next = std::mem::replace(&mut self.next_floor, cx.cuts.published.clone());
+        if self.is_voting() && self.sweeping.due(cx.now(), ms(1000)) {
+            let next = std::mem::replace(&mut self.next_floor, cx.cuts().published.clone());
             self.floor = next.or(self.floor.take());
             // Others may yet ask which holds have ended under the former panels.
-            let is_ours = |lock| self.former_size.is_some() || panels.of(lock).contains(&cx.me);
+            let is_ours = |lock| self.former_size.is_some() || panels.of(lock).contains(&cx.me());
             let knows_all = voter.is_quorate(cx) && voter.has_recalled_all();
-            let published = cx.cuts.published.as_ref().filter(|_| knows_all);
+            let published = cx.cuts().published.as_ref().filter(|_| knows_all);
             let is_gone = |at: Position| published.is_some_and(|(_, cut)| cx.is_gone(cut, (at.lane, at.end)));
             self.floor.iter().for_each(|(_, cut)| self.table.sweep(cut, is_ours, is_gone));
-            self.table.settle(|passage| cx.topology.member(passage.home).is_none());
+            self.table.settle(|passage| cx.topology().member(passage.home).is_none());
             for (home, process) in self.table.awaited() {
                 cx.send(home, Message::Locks(LockMessage::Settle { process }));
             }
@@ -233,14 +234,14 @@ impl LockVoter {
     /// It stops speaking for the holds that have gone to other panels, since it would not hear of their end.
     fn end_transition(&mut self, cx: &Context, panels: &Panels) {
         let needs_no_help = |node| {
-            let card = cx.directory.listings().get(&node).map(|listing| &listing.card);
-            card.is_some_and(|card| card.has_votes && card.topology == cx.topology_stamp)
-                || (cx.directory.has_card(node) && !cx.directory.is_up(node))
+            let card = cx.directory().listings().get(&node).map(|listing| &listing.card);
+            card.is_some_and(|card| card.has_votes && card.topology == cx.topology_stamp())
+                || (cx.directory().has_card(node) && !cx.directory().is_up(node))
         };
         let is_over =
             |_: &mut _| self.table.clock > self.recovered + HANDED_OVER || cx.members().all(needs_no_help);
         if self.former_size.take_if(is_over).is_some() {
-            self.table.give_away(|lock| !panels.of(lock).contains(&cx.me));
+            self.table.give_away(|lock| !panels.of(lock).contains(&cx.me()));
         }
     }
 }

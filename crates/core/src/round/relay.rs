@@ -21,7 +21,7 @@ pub fn spread(cx: &mut Context, members: &[(NodeId, bool)], message: &ToVoter) {
     // Groups interleave, so that their heads have high numbers and are spared the shards' load.
     for group in (0..groups).map(|first| members[first..].iter().step_by(groups)) {
         let (mut prompt, mut direct): (Vec<_>, Vec<_>) =
-            group.partition(|&&(node, prompt)| prompt && node != cx.me);
+            group.partition(|&&(node, prompt)| prompt && node != cx.me());
         if prompt.len() < 2 {
             direct.append(&mut prompt);
         }
@@ -57,12 +57,12 @@ impl Relay {
     pub fn gather(&mut self, cx: &mut Context, cutter: NodeId, from: NodeId, message: ToCutter) {
         let gathering = self.by_cutter.entry(cutter).or_default();
         if gathering.answers.is_empty() {
-            gathering.deadline = cx.now + cx.pace.round / 8;
+            gathering.deadline = cx.now() + cx.pace().round / 8;
         }
         gathering.answers.push((from, message));
         gathering.awaited = gathering.awaited.saturating_sub(1);
         if gathering.awaited == 0 && gathering.answers.len() > 1 {
-            gathering.deadline = cx.now;
+            gathering.deadline = cx.now();
         }
         cx.wake_at(gathering.deadline);
     }
@@ -71,7 +71,7 @@ impl Relay {
         for (&cutter, gathering) in
             self.by_cutter.iter_mut().filter(|(_, gathering)| !gathering.answers.is_empty())
         {
-            if cx.now >= gathering.deadline {
+            if cx.now() >= gathering.deadline {
                 cx.send(cutter, Message::Gathered(std::mem::take(&mut gathering.answers)));
             } else {
                 cx.wake_at(gathering.deadline);
@@ -82,7 +82,7 @@ impl Relay {
 
 /// Sends a message on for a node of this site whose own way to `to` may be broken.
 pub fn pass_on(cx: &mut Context, from: NodeId, to: NodeId, message: Message) {
-    if from.site == cx.me.site {
+    if from.site == cx.me().site {
         cx.send(to, message);
     }
 }

@@ -31,9 +31,9 @@ pub struct Topologies {
 /// A node that has not caught up has only its file. That may come from a stale deployment directory, and give it the
 /// number of another, or have changes that nobody has confirmed.
 fn check(cx: &Context, from: NodeId, tidings: &Tidings, is_introduction: bool) -> Result<(), String> {
-    let (old, new) = (&cx.topology, &tidings.topology);
+    let (old, new) = (cx.topology(), &tidings.topology);
     if let Some(setter) =
-        tidings.setter.as_ref().filter(|it| from.site != cx.me.site && it.is_revoked(&cx.policy))
+        tidings.setter.as_ref().filter(|it| from.site != cx.me().site && it.is_revoked(cx.policy()))
     {
         return Err(format!("{} set it, with credentials that are revoked", setter.name));
     }
@@ -57,25 +57,25 @@ fn check(cx: &Context, from: NodeId, tidings: &Tidings, is_introduction: bool) -
 
 /// An operator has sent this node a topology. A new node that runs it may be the only one that they reach.
 pub fn confirmed(cx: &mut Context, topology: &Topology) {
-    if !cx.is_caught_up() && *topology == *cx.topology {
-        cx.heard_as_newcomer = None;
-        let others: Vec<_> = cx.members().filter(|&node| node != cx.me).collect();
+    if !cx.is_caught_up() && *topology == **cx.topology() {
+        cx.cluster_mut().heard_as_newcomer = None;
+        let others: Vec<_> = cx.members().filter(|&node| node != cx.me()).collect();
         others.into_iter().for_each(|node| cx.send_topology(node));
     }
 }
 
 /// Something has come from the node.
 pub fn heard(cx: &mut Context, from: NodeId) {
-    cx.heard_as_newcomer.iter_mut().for_each(|heard| _ = heard.insert(from));
+    cx.cluster_mut().heard_as_newcomer.iter_mut().for_each(|heard| _ = heard.insert(from));
 }
 
 pub fn saved(cx: &mut Context, topology: &Topology) {
-    cx.saved_topology = cx.saved_topology.max(stamp(topology));
+    cx.cluster_mut().saved_topology = cx.saved_topology().max(stamp(topology));
 }
 
 impl Topologies {
     pub fn new(cx: &mut Context, has_data: bool) -> Self {
-        cx.heard_as_newcomer = (!has_data).then(|| [cx.me].into());
+        cx.cluster_mut().heard_as_newcomer = (!has_data).then(|| [cx.me()].into());
         Self::default()
     }
 
@@ -83,13 +83,13 @@ impl Topologies {
     pub fn screen(&mut self, cx: &mut Context, from: NodeId, message: Message) -> Option<Message> {
         match message {
             // A node that is not listed yet may introduce itself. One that has been removed has no say.
-            Message::Topology(tidings) if !cx.topology.is_removed(from) => {
+            Message::Topology(tidings) if !cx.topology().is_removed(from) => {
                 self.offered(cx, from, tidings, false)
             }
-            Message::Introduction(tidings) if !cx.topology.is_removed(from) => {
+            Message::Introduction(tidings) if !cx.topology().is_removed(from) => {
                 self.offered(cx, from, tidings, true)
             }
-            _ if cx.topology.member(from).is_none() => self.heard_a_stranger(cx, from),
+            _ if cx.topology().member(from).is_none() => self.heard_a_stranger(cx, from),
             _ => return Some(message),
         }
         None
@@ -97,10 +97,10 @@ impl Topologies {
 
     fn offered(&mut self, cx: &mut Context, from: NodeId, tidings: Box<Tidings>, is_introduction: bool) {
         let theirs = stamp(&tidings.topology);
-        if theirs <= cx.topology_stamp {
+        if theirs <= cx.topology_stamp() {
             return cx.share_topology(from, theirs);
         } else if let Err(reason) = check(cx, from, &tidings, is_introduction) {
-            if self.warning.due(cx.now, WARN_EVERY) {
+            if self.warning.due(cx.now(), WARN_EVERY) {
                 tracing::warn!(%from, version = theirs.0, "refused a topology: {reason}");
             }
             return;
@@ -108,15 +108,15 @@ impl Topologies {
         let Tidings { topology, setter, .. } = *tidings;
         if let Some(setter) = setter {
             let policy = Policy { setters: Setters::one(theirs, setter), ..Policy::default() };
-            cx.send(cx.me, Message::Access(Box::new(Notice::Policy(policy.into()))));
+            cx.send(cx.me(), Message::Access(Box::new(Notice::Policy(policy.into()))));
         }
-        if from.site != cx.me.site && topology.site(cx.me.site).is_some_and(|site| site.retired) {
-            cx.is_parting = true;
-            self.last.get_or_insert((topology, cx.now + FAREWELL));
-        } else if topology.member(cx.me).is_none() && !cx.is_caught_up() {
+        if from.site != cx.me().site && topology.site(cx.me().site).is_some_and(|site| site.retired) {
+            cx.cluster_mut().is_parting = true;
+            self.last.get_or_insert((topology, cx.now() + FAREWELL));
+        } else if topology.member(cx.me()).is_none() && !cx.is_caught_up() {
             // Stopping within a moment of its start would look like a failure to start. It has nothing to tell.
-            (cx.is_parting, self.is_mute) = (true, self.last.is_none() || self.is_mute);
-            self.last.get_or_insert((topology, cx.now + FAREWELL));
+            (cx.cluster_mut().is_parting, self.is_mute) = (true, self.last.is_none() || self.is_mute);
+            self.last.get_or_insert((topology, cx.now() + FAREWELL));
         } else if self.last.is_none() {
             tracing::info!(version = topology.version, "learned a newer topology");
             cx.set_topology(topology);
@@ -125,20 +125,20 @@ impl Topologies {
 
     /// Something has come from a node that this one does not list.
     fn heard_a_stranger(&mut self, cx: &mut Context, from: NodeId) {
-        if self.introducing.due(cx.now, INTRODUCE_EVERY) {
+        if self.introducing.due(cx.now(), INTRODUCE_EVERY) {
             cx.send_topology(from);
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context, is_quorate: bool, is_cutter: bool) {
         if cx.is_caught_up() {
-            cx.heard_as_newcomer = None;
+            cx.cluster_mut().heard_as_newcomer = None;
         }
-        if let Some((last, _)) = self.last.take_if(|&mut (_, at)| at <= cx.now) {
+        if let Some((last, _)) = self.last.take_if(|&mut (_, at)| at <= cx.now()) {
             cx.set_topology(last);
         } else if let Some((last, _)) = &self.last {
-            if !self.is_mute && self.parting.due(cx.now, INTRODUCE_EVERY) {
-                let others: Vec<_> = cx.members().filter(|&node| node != cx.me).collect();
+            if !self.is_mute && self.parting.due(cx.now(), INTRODUCE_EVERY) {
+                let others: Vec<_> = cx.members().filter(|&node| node != cx.me()).collect();
                 let tidings = Box::new(Tidings { topology: last.clone(), ..Tidings::default() });
                 others.into_iter().for_each(|node| cx.send(node, Message::Topology(tidings.clone())));
             }
@@ -146,9 +146,9 @@ impl Topologies {
             // The others may not know that this node has been added, or it that it has been removed. And one that
             // seems down may know none of the nodes that poll it.
             let wanted: Vec<_> =
-                cx.members().filter(|&node| !is_quorate || !cx.directory.is_up(node)).collect();
+                cx.members().filter(|&node| !is_quorate || !cx.directory().is_up(node)).collect();
             if !wanted.is_empty()
-                && self.introducing.due(cx.now, INTRODUCE_EVERY)
+                && self.introducing.due(cx.now(), INTRODUCE_EVERY)
                 && let Some(node) = cx.pick(&wanted)
             {
                 cx.send_topology(node);

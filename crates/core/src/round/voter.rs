@@ -102,11 +102,11 @@ pub struct Voter {
 
 impl Voter {
     pub fn new(cx: &mut Context, had_data: bool) -> Self {
-        let had_data = had_data && !cx.cuts.known.terms.contains_key(&STILL_FILLING);
-        Arc::make_mut(&mut cx.cuts.known).terms.remove(&STILL_FILLING);
+        let had_data = had_data && !cx.cuts().known.terms.contains_key(&STILL_FILLING);
+        Arc::make_mut(&mut cx.cuts_mut().known).terms.remove(&STILL_FILLING);
         let first_ticket = cx.random() >> 1;
         Self {
-            witness: Witness { incarnation: cx.incarnation, admissions: 0 },
+            witness: Witness { incarnation: cx.incarnation(), admissions: 0 },
             admitting: BTreeMap::new(),
             had_data,
             newest: cx.members().max(),
@@ -121,7 +121,7 @@ impl Voter {
             is_vouched: false,
             saving: VecDeque::new(),
             clock: None,
-            current_at: cx.now,
+            current_at: cx.now(),
             informed_at: None,
             site_topology: (0, 0),
             hollow_in: None,
@@ -142,7 +142,7 @@ impl Voter {
 
     /// Passes an errand on to the cutter, unless another node has done so.
     pub fn forward(&self, cx: &mut Context, from: NodeId, forwarded: bool, errand: Errand) {
-        if let Some(cutter) = self.cutter().filter(|&cutter| cutter != cx.me && !forwarded) {
+        if let Some(cutter) = self.cutter().filter(|&cutter| cutter != cx.me() && !forwarded) {
             cx.send(cutter, Message::Errand { from, forwarded: true, errand });
         }
     }
@@ -154,7 +154,7 @@ impl Voter {
     pub fn is_quorate(&self, cx: &Context) -> bool {
         self.followed
             .as_ref()
-            .is_some_and(|followed| followed.quorate && cx.now < followed.heard + cx.pace.suspicion)
+            .is_some_and(|followed| followed.quorate && cx.now() < followed.heard + cx.pace().suspicion)
     }
 
     /// Whether the site gives no views because it cannot know what it has published.
@@ -169,7 +169,7 @@ impl Voter {
 
     /// Whether other nodes of the site may well have newer cuts, or get rounds that this one cannot.
     pub fn is_stale(&self, cx: &Context) -> bool {
-        cx.now > self.current_at + cx.pace.suspicion * 3
+        cx.now() > self.current_at + cx.pace().suspicion * 3
     }
 
     /// Why a call that needs a round fails at a node that is stale.
@@ -183,7 +183,7 @@ impl Voter {
 
     /// Whether it has all that was published `within` this time.
     pub fn is_in_touch(&self, cx: &Context, within: Duration) -> bool {
-        self.informed_at.is_some_and(|at| cx.now < at + within)
+        self.informed_at.is_some_and(|at| cx.now() < at + within)
     }
 
     /// Whether it has all that was published by `time`.
@@ -193,7 +193,7 @@ impl Voter {
 
     /// Until when its published cut is recent enough for a read, without further word from a majority.
     pub fn recent_until(&self, cx: &Context) -> Now {
-        self.informed_at.map_or(Now::ZERO, |at| at + cx.pace.suspicion * 2)
+        self.informed_at.map_or(Now::ZERO, |at| at + cx.pace().suspicion * 2)
     }
 
     /// Whether the site may lack bytes that the records of this node's cuts name.
@@ -209,7 +209,7 @@ impl Voter {
     }
 
     pub fn clock(&self, cx: &Context) -> Time {
-        self.clock.map_or(cx.wall, |(time, at)| later(time, cx.now - at))
+        self.clock.map_or(cx.wall(), |(time, at)| later(time, cx.now() - at))
     }
 
     /// Asks for a round that begins after this moment.
@@ -245,7 +245,7 @@ impl Voter {
             && (self.drawn > self.sent || (news && self.may_nudge))
         {
             self.may_nudge = false;
-            cx.send(cutter, Message::ToCutter(ToCutter::Nudge(self.want(cx.now))));
+            cx.send(cutter, Message::ToCutter(ToCutter::Nudge(self.want(cx.now()))));
         }
     }
 
@@ -257,12 +257,14 @@ impl Voter {
             self.witness.admissions += 1;
         }
         cx.share_topology(route.cutter, poll.topology);
-        cx.floor.cutters.extend(poll.quorate.then_some((route.cutter, cx.now)));
+        if poll.quorate {
+            cx.note_quorate_cutter(route.cutter);
+        }
         if let Some(name) = poll.published {
             self.publish(cx, route, name, None);
         }
         let switches = |old: &Followed| {
-            let gone = old.cutter == route.cutter || cx.now > old.heard + cx.pace.suspicion / 2;
+            let gone = old.cutter == route.cutter || cx.now() > old.heard + cx.pace().suspicion / 2;
             let outranks =
                 (poll.quorate, poll.precedence, route.cutter) > (old.quorate, old.precedence, old.cutter);
             old.term != poll.round.term && (gone || outranks)
@@ -277,7 +279,7 @@ impl Voter {
                 precedence: poll.precedence,
                 waiting: false,
                 recalled_all: false,
-                heard: cx.now,
+                heard: cx.now(),
                 card_sent: None,
                 echoes: Echoes::default(),
             });
@@ -286,25 +288,27 @@ impl Voter {
         else {
             return;
         };
-        (followed.quorate, followed.waiting, followed.heard) = (poll.quorate, poll.waiting, cx.now);
+        (followed.quorate, followed.waiting, followed.heard) = (poll.quorate, poll.waiting, cx.now());
         (self.may_nudge, self.site_topology) = (!poll.busy, poll.topology);
-        self.clock = poll.clock.map(|time| (time, cx.now)).or(self.clock);
+        self.clock = poll.clock.map(|time| (time, cx.now())).or(self.clock);
         let current = poll.quorate
             && !poll.waiting
-            && !poll.unheard.contains(&cx.me)
-            && poll.published.is_some_and(|name| cx.is_caught_up() && cx.cuts.publish(name));
-        let confirmed = followed.echoes.answer(cx.now, poll).filter(|_| !poll.echo.behind.contains(&cx.me));
+            && !poll.unheard.contains(&cx.me())
+            && poll.published.is_some_and(|name| cx.is_caught_up() && cx.cuts_mut().publish(name));
+        let confirmed =
+            followed.echoes.answer(cx.now(), poll).filter(|_| !poll.echo.behind.contains(&cx.me()));
         if current {
-            (self.current_at, self.informed_at) = (cx.now, self.informed_at.max(confirmed));
+            (self.current_at, self.informed_at) = (cx.now(), self.informed_at.max(confirmed));
         }
         followed.recalled_all = current && poll.recalled_all;
         if poll.quorate {
             cx.set_rations(&poll.rations);
         }
         self.hear_of_copies(poll.round, poll.hollow);
-        cx.pressure.hear(cx.now, poll.index_wait);
-        cx.directory.set_contacts(&poll.contacts);
-        cx.lookout.polled(cx.now, poll.outlook.clone());
+        cx.hear_of_index_wait(poll.index_wait);
+        cx.cluster_mut().directory.set_contacts(&poll.contacts);
+        let now = cx.now();
+        cx.lookout_mut().polled(now, poll.outlook.clone());
         if !self.learn(cx, poll.round.term, &poll.news) {
             let step = self.followed.as_ref().map_or(0, |followed| followed.step);
             route.direct().send(cx, ToCutter::LacksDirectory { term: poll.round.term, step });
@@ -318,7 +322,8 @@ impl Voter {
         };
         if (news.since..news.upto).contains(&followed.step) {
             followed.step = news.upto;
-            cx.directory.update(&cx.topology, news.listings.iter().cloned());
+            let cluster = cx.cluster_mut();
+            cluster.directory.update(&cluster.topology, news.listings.iter().cloned());
             cx.wake_now();
         }
         followed.step >= news.upto
@@ -327,15 +332,15 @@ impl Voter {
     pub fn report(&mut self, cx: &mut Context, route: Route, poll: &Poll, progress: Progress) {
         let round = poll.round;
         let Progress { offers, indexed, card, tails, checked } = progress;
-        let listed = cx.directory.listings().get(&cx.me).is_some_and(|listing| *listing.card == card);
+        let listed = cx.directory().listings().get(&cx.me()).is_some_and(|listing| *listing.card == card);
         let card = match self.followed.as_mut().filter(|followed| followed.term == round.term) {
             Some(followed) if listed && followed.card_sent.as_deref() == Some(&card) => None,
             Some(followed) => Some(followed.card_sent.insert(Arc::new(card)).clone()),
             None => Some(Arc::new(card)),
         };
-        let cutter_has_it = cx.cuts.known_name.is_some_and(|name| name.term == round.term);
+        let cutter_has_it = cx.cuts().known_name.is_some_and(|name| name.term == round.term);
         let added = cx.members().filter(|&node| Some(node) > self.newest);
-        let has_data = |node: &NodeId| cx.directory.listings().get(node).is_some_and(|it| it.card.has_data);
+        let has_data = |node: &NodeId| cx.directory().listings().get(node).is_some_and(|it| it.card.has_data);
         self.seasoned.extend(added.clone().filter(has_data));
         let report = Report {
             polled: poll.echo.sent,
@@ -343,29 +348,32 @@ impl Voter {
             witness: self.witness,
             counts: self.counts(),
             has_data: self.has_data(),
-            strangers: added.clone().filter(|&node| !cx.directory.has_card(node)).collect(),
+            strangers: added.clone().filter(|&node| !cx.directory().has_card(node)).collect(),
             novices: added.filter(|node| !self.seasoned.contains(node)).collect(),
             is_vouched: self.is_vouched,
-            policy: poll.policy.is_some_and(|digest| digest != cx.policy_digest).then(|| cx.policy.clone()),
-            want: self.want(cx.now),
-            wants_outlook: cx.lookout.is_wanted(cx.now),
-            known: (!cutter_has_it).then(|| cx.cuts.known.clone()),
-            elsewhere: (!cutter_has_it).then(|| cx.cuts.elsewhere.clone()),
+            policy: poll
+                .policy
+                .is_some_and(|digest| digest != cx.policy_digest())
+                .then(|| cx.policy().clone()),
+            want: self.want(cx.now()),
+            wants_outlook: cx.lookout().is_wanted(cx.now()),
+            known: (!cutter_has_it).then(|| cx.cuts().known.clone()),
+            elsewhere: (!cutter_has_it).then(|| cx.cuts().elsewhere.clone()),
             pledged: (!cutter_has_it)
-                .then(|| (cx.floor.pledge.bar.clone(), cx.floor.pledge.retained.floor.clone())),
+                .then(|| (cx.floor().pledge.bar.clone(), cx.floor().pledge.retained.floor.clone())),
             offers,
             indexed,
-            index_wait: cx.pressure.own,
+            index_wait: cx.pressure().own,
             card,
             tails,
             checked,
-            space: cx.disk.space(),
-            demands: cx.wan.demands(cx.now),
-            busy: cx.cpu.machine.map(|share| (100.0 * share) as u8),
-            delay: cx.disk.delays.typical(),
-            is_swamped: cx.disk.delays.is_swamped(),
-            clock: cx.wall,
-            topology: cx.topology_stamp,
+            space: cx.disk().space(),
+            demands: cx.demands(),
+            busy: cx.cpu().machine.map(|share| (100.0 * share) as u8),
+            delay: cx.disk().delays.typical(),
+            is_swamped: cx.disk().delays.is_swamped(),
+            clock: cx.wall(),
+            topology: cx.topology_stamp(),
         };
         route.send(cx, ToCutter::Report(Box::new(report)));
     }
@@ -383,7 +391,7 @@ impl Voter {
         if base == Some(name) && self.saving.iter().any(|&(.., saving)| saving == name) {
             return;
         }
-        let cut = match base.map(|base| cx.cuts.get(base)) {
+        let cut = match base.map(|base| cx.cuts().get(base)) {
             None => change,
             Some(None) => return route.direct().send(cx, ToCutter::LacksCut),
             Some(Some(base)) => {
@@ -393,10 +401,11 @@ impl Voter {
             }
         };
         if let Some(elsewhere) = elsewhere {
-            Arc::make_mut(&mut cx.cuts.elsewhere).join(&elsewhere);
-            cx.submit(Job::SaveElsewhere(cx.cuts.elsewhere.clone()));
+            Arc::make_mut(&mut cx.cuts_mut().elsewhere).join(&elsewhere);
+            cx.submit(Job::SaveElsewhere(cx.cuts().elsewhere.clone()));
         }
-        cx.cuts.insert(name, cut, 2 * cx.topology.sites.iter().map(|site| site.nodes.len()).sum::<usize>());
+        let live = 2 * cx.topology().sites.iter().map(|site| site.nodes.len()).sum::<usize>();
+        cx.cuts_mut().insert(name, cut, live);
         let id = self.save_cut(cx);
         self.saving.push_back((id, route, name));
         // While the disk is stuck, only the newest proposals can still matter.
@@ -405,7 +414,7 @@ impl Voter {
     }
 
     fn save_cut(&self, cx: &mut Context) -> JobId {
-        let (id, mut cut) = (cx.next_id(), cx.cuts.known.clone());
+        let (id, mut cut) = (cx.next_id(), cx.cuts().known.clone());
         if !self.has_data() {
             Arc::make_mut(&mut cut).terms.insert(STILL_FILLING, 0);
         }
@@ -422,7 +431,7 @@ impl Voter {
     pub fn publish(&mut self, cx: &mut Context, route: Route, name: CutName, ticket: Option<Ticket>) {
         let ticket = ticket.filter(|ticket| (self.first_ticket..=self.drawn).contains(ticket));
         // An earlier round may have counted on what this node's last process had stored.
-        if (self.counts() || ticket.is_some()) && cx.cuts.publish(name) {
+        if (self.counts() || ticket.is_some()) && cx.cuts_mut().publish(name) {
             let had_data = self.has_data();
             self.served = self.served.max(ticket);
             if !had_data {
@@ -432,7 +441,7 @@ impl Voter {
                 self.informed_at = self.informed_at.max(Some(at));
             }
             cx.wake_now();
-        } else if cx.cuts.get(name).is_none() {
+        } else if cx.cuts().get(name).is_none() {
             route.direct().send(cx, ToCutter::LacksCut);
         }
         assert_eq!(self.counts(), cx.is_caught_up(), "a node votes and answers from the same moment");
@@ -441,7 +450,8 @@ impl Voter {
 
 /// Drops the disk's cut if a proposal shows that the site has gone on without it. Whether it did.
 pub fn drops_stored_cut(cx: &mut Context, base: Option<CutName>, change: &Cut) -> bool {
-    let drops = base.is_none() && cx.cuts.drop_if_forsaken(change, &cx.floor.pledge.bar);
+    let bar = cx.floor().pledge.bar.clone();
+    let drops = base.is_none() && cx.cuts_mut().drop_if_forsaken(change, &bar);
     if drops {
         tracing::info!("the site has gone on without this disk's cut, so its writes count as new");
     }

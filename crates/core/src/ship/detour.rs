@@ -31,17 +31,17 @@ impl Detour {
 
     /// The neighbour to ask, when that is due. The lane comes from `source` at present.
     pub fn due(&mut self, cx: &Context, source: Option<NodeId>) -> Option<NodeId> {
-        if !self.asking.due(cx.now, ASK_EVERY) {
+        if !self.asking.due(cx.now(), ASK_EVERY) {
             return None;
         }
-        let may_help = |&node: &NodeId| node != cx.me && node != self.holder && cx.directory.is_up(node);
+        let may_help = |&node: &NodeId| node != cx.me() && node != self.holder && cx.directory().is_up(node);
         let neighbours: Vec<_> =
-            cx.ring(cx.me.number.into()).map(|(node, _)| node).filter(may_help).collect();
+            cx.ring(cx.me().number.into()).map(|(node, _)| node).filter(may_help).collect();
         let chosen = |turn: usize| neighbours.get(turn.checked_rem(neighbours.len())?).copied();
         if chosen(self.turn) == source {
-            self.since = cx.now;
-        } else if cx.now >= self.since + NEXT_AFTER {
-            (self.turn, self.since) = (self.turn + 1, cx.now);
+            self.since = cx.now();
+        } else if cx.now() >= self.since + NEXT_AFTER {
+            (self.turn, self.since) = (self.turn + 1, cx.now());
         }
         chosen(self.turn)
     }

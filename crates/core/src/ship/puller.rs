@@ -134,7 +134,8 @@ impl Puller {
 
     /// A neighbour to ask for help now, because a holder of the byte at `next` cannot be reached from here.
     pub fn neighbour_to_ask(&mut self, cx: &Context, next: Offset) -> Option<NodeId> {
-        let is_needed = |holder| cx.directory.is_up(holder) && cx.sources(self.lane, next).contains(&holder);
+        let is_needed =
+            |holder| cx.directory().is_up(holder) && cx.sources(self.lane, next).contains(&holder);
         let neighbour = self.detour.as_mut()?.due(cx, self.source.as_ref().map(|source| source.node))?;
         self.detour.take_if(|detour| !is_needed(detour.holder));
         self.detour.as_ref().map(|_| neighbour)
@@ -148,7 +149,7 @@ impl Puller {
 
     fn start(&mut self, cx: &mut Context, node: NodeId) {
         self.stop(cx);
-        let (stream, was_up) = (cx.next_id(), cx.directory.is_up(node));
+        let (stream, was_up) = (cx.next_id(), cx.directory().is_up(node));
         let (credit, unconfirmed, early, renewed, vouched, probing) = Default::default();
         self.source = Some(Source {
             node,
@@ -232,7 +233,7 @@ impl Puller {
             None if live && self.probe.is_some() && from == self.lane.author() && !self.is_direct() => {
                 self.start(cx, from)
             }
-            None => self.source.iter_mut().filter(|it| it.node == from).for_each(|it| it.vouched = cx.now),
+            None => self.source.iter_mut().filter(|it| it.node == from).for_each(|it| it.vouched = cx.now()),
         }
     }
 
@@ -240,34 +241,34 @@ impl Puller {
     fn check_source(&mut self, cx: &mut Context, next: Offset) {
         let Some(source) = &mut self.source else { return };
         let patience =
-            backoff(if source.node.site == cx.me.site { ms(200) } else { ms(1000) }, self.timeouts);
-        let asked = source.asked.unwrap_or(cx.now);
-        let silent = cx.now > asked.max(source.vouched) + patience
-            || cx.now > asked + backoff(STUCK_AFTER, self.timeouts);
-        if silent || (source.was_up && !cx.directory.is_up(source.node)) {
+            backoff(if source.node.site == cx.me().site { ms(200) } else { ms(1000) }, self.timeouts);
+        let asked = source.asked.unwrap_or(cx.now());
+        let silent = cx.now() > asked.max(source.vouched) + patience
+            || cx.now() > asked + backoff(STUCK_AFTER, self.timeouts);
+        if silent || (source.was_up && !cx.directory().is_up(source.node)) {
             self.avoids_author |= silent && source.node == self.lane.author();
-            if cx.directory.is_up(source.node) {
-                self.detour.get_or_insert_with(|| Detour::around(source.node, cx.now));
+            if cx.directory().is_up(source.node) {
+                self.detour.get_or_insert_with(|| Detour::around(source.node, cx.now()));
             }
             self.timeouts += u32::from(silent && source.was_up && self.timeouts < 3);
             self.give_up_on_source(cx);
-        } else if cx.now > asked + patience / 3 && source.probing.due(cx.now, patience / 4) {
+        } else if cx.now() > asked + patience / 3 && source.probing.due(cx.now(), patience / 4) {
             send_probe(cx, source.node, self.lane, next);
         }
     }
 
     pub fn advance(&mut self, cx: &mut Context, progress: Progress) {
-        if self.period.due(cx.now, LATELY) {
+        if self.period.due(cx.now(), LATELY) {
             self.received = [0, self.received[0]];
         }
         self.check_source(cx, progress.next);
-        if self.source.is_none() && cx.now >= self.resting_until {
+        if self.source.is_none() && cx.now() >= self.resting_until {
             self.find_source(cx, progress.next);
         }
         let (lane, author) = (self.lane, self.lane.author());
         if !self.is_direct()
-            && cx.directory.is_authored(lane)
-            && self.probe.as_mut().is_some_and(|probe| probe.due(cx.now, ms(500)))
+            && cx.directory().is_authored(lane)
+            && self.probe.as_mut().is_some_and(|probe| probe.due(cx.now(), ms(500)))
         {
             send_probe(cx, author, lane, progress.next);
         }
@@ -278,17 +279,17 @@ impl Puller {
         let window = window.min(progress.ahead);
         let upto = progress.limit.min(progress.done.saturating_add(window));
         let repairs = self.probe.is_none();
-        let confirms = source.node.site != cx.me.site && source.unconfirmed >= CONFIRM.0;
+        let confirms = source.node.site != cx.me().site && source.unconfirmed >= CONFIRM.0;
         if source.renewed == Now::ZERO
-            || (confirms && cx.now >= source.renewed + CONFIRM.1)
+            || (confirms && cx.now() >= source.renewed + CONFIRM.1)
             || upto > source.credit + window / 8
             || (repairs && upto == progress.limit && upto > source.credit)
-            || cx.now > source.renewed + RENEW_EVERY
+            || cx.now() > source.renewed + RENEW_EVERY
         {
-            (source.credit, source.renewed) = (upto, cx.now.max(Duration::from_nanos(1)));
-            source.asked.get_or_insert(cx.now);
+            (source.credit, source.renewed) = (upto, cx.now().max(Duration::from_nanos(1)));
+            source.asked.get_or_insert(cx.now());
             source.unconfirmed = 0;
-            let (early, awaited) = (source.early.keys().copied().collect(), cx.wan.is_awaited(lane));
+            let (early, awaited) = (source.early.keys().copied().collect(), cx.wan().is_awaited(lane));
             cx.send(
                 source.node,
                 Message::Pull(Pull {
@@ -306,17 +307,18 @@ impl Puller {
 
     fn find_source(&mut self, cx: &mut Context, next: Offset) {
         let mut sources = cx.sources(self.lane, next);
-        if self.avoids_author && self.probe.is_some() && cx.directory.is_authored(self.lane) {
+        if self.avoids_author && self.probe.is_some() && cx.directory().is_authored(self.lane) {
             sources.retain(|&node| node != self.lane.author());
         }
         // Nodes that seem down are worth a try only after several laps of the others.
-        let worthwhile =
-            |node: &NodeId| !self.tried.contains(node) && (cx.directory.is_up(*node) || self.rests % 8 == 7);
+        let worthwhile = |node: &NodeId| {
+            !self.tried.contains(node) && (cx.directory().is_up(*node) || self.rests % 8 == 7)
+        };
         match sources.into_iter().find(worthwhile) {
             Some(node) => self.start(cx, node),
             None => {
                 self.tried.clear();
-                self.resting_until = cx.now + backoff(ms(20), self.rests.min(3));
+                self.resting_until = cx.now() + backoff(ms(20), self.rests.min(3));
                 self.rests += 1;
             }
         }

@@ -26,12 +26,12 @@ pub fn fitted<'a>(cx: &Context, batches: &'a [Batch]) -> Option<Cow<'a, [Batch]>
     let Header { lane, start, .. } = batches.first()?.header;
     let site = lane.author().site;
     let data = batches.iter().map(|it| u64::from(it.header.data_len)).sum();
-    if site == cx.me.site || data == 0 || cx.disk.takes_foreign(data) {
+    if site == cx.me().site || data == 0 || cx.disk().takes_foreign(data) {
         return Some(batches.into());
     }
     let hollow = |batch: &Batch| Batch::thinned(&batch.outline(), &Remains::default());
     // A site that still takes data could send records without end, which would use up the reserve.
-    let is_awaited = start < cx.floor.awaited_ends.upto(lane) && !cx.disk.is_at_its_last();
-    let is_welcome = !cx.disk.is_near_its_last() && cx.is_full(cx.me.site);
+    let is_awaited = start < cx.floor().awaited_ends.upto(lane) && !cx.disk().is_at_its_last();
+    let is_welcome = !cx.disk().is_near_its_last() && cx.is_full(cx.me().site);
     (is_awaited || is_welcome || cx.is_full(site)).then(|| batches.iter().map(hollow).collect())
 }

@@ -64,7 +64,7 @@ impl Stream {
     fn class(&self, cx: &Context) -> Class {
         match self.lane.is_bulk() {
             false => Class::Light,
-            true if self.awaited || cx.wan.is_awaited(self.lane) => Class::Awaited,
+            true if self.awaited || cx.wan().is_awaited(self.lane) => Class::Awaited,
             true => Class::Bulk,
         }
     }
@@ -75,8 +75,8 @@ impl Stream {
 
     fn ship(&mut self, cx: &mut Context, batches: &[Batch]) {
         let range = range_of(batches);
-        (self.at, self.shipped) = (range.end, cx.now);
-        let stripe = self.flight.as_mut().map_or(0, |flight| flight.send(cx.now, range));
+        (self.at, self.shipped) = (range.end, cx.now());
+        let stripe = self.flight.as_mut().map_or(0, |flight| flight.send(cx.now(), range));
         let after = std::mem::replace(&mut self.ends[stripe], self.at);
         let message = Message::Shipped { stream: self.id, after, run: Run::of(batches), head: self.head };
         self.owes_word &= stripe > 0;
@@ -99,9 +99,10 @@ impl Stream {
 
     fn renew(&mut self, cx: &mut Context, pull: Pull) {
         (self.credit, self.awaited) = (self.credit.max(pull.upto), pull.awaited);
-        (self.renewed, self.owes_word) = (cx.now, true);
+        (self.renewed, self.owes_word) = (cx.now(), true);
         let Some(flight) = &mut self.flight else { return };
-        flight.confirm(cx.now, cx.wan.link(self.to.site), pull.from, &pull.early);
+        let now = cx.now();
+        flight.confirm(now, cx.wan_mut().link(self.to.site), pull.from, &pull.early);
         if flight.overdue > 0 {
             // The puller finds out that a run was lost from the next message on the same connection.
             flight.extra_stripes_in_use().for_each(|stripe| self.say_idle(cx, stripe, true));
@@ -111,8 +112,8 @@ impl Stream {
     /// How large the next message may be, or `None` if the link takes no more now.
     fn allowance(&self, cx: &mut Context, available: Offset) -> Option<usize> {
         let Some(flight) = &self.flight else { return Some(RUN_BYTES) };
-        let (class, now, is_own) = (self.class(cx), cx.now, self.lane.author() == cx.me);
-        let link = cx.wan.link(self.to.site);
+        let (class, now, is_own) = (self.class(cx), cx.now(), self.lane.author() == cx.me());
+        let link = cx.wan_mut().link(self.to.site);
         let (room, unsent) = (flight.room(now, link), available.min(self.credit) - self.at);
         let blocked_until = link.blocked_until(now, class);
         if room > 0 && blocked_until.is_none() {
@@ -140,7 +141,7 @@ impl Stream {
             && let Some(size) = self.allowance(cx, available)
         {
             let whole_run = available - self.at >= size as u64;
-            if !whole_run && !cx.paced(&mut self.pacer, cx.pace.ship) {
+            if !whole_run && !cx.paced(&mut self.pacer, cx.pace().ship) {
                 return;
             }
             let mut batches = keeper.map(|keeper| keeper.recent(self.at)).unwrap_or_default();
@@ -159,18 +160,18 @@ impl Stream {
 
     /// Whether the stream goes on.
     fn advance(&mut self, cx: &mut Context, keeper: Option<&impl Head>) -> bool {
-        if cx.now > self.renewed + PAUSE_AFTER {
-            return cx.now < self.renewed + FORGET_AFTER;
+        if cx.now() > self.renewed + PAUSE_AFTER {
+            return cx.now() < self.renewed + FORGET_AFTER;
         }
-        let sealed = keeper.map_or(0, Head::sealed).max(cx.cuts.known.upto(self.lane));
-        let held = cx.disk.run_from(self.lane, self.at);
+        let sealed = keeper.map_or(0, Head::sealed).max(cx.cuts().known.upto(self.lane));
+        let held = cx.disk().run_from(self.lane, self.at);
         let is_live = keeper.is_some_and(|keeper| keeper.is_live(cx));
-        let available = if self.to.site == cx.me.site && !is_live { held } else { held.min(sealed) };
+        let available = if self.to.site == cx.me().site && !is_live { held } else { held.min(sealed) };
         self.head = available;
         self.send_what_it_may(cx, keeper, available);
         if let Some(flight) = &self.flight {
-            let (class, is_own) = (self.class(cx), self.lane.author() == cx.me);
-            let need = &mut cx.wan.link(self.to.site).needs[class as usize];
+            let (class, is_own) = (self.class(cx), self.lane.author() == cx.me());
+            let need = &mut cx.wan_mut().link(self.to.site).needs[class as usize];
             need.late += flight.overdue;
             if is_own {
                 need.backlog += flight.overdue;
@@ -179,7 +180,7 @@ impl Stream {
         }
         // A keeper can serve only a stream that is at its head, or behind it in what it holds.
         let expects_more =
-            self.to != cx.me && is_live && keeper.is_some_and(|keeper| self.at >= keeper.sealed());
+            self.to != cx.me() && is_live && keeper.is_some_and(|keeper| self.at >= keeper.sealed());
         // Word of the end must not overtake runs on other connections, or they would be pulled again.
         let scattered = self.flight.iter().flat_map(Flight::extra_stripes_in_use).next().is_some();
         let live = self.at < available || expects_more || scattered;
@@ -205,14 +206,14 @@ impl Shipper {
             head: pull.from,
             credit: 0,
             awaited: false,
-            is_near_repair: pull.repairs && to.site == cx.me.site,
+            is_near_repair: pull.repairs && to.site == cx.me().site,
             renewed: Now::ZERO,
             shipped: Now::ZERO,
             owes_word: true,
             reading: None,
             pacer: Pacer::default(),
             ends: [pull.from; MOST_STRIPES],
-            flight: (to.site != cx.me.site).then(Flight::default),
+            flight: (to.site != cx.me().site).then(Flight::default),
         };
         self.streams.entry((to, pull.stream)).or_insert_with(new).renew(cx, pull);
         cx.wake_now();
@@ -239,7 +240,7 @@ impl Shipper {
 
     pub fn advance<'a, H: Head + 'a>(&mut self, cx: &mut Context, head_of: impl Fn(LaneId) -> Option<&'a H>) {
         cx.release_urgent();
-        cx.wan.forget_needs();
+        cx.wan_mut().forget_needs();
         // Streams that share a ration take turns.
         let mut streams: Vec<_> = self.streams.values_mut().collect();
         streams.sort_by_key(|stream| stream.shipped);

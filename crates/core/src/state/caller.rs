@@ -18,6 +18,15 @@ pub fn all_on(conn: ConnId) -> RangeInclusive<Caller> {
     (conn, 0)..=(conn, CallId::MAX)
 }
 
+/// What the node reads for itself.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    /// The list of snapshots.
+    Snapshots,
+    /// A file that has been truncated.
+    Truncation,
+}
+
 /// A read that the node makes for itself, one at a time.
 #[derive(Default)]
 pub struct OwnReads {

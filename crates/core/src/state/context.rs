@@ -19,7 +19,7 @@ use plait_protocol::wire::wan::Class;
 use plait_protocol::{Error, Now};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use super::caller::{self, Caller, OwnReads};
+use super::caller::{self, Caller, OwnReads, Purpose};
 use super::cuts::Cuts;
 use super::directory::Directory;
 use super::hurry::Hurry;
@@ -34,52 +34,60 @@ use super::stages::Stages;
 use super::thinning::Thinning;
 use super::wan::Wan;
 
+/// Roles read it through the methods in [`super::parts`], which also says who changes each part.
 pub struct Context {
-    pub me: NodeId,
-    /// Tells this process from the node's others.
-    pub incarnation: u64,
+    pub(super) me: NodeId,
+    pub(super) incarnation: u64,
+    pub(super) repair_after: Duration,
+    pub(super) io: Io,
+    pub(super) cluster: Cluster,
+    pub(super) cuts: Cuts,
+    pub(super) lookout: Lookout,
+    pub(super) disk: Ledger,
+    pub(super) seals: Seals,
+    pub(super) doubt: Option<DoubtId>,
+    pub(super) floor: Floor,
+    pub(super) wan: Wan,
+    pub(super) load: Load,
+    pub(super) policy: Arc<Policy>,
+    pub(super) policy_digest: u64,
+}
+
+/// The clocks, and what the node has yet to hand to its owner or to itself.
+pub struct Io {
     pub now: Now,
     pub wall: Time,
-    /// Always lists this node's site.
+    pub outputs: Vec<Output>,
+    /// Messages from this node to itself.
+    pub loopback: VecDeque<Message>,
+    pub wake: Now,
+    /// One for each [`Purpose`].
+    pub(super) own_reads: [OwnReads; 2],
+    rng: StdRng,
+    last_id: u64,
+}
+
+/// What the node knows of the other nodes.
+pub struct Cluster {
     pub topology: Arc<Topology>,
-    pub topology_stamp: TopologyStamp,
-    /// The last that is synced on its disk.
+    pub(super) topology_stamp: TopologyStamp,
     pub saved_topology: TopologyStamp,
-    /// While it has one, it may be on an empty or older disk, and is no witness. See [`crate::lane::doubt`].
-    pub doubt: Option<DoubtId>,
     /// It has heard of a topology that ends it, and is about to take that.
     pub is_parting: bool,
     /// The nodes that it has heard, while its disk has never caught up and no operator has confirmed its topology.
     pub heard_as_newcomer: Option<BTreeSet<NodeId>>,
-    /// No site up to this one was added after this node's own.
-    pub last_older_site: SiteId,
+    pub(super) last_older_site: SiteId,
+    pub directory: Directory,
+}
+
+/// How busy the node is, and the intervals that follow from that.
+pub(super) struct Load {
     pub pace: Pace,
     pub hurry: Hurry,
     pub pressure: Pressure,
     pub cpu: Cpu,
-    pub repair_after: Duration,
-    pub directory: Directory,
-    pub cuts: Cuts,
-    /// Revocations and quotas. Only the guard changes them.
-    pub policy: Arc<Policy>,
-    pub policy_digest: u64,
-    pub lookout: Lookout,
-    pub floor: Floor,
-    /// Of the snapshots, and of truncated files.
-    pub own_reads: OwnReads,
-    pub own_stats: OwnReads,
-    pub disk: Ledger,
-    pub seals: Seals,
-    pub wan: Wan,
     pub stages: Stages,
-    pub outputs: Vec<Output>,
-    /// Messages from this node to itself.
-    pub loopback: VecDeque<Message>,
-    /// When some role next has something to do.
-    pub wake: Now,
     written: Meter,
-    rng: StdRng,
-    last_id: u64,
 }
 
 pub fn stamp(topology: &Topology) -> TopologyStamp {
@@ -105,42 +113,43 @@ impl Context {
         let pledged = setup.disk.pledge.unwrap_or_default();
         let disk = Ledger::new(setup.disk.held, Thinning::new(setup.disk.thinned, pledged.intact));
         let incarnation = rng.next_u64();
-        let mut context = Self {
-            me: setup.me,
-            incarnation,
+        let io = Io {
             now: clocks.now,
             wall: clocks.wall,
-            topology: topology.clone(),
-            topology_stamp: (0, 0),
-            saved_topology: (0, 0),
-            doubt: Some(incarnation),
-            is_parting: false,
-            heard_as_newcomer: None,
-            last_older_site: founders.fold(setup.me.site, SiteId::max),
-            pace: Pace::new(0, 0.0, 0.0),
-            cpu: Cpu::default(),
-            written: Meter::default(),
-            hurry: Hurry::default(),
-            pressure: Pressure::default(),
-            repair_after: setup.repair_after,
-            directory: Directory::new(setup.me.site),
-            cuts: Cuts::new(setup.disk.cut, setup.disk.elsewhere),
-            policy_digest: setup.disk.policy.digest(),
-            policy: Arc::new(setup.disk.policy),
-            floor: Floor::new(setup.retention, pledged.pledge),
-            own_reads: OwnReads::default(),
-            own_stats: OwnReads::default(),
-            disk,
-            seals: Seals::default(),
-            wan: Wan::default(),
-            stages: Stages::default(),
-            lookout: Lookout::default(),
             outputs: Vec::new(),
             loopback: VecDeque::new(),
             wake: clocks.now,
+            own_reads: Default::default(),
             // Replies to an earlier process's requests may still arrive, and must match nothing.
             last_id: rng.next_u64() >> 8,
             rng,
+        };
+        let cluster = Cluster {
+            topology: topology.clone(),
+            topology_stamp: (0, 0),
+            saved_topology: (0, 0),
+            is_parting: false,
+            heard_as_newcomer: None,
+            last_older_site: founders.fold(setup.me.site, SiteId::max),
+            directory: Directory::new(setup.me.site),
+        };
+        let (hurry, pressure, cpu, stages, written) = Default::default();
+        let mut context = Self {
+            me: setup.me,
+            incarnation,
+            repair_after: setup.repair_after,
+            io,
+            cluster,
+            cuts: Cuts::new(setup.disk.cut, setup.disk.elsewhere),
+            lookout: Lookout::default(),
+            disk,
+            seals: Seals::default(),
+            doubt: Some(incarnation),
+            floor: Floor::new(setup.retention, pledged.pledge),
+            wan: Wan::default(),
+            load: Load { pace: Pace::new(0, 0.0, 0.0), hurry, pressure, cpu, stages, written },
+            policy_digest: setup.disk.policy.digest(),
+            policy: Arc::new(setup.disk.policy),
         };
         context.doubt_copies_after_losses(known_losses, &topology);
         context.set_topology(topology);
@@ -149,33 +158,34 @@ impl Context {
 
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         self.doubt_after_removals(&topology);
-        self.doubt_copies_after_losses(self.topology.lost.len(), &topology);
-        (self.topology_stamp, self.topology) = (stamp(&topology), topology.clone());
+        self.doubt_copies_after_losses(self.cluster.topology.lost.len(), &topology);
+        (self.cluster.topology_stamp, self.cluster.topology) = (stamp(&topology), topology.clone());
         self.adjust_pace();
-        self.directory.reconfigure(&topology);
-        self.outputs.push(Output::Disk(Job::SaveTopology(topology.clone())));
-        self.outputs.push(Output::Topology(topology));
-        if self.topology.member(self.me).is_none() {
-            self.outputs.push(Output::Halt("this node has been removed from the cluster".into()));
+        self.cluster.directory.reconfigure(&topology);
+        self.io.outputs.push(Output::Disk(Job::SaveTopology(topology.clone())));
+        self.io.outputs.push(Output::Topology(topology));
+        if self.cluster.topology.member(self.me).is_none() {
+            self.io.outputs.push(Output::Halt("this node has been removed from the cluster".into()));
         }
     }
 
     pub fn adjust_pace(&mut self) {
-        let pace = Pace::new(self.members().count(), self.written.per_second(self.now), self.cpu.node);
-        self.pace = self.hurry.make_way(self.now, pace);
+        let pace =
+            Pace::new(self.members().count(), self.load.written.per_second(self.io.now), self.load.cpu.node);
+        self.load.pace = self.load.hurry.make_way(self.io.now, pace);
     }
 
     /// Sends the topology to a node that has shown an older one.
     pub fn share_topology(&mut self, to: NodeId, theirs: TopologyStamp) {
-        if theirs < self.topology_stamp {
+        if theirs < self.cluster.topology_stamp {
             self.send_topology(to);
         }
     }
 
     pub fn send_topology(&mut self, to: NodeId) {
         let (topology, setter) =
-            (self.topology.clone(), self.policy.setters.of(self.topology_stamp).cloned());
-        let tidings = Box::new(Tidings { topology, setter, heard: self.heard_as_newcomer.clone() });
+            (self.cluster.topology.clone(), self.policy.setters.of(self.cluster.topology_stamp).cloned());
+        let tidings = Box::new(Tidings { topology, setter, heard: self.cluster.heard_as_newcomer.clone() });
         self.send(
             to,
             if self.is_caught_up() { Message::Topology(tidings) } else { Message::Introduction(tidings) },
@@ -183,7 +193,7 @@ impl Context {
     }
 
     pub fn site(&self) -> &Site {
-        self.topology.site(self.me.site).expect("a node's topology lists its site")
+        self.cluster.topology.site(self.me.site).expect("a node's topology lists its site")
     }
 
     pub fn members(&self) -> impl Iterator<Item = NodeId> + Clone {
@@ -191,7 +201,7 @@ impl Context {
     }
 
     pub fn other_sites(&self) -> impl Iterator<Item = &Site> {
-        self.topology.live_sites().filter(|site| site.id != self.me.site)
+        self.cluster.topology.live_sites().filter(|site| site.id != self.me.site)
     }
 
     pub fn majority(&self) -> usize {
@@ -206,11 +216,11 @@ impl Context {
 
     /// Whether it must confirm no write, copy or flush.
     pub fn is_closed(&self) -> bool {
-        self.is_parting || self.topology.closed.contains(&self.me.site)
+        self.cluster.is_parting || self.cluster.topology.closed.contains(&self.me.site)
     }
 
     pub fn is_active(&self, node: NodeId) -> bool {
-        self.topology.member(node).is_some_and(|member| member.state == MemberState::Active)
+        self.cluster.topology.member(node).is_some_and(|member| member.state == MemberState::Active)
     }
 
     pub fn is_draining(&self) -> bool {
@@ -218,7 +228,7 @@ impl Context {
     }
 
     pub fn random(&mut self) -> u64 {
-        self.rng.next_u64()
+        self.io.rng.next_u64()
     }
 
     pub fn pick<T: Copy>(&mut self, from: &[T]) -> Option<T> {
@@ -226,23 +236,23 @@ impl Context {
     }
 
     pub fn next_id(&mut self) -> u64 {
-        self.last_id += 1;
-        self.last_id
+        self.io.last_id += 1;
+        self.io.last_id
     }
 
     pub fn wake_at(&mut self, at: Now) {
-        self.wake = self.wake.min(at);
+        self.io.wake = self.io.wake.min(at);
     }
 
     pub fn wake_now(&mut self) {
-        self.wake_at(self.now);
+        self.wake_at(self.io.now);
     }
 
     /// Whether `pacer` lets an event happen now. If not, the node wakes when it does.
     pub fn paced(&mut self, pacer: &mut Pacer, gap: Duration) -> bool {
-        let allowed = pacer.next() <= self.now;
+        let allowed = pacer.next() <= self.io.now;
         if allowed {
-            pacer.book(self.now, gap)
+            pacer.book(self.io.now, gap)
         } else {
             self.wake_at(pacer.next())
         }
@@ -260,11 +270,11 @@ impl Context {
             return;
         }
         if to == self.me {
-            self.loopback.push_back(message)
+            self.io.loopback.push_back(message)
         } else if to.site != self.me.site {
             self.send_far(to, channel, Class::Urgent, message)
         } else {
-            self.outputs.push(Output::Send(to, channel, message))
+            self.io.outputs.push(Output::Send(to, channel, message))
         }
     }
 
@@ -273,23 +283,27 @@ impl Context {
         self.send(to, Message::Errand { from: self.me, forwarded: false, errand });
     }
 
+    pub fn emit(&mut self, output: Output) {
+        self.io.outputs.push(output);
+    }
+
     pub fn reply(&mut self, conn: ConnId, reply: Reply) {
-        self.outputs.push(Output::Reply(conn, reply));
+        self.io.outputs.push(Output::Reply(conn, reply));
     }
 
     pub fn finish(&mut self, (conn, id): Caller, result: Result<Response, Error>) {
         match conn {
-            caller::OWN if self.own_stats.awaits(id) => {
-                self.own_stats.finish(id, result);
+            caller::OWN if self.io.own_reads[Purpose::Truncation as usize].awaits(id) => {
+                self.io.own_reads[Purpose::Truncation as usize].finish(id, result);
                 self.wake_now();
             }
-            caller::OWN => self.own_reads.finish(id, result),
+            caller::OWN => self.io.own_reads[Purpose::Snapshots as usize].finish(id, result),
             _ => self.reply(conn, Reply::Done { id, result }),
         }
     }
 
     pub fn submit(&mut self, job: Job) {
-        self.outputs.push(Output::Disk(job));
+        self.io.outputs.push(Output::Disk(job));
     }
 
     /// Writes consecutive batches, unless the disk has them or is writing them.
@@ -298,11 +312,11 @@ impl Context {
         let (lane, range) = (first.header.lane, first.header.start..last.header.end());
         if !self.disk.holds(lane, &range) && !self.disk.is_writing(lane, &range) {
             let bytes = batches.iter().map(|batch| batch.bytes.len() as u64).sum();
-            self.written.count(bytes);
+            self.load.written.count(bytes);
             for Batch { header, .. } in batches.iter().filter(|batch| batch.is_thinned()) {
                 self.disk.thinning.doubt(lane, header.start..header.end());
             }
-            self.disk.begin(lane, range, bytes, self.now);
+            self.disk.begin(lane, range, bytes, self.io.now);
             self.submit(Job::Write { batches: batches.to_vec() });
         }
     }

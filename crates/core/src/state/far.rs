@@ -22,7 +22,7 @@ impl Context {
     /// Whom to address at another site: its cutter while the way there works, and otherwise any node.
     pub fn way_to(&mut self, site: SiteId, contact: Option<Contact>) -> Option<NodeId> {
         contact.filter(|contact| contact.straight).map(|contact| contact.cutter).or_else(|| {
-            let members: Vec<_> = self.topology.site(site)?.member_ids().collect();
+            let members: Vec<_> = self.cluster.topology.site(site)?.member_ids().collect();
             self.pick(&members)
         })
     }
@@ -30,7 +30,7 @@ impl Context {
     /// That for each other site, as far as the directory knows.
     pub fn ways_abroad(&mut self) -> Vec<NodeId> {
         let sites: Vec<_> = self.other_sites().map(|site| site.id).collect();
-        let way = |site| self.way_to(site, self.directory.contacts().get(&site).copied());
+        let way = |site| self.way_to(site, self.cluster.directory.contacts().get(&site).copied());
         sites.into_iter().filter_map(way).collect()
     }
 
@@ -39,7 +39,7 @@ impl Context {
     pub fn send_abroad(&mut self, to: NodeId, contact: Option<Contact>, errand: Errand) {
         let is_straight = contact.is_some_and(|contact| contact.straight);
         let ways: Vec<_> =
-            self.members().filter(|&node| !is_straight && self.directory.is_up(node)).collect();
+            self.members().filter(|&node| !is_straight && self.cluster.directory.is_up(node)).collect();
         match self.pick(&ways).filter(|&via| via != self.me) {
             Some(via) => self.send(via, Message::PassOnErrand(to, errand)),
             None => self.send_errand(to, errand),
@@ -60,39 +60,39 @@ impl Context {
         };
         let (link, bytes) = (self.wan.link(to.site), (size + FRAMING) as u64);
         if channel == Channel::Urgent {
-            link.enqueue(self.now, to, message, bytes);
+            link.enqueue(self.io.now, to, message, bytes);
             self.release_urgent();
         } else {
-            link.charge(self.now, class, bytes);
-            self.outputs.push(Output::Send(to, channel, message));
+            link.charge(self.io.now, class, bytes);
+            self.io.outputs.push(Output::Send(to, channel, message));
         }
     }
 
     pub fn release_urgent(&mut self) {
         for link in self.wan.links.values_mut() {
-            while let Some((to, message)) = link.dequeue(self.now) {
-                self.outputs.push(Output::Send(to, Channel::Urgent, message));
+            while let Some((to, message)) = link.dequeue(self.io.now) {
+                self.io.outputs.push(Output::Send(to, Channel::Urgent, message));
             }
-            self.wake = link.next_release(self.now).map_or(self.wake, |at| at.min(self.wake));
+            self.io.wake = link.next_release(self.io.now).map_or(self.io.wake, |at| at.min(self.io.wake));
         }
     }
 
     /// Takes the rations in a poll.
     pub fn set_rations(&mut self, rations: &[Ration]) {
-        self.wan.rationed_at = Some(self.now);
+        self.wan.rationed_at = Some(self.io.now);
         let nodes = self.members().count() as u64;
-        for site in self.topology.clone().sites.iter().filter(|site| site.id != self.me.site) {
-            let even_share = self.topology.cap(self.me.site, site.id).map(|cap| cap / nodes.max(1));
+        for site in self.cluster.topology.clone().sites.iter().filter(|site| site.id != self.me.site) {
+            let even_share = self.cluster.topology.cap(self.me.site, site.id).map(|cap| cap / nodes.max(1));
             let rations = rations.iter().filter(|ration| ration.to == site.id);
-            self.wan.link(site.id).set_rations(self.now, rations, even_share);
+            self.wan.link(site.id).set_rations(self.io.now, rations, even_share);
         }
     }
 
     pub fn tend_links(&mut self) {
-        self.wan.awaited.expire(self.now);
-        if self.wan.rationed_at.is_none_or(|at| self.now > at + RATIONS_LAST) {
+        self.wan.awaited.expire(self.io.now);
+        if self.wan.rationed_at.is_none_or(|at| self.io.now > at + RATIONS_LAST) {
             let even = self.other_sites().filter_map(|site| {
-                let cap = self.topology.cap(self.me.site, site.id)?;
+                let cap = self.cluster.topology.cap(self.me.site, site.id)?;
                 Some(rationing::even(site.id, cap, self.members().count()))
             });
             self.set_rations(&even.collect::<Vec<_>>());
@@ -102,13 +102,13 @@ impl Context {
     /// A reader at that site has waited too long for so many bytes.
     pub fn note_late_reads(&mut self, site: SiteId, bytes: u64) {
         if bytes > 0 {
-            self.wan.link(site).note_late_reads(self.now, bytes);
+            self.wan.link(site).note_late_reads(self.io.now, bytes);
         }
     }
 
     /// Something that this node sends or pulls is waiting for the lane.
     pub fn note_awaited(&mut self, lane: LaneId) {
-        self.wan.awaited.note(self.now, lane);
+        self.wan.awaited.note(self.io.now, lane);
     }
 
     /// A reader at this node wants more from where these came.

@@ -24,20 +24,20 @@ impl Context {
 
     /// The active nodes in the order in which a duty falls to them.
     fn candidates(&self, duty: Duty) -> impl Iterator<Item = NodeId> + Clone {
-        let taker = self.directory.taker(duty).filter(|&node| self.is_active(node));
+        let taker = self.cluster.directory.taker(duty).filter(|&node| self.is_active(node));
         let others = self.ring_of(duty.author).map(|(node, _)| node).filter(move |&node| Some(node) != taker);
         taker.into_iter().chain(others)
     }
 
     /// The first of `nodes` that is up and fit, or else the one that is up and least unfit.
     fn best(&self, nodes: impl Iterator<Item = NodeId> + Clone) -> Option<NodeId> {
-        let up = nodes.filter(|&node| self.directory.is_up(node));
-        let fit = up.clone().find(|&node| self.directory.standing(node) == Standing::Fit);
-        fit.or_else(|| up.min_by_key(|&node| self.directory.standing(node)))
+        let up = nodes.filter(|&node| self.cluster.directory.is_up(node));
+        let fit = up.clone().find(|&node| self.cluster.directory.standing(node) == Standing::Fit);
+        fit.or_else(|| up.min_by_key(|&node| self.cluster.directory.standing(node)))
     }
 
     pub fn machine(&self, node: NodeId) -> Option<&str> {
-        self.topology.member(node).map(|member| member.machine.as_str())
+        self.cluster.topology.member(node).map(|member| member.machine.as_str())
     }
 
     /// On how many of this site's machines the lane should be.
@@ -46,7 +46,7 @@ impl Context {
     }
 
     pub fn keeper_of(&self, lane: LaneId) -> Option<NodeId> {
-        if lane.author().site == self.me.site && self.directory.is_authored(lane) {
+        if lane.author().site == self.me.site && self.cluster.directory.is_authored(lane) {
             return Some(lane.author());
         }
         self.keeper_for(lane.author())
@@ -69,16 +69,18 @@ impl Context {
     /// The nodes on other machines that could hold the second copy of a lane, the best first.
     pub fn partners(&self, lane: LaneId) -> Vec<NodeId> {
         let mut partners: Vec<_> = self.apart_from(lane.author(), self.me).collect();
-        partners.sort_by_cached_key(|&node| (!self.directory.is_up(node), self.directory.standing(node)));
+        partners.sort_by_cached_key(|&node| {
+            (!self.cluster.directory.is_up(node), self.cluster.directory.standing(node))
+        });
         partners
     }
 
     /// A node that hears no majority cannot tell, since the rest may well have room. It says so only if it hears another
     /// machine, and no node with room: its sessions would otherwise go round them until their time is up.
     pub fn site_is_full(&self) -> bool {
-        let up = || self.members().filter(|&node| self.directory.is_up(node));
+        let up = || self.members().filter(|&node| self.cluster.directory.is_up(node));
         let are_all_full = || {
-            up().all(|node| self.directory.standing(node) == Standing::Full)
+            up().all(|node| self.cluster.directory.standing(node) == Standing::Full)
                 && up().any(|node| self.machine(node) != self.machine(self.me))
         };
         self.is_full(self.me.site) && (up().count() >= self.majority() || are_all_full())
@@ -86,13 +88,14 @@ impl Context {
 
     /// Whether new data would find no room on two of the site's machines, as far as the directory knows.
     pub fn is_full(&self, site: SiteId) -> bool {
-        let members = self.topology.site(site).into_iter().flat_map(|site| site.members());
-        let up = members.filter(|&(node, it)| it.state == MemberState::Active && self.directory.is_up(node));
+        let members = self.cluster.topology.site(site).into_iter().flat_map(|site| site.members());
+        let up = members
+            .filter(|&(node, it)| it.state == MemberState::Active && self.cluster.directory.is_up(node));
         let full = |node| {
             if node == self.me {
                 self.disk.is_full()
             } else {
-                self.directory.standing(node) == Standing::Full
+                self.cluster.directory.standing(node) == Standing::Full
             }
         };
         let mut roomy = up.clone().filter(|&(node, _)| !full(node)).map(|(_, member)| &member.machine);
@@ -103,17 +106,19 @@ impl Context {
     /// The nodes that should hold replicas of a shard: two, and a stand-in while both are down or one
     /// is stuck. There is never a second stand-in, since what stops one replica may stop them all.
     pub fn homes_of(&self, shard: ShardId) -> Vec<NodeId> {
-        let (ring, pinned) = (self.ring(2 * usize::from(shard.number)), self.directory.pinned(shard));
+        let (ring, pinned) = (self.ring(2 * usize::from(shard.number)), self.cluster.directory.pinned(shard));
         let chosen = pinned.iter().filter(|&&node| self.is_active(node));
-        let chosen = chosen.filter_map(|&node| Some((node, self.topology.member(node)?)));
+        let chosen = chosen.filter_map(|&node| Some((node, self.cluster.topology.member(node)?)));
         let candidates = chosen.chain(ring.filter(|(node, _)| !pinned.contains(node)));
-        let mut present = candidates.filter(|&(node, _)| self.directory.presence(node) != Presence::Gone);
+        let mut present =
+            candidates.filter(|&(node, _)| self.cluster.directory.presence(node) != Presence::Gone);
         let Some((first, member)) = present.next() else { return Vec::new() };
         let second = present.clone().find(|(_, other)| other.machine != member.machine);
         let mut homes: Vec<_> = [first].into_iter().chain(second.map(|(node, _)| node)).collect();
-        let mut spare = present.filter(|&(node, _)| self.directory.is_up(node) && !homes.contains(&node));
-        let working = homes.iter().filter(|&&node| !self.directory.is_stuck(node, shard));
-        let stand_in = if !homes.iter().any(|&node| self.directory.is_up(node)) {
+        let mut spare =
+            present.filter(|&(node, _)| self.cluster.directory.is_up(node) && !homes.contains(&node));
+        let working = homes.iter().filter(|&&node| !self.cluster.directory.is_stuck(node, shard));
+        let stand_in = if !homes.iter().any(|&node| self.cluster.directory.is_up(node)) {
             spare.next()
         } else if working.clone().count() < homes.len() {
             spare.find(|(_, member)| working.clone().all(|&node| self.machine(node) != Some(&member.machine)))
@@ -131,12 +136,12 @@ impl Context {
 
     /// The same, but a replica that the cutter is moving counts until the new one is ready.
     pub fn is_safe(&self, shard: ShardId) -> bool {
-        let is_moved = !self.directory.pinned(shard).is_empty();
+        let is_moved = !self.cluster.directory.pinned(shard).is_empty();
         self.is_settled(shard) || (is_moved && self.is_ready_twice(shard, self.ring(0).map(|(node, _)| node)))
     }
 
     fn is_ready_twice(&self, shard: ShardId, among: impl Iterator<Item = NodeId>) -> bool {
-        let ready = |node: &NodeId| self.directory.replicas(shard).contains(&(*node, true));
+        let ready = |node: &NodeId| self.cluster.directory.replicas(shard).contains(&(*node, true));
         let mut machines = among.filter(ready).map(|node| self.machine(node));
         machines.next().is_some_and(|first| machines.any(|machine| machine != first))
     }
@@ -145,9 +150,10 @@ impl Context {
     /// the cluster or that site has lost them.
     pub fn is_orphan(&self, lane: LaneId, end: Offset) -> bool {
         let author = lane.author();
-        let is_open = self.directory.listings().get(&author).is_some_and(|it| it.card.lanes.contains(&lane));
-        let mut at_home = self.directory.holders(lane).filter(|(node, _)| node.site == author.site);
-        self.topology.member(author).is_none()
+        let is_open =
+            self.cluster.directory.listings().get(&author).is_some_and(|it| it.card.lanes.contains(&lane));
+        let mut at_home = self.cluster.directory.holders(lane).filter(|(node, _)| node.site == author.site);
+        self.cluster.topology.member(author).is_none()
             || (author.site != self.me.site
                 && !is_open
                 && !at_home.any(|(_, ranges)| (end..OPEN).contains(&ranges.end())))
@@ -155,20 +161,21 @@ impl Context {
 
     /// Whom to ask for the byte at `offset`: this node, then the site, then other sites, then the silent.
     pub fn sources(&self, lane: LaneId, offset: Offset) -> Vec<NodeId> {
-        let holders = self.directory.holders(lane).filter(|(_, ranges)| ranges.run_from(offset) > offset);
+        let holders =
+            self.cluster.directory.holders(lane).filter(|(_, ranges)| ranges.run_from(offset) > offset);
         let mut nodes: Vec<_> = holders.map(|(node, _)| node).collect();
-        if !nodes.contains(&lane.author()) && self.topology.member(lane.author()).is_some() {
+        if !nodes.contains(&lane.author()) && self.cluster.topology.member(lane.author()).is_some() {
             nodes.push(lane.author());
         }
         nodes.retain(|&node| node != self.me);
         nodes.sort_by_key(|&node| {
             let (far, author) = (node.site != self.me.site, node == lane.author());
-            let is_slow = self.directory.is_slow(node);
-            let card = self.directory.listings().get(&node).map(|listing| &listing.card);
+            let is_slow = self.cluster.directory.is_slow(node);
+            let card = self.cluster.directory.listings().get(&node).map(|listing| &listing.card);
             let is_hollow = card.is_some_and(|it| it.hollow.of(lane).run_from(offset) > offset);
             // Readers on different nodes start with different holders.
             let turn = (node.number ^ self.me.number) & 1;
-            (!self.directory.is_up(node), is_hollow, far, far && !author, is_slow, turn)
+            (!self.cluster.directory.is_up(node), is_hollow, far, far && !author, is_slow, turn)
         });
         if self.disk.run_from(lane, offset) > offset {
             nodes.insert(0, self.me);
@@ -180,8 +187,8 @@ impl Context {
     pub fn is_gone(&self, cut: &Cut, (lane, end): (LaneId, Offset)) -> bool {
         let last = end.saturating_sub(1);
         cut.upto(lane) < end
-            && !self.directory.is_authored(lane)
-            && self.directory.holders(lane).all(|(_, ranges)| ranges.run_from(last) <= last)
+            && !self.cluster.directory.is_authored(lane)
+            && self.cluster.directory.holders(lane).all(|(_, ranges)| ranges.run_from(last) <= last)
     }
 }
 

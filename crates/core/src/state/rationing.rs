@@ -43,7 +43,7 @@ pub fn rations<'a>(cx: &Context, reports: impl Iterator<Item = &'a Demands> + Cl
     for to in cx.other_sites().map(|site| site.id) {
         let each = reports.clone().filter_map(|demands| demands.get(&to));
         let demands: Vec<_> = each.flat_map(|&demands| Class::ALL.into_iter().zip(demands)).collect();
-        if let Some(cap) = cx.topology.cap(cx.me.site, to) {
+        if let Some(cap) = cx.topology().cap(cx.me().site, to) {
             rations.push(divide(to, Class::Urgent, cap, nodes, &demands));
         }
         let late = demands.iter().filter(|(_, demand)| demand.late).map(|&(class, _)| class).min();

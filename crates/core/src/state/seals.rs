@@ -32,7 +32,7 @@ impl Context {
         let own = self.disk.held.iter().filter(|(lane, _)| lane.author().site == self.me.site);
         let last = own.filter_map(|(&lane, held)| Some((lane, held.iter().next_back()?)));
         last.filter(|(lane, last)| {
-            last.start > self.cuts.known.upto(*lane) && !self.directory.is_authored(*lane)
+            last.start > self.cuts.known.upto(*lane) && !self.cluster.directory.is_authored(*lane)
         })
     }
 
@@ -52,6 +52,11 @@ impl Context {
             Seal::Upto(sealed) => Some(Some((lane, sealed))),
         };
         self.seals().into_iter().filter_map(stated).collect()
+    }
+
+    /// The disk has answered a job, which may be one of [`Self::read_seals`].
+    pub fn seals_read(&mut self, job: JobId, outlines: &[Outline]) {
+        self.seals.outlines_read(job, outlines);
     }
 
     pub fn read_seals(&mut self) {

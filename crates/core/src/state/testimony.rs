@@ -10,7 +10,7 @@ use super::context::Context;
 impl Context {
     /// What the directory says of a node of this site. It may be stale, so an answer should carry the node's own word.
     pub fn testimony(&self, node: NodeId) -> Testimony {
-        self.directory.listings().get(&node).map_or(Testimony::Silent, Listing::testimony)
+        self.cluster.directory.listings().get(&node).map_or(Testimony::Silent, Listing::testimony)
     }
 
     /// A node that leaves unheard may take one of the two copies of a write along, as a lost disk does. While its machine has
@@ -25,7 +25,7 @@ impl Context {
             false => self.testimony(node) != Testimony::Witness,
         };
         if self.site().members().filter(|&(node, _)| new.member(node).is_none()).any(takes_a_copy) {
-            self.doubt = Some(self.next_id());
+            self.begin_doubt();
         }
     }
 }

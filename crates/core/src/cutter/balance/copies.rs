@@ -13,8 +13,8 @@ use crate::state::context::Context;
 /// copy moves without a pause in its lane, and one of a local lane is what writers wait for.
 fn duties(cx: &Context) -> BTreeMap<NodeId, Vec<(Duty, Option<NodeId>)>> {
     let mut duties = BTreeMap::<_, Vec<_>>::new();
-    for author in cx.topology.member_ids() {
-        let local = author.site == cx.me.site;
+    for author in cx.topology().member_ids() {
+        let local = author.site == cx.me().site;
         let Some(keeper) = (if local { Some(author) } else { cx.keeper_for(author) }) else { continue };
         let doubled = local || cx.site().remote_copies > 1;
         let partner = cx.best_partner(author, keeper).filter(|_| doubled);
@@ -26,7 +26,7 @@ fn duties(cx: &Context) -> BTreeMap<NodeId, Vec<(Duty, Option<NodeId>)>> {
         }
     }
     for held in duties.values_mut() {
-        held.sort_by_key(|(duty, _)| (!duty.second, duty.author.site != cx.me.site));
+        held.sort_by_key(|(duty, _)| (!duty.second, duty.author.site != cx.me().site));
     }
     duties
 }

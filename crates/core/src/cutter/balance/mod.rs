@@ -31,7 +31,7 @@ const MOVES: (f64, Duration) = (3.0, ms(600_000));
 
 /// How long trouble must last to count as lasting. By then a node has shed its usual five copies.
 fn patience(cx: &Context) -> Duration {
-    (5 * EVERY).min(cx.repair_after)
+    (5 * EVERY).min(cx.repair_after())
 }
 
 /// Since when something has held for each node without a break.
@@ -61,9 +61,9 @@ pub struct Balancer {
 
 impl Balancer {
     pub fn tick(&mut self, cx: &Context, roster: &mut Roster) {
-        let is_due = self.steps.due(cx.now, EVERY);
+        let is_due = self.steps.due(cx.now(), EVERY);
         let is_needed = || !self.swamped.0.is_empty() || roster.reports().any(|(_, it)| it.is_swamped);
-        if !(is_due || (self.looks.due(cx.now, LOOK_EVERY) && is_needed())) {
+        if !(is_due || (self.looks.due(cx.now(), LOOK_EVERY) && is_needed())) {
             return;
         }
         let nodes = strain::ranking(cx, roster);
@@ -71,7 +71,7 @@ impl Balancer {
             tracing::debug!(?nodes, "strains");
             self.moves = (self.moves - nodes.len() as f64 * EVERY.div_duration_f64(MOVES.1)).max(0.0);
             self.replicas.step(cx, roster, &nodes);
-            self.slow.observe(cx.now, nodes.iter().filter(|it| it.is_slow()).map(|it| it.node));
+            self.slow.observe(cx.now(), nodes.iter().filter(|it| it.is_slow()).map(|it| it.node));
         }
         let may_move = self.moves < MOVES.0 * nodes.len().max(10) as f64;
         let sheds = |it: &Strain| match it.is_swamped && !self.swamped.0.contains_key(&it.node) {
@@ -81,10 +81,10 @@ impl Balancer {
         if nodes.iter().any(|it| sheds(it) > 0) {
             self.moves += copies::step(cx, roster, &nodes, sheds) as f64;
         }
-        self.swamped.observe(cx.now, nodes.iter().filter(|it| it.is_swamped).map(|it| it.node));
+        self.swamped.observe(cx.now(), nodes.iter().filter(|it| it.is_swamped).map(|it| it.node));
         for node in cx.members() {
-            let is_shunned = self.slow.has_lasted(cx.now, node, patience(cx))
-                || self.swamped.has_lasted(cx.now, node, RECOVERY);
+            let is_shunned = self.slow.has_lasted(cx.now(), node, patience(cx))
+                || self.swamped.has_lasted(cx.now(), node, RECOVERY);
             roster.set_shunned(node, is_shunned);
         }
     }

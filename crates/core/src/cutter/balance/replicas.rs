@@ -33,14 +33,14 @@ impl Replicas {
         let (holders, mut takers): (Vec<&Strain>, Vec<_>) = nodes.iter().partition(holds);
         let strained =
             holders.iter().filter(|it| holders.last().is_some_and(|least| it.is_well_above(least)));
-        self.strained.observe(cx.now, strained.clone().map(|it| it.node));
+        self.strained.observe(cx.now(), strained.clone().map(|it| it.node));
 
         let copies = |node: NodeId| roster.listing(node).map_or(0, |listing| listing.duties.len());
         takers.sort_by_key(|it| i64::from(it.percent) - (COPY * copies(it.node)) as i64);
         let (mut settled, unsettled): (Vec<_>, Vec<_>) =
             homes.iter().partition(|(shard, homes)| homes.len() == 2 && cx.is_settled(*shard));
         let mut room = (homes.len() / SHARDS_PER_MOVE).max(1).saturating_sub(unsettled.len());
-        let history: u64 = cx.cuts.known.lanes.values().map(|lane| lane.upto).sum();
+        let history: u64 = cx.cuts().known.lanes.values().map(|lane| lane.upto).sum();
         let reading = Duration::from_secs_f64(history as f64 / nodes.len().max(1) as f64 / BYTES_PER_SECOND);
         for from in strained {
             let Some(at) = settled.iter().position(|(_, homes)| homes.contains(&from.node)) else { continue };
@@ -51,11 +51,11 @@ impl Replicas {
             let wait = (patience(cx) + reading) * (1 << (moves.saturating_sub(1) * 2).min(20));
             let fits = |to: &&Strain| from.is_well_above(to) && cx.machine(to.node) != cx.machine(twin);
             if room > 0
-                && self.strained.has_lasted(cx.now, from.node, wait)
+                && self.strained.has_lasted(cx.now(), from.node, wait)
                 && let Some(taker) = takers.iter().position(fits)
             {
                 let to = takers.remove(taker).node;
-                let name = |node| cx.topology.node_name(node);
+                let name = |node| cx.topology().node_name(node);
                 tracing::info!(%shard, from = name(from.node), to = name(to), "moving an index replica");
                 roster.pin(cx, *shard, [twin, to]);
                 settled.swap_remove(at);

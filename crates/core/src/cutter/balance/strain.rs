@@ -60,7 +60,7 @@ fn sorted<T: Ord>(values: impl Iterator<Item = T>) -> Vec<T> {
 
 /// The nodes that can take work, the most strained first.
 pub fn ranking(cx: &Context, roster: &Roster) -> Vec<Strain> {
-    let fit = |&(node, _): &_| cx.is_active(node) && cx.directory.standing(node) == Standing::Fit;
+    let fit = |&(node, _): &_| cx.is_active(node) && cx.directory().standing(node) == Standing::Fit;
     let reports = roster.reports().filter(fit);
     let free = sorted(reports.clone().map(|(_, report)| report.space.free));
     let delays = sorted(reports.clone().map(|(_, report)| report.delay));

@@ -8,6 +8,7 @@ use plait_model::snapshot::Snapshot;
 use plait_model::{Container, Cut, Path, limits};
 use plait_protocol::wire::client::{At, CallId, Read, Value};
 
+use crate::state::caller::Purpose;
 use crate::state::context::Context;
 
 pub struct CatalogRead {
@@ -26,7 +27,9 @@ impl CatalogRead {
 
     /// The snapshots' cuts, once the last page has come.
     pub fn advance(&mut self, cx: &mut Context) -> Option<Vec<Kept>> {
-        if let Some((_, result)) = cx.own_reads.answered.take().filter(|(id, _)| Some(*id) == self.call) {
+        if let Some((_, result)) =
+            cx.take_own_answer(Purpose::Snapshots).filter(|(id, _)| Some(*id) == self.call)
+        {
             let page = match result.map(|response| response.value) {
                 Ok(Value::List(pages)) => pages.merge().ok(),
                 _ => None,
@@ -47,7 +50,7 @@ impl CatalogRead {
                 Read::List { dir: Path::default(), recursive: true, after, limit, detail: Detail::Stat };
             let (id, at) = (cx.next_id(), At::Pinned(self.cut.clone().into()));
             self.call = Some(id);
-            cx.own_reads.ask(id, Container::snapshots(), at, read);
+            cx.read_own(Purpose::Snapshots, id, Container::snapshots(), at, read);
             cx.wake_now();
         }
         None

@@ -59,7 +59,7 @@ fn lacked(cx: &Context, scene: &Scene) -> LaneRanges {
 
 impl Reviser {
     pub fn new(cx: &Context) -> Self {
-        let floor = &cx.floor.pledge.retained.floor;
+        let floor = &cx.floor().pledge.retained.floor;
         Self {
             own: floor.clone(),
             heard: floor.clone(),
@@ -99,7 +99,7 @@ impl Reviser {
     }
 
     fn before<'a>(&'a self, cx: &'a Context) -> &'a Retained {
-        self.current.as_ref().map_or(&cx.floor.pledge.retained, |it| &it.retained)
+        self.current.as_ref().map_or(&cx.floor().pledge.retained, |it| &it.retained)
     }
 
     pub fn begin(&mut self, cx: &mut Context, scene: &Scene, floor: Arc<Cut>, permit: Arc<Permit>) {
@@ -128,14 +128,14 @@ impl Reviser {
     /// Begins a revision without an agreement, if the holders need one. `promised` is the site's last promise.
     pub fn check(&mut self, cx: &mut Context, scene: &Scene, checks: &Checks, promised: Option<&Cut>) {
         let is_wanted = self.current.as_ref().map_or(0, |it| it.id) < checks.wanted()
-            || (self.following.due(cx.now, cx.survey_period() * 2)
+            || (self.following.due(cx.now(), cx.survey_period() * 2)
                 && self.current.as_ref().is_some_and(|it| *it.lacked != lacked(cx, scene)));
         // A floor that the site has promised usually follows by agreement, and with a permit.
-        let takes_word = checks.are_awaited(cx.now) || !promised.is_some_and(|bar| bar.covers(&self.heard));
+        let takes_word = checks.are_awaited(cx.now()) || !promised.is_some_and(|bar| bar.covers(&self.heard));
         // A silent site may have thinned copies by a floor that nobody else remembers. The bar covers that.
-        let takes_bar = cx.other_sites().any(|site| !scene.sites.is_reachable(cx.now, site.id))
+        let takes_bar = cx.other_sites().any(|site| !scene.sites.is_reachable(cx.now(), site.id))
             && checks.has_hollow_copies(cx, scene.roster);
-        let floors = [(&cx.floor.pledge.bar, takes_bar), (&self.heard, takes_word), (&self.own, true)];
+        let floors = [(&cx.floor().pledge.bar, takes_bar), (&self.heard, takes_word), (&self.own, true)];
         let fits = |floor: &Cut| scene.base.covers(floor) && floor.covers(&self.own);
         let Some(floor) = floors.iter().find(|it| it.1 && fits(it.0)).map(|it| it.0.clone()) else { return };
         let same = self.current.as_ref().filter(|it| it.retained.floor.covers(&floor));

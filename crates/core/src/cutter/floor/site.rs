@@ -113,7 +113,7 @@ impl SiteSurvey {
         cx.raise_bar(consent.bar.take());
         let is_for = |open: &&mut Surveying| open.survey.id == consent.id;
         if let Some(open) = self.open.as_mut().filter(is_for)
-            && consent.topology == cx.topology_stamp
+            && consent.topology == cx.topology_stamp()
         {
             open.shorts.extend(consent.short.take().map(|short| (from, short)));
             open.consents.extend(consent.ends.map(|_| (from, consent)));
@@ -159,11 +159,11 @@ impl SiteSurvey {
         if let Some(promise) = draft.and_then(|draft| draft.finish(cx, scene)) {
             (self.promise, self.draft) = (Some(promise), None);
         }
-        if !self.asking.due(cx.now, cx.survey_period()) {
+        if !self.asking.due(cx.now(), cx.survey_period()) {
             return None;
         }
         let Some(open) = &self.open else { return Some(self.begin(cx, scene)) };
-        for node in open.silent(cx).filter(|&node| cx.directory.is_up(node)).collect::<Vec<_>>() {
+        for node in open.silent(cx).filter(|&node| cx.directory().is_up(node)).collect::<Vec<_>>() {
             cx.send(node, Message::ToVoter(ToVoter::Survey(open.survey.clone())));
         }
         None
@@ -175,9 +175,9 @@ impl SiteSurvey {
         let Some(machine) = silent.clone().next().map(|node| cx.machine(node)) else { return true };
         let was_silent = |node| self.last.as_ref().is_some_and(|last| !last.consents.contains_key(&node));
         let patience =
-            if silent.clone().all(was_silent) { cx.survey_period() } else { cx.floor.lease_term() };
+            if silent.clone().all(was_silent) { cx.survey_period() } else { cx.floor().lease_term() };
         silent.clone().all(|node| cx.machine(node) == machine)
-            && cx.now > open.since + patience
+            && cx.now() > open.since + patience
             && open.consents.len() >= cx.majority()
     }
 
@@ -185,13 +185,13 @@ impl SiteSurvey {
         let survey = Arc::new(Survey {
             term: scene.round.term,
             id: cx.next_id(),
-            goal: cx.floor.goal(cx.now).cloned().unwrap_or_default(),
-            retention: cx.floor.retention,
-            bar: cx.floor.pledge.bar.clone(),
+            goal: cx.floor().goal(cx.now()).cloned().unwrap_or_default(),
+            retention: cx.floor().retention,
+            bar: cx.floor().pledge.bar.clone(),
             counted: self.counted.clone(),
         });
         let (consents, shorts) = Default::default();
-        self.open = Some(Surveying { survey: survey.clone(), since: cx.now, consents, shorts });
+        self.open = Some(Surveying { survey: survey.clone(), since: cx.now(), consents, shorts });
         survey
     }
 
@@ -230,12 +230,12 @@ impl SiteSurvey {
     /// What keeps the site's wish from its goal, its survey from ending, or old data from being freed.
     pub fn holds(&self, cx: &Context) -> Vec<FloorHold> {
         let overdue =
-            |open: &&Surveying| cx.now > open.since + cx.survey_period() * 2 + cx.pace.suspicion * 2;
+            |open: &&Surveying| cx.now() > open.since + cx.survey_period() * 2 + cx.pace().suspicion * 2;
         let is_sparing = self.promise.as_ref().is_some_and(|(it, _)| !it.spared.lanes.is_empty());
         let survey = self.open.as_ref().filter(overdue).or(self.last.as_ref().filter(|_| is_sparing));
         let silent = survey.into_iter().flat_map(|it| it.silent(cx));
         let silent =
-            silent.map(|node| FloorHold { by: cx.topology.node_name(node), cause: HoldCause::Silent });
+            silent.map(|node| FloorHold { by: cx.topology().node_name(node), cause: HoldCause::Silent });
         let shorts = self.last.iter().flat_map(|last| last.shorts.values());
         let gap = self.has_gap.then(|| FloorHold { by: cx.site().name.clone(), cause: HoldCause::Behind });
         let mut holds: Vec<_> = silent.chain(gap).collect();
@@ -257,7 +257,7 @@ impl Counting {
         scene: &Scene,
         accounts: &BTreeMap<SiteId, Account>,
     ) -> Option<(u64, Arc<Count>)> {
-        self.tally.is_taken_in(scene, |lane, _| lane.author().site == cx.me.site).then_some(())?;
+        self.tally.is_taken_in(scene, |lane, _| lane.author().site == cx.me().site).then_some(())?;
         let mut spared = Cut::default();
         if !self.silent.is_empty() {
             let others = cx.other_sites().map(|site| accounts.get(&site.id)?.answers.get(&self.id));
@@ -275,9 +275,10 @@ impl Counting {
 impl Draft {
     /// Nobody knows which records of an ended or silent process's lanes name stored data, so all of them count.
     fn finish(&mut self, cx: &Context, scene: &Scene) -> Option<(Promise, Arc<Processes>)> {
-        let is_ours = |lane: LaneId| lane.author().site == cx.me.site;
-        let is_spoken_for =
-            |lane| self.ends.lanes.contains_key(&lane) || (!is_ours(lane) && cx.directory.is_authored(lane));
+        let is_ours = |lane: LaneId| lane.author().site == cx.me().site;
+        let is_spoken_for = |lane| {
+            self.ends.lanes.contains_key(&lane) || (!is_ours(lane) && cx.directory().is_authored(lane))
+        };
         let awaited = |lane, end| !is_spoken_for(lane) && (is_ours(lane) || cx.is_orphan(lane, end));
         if !self.tally.is_taken_in(scene, awaited) {
             return None;

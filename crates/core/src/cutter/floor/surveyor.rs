@@ -84,20 +84,20 @@ impl Surveyor {
     /// What is due now, for all nodes.
     pub fn tick(&mut self, cx: &mut Context, scene: &Scene, checks: &mut Checks) -> Vec<ToVoter> {
         // Until the nodes hear of a bar beyond their cut, they give views that are about to expire.
-        if std::mem::replace(&mut self.bar, cx.floor.bar_checksum) != self.bar
-            && !scene.cut.covers(&cx.floor.pledge.bar)
+        if std::mem::replace(&mut self.bar, cx.floor().bar_checksum) != self.bar
+            && !scene.cut.covers(&cx.floor().pledge.bar)
         {
             self.site.hurry();
             self.stepping = Every::default();
         }
-        let is_due = self.stepping.due(cx.now, cx.survey_period() / 8);
+        let is_due = self.stepping.due(cx.now(), cx.survey_period() / 8);
         let survey = is_due.then(|| self.survey(cx, scene)).flatten();
         if !self.reviser.is_busy() {
             match self.agreement.take_if(|it| is_due && it.is_everywhere(cx, scene)) {
                 Some(it) if self.reviser.would_take(&it.floor, &it.permit) => {
                     self.reviser.begin(cx, scene, it.floor, it.permit)
                 }
-                _ if is_due || checks.are_awaited(cx.now) => {
+                _ if is_due || checks.are_awaited(cx.now()) => {
                     self.reviser.check(cx, scene, checks, self.site.promise.as_ref().map(|(it, _)| &*it.bar))
                 }
                 _ => {}
@@ -121,13 +121,13 @@ impl Surveyor {
     /// What a full site lacks for the next floor.
     fn awaited_ends(&self, cx: &Context, scene: &Scene) -> Option<Arc<Cut>> {
         let agreement = self.agreement.as_ref().filter(|it| !scene.cut.reaches(&it.ends))?;
-        cx.is_full(cx.me.site).then(|| agreement.ends.clone().into())
+        cx.is_full(cx.me().site).then(|| agreement.ends.clone().into())
     }
 
     fn survey(&mut self, cx: &mut Context, scene: &Scene) -> Option<ToVoter> {
-        if self.topology != cx.topology_stamp {
+        if self.topology != cx.topology_stamp() {
             (self.site, self.accounts, self.agreement) = Default::default();
-            self.topology = cx.topology_stamp;
+            self.topology = cx.topology_stamp();
             self.reviser.drop_draft();
         }
         let survey = self.site.advance(cx, scene, &self.accounts);
@@ -135,7 +135,7 @@ impl Surveyor {
         let own = Account {
             topology: self.topology,
             bar: self.site.stored_bar(),
-            floor: cx.floor.pledge.retained.floor.clone(),
+            floor: cx.floor().pledge.retained.floor.clone(),
             wish: self.site.wish.clone(),
             promise: self.site.promise.as_ref().map(|(promise, _)| promise.clone()),
             holds: self.site.holds(cx),
@@ -160,21 +160,21 @@ impl Surveyor {
 
     fn send(&mut self, cx: &mut Context, own: Account) {
         let gap = cx.survey_period() / if own == self.sent.0 { 1 } else { 2 };
-        if cx.now >= self.sent.1 + gap {
+        if cx.now() >= self.sent.1 + gap {
             for to in cx.ways_abroad() {
-                let contact = cx.directory.contacts().get(&to.site).copied();
+                let contact = cx.directory().contacts().get(&to.site).copied();
                 cx.send_abroad(to, contact, Errand::Floor(Box::new(own.clone())));
             }
-            self.sent = (own, cx.now);
+            self.sent = (own, cx.now());
         }
     }
 
     pub fn describe(&self, cx: &Context, scene: &Scene) -> FloorStatus {
         let hold = |site: &Site, cause| FloorHold { by: site.name.clone(), cause };
-        let (mut held_by, goal) = (self.site.holds(cx), cx.floor.goal(cx.now));
+        let (mut held_by, goal) = (self.site.holds(cx), cx.floor().goal(cx.now()));
         for site in cx.other_sites() {
             let lacks_goal = goal.zip(scene.cut_of(site)).is_some_and(|(goal, theirs)| !theirs.covers(goal));
-            if !scene.sites.is_reachable(cx.now, site.id) {
+            if !scene.sites.is_reachable(cx.now(), site.id) {
                 held_by.push(hold(site, HoldCause::Silent));
                 continue;
             } else if lacks_goal {
@@ -183,18 +183,18 @@ impl Surveyor {
             held_by.extend(self.accounts.get(&site.id).into_iter().flat_map(|it| it.holds.iter().cloned()));
         }
         if goal.is_none() {
-            held_by.push(FloorHold { by: cx.topology.node_name(cx.me), cause: HoldCause::Starting });
+            held_by.push(FloorHold { by: cx.topology().node_name(cx.me()), cause: HoldCause::Starting });
         }
         if self.reviser.is_stuck() {
             held_by.push(hold(cx.site(), HoldCause::NoIndex));
         }
-        let (retained, nothing) = (&cx.floor.pledge.retained, Arc::default());
+        let (retained, nothing) = (&cx.floor().pledge.retained, Arc::default());
         FloorStatus {
-            retention_s: cx.floor.retention.as_secs_f64(),
+            retention_s: cx.floor().retention.as_secs_f64(),
             in_window_bytes: status::lead(scene.cut, goal.unwrap_or(&nothing)),
             overdue_bytes: status::lead(goal.unwrap_or(&nothing), &retained.floor),
             held_by,
-            unreached: !scene.cut.covers(&cx.floor.pledge.bar),
+            unreached: !scene.cut.covers(&cx.floor().pledge.bar),
             ..FloorStatus::default()
         }
     }

@@ -60,7 +60,7 @@ pub struct Errands {
 
 /// Another site's cutter, and any other of its nodes if that may not do.
 fn ways_in(cx: &mut Context, site: &Site, retry: bool) -> impl Iterator<Item = NodeId> + use<> {
-    let cutter = cx.directory.contacts().get(&site.id).map(|contact| contact.cutter);
+    let cutter = cx.directory().contacts().get(&site.id).map(|contact| contact.cutter);
     let others: Vec<_> = site.member_ids().filter(|&node| Some(node) != cutter).collect();
     cutter.into_iter().chain(cx.pick(&others).filter(|_| retry || cutter.is_none()))
 }
@@ -77,15 +77,16 @@ fn ask(cx: &mut Context, voter: Option<&Voter>, task: &Task, retry: bool) {
             if position.lane.is_bulk() || retry {
                 cx.note_awaited(position.lane);
             }
-            for site in cx.topology.clone().sites.iter().filter(|site| site.id != position.lane.author().site)
+            for site in
+                cx.topology().clone().sites.iter().filter(|site| site.id != position.lane.author().site)
             {
                 for to in ways_in(cx, site, retry) {
                     cx.send_errand(to, Errand::Flush { id, position, losses, via: to });
                 }
             }
         }
-        Task::Status(id, site) if site != cx.me.site => {
-            if let Some(site) = cx.topology.clone().site(site) {
+        Task::Status(id, site) if site != cx.me().site => {
+            if let Some(site) = cx.topology().clone().site(site) {
                 ways_in(cx, site, retry).for_each(|to| cx.send_errand(to, Errand::Status(id)));
             }
         }
@@ -106,9 +107,9 @@ fn has_joined(cx: &Context, voter: &Voter) -> bool {
 /// Whether a majority of the site has the node's topology on disk, or all that are up.
 fn is_topology_saved(cx: &Context) -> bool {
     let has_it =
-        |node| cx.directory.listings().get(&node).is_some_and(|it| it.card.topology == cx.topology_stamp);
+        |node| cx.directory().listings().get(&node).is_some_and(|it| it.card.topology == cx.topology_stamp());
     cx.members().filter(|&node| has_it(node)).count() >= cx.majority()
-        || (has_it(cx.me) && cx.members().all(|node| has_it(node) || !cx.directory.is_up(node)))
+        || (has_it(cx.me()) && cx.members().all(|node| has_it(node) || !cx.directory().is_up(node)))
 }
 
 impl Errands {
@@ -122,7 +123,7 @@ impl Errands {
 
     fn start(&mut self, cx: &mut Context, voter: Option<&Voter>, caller: Caller, task: Task) {
         ask(cx, voter, &task, false);
-        self.waiting.insert(caller, Waiting { task, since: cx.now, asked: cx.now });
+        self.waiting.insert(caller, Waiting { task, since: cx.now(), asked: cx.now() });
     }
 
     pub fn flush(
@@ -135,7 +136,7 @@ impl Errands {
     ) {
         let failure = if cx.other_sites().next().is_none() {
             "the cluster has no other site"
-        } else if cx.topology.lost.len() > losses as usize {
+        } else if cx.topology().lost.len() > losses as usize {
             "data was declared lost after the session opened, and its writes may depend on that data"
         } else {
             let id = cx.next_id();
@@ -172,7 +173,7 @@ impl Errands {
                 Error::Unavailable("the node has yet to join its site".into()),
             );
         }
-        cx.finish(caller, Ok(Value::Topology(Topology::clone(&cx.topology)).into()));
+        cx.finish(caller, Ok(Value::Topology(Topology::clone(cx.topology())).into()));
     }
 
     pub fn reconfigure(
@@ -183,21 +184,21 @@ impl Errands {
         topology: Topology,
     ) {
         let wanted = stamp(&topology);
-        if topology != *cx.topology {
+        if topology != **cx.topology() {
             let running = cx
-                .topology
+                .topology()
                 .moved_in(&topology)
-                .find(|&it| cx.testimony(it) != Testimony::Silent && cx.directory.is_up(it));
-            if let Err(reason) = cx.topology.check_successor(&topology) {
+                .find(|&it| cx.testimony(it) != Testimony::Silent && cx.directory().is_up(it));
+            if let Err(reason) = cx.topology().check_successor(&topology) {
                 return cx.finish(caller, Err(Error::Invalid(reason)));
             } else if let Some(node) = running {
                 let reason = format!(
                     "{} runs at another address. Stop it first to move it, or run `plait admin pull` if the \
                      deployment directory is stale",
-                    cx.topology.node_name(node)
+                    cx.topology().node_name(node)
                 );
                 return cx.finish(caller, Err(Error::Invalid(reason)));
-            } else if topology.member(cx.me).is_none() {
+            } else if topology.member(cx.me()).is_none() {
                 // It would stop before it had told anyone.
                 return cx.finish(
                     caller,
@@ -225,7 +226,7 @@ impl Errands {
             if let Task::Flush { id, is_confirmed, is_whole_here, .. } = &mut waiting.task
                 && *id == flushed
             {
-                if by == cx.me.site { *is_whole_here = Some(true) } else { *is_confirmed = true }
+                if by == cx.me().site { *is_whole_here = Some(true) } else { *is_confirmed = true }
             }
         }
         self.has_confirmed = true;
@@ -243,7 +244,7 @@ impl Errands {
                 ask(cx, Some(voter), task, false);
             }
         }
-        let known = cx.cuts.known.clone();
+        let known = cx.cuts().known.clone();
         let is_done = |task: &Task| {
             matches!(task, Task::Flush { position, marks, is_confirmed: true, is_whole_here, .. }
                 if (*is_whole_here == Some(true) || !voter.site_is_hollow())
@@ -275,16 +276,16 @@ impl Errands {
         );
         self.waiting.retain(|&caller, waiting| {
             if let Task::Refusal(error) = &waiting.task
-                && (cx.is_caught_up() || cx.now > waiting.since + REFUSE_AFTER)
+                && (cx.is_caught_up() || cx.now() > waiting.since + REFUSE_AFTER)
             {
                 cx.finish(caller, Err(error.clone()));
                 return false;
             }
-            let going = cx.now < waiting.since + GIVE_UP_AFTER;
+            let going = cx.now() < waiting.since + GIVE_UP_AFTER;
             if !going {
                 cx.finish(caller, Err(Error::Unavailable("no cutter answered".into())));
-            } else if cx.now > waiting.asked + ASK_EVERY {
-                waiting.asked = cx.now;
+            } else if cx.now() > waiting.asked + ASK_EVERY {
+                waiting.asked = cx.now();
                 ask(cx, Some(voter), &waiting.task, true);
             }
             going

@@ -51,7 +51,7 @@ pub struct Proxies {
 
 impl Proxies {
     pub fn begin(&mut self, cx: &mut Context, caller: Caller, site: SiteId) {
-        self.sent.insert(caller, Sent { id: cx.next_id(), site, since: cx.now, taker: None });
+        self.sent.insert(caller, Sent { id: cx.next_id(), site, since: cx.now(), taker: None });
     }
 
     pub fn cancel(&mut self, callers: RangeInclusive<Caller>) {
@@ -61,11 +61,11 @@ impl Proxies {
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &Roundup) {
         match *message {
             Roundup::Vouch { id, token, ref policy } => {
-                let new = Taken { token: cx.random(), since: cx.now, is_given: false, ticket: None };
+                let new = Taken { token: cx.random(), since: cx.now(), is_given: false, ticket: None };
                 let taken = self.taken.entry((from, id)).or_insert(new);
                 taken.is_given |= token == Some(taken.token);
                 // The node takes this in before its next report.
-                cx.send(cx.me, Message::Access(Box::new(Notice::Policy(policy.clone()))));
+                cx.send(cx.me(), Message::Access(Box::new(Notice::Policy(policy.clone()))));
                 cx.send(from, Message::Roundup(Roundup::Vouching { id, token: Some(taken.token) }));
             }
             Roundup::Vouching { id, token: Some(token) } => {
@@ -84,16 +84,17 @@ impl Proxies {
 
     /// Whether the node's reports carry such a word.
     pub fn tick(&mut self, cx: &mut Context, voter: &mut Voter) -> bool {
-        for (caller, _) in self.sent.extract_if(.., |_, sent| cx.now > sent.since + LASTS).collect::<Vec<_>>()
+        for (caller, _) in
+            self.sent.extract_if(.., |_, sent| cx.now() > sent.since + LASTS).collect::<Vec<_>>()
         {
             cx.finish(caller, Err(Error::Unavailable("no majority of that site has answered".into())));
         }
-        self.taken.retain(|_, taken| cx.now < taken.since + LASTS);
+        self.taken.retain(|_, taken| cx.now() < taken.since + LASTS);
         for taken in self.taken.values_mut().filter(|taken| taken.is_given && taken.ticket.is_none()) {
             doubt::vouch(cx);
             taken.ticket = Some(voter.draw_ticket(cx));
         }
-        if self.asking.due(cx.now, ASK_EVERY) {
+        if self.asking.due(cx.now(), ASK_EVERY) {
             self.sent.values().for_each(|sent| sent.ask(cx));
             let is_done = |taken: &Taken| taken.ticket.is_some_and(|ticket| voter.is_served(ticket));
             for (&(to, id), _) in self.taken.iter().filter(|(_, taken)| is_done(taken)) {
@@ -106,10 +107,10 @@ impl Proxies {
 
 impl Sent {
     fn ask(&self, cx: &mut Context) {
-        let members: Vec<_> = cx.topology.site(self.site).into_iter().flat_map(Site::member_ids).collect();
+        let members: Vec<_> = cx.topology().site(self.site).into_iter().flat_map(Site::member_ids).collect();
         let (taker, token) = self.taker.unzip();
         if let Some(to) = taker.or_else(|| cx.pick(&members)) {
-            cx.send(to, Message::Roundup(Roundup::Vouch { id: self.id, token, policy: cx.policy.clone() }));
+            cx.send(to, Message::Roundup(Roundup::Vouch { id: self.id, token, policy: cx.policy().clone() }));
         }
     }
 }

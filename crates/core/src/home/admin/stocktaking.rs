@@ -45,21 +45,21 @@ pub fn answer(
     containers: BTreeSet<Container>,
 ) {
     let Some(sealed) = cx.stated_seals() else { return };
-    let batches = cx.disk.held.iter().flat_map(|(&lane, held)| held.iter().map(move |range| (lane, range)));
+    let batches = cx.disk().held.iter().flat_map(|(&lane, held)| held.iter().map(move |range| (lane, range)));
     let holdings = Holdings {
-        is_in_doubt: cx.doubt.is_some(),
-        is_closed: cx.is_closed() && cx.saved_topology == cx.topology_stamp,
+        is_in_doubt: cx.doubt().is_some(),
+        is_closed: cx.is_closed() && cx.saved_topology() == cx.topology_stamp(),
         sealed,
         containers,
         authored: writes.lanes().into_iter().zip(writes.sealed()).collect(),
         batches: batches.collect(),
-        hollow: cx.disk.uncounted(),
-        unchecked: cx.disk.thinning.unchecked.iter().chain(cx.disk.thinning.checking.iter()).collect(),
-        arriving: keepers.waiting().chain(cx.disk.writing()).collect(),
-        scraps: cx.disk.scraps.clone(),
-        gone: cx.disk.thinning.gone.clone(),
+        hollow: cx.disk().uncounted(),
+        unchecked: cx.disk().thinning.unchecked.iter().chain(cx.disk().thinning.checking.iter()).collect(),
+        arriving: keepers.waiting().chain(cx.disk().writing()).collect(),
+        scraps: cx.disk().scraps.clone(),
+        gone: cx.disk().thinning.gone.clone(),
     };
-    let cut = with_cut.then(|| cx.cuts.known.clone());
+    let cut = with_cut.then(|| cx.cuts().known.clone());
     cx.send(to, Message::Roundup(Roundup::Counted { id, holdings: holdings.into(), cut }));
 }
 
@@ -71,11 +71,11 @@ impl Stocktaking {
         site: SiteId,
         survey: Option<(LaneId, Offset)>,
     ) {
-        if cx.topology.site(site).is_none() {
+        if cx.topology().site(site).is_none() {
             return cx.finish(caller, Err(Error::Invalid("the cluster has no such site".into())));
         }
         let inventory = Inventory { site, nodes: BTreeMap::new(), cut: Arc::default() };
-        let count = Count { id: cx.next_id(), inventory, survey, since: cx.now, asking: Every::default() };
+        let count = Count { id: cx.next_id(), inventory, survey, since: cx.now(), asking: Every::default() };
         self.0.insert(caller, count);
     }
 
@@ -99,12 +99,12 @@ impl Stocktaking {
     pub fn tick(&mut self, cx: &mut Context) {
         self.0.retain(|&caller, count| {
             let id = count.id;
-            let mut silent = count.inventory.silent(&cx.topology);
-            let is_done = silent.is_empty() || cx.now > count.since + PATIENCE;
+            let mut silent = count.inventory.silent(cx.topology());
+            let is_done = silent.is_empty() || cx.now() > count.since + PATIENCE;
             if is_done {
                 cx.finish(caller, Ok(Value::Inventory(count.inventory.clone().into()).into()));
-            } else if count.asking.due(cx.now, ASK_EVERY) {
-                silent.sort_by_key(|&node| !cx.directory.is_up(node));
+            } else if count.asking.due(cx.now(), ASK_EVERY) {
+                silent.sort_by_key(|&node| !cx.directory().is_up(node));
                 for (at, node) in silent.into_iter().enumerate() {
                     cx.send(
                         node,

@@ -32,7 +32,7 @@ impl Surveyor {
     ) -> Option<BTreeSet<Container>> {
         self.0.take_if(|reading| reading.start != start);
         let (end, (containers, read, job)) =
-            (cx.disk.held.get(&lane).map_or(0, Ranges::end), Default::default());
+            (cx.disk().held.get(&lane).map_or(0, Ranges::end), Default::default());
         self.0.get_or_insert(Reading { start, containers, read, end, job }).go_on(cx);
         Some(self.0.take_if(|reading| reading.unread(cx).is_empty())?.containers)
     }
@@ -55,7 +55,8 @@ impl Surveyor {
 impl Reading {
     fn unread(&self, cx: &Context) -> Ranges {
         let (lane, from) = self.start;
-        let held = cx.disk.held.get(&lane).into_iter().flat_map(|held| held.within(from..self.end.max(from)));
+        let held =
+            cx.disk().held.get(&lane).into_iter().flat_map(|held| held.within(from..self.end.max(from)));
         held.collect::<Ranges>().without(&self.read)
     }
 

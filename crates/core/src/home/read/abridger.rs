@@ -19,9 +19,9 @@ pub struct Abridger {
 impl Abridger {
     pub fn abridge(&mut self, cx: &Context, response: &mut Response) {
         let Some(view) = response.view.as_mut().filter(|_| response.early.is_none()) else { return };
-        let floor = &cx.floor.pledge.retained.floor;
+        let floor = &cx.floor().pledge.retained.floor;
         if !Arc::ptr_eq(&view.cut, &self.whole) || !Arc::ptr_eq(floor, &self.floor) {
-            let mut short = cx.floor.pledge.abridge(&view.cut);
+            let mut short = cx.floor().pledge.abridge(&view.cut);
             if let Some(CutName { term, round }) = response.mark {
                 short.terms = [(term, round)].into();
             }
@@ -46,7 +46,7 @@ impl Abridger {
             if *cut == self.short {
                 *cut = self.whole.clone();
             }
-            cx.floor.restore(cut)?;
+            cx.floor().restore(cut)?;
         }
         Ok(())
     }

@@ -38,7 +38,7 @@ pub struct Afar {
 
 /// Whether these blocks must come from `holder` over a link that has yet to bring some of them.
 pub fn is_needed(cx: &Context, holder: NodeId, blocks: &[Block]) -> bool {
-    holder.site != cx.me.site && blocks.iter().any(|block| block.offset >= cx.cuts.known.upto(block.lane))
+    holder.site != cx.me().site && blocks.iter().any(|block| block.offset >= cx.cuts().known.upto(block.lane))
 }
 
 /// Splits blocks into small requests, whose answers show that the holder is delivering.
@@ -69,9 +69,9 @@ impl Afar {
             if is_wanted(id) {
                 let bytes = blocks.iter().map(|block| block.stored as usize).sum();
                 flying += bytes;
-                self.flights.insert(id, Flight { holder, bytes, sent: cx.now, heard: cx.now });
-                let due = cx.wan.link(holder.site).round_trip() + LATE_AFTER;
-                let late = self.flights.values().filter(|it| it.holder == holder && cx.now > it.sent + due);
+                self.flights.insert(id, Flight { holder, bytes, sent: cx.now(), heard: cx.now() });
+                let due = cx.round_trip(holder.site) + LATE_AFTER;
+                let late = self.flights.values().filter(|it| it.holder == holder && cx.now() > it.sent + due);
                 cx.send(holder, Message::Fetch { id, blocks, late: late.map(|it| it.bytes as u64).sum() });
             }
         }
@@ -86,8 +86,8 @@ impl Afar {
     /// Takes out the requests that are not worth waiting for.
     pub fn overdue(&mut self, cx: &Context) -> Vec<RequestId> {
         let is_overdue = |flight: &Flight| {
-            !cx.directory.is_up(flight.holder)
-                || cx.now > (flight.heard + SILENCE).min(flight.sent + LOST_AFTER)
+            !cx.directory().is_up(flight.holder)
+                || cx.now() > (flight.heard + SILENCE).min(flight.sent + LOST_AFTER)
         };
         self.flights.extract_if(.., |_, flight| is_overdue(flight)).map(|(id, _)| id).collect()
     }

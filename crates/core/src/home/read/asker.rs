@@ -65,14 +65,14 @@ impl Question {
     }
 
     fn send(&mut self, cx: &mut Context, id: RequestId, shunned: &Shunned) {
-        let mut replicas = cx.directory.replicas(self.shard).to_vec();
+        let mut replicas = cx.directory().replicas(self.shard).to_vec();
         // Other readers of a shard start with its other replica.
-        let spread = |node: NodeId| (node.number ^ cx.me.number) & 1;
+        let spread = |node: NodeId| (node.number ^ cx.me().number) & 1;
         replicas.sort_by_key(|&(node, ready)| {
-            let is_slow = shunned.has(cx.now, node) || (node != cx.me && cx.directory.is_slow(node));
-            (Some(node) == self.last_asked, !ready, is_slow, node != cx.me, spread(node))
+            let is_slow = shunned.has(cx.now(), node) || (node != cx.me() && cx.directory().is_slow(node));
+            (Some(node) == self.last_asked, !ready, is_slow, node != cx.me(), spread(node))
         });
-        self.retry_at = cx.now + backoff(HEDGE_AFTER, self.attempts);
+        self.retry_at = cx.now() + backoff(HEDGE_AFTER, self.attempts);
         self.attempts += 1;
         let Some(&(node, _)) = replicas.first() else { return };
         self.last_asked = Some(node);
@@ -137,7 +137,7 @@ impl Asker {
                 is_mixed: false,
                 attempts: 0,
                 spell_out: false,
-                retry_at: cx.now,
+                retry_at: cx.now(),
                 last_asked: None,
             }),
         }
@@ -162,7 +162,7 @@ impl Asker {
     ) -> Option<Answered> {
         let question = self.sent.get_mut(&id)?;
         if matches!(answers, Err(Unanswered::Busy)) {
-            self.put_off_at = cx.now;
+            self.put_off_at = cx.now();
         }
         match answers {
             Ok(answers) if (1..=question.tags.len()).contains(&answers.len()) => {
@@ -188,13 +188,13 @@ impl Asker {
     /// Asks again what is overdue, unless nobody wants it any more.
     pub fn tick(&mut self, cx: &mut Context, is_wanted: impl Fn(u64) -> bool) {
         self.sent.retain(|&id, question| {
-            if cx.now < question.retry_at {
+            if cx.now() < question.retry_at {
                 return true;
             }
             let mut tags = question.tags.iter().chain(question.sharers.iter().map(|(tag, _)| tag));
             let wanted = tags.any(|&(reading, _)| is_wanted(reading));
             if wanted {
-                self.shunned.add(cx.now, question.last_asked);
+                self.shunned.add(cx.now(), question.last_asked);
                 question.send(cx, id, &self.shunned);
             }
             wanted

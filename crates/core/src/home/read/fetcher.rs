@@ -31,11 +31,12 @@ struct Fetch {
 fn candidates(cx: &Context, block: &Block) -> Vec<NodeId> {
     let mut nodes = cx.sources(block.lane, block.offset);
     let has = |(node, ranges): (NodeId, &Ranges)| {
-        cx.directory.is_up(node) && ranges.run_from(block.offset) > block.offset
+        cx.directory().is_up(node) && ranges.run_from(block.offset) > block.offset
     };
-    if !cx.directory.holders(block.lane).any(has) {
-        let others = cx.topology.member_ids().filter(|node| node.site == cx.me.site && !nodes.contains(node));
-        nodes.extend(others.filter(|&node| cx.directory.is_up(node)).collect::<Vec<_>>());
+    if !cx.directory().holders(block.lane).any(has) {
+        let others =
+            cx.topology().member_ids().filter(|node| node.site == cx.me().site && !nodes.contains(node));
+        nodes.extend(others.filter(|&node| cx.directory().is_up(node)).collect::<Vec<_>>());
     }
     nodes
 }
@@ -58,7 +59,7 @@ impl Fetcher {
             requests: Vec::new(),
             afar: Vec::new(),
             rounds: 0,
-            retry_at: cx.now + HEDGE_AFTER,
+            retry_at: cx.now() + HEDGE_AFTER,
         };
         self.fetches.insert(reading, fetch);
         self.request(cx, reading, blocks, false);
@@ -70,14 +71,14 @@ impl Fetcher {
         let mut by_holder = BTreeMap::<NodeId, Vec<Block>>::new();
         for block in blocks {
             let Some(asked) = fetch.lacking.get_mut(&block) else { continue };
-            let holder = if *asked == 0 && cx.disk.run_from(block.lane, block.offset) > block.offset {
-                Some(cx.me)
+            let holder = if *asked == 0 && cx.disk().run_from(block.lane, block.offset) > block.offset {
+                Some(cx.me())
             } else {
                 let sources = candidates(cx, &block);
                 if let [first, second, ..] = sources[..]
                     && *asked == 0
-                    && second.site == cx.me.site
-                    && self.shunned.has(cx.now, first)
+                    && second.site == cx.me().site
+                    && self.shunned.has(cx.now(), first)
                 {
                     *asked = 1;
                 }
@@ -119,7 +120,7 @@ impl Fetcher {
         id: RequestId,
         stored: Vec<Option<Bytes>>,
     ) -> Option<(u64, Blocks)> {
-        self.afar.answered(cx.now, id);
+        self.afar.answered(cx.now(), id);
         self.send_afar(cx);
         let (reading, blocks) = self.requests.remove(&id)?;
         let (fetch, mut failed) = (self.fetches.get_mut(&reading)?, Vec::new());
@@ -161,16 +162,16 @@ impl Fetcher {
         }
         self.send_afar(cx);
         let mut overdue = Vec::new();
-        let is_due = |fetch: &Fetch| fetch.retry_at <= cx.now && fetch.afar.is_empty();
+        let is_due = |fetch: &Fetch| fetch.retry_at <= cx.now() && fetch.afar.is_empty();
         for (&reading, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| is_due(fetch)) {
             fetch.rounds += 1;
-            fetch.retry_at = cx.now + backoff(HEDGE_AFTER, fetch.rounds.min(3));
+            fetch.retry_at = cx.now() + backoff(HEDGE_AFTER, fetch.rounds.min(3));
             let first = fetch
                 .lacking
                 .keys()
                 .next()
                 .and_then(|block| cx.sources(block.lane, block.offset).first().copied());
-            self.shunned.add(cx.now, first);
+            self.shunned.add(cx.now(), first);
             overdue.push((reading, fetch.lacking.keys().copied().collect()));
         }
         overdue.into_iter().for_each(|(reading, blocks)| self.request(cx, reading, blocks, true));

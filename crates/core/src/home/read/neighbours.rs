@@ -17,17 +17,17 @@ pub struct Neighbours {
 
 impl Neighbours {
     pub fn new(cx: &Context, shards: u16) -> Self {
-        let ready = |shard| cx.directory.replicas(shard).iter().filter(|it| it.1).map(|it| it.0).collect();
+        let ready = |shard| cx.directory().replicas(shard).iter().filter(|it| it.1).map(|it| it.0).collect();
         let mut holders = FxHashMap::<_, Vec<_>>::default();
-        for (&node, listing) in cx.directory.listings() {
-            if node.site == cx.me.site && cx.directory.is_up(node) {
+        for (&node, listing) in cx.directory().listings() {
+            if node.site == cx.me().site && cx.directory().is_up(node) {
                 for (&lane, ranges) in &listing.card.holdings {
                     holders.entry(lane).or_default().push((node, ranges.clone()));
                 }
             }
         }
         Self {
-            me: cx.me,
+            me: cx.me(),
             ring: cx.site().nodes.len(),
             replicas: ShardId::all(shards).map(ready).collect(),
             holders,

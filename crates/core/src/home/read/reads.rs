@@ -119,7 +119,7 @@ pub struct Reads {
 
 impl Reads {
     pub fn begin(&mut self, cx: &mut Context, voter: &Voter, mut reading: Box<Reading>) {
-        reading.since = cx.now;
+        reading.since = cx.now();
         let own = caller::all_on(reading.caller.0);
         let waiting = self.parked.range(own.clone()).chain(self.subscribed.range(own));
         let weight = reading.weight + waiting.map(|(_, other)| other.weight).sum::<usize>();
@@ -241,8 +241,8 @@ impl Reads {
     }
 
     fn shards(&mut self, cx: &Context) -> u16 {
-        if self.layout.0 != cx.directory.revision {
-            self.layout = (cx.directory.revision, cx.directory.layout(cx.site().shards));
+        if self.layout.0 != cx.directory().revision {
+            self.layout = (cx.directory().revision, cx.directory().layout(cx.site().shards));
         }
         self.layout.1
     }
@@ -250,7 +250,7 @@ impl Reads {
     /// Carries on with a read that has its view, from `step`.
     pub fn run(&mut self, cx: &mut Context, mut reading: Box<Reading>, step: Step) {
         let id = cx.next_id();
-        reading.since = cx.now;
+        reading.since = cx.now();
         *self.load.entry(reading.caller.0).or_default() += 1;
         self.running.insert(id, reading);
         self.take_step(cx, id, step);
@@ -286,7 +286,7 @@ impl Reads {
             }
             Step::Fetch(blocks) => match blocks
                 .iter()
-                .find_map(|block| cx.topology.lost_at(block.lane, block.offset))
+                .find_map(|block| cx.topology().lost_at(block.lane, block.offset))
             {
                 Some(lost) => {
                     let error =
@@ -298,7 +298,7 @@ impl Reads {
             Step::Done(result) => {
                 let Some(mut reading) = self.stop(id) else { return };
                 self.budgets.done.push((reading.caller.0, std::mem::take(&mut reading.charged)));
-                if result.as_ref().is_ok_and(|value| reading.waits_on(cx.now, value)) {
+                if result.as_ref().is_ok_and(|value| reading.waits_on(cx.now(), value)) {
                     return self.subscribe(cx, reading);
                 }
                 let (caller, follows) = (reading.caller, reading.is_subscription());
@@ -375,7 +375,7 @@ impl Reads {
 
     fn take_turns(&mut self, cx: &mut Context, voter: &Voter) {
         while (self.turn_due || self.next_turn.is_some()) && !self.subscribed.is_empty() {
-            if self.turns.next() > cx.now {
+            if self.turns.next() > cx.now() {
                 return cx.wake_at(self.turns.next());
             }
             self.turn_due &= self.next_turn.is_some();
@@ -387,7 +387,7 @@ impl Reads {
             for (_, reading) in taking {
                 let cost = TURN_COST + SHARD_COST * reading.breadth(self.layout.1);
                 if self.try_start(cx, voter, reading) {
-                    self.turns.book(cx.now, cost);
+                    self.turns.book(cx.now(), cost);
                 }
             }
         }
@@ -396,8 +396,10 @@ impl Reads {
     /// Tells the owner of a newer cut, topology or layout for its shortcut.
     fn renew_shortcut(&mut self, cx: &mut Context, voter: &Voter) {
         let shards = self.shards(cx);
-        let Some((name, cut)) = cx.cuts.published.as_ref().filter(|_| cx.floor.is_readable()) else { return };
-        let revision = cx.directory.revision;
+        let Some((name, cut)) = cx.cuts().published.as_ref().filter(|_| cx.floor().is_readable()) else {
+            return;
+        };
+        let revision = cx.directory().revision;
         let last = self.shortcut.as_ref().filter(|it| it.1 == revision).map(|it| &it.0);
         let until = voter.recent_until(cx);
         if last.is_none_or(|last| last.name != *name || last.until < until) {
@@ -409,11 +411,11 @@ impl Reads {
     }
 
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter, keepers: &mut Keepers) {
-        cx.floor.is_recent = cx.now < voter.recent_until(cx);
-        cx.floor.note_published(cx.cuts.published.as_ref().map(|(_, cut)| cut));
+        cx.review_readability(voter.recent_until(cx));
         self.end_expired(cx);
         self.renew_shortcut(cx, voter);
-        let state = (cx.cuts.published.as_ref().map(|&(name, _)| name), voter.served(), cx.lookout.revision);
+        let state =
+            (cx.cuts().published.as_ref().map(|&(name, _)| name), voter.served(), cx.lookout().revision);
         if std::mem::replace(&mut self.tried, state) != state {
             self.turn_due = true;
             for reading in std::mem::take(&mut self.parked).into_values() {
@@ -430,7 +432,7 @@ impl Reads {
 
     /// The oldest view that this node has chosen for a read, if the window may not last until that is answered.
     pub fn slow_view(&self, cx: &Context) -> Option<(ConnId, &Arc<Cut>)> {
-        let slow = self.running.values().take_while(|it| cx.now > it.since + cx.floor.renewal());
+        let slow = self.running.values().take_while(|it| cx.now() > it.since + cx.floor().renewal());
         let views = slow.filter_map(|it| Some((it.caller.0, it.chosen_cut()?)));
         views.reduce(
             |oldest, other| {
@@ -441,8 +443,8 @@ impl Reads {
 
     /// Ends the reads that the floor has overtaken.
     fn end_expired(&mut self, cx: &mut Context) {
-        if !Arc::ptr_eq(&self.retained, &cx.floor.pledge.retained) {
-            self.retained = cx.floor.pledge.retained.clone();
+        if !Arc::ptr_eq(&self.retained, &cx.floor().pledge.retained) {
+            self.retained = cx.floor().pledge.retained.clone();
             let expired = self.running.iter().filter_map(|(&id, reading)| Some((id, reading.expiry(cx)?)));
             for (id, error) in expired.collect::<Vec<_>>() {
                 self.fetcher.cancel(id);
@@ -464,7 +466,7 @@ impl Reads {
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.leave_old_layout(cx);
-        let (now, stale) = (cx.now, voter.is_stale(cx));
+        let (now, stale) = (cx.now(), voter.is_stale(cx));
         let patience = if stale { GIVE_UP_IF_STALE } else { GIVE_UP_AFTER };
         // Another node would meet the same busy replicas, and lose the answers that have come.
         let gives_up = stale || now > self.asker.put_off_at + patience;

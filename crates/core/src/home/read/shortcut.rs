@@ -95,8 +95,8 @@ impl Shortcut {
         last: Option<&Self>,
     ) -> Self {
         let neighbours = last.map_or_else(|| Neighbours::new(cx, shards).into(), |it| it.neighbours.clone());
-        let known = cx.cuts.newest().take(KNOWN_CUTS).collect();
-        Self { name, cut, until, known, shards, topology: cx.topology.clone(), neighbours }
+        let known = cx.cuts().newest().take(KNOWN_CUTS).collect();
+        Self { name, cut, until, known, shards, topology: cx.topology().clone(), neighbours }
     }
 
     /// Takes a request of the session that the node has on `conn`, in `container`.

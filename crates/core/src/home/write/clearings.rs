@@ -17,6 +17,7 @@ use plait_protocol::wire::client::{At, Edit, Op, Read, Response, Value};
 
 use crate::lane::author::{Author, Claims, Log};
 use crate::state::caller;
+use crate::state::caller::Purpose;
 use crate::state::context::Context;
 use crate::state::pace::Every;
 
@@ -92,7 +93,7 @@ impl Clearings {
     }
 
     pub fn advance(&mut self, cx: &mut Context, author: &mut Author) {
-        if let Some((_, answer)) = cx.own_stats.answered.take()
+        if let Some((_, answer)) = cx.take_own_answer(Purpose::Truncation)
             && let Some(file) = self.asked.take()
             && let Ok(response) = answer
             && may_write(cx)
@@ -107,21 +108,21 @@ impl Clearings {
         if self.asked.is_some() || self.waiting.is_empty() || !may_write(cx) {
             return;
         }
-        if self.due.is_empty() && self.looking.due(cx.now, LOOK_EVERY) {
-            let floor = &cx.floor.pledge.retained.floor;
+        if self.due.is_empty() && self.looking.due(cx.now(), LOOK_EVERY) {
+            let floor = &cx.floor().pledge.retained.floor;
             let due = self.waiting.iter().filter(|(_, (first, _))| floor.contains(first.position));
             self.due = due.map(|(file, _)| file.clone()).collect();
         }
         if let Some(file) = self.due.pop() {
             let (id, at) = (cx.next_id(), At::Published(self.waiting[&file].0.deps()));
-            cx.own_stats.ask(id, file.0.clone(), at, Read::Stat(vec![file.1.clone()]));
+            cx.read_own(Purpose::Truncation, id, file.0.clone(), at, Read::Stat(vec![file.1.clone()]));
             self.asked = Some(file);
         }
     }
 }
 
 fn may_write(cx: &Context) -> bool {
-    cx.is_caught_up() && !cx.is_draining() && !cx.is_closed() && cx.disk.space().free > 0
+    cx.is_caught_up() && !cx.is_draining() && !cx.is_closed() && cx.disk().space().free > 0
 }
 
 /// Does nothing if `response` shows another file, or a rewrite that may have made it void.

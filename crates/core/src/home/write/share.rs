@@ -59,15 +59,15 @@ impl Share {
     /// Divides what the slowest link takes among writers with these usages, each in the bulk lane or not.
     pub fn renewed<'a>(self, cx: &Context, writers: impl Iterator<Item = (&'a Usage, bool)> + Clone) -> Self {
         let behind =
-            cx.wan.links().filter(|link| Class::ALL.into_iter().any(|class| link.is_behind(class, BEHIND)));
+            cx.wan().links().filter(|link| Class::ALL.into_iter().any(|class| link.is_behind(class, BEHIND)));
         let Some(taken) = behind.map(|link| link.taken()).min() else { return Self::default() };
         let light: f64 =
-            writers.clone().filter(|&(_, bulk)| !bulk).map(|(usage, _)| usage.lately(cx.now)).sum();
+            writers.clone().filter(|&(_, bulk)| !bulk).map(|(usage, _)| usage.lately(cx.now())).sum();
         let patience = if self.crowded || light > OVERRUN * taken as f64 { BEHIND } else { FAR_BEHIND };
-        let claims = writers.map(|(usage, _)| (usage.rate(cx.now) as u64, 1)).collect();
+        let claims = writers.map(|(usage, _)| (usage.rate(cx.now()) as u64, 1)).collect();
         Self {
             level: rationing::level(taken, claims).ok().map(|level| level.max(LEAST_SHARE) as f64),
-            crowded: cx.wan.links().any(|link| link.is_behind(Class::Light, patience)),
+            crowded: cx.wan().links().any(|link| link.is_behind(Class::Light, patience)),
         }
     }
 

@@ -26,12 +26,12 @@ pub struct Thrift {
 impl Thrift {
     /// For an operation that a full disk takes. `mid_change` if it is the rest of one that has begun.
     pub fn admit(&mut self, cx: &Context, op: &Op, mid_change: bool) -> Result<(), Refusal> {
-        if cx.now > std::mem::replace(&mut self.last, cx.now) + PAUSE || !cx.disk.is_near_its_last() {
+        if cx.now() > std::mem::replace(&mut self.last, cx.now()) + PAUSE || !cx.disk().is_near_its_last() {
             self.paths = 0;
         }
         self.paths += op.edits.len() as u64;
-        let is_long = self.paths > 1 + cx.disk.space().free / FREE_PER_PATH;
-        if is_long && cx.disk.is_near_its_last() && !mid_change && !op.snapshot {
+        let is_long = self.paths > 1 + cx.disk().space().free / FREE_PER_PATH;
+        if is_long && cx.disk().is_near_its_last() && !mid_change && !op.snapshot {
             let site = &cx.site().name;
             let reason =
                 format!("site {site} has room for only a few deletes at a time: delete large files first");

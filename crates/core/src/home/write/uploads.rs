@@ -28,7 +28,7 @@ pub struct Uploads {
 }
 
 fn ask(cx: &mut Context, node: NodeId) {
-    cx.send(node, Message::Roundup(Roundup::AskSealed { asker: cx.incarnation }));
+    cx.send(node, Message::Roundup(Roundup::AskSealed { asker: cx.incarnation() }));
 }
 
 impl Uploads {
@@ -46,14 +46,14 @@ impl Uploads {
             Roundup::AskSealed { asker } => {
                 cx.send(
                     from,
-                    Message::Roundup(Roundup::Sealed { asker, author: cx.incarnation, lanes: own }),
+                    Message::Roundup(Roundup::Sealed { asker, author: cx.incarnation(), lanes: own }),
                 );
                 if !cx.is_caught_up() && self.neighbours.get(&from).is_none_or(|&(last, _)| last != asker) {
                     self.neighbours.insert(from, (asker, false));
                     ask(cx, from);
                 }
             }
-            Roundup::Sealed { asker, author, lanes } if asker == cx.incarnation => {
+            Roundup::Sealed { asker, author, lanes } if asker == cx.incarnation() => {
                 self.neighbours.insert(from, (author, true));
                 for (lane, sealed) in lanes {
                     self.fresh.entry(lane).or_insert(sealed);
@@ -66,11 +66,12 @@ impl Uploads {
     /// At a large site each asks all others only if the site `has_waited`, which most starts do not need.
     pub fn tick(&mut self, cx: &mut Context, has_waited: bool) {
         if !cx.is_caught_up()
-            && self.asking.due(cx.now, ASK_EVERY)
+            && self.asking.due(cx.now(), ASK_EVERY)
             && (has_waited || cx.members().count() <= DIRECT_UP_TO)
         {
             let has_answered = |node: &NodeId| self.neighbours.get(node).is_some_and(|&(_, has)| has);
-            let silent: Vec<_> = cx.members().filter(|node| *node != cx.me && !has_answered(node)).collect();
+            let silent: Vec<_> =
+                cx.members().filter(|node| *node != cx.me() && !has_answered(node)).collect();
             silent.into_iter().for_each(|node| ask(cx, node));
         }
     }

@@ -56,7 +56,8 @@ pub struct Writes {
 
 impl Writes {
     pub fn new(cx: &mut Context, keepers: &mut Keepers) -> Self {
-        let authors = [false, true].map(|bulk| Author::new(LaneId::new(cx.me, cx.random()).with_bulk(bulk)));
+        let authors =
+            [false, true].map(|bulk| Author::new(LaneId::new(cx.me(), cx.random()).with_bulk(bulk)));
         authors.iter().for_each(|author| keepers.keep_own(author.lane));
         Self {
             authors,
@@ -112,12 +113,12 @@ impl Writes {
     pub fn is_stuck(&self, cx: &Context, conn: ConnId) -> bool {
         let is_waiting = |writer: &Writer| {
             !writer.is_settled()
-                && cx.now > self.authors[usize::from(writer.bulk)].last_sealed_at + STUCK_AFTER
+                && cx.now() > self.authors[usize::from(writer.bulk)].last_sealed_at + STUCK_AFTER
         };
         self.writers.get(&conn).is_some_and(is_waiting)
-            && (cx.disk.is_full() || (self.is_outrun && cx.disk.standing(cx.now) != Standing::Fit))
+            && (cx.disk().is_full() || (self.is_outrun && cx.disk().standing(cx.now()) != Standing::Fit))
             && !cx.site_is_full()
-            && cx.partners(self.authors[0].lane).into_iter().any(|node| cx.directory.welcomes_writers(node))
+            && cx.partners(self.authors[0].lane).into_iter().any(|node| cx.directory().welcomes_writers(node))
     }
 
     pub fn open_log(
@@ -169,11 +170,11 @@ impl Writes {
     }
 
     pub fn write(&mut self, cx: &mut Context, conn: ConnId, mut op: Op) {
-        let (own_lanes, seq, has_waited) = (self.lanes(), op.seq, self.has_waited(cx.now));
+        let (own_lanes, seq, has_waited) = (self.lanes(), op.seq, self.has_waited(cx.now()));
         let is_fresh = |claim: &Claim| self.uploads.are_fresh(claim, &own_lanes);
         let is_open = |writer: &&mut Writer| !writer.discarding && !writer.is_dismissed;
         let Some(writer) = self.writers.get_mut(&conn).filter(is_open) else { return };
-        if !writer.moving.is_empty() || writer.wants_bulk(cx.now, &op, self.share) != writer.bulk {
+        if !writer.moving.is_empty() || writer.wants_bulk(cx.now(), &op, self.share) != writer.bulk {
             if !writer.is_settled() {
                 return writer.moving.push(op);
             }
@@ -181,9 +182,9 @@ impl Writes {
         }
         let which = usize::from(writer.bulk);
         let (author, borrowers) = (&mut self.authors[which], &mut self.borrowers[which]);
-        writer.held_back = cx.pressure.holds_back(cx.now, author.lane);
+        writer.held_back = cx.pressure().holds_back(cx.now(), author.lane);
         self.holding_back |= writer.held_back;
-        writer.note_arrival(cx.now);
+        writer.note_arrival(cx.now());
         let barred = writer.barred.take_if(|(barred, _)| *barred == seq);
         if barred.is_none() {
             bear_witness(cx, author, &writer.log, op.time, std::mem::take(&mut writer.shown));
@@ -214,7 +215,7 @@ impl Writes {
         if let Some(refusal) = writer.refusal.take() {
             cx.reply(conn, refusal);
         }
-        for op in writer.take_moving(cx.now) {
+        for op in writer.take_moving(cx.now()) {
             self.write(cx, conn, op);
         }
     }
@@ -222,16 +223,16 @@ impl Writes {
     pub fn advance(&mut self, cx: &mut Context, keepers: &mut Keepers, voter: &Voter) {
         self.is_outrun = self.authors.iter().any(|it| keepers.get(it.lane).is_some_and(Keeper::is_outrun));
         let (clock, is_guess) = (voter.clock(cx), !voter.is_in_touch(cx, RECENT));
-        let time = cx.is_caught_up().then_some(cx.cuts.known.time);
+        let time = cx.is_caught_up().then_some(cx.cuts().known.time);
         self.clearings.advance(cx, &mut self.authors[0]);
         for which in 0..self.authors.len() {
             let Some(keeper) = keepers.get_mut(self.authors[which].lane) else { continue };
             self.borrowers[which].sealed(keeper.sealed());
-            let acks = self.authors[which].take_acks(cx.now, keeper.sealed(), |ack| {
+            let acks = self.authors[which].take_acks(cx.now(), keeper.sealed(), |ack| {
                 let writer = self.writers.get_mut(&ack.conn).filter(|writer| !writer.is_dismissed);
                 let Some(writer) = writer else { return false };
                 // The partner may have consented to a bar while this node was silent, and no promise counts this.
-                if !ack.claim.allows(&cx.floor.pledge.bar) {
+                if !ack.claim.allows(&cx.floor().pledge.bar) {
                     writer.is_dismissed = true;
                     cx.reply(ack.conn, Reply::Leave);
                 }
@@ -239,7 +240,7 @@ impl Writes {
             });
             for Ack { conn, seq, position, staged, .. } in acks {
                 if let Some(writer) = self.writers.get_mut(&conn).filter(|writer| !writer.is_dismissed) {
-                    writer.acknowledge(cx.now, seq, position);
+                    writer.acknowledge(cx.now(), seq, position);
                     let vouchers = Vec::new();
                     cx.reply(conn, Reply::Acked { seq, position, staged, vouchers, clock, time, is_guess });
                     if writer.refusal.is_some() || !writer.moving.is_empty() {
@@ -254,24 +255,24 @@ impl Writes {
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
-        self.waiting_since = voter.site_is_waiting(cx).then(|| self.waiting_since.unwrap_or(cx.now));
-        self.uploads.tick(cx, self.has_waited(cx.now));
+        self.waiting_since = voter.site_is_waiting(cx).then(|| self.waiting_since.unwrap_or(cx.now()));
+        self.uploads.tick(cx, self.has_waited(cx.now()));
         if std::mem::take(&mut self.holding_back) {
-            let still = self.lanes().map(|lane| cx.pressure.holds_back(cx.now, lane));
+            let still = self.lanes().map(|lane| cx.pressure().holds_back(cx.now(), lane));
             for writer in self.writers.values_mut() {
                 writer.held_back &= still[usize::from(writer.bulk)];
                 self.holding_back |= writer.held_back;
             }
         }
-        if !self.reassuring.due(cx.now, ms(100)) {
+        if !self.reassuring.due(cx.now(), ms(100)) {
             return;
         }
         self.share = self.share.renewed(cx, self.writers.values().map(|writer| (&writer.usage, writer.bulk)));
-        self.full_since = cx.site_is_full().then(|| self.full_since.unwrap_or(cx.now));
+        self.full_since = cx.site_is_full().then(|| self.full_since.unwrap_or(cx.now()));
         let busy = self
             .authors
             .each_ref()
-            .map(|author| author.is_congested() && cx.now < author.last_sealed_at + ms(2000));
+            .map(|author| author.is_congested() && cx.now() < author.last_sealed_at + ms(2000));
         if self.holding_back || busy.contains(&true) {
             let held_off =
                 self.writers.iter().filter(|(_, writer)| writer.held_back || busy[usize::from(writer.bulk)]);
@@ -283,7 +284,7 @@ impl Writes {
 /// If the node lacks what another has `shown` the session, an empty log depends on that in the node's own name.
 /// It travels with the session's writes, and so tells every site that they may show.
 fn bear_witness(cx: &mut Context, author: &mut Author, of: &Log, time: Time, shown: Deps) {
-    if cx.cuts.known.satisfies(&shown) {
+    if cx.cuts().known.satisfies(&shown) {
         return;
     }
     let mut log = Log {
@@ -298,7 +299,7 @@ fn bear_witness(cx: &mut Context, author: &mut Author, of: &Log, time: Time, sho
         ..*of
     };
     let op = Op { time, deps: shown, ..Op::default() };
-    let claims = borrowing::claims_of(&op, &cx.floor.pledge.bar);
+    let claims = borrowing::claims_of(&op, &cx.floor().pledge.bar);
     _ = author.append(cx, &mut log, op, &claims);
 }
 
@@ -308,12 +309,13 @@ fn check_room(cx: &Context, full_since: Option<Now>, log: &Log, op: &Op) -> Resu
     let adds = (op.source.is_some() && (op.snapshot || op.more)) || !op.edits.iter().all(removes);
     let needs_room = op.payload.is_some() || (adds && !log.mid_change && !op.only_keeps_dir());
     // A node that seems silent may have room, and be heard again in a moment.
-    let has_lasted = full_since.is_some_and(|since| cx.now > since + cx.pace.suspicion * 3);
-    let site_is_full = || cx.site_is_full() && (has_lasted || cx.members().all(|it| cx.directory.is_up(it)));
+    let has_lasted = full_since.is_some_and(|since| cx.now() > since + cx.pace().suspicion * 3);
+    let site_is_full =
+        || cx.site_is_full() && (has_lasted || cx.members().all(|it| cx.directory().is_up(it)));
     // Looking at the whole site takes too long for every write, but none is refused on an old look.
-    let lacks_room = needs_room && (cx.disk.is_full() || (full_since.is_some() && site_is_full()));
+    let lacks_room = needs_room && (cx.disk().is_full() || (full_since.is_some() && site_is_full()));
     // Not even a delete would be stored here, and it would at another node.
-    if lacks_room || (cx.disk.is_full() && cx.disk.space().free == 0 && !cx.site_is_full()) {
+    if lacks_room || (cx.disk().is_full() && cx.disk().space().free == 0 && !cx.site_is_full()) {
         let reason = format!("site {} has no room for the write on two machines", cx.site().name);
         return Err(Refusal { error: Error::NoSpace(reason), elsewhere: !site_is_full() });
     }
@@ -330,12 +332,12 @@ fn append(
     mut op: Op,
 ) -> Result<(), Refusal> {
     if let Some(source) = &mut op.source {
-        cx.floor
+        cx.floor()
             .restore(source)
             .map_err(|error| Refusal { elsewhere: matches!(error, Error::Unavailable(_)), error })?;
     }
-    let claims = borrowing::claims_of(&op, &cx.floor.pledge.bar);
-    cx.floor.check(&claims.exact, cx.is_caught_up() || is_fresh(&claims.exact))?;
+    let claims = borrowing::claims_of(&op, &cx.floor().pledge.bar);
+    cx.floor().check(&claims.exact, cx.is_caught_up() || is_fresh(&claims.exact))?;
     if op.snapshot {
         let completed = borrowing::complete_snapshot(&log.container, &mut op, log.mid_change);
         completed.map_err(|reason| Refusal::anywhere(Error::Invalid(reason)))?;

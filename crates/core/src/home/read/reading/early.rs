@@ -55,26 +55,26 @@ impl Reading {
             self.fix_early_view(beneath.clone(), View { cut: cut.into(), ahead });
             return true;
         }
-        let Some((name, published)) = &cx.cuts.published else { return false };
+        let Some((name, published)) = &cx.cuts().published else { return false };
         let is_too_soon = *least == EarlyCut::default()
-            && !cx.lookout.is_current()
-            && cx.now < self.since + FIRST_VIEW_WAIT;
+            && !cx.lookout().is_current()
+            && cx.now() < self.since + FIRST_VIEW_WAIT;
         if is_too_soon
-            || !cx.floor.is_readable()
+            || !cx.floor().is_readable()
             || self.ticket.is_some_and(|ticket| !voter.is_served(ticket))
             || !self.basis.marks.iter().all(|&mark| published.covers_name(mark))
         {
             return false;
         }
         cut.join(published);
-        if let Some(outlook) = &cx.lookout.outlook {
+        if let Some(outlook) = &cx.lookout().outlook {
             cut.join(outlook.ready.assume_arrived());
         }
         let unpublished: Vec<_> =
             self.basis.own.iter().copied().filter(|&own| !published.contains(own)).collect();
         let ahead = if admit(&mut cut, &unpublished) { Vec::new() } else { unpublished.clone() };
         let since = self.earlier_cut();
-        let is_quiet = self.quiet_at.is_some() && cx.now < self.quiet_until;
+        let is_quiet = self.quiet_at.is_some() && cx.now() < self.quiet_until;
         let suits = since.is_none_or(|since| cut.covers(since) && !(is_quiet && since.covers(&cut)))
             && self.has_awaited(&cut, &ahead);
         if suits {

@@ -17,13 +17,13 @@ use crate::state::context::Context;
 impl Reading {
     /// Why it cannot go on, if the floor has passed its view. Any earlier cut will do.
     pub fn expiry(&self, cx: &Context) -> Option<Error> {
-        let Pledge { bar, retained } = &cx.floor.pledge;
+        let Pledge { bar, retained } = &cx.floor().pledge;
         let is_gone = |view| !retained.keeps(&self.container, view);
         match (&self.at, &self.read) {
             (At::Pinned(view), Read::Nothing) => (!view.cut.covers(bar)
                 && !retained.is_snapshot(&self.container, view))
-            .then(|| cx.floor.expired("the view")),
-            (At::Pinned(view), _) => is_gone(view).then(|| cx.floor.expired("the view")),
+            .then(|| cx.floor().expired("the view")),
+            (At::Pinned(view), _) => is_gone(view).then(|| cx.floor().expired("the view")),
             _ => (self.frame.as_ref().is_some_and(|frame| is_gone(&frame.view)))
                 .then(|| Error::Unavailable("the read took longer than the retention window".into())),
         }
@@ -46,19 +46,19 @@ impl Reading {
         } else if let Some(least) = self.early.as_ref().map(Sighting::least) {
             return self.choose_early_view(cx, voter, &least);
         }
-        let since = self.earlier_cut().map(|since| cx.cuts.refer(since));
+        let since = self.earlier_cut().map(|since| cx.cuts().refer(since));
         if let Read::Growth { since: Some(since), from: Some(from), .. } = &self.read {
-            let bar = &cx.floor.pledge.bar;
+            let bar = &cx.floor().pledge.bar;
             self.bar = (from.has_ended && !since.covers(bar)).then(|| bar.clone());
         }
         if let At::Pinned(view) = &self.at {
-            self.fix_view(cx.cuts.refer(&view.cut), view.clone(), since);
+            self.fix_view(cx.cuts().refer(&view.cut), view.clone(), since);
             return true;
         }
         self.ticket.is_none_or(|ticket| voter.is_served(ticket))
-            && (cx.floor.is_readable() || matches!(self.read, Read::Nothing))
-            && cx.cuts.published.as_ref().is_some_and(|(name, cut)| {
-                (self.quiet_at != Some(*name) || cx.now >= self.quiet_until)
+            && (cx.floor().is_readable() || matches!(self.read, Read::Nothing))
+            && cx.cuts().published.as_ref().is_some_and(|(name, cut)| {
+                (self.quiet_at != Some(*name) || cx.now() >= self.quiet_until)
                     && self.choose_cut(*name, cut, since)
             })
     }
