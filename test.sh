@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Runs every check. It needs Rust and Python 3.11 or later, and installs Python's tools into .venv.
+# Runs every check. It needs Rust and Python 3.11 or later, and installs cargo-nextest, and Python's tools into .venv.
 #   ./test.sh                  everything
+#   ./test.sh quick            the tests that take little time, side by side, and no linters
 #   ./test.sh rust             rustfmt, clippy, the Rust tests and a few planted bugs
 #   ./test.sh python [ARG...]  ruff, mypy and the end-to-end tests; the arguments go to pytest
 # With OTHER_PYTHON, the path of another release's interpreter, the Python module is tested there too.
@@ -8,7 +9,7 @@ set -euo pipefail
 cd "$(dirname "$0")"
 
 step() {
-    echo "== $*"
+    echo "== [$((SECONDS / 60)) min $((SECONDS % 60)) s] $*"
     "$@"
 }
 
@@ -39,8 +40,14 @@ lint_rust() {
     check cargo clippy --manifest-path fuzz/Cargo.toml --target-dir target --no-default-features -- -D warnings
 }
 
+install_nextest() {
+    command -v cargo-nextest >/dev/null || step cargo install --locked cargo-nextest
+}
+
 test_rust() {
-    check cargo test --workspace --locked --no-fail-fast
+    install_nextest
+    check cargo nextest run --workspace --locked
+    check cargo test --workspace --locked --doc
 }
 
 planted_bugs() {
@@ -52,13 +59,16 @@ install_python_tools() {
     step .venv/bin/pip install --quiet --disable-pip-version-check --requirement tests/requirements.txt
 }
 
-lint_python_and_build() {
+build() {
     export VIRTUAL_ENV="$PWD/.venv" PATH="$PWD/.venv/bin:$PATH"
+    step cargo build --workspace --locked
+    step maturin develop
+}
+
+lint_python() {
     check ruff format --check
     check ruff check
     check mypy
-    step cargo build --workspace --locked
-    step maturin develop
 }
 
 end_to_end() {
@@ -79,6 +89,15 @@ fault_cases() {
     check pytest --numprocesses $((workers < 4 ? 4 : workers > 24 ? 24 : workers)) --dist worksteal tests/test_faults.py
 }
 
+quick_rust() {
+    check cargo nextest run --workspace --locked --profile quick
+}
+
+quick_python() {
+    local workers=$(($(nproc) / 2))
+    check pytest --numprocesses $((workers < 2 ? 2 : workers > 16 ? 16 : workers)) --dist worksteal -m "not slow"
+}
+
 other_python() {
     local venv=target/other-python
     step "$OTHER_PYTHON" -m venv --clear $venv
@@ -92,18 +111,27 @@ other_python() {
 case "${1:-all}" in
     all)
         beside install_python_tools test_rust
-        lint_python_and_build
+        build
+        lint_python
         beside lint_rust end_to_end
         beside planted_bugs fault_cases
+        ;;
+    quick)
+        install_nextest
+        install_python_tools
+        step cargo test --workspace --locked --no-run
+        build
+        beside quick_rust quick_python
         ;;
     rust) lint_rust; test_rust; planted_bugs ;;
     python)
         install_python_tools
-        lint_python_and_build
+        build
+        lint_python
         end_to_end "${@:2}"
         [ $# -gt 1 ] || fault_cases
         ;;
-    *) sed -n '2,6s/^# //p' "$0" >&2; exit 2 ;;
+    *) sed -n '2,7s/^# //p' "$0" >&2; exit 2 ;;
 esac
 
 report

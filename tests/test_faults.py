@@ -7,6 +7,8 @@ its top say how to run it:
     # xfail sometimes        the bug is open, and the case may miss it or break on it
     # also: ARGUMENTS        one more run, with arguments; a mark may follow, after a semicolon
     # needs root
+
+`./test.sh quick` leaves out the cases in tests/faults/slow.txt.
 """
 
 import itertools
@@ -19,6 +21,7 @@ import pytest
 
 FOLDER = Path(__file__).parent / "faults"
 SECONDS = 300
+SLOW = set((FOLDER / "slow.txt").read_text().split())
 
 
 class BrokenPromiseError(Exception):
@@ -40,7 +43,8 @@ def runs(case):
     root = [line for line in plain if line == "needs root"]
     for arguments, *marks in [["", *plain], *(it + root for it in more)]:
         name = "-".join([f"{case.parent.name}/{case.stem}", *arguments.split()])
-        yield pytest.param(case, arguments.split(), id=name, marks=[MARKS[mark] for mark in marks])
+        slow = [pytest.mark.slow] if name in SLOW else []
+        yield pytest.param(case, arguments.split(), id=name, marks=[MARKS[mark] for mark in marks] + slow)
 
 
 @pytest.mark.parametrize(

@@ -9,15 +9,18 @@ fn pass(seeds: impl IntoIterator<Item = u64>) {
     }
 }
 
-#[test]
-fn first_hundred() {
-    pass(0..100);
+/// Tests of twenty seeds each, so that they run side by side.
+macro_rules! twenty_from {
+    ($($name:ident = $first:literal),*) => {$(
+        #[test]
+        fn $name() {
+            pass($first..$first + 20);
+        }
+    )*};
 }
 
-#[test]
-fn second_hundred() {
-    pass(100..200);
-}
+twenty_from!(from_0 = 0, from_20 = 20, from_40 = 40, from_60 = 60, from_80 = 80);
+twenty_from!(from_100 = 100, from_120 = 120, from_140 = 140, from_160 = 160, from_180 = 180);
 
 #[test]
 fn twenty_with_an_emphasis() {
