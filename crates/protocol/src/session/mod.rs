@@ -254,9 +254,9 @@ impl<W> Session<W> {
         match reply {
             Reply::Welcome(welcome) => self.welcomed(now, welcome),
             Reply::Acked { seq, position, staged, vouchers, clock, time, is_guess } => {
-                self.clock = (clock, now);
                 self.patience.acknowledged(now);
                 if let Some(queued) = self.outbox.acknowledge(seq) {
+                    self.heard_clock(clock, queued, now);
                     if let Some(time) = time {
                         self.past.observe(time);
                     }
@@ -299,7 +299,7 @@ impl<W> Session<W> {
         (self.hello.opening, self.is_reader) = (false, welcome.is_reader);
         self.leases.renewal = welcome.renewal;
         self.renew_leases_now(now);
-        self.clock = (welcome.clock, now);
+        self.heard_clock(welcome.clock, self.greeted, now);
         self.locks.is_beside_home = welcome.is_beside && self.outbox.is_empty();
         self.past.observe(welcome.time);
         if !welcome.is_guess {

@@ -40,6 +40,13 @@ impl<W> Session<W> {
         }
     }
 
+    /// A node has read the site's `clock` at some moment between `asked` and `now`. The session's estimate moves only if
+    /// that rules it out. A slow answer would otherwise set it back, and its next writes would sort before others' earlier ones.
+    pub(super) fn heard_clock(&mut self, clock: Time, asked: Now, now: Now) {
+        let estimate = later(self.clock.0, now.saturating_sub(self.clock.1));
+        self.clock = (estimate.clamp(clock, later(clock, now.saturating_sub(asked))), now);
+    }
+
     /// An answer may have been on its way for long, so it counts from when it was `asked` for.
     pub(super) fn heard_time(&mut self, asked: Now) {
         self.timed = self.timed.max(Some(asked));
