@@ -51,7 +51,7 @@ def test_a_repeated_copy_writes_only_what_has_changed(cluster, container, tree, 
     (tree / "script").chmod(0o700)
     (tree / "new").write_text("new")
     assert written() == {"100.tsv", "coarse", "script", "new", "sub/deep/large"}
-    assert written("--checksum") == set()
+    assert written() == set()
     assert len(written("--all")) > 1500
     if direction != "down":
         cluster.run("arden", "cp", "-r", second, local)

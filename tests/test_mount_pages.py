@@ -189,9 +189,9 @@ LARGE = 1 << 20
 
 @pytest.fixture
 def resting(mount, arden):
-    """A mount with two large files at rest, and the option that once had their reads cached."""
+    """A mount with two large files at rest."""
     arden.put_many({"data": bytes(LARGE), "marker": bytes(LARGE)})
-    top = mount("arden", "--cache-reads", "--after", arden.token())
+    top = mount("arden", "--after", arden.token())
     time.sleep(0.7)
     return top
 
@@ -215,7 +215,7 @@ def test_a_read_passes_the_pages_by_unless_it_is_of_a_snapshot(cluster, containe
     arden.create_snapshot("kept")
     time.sleep(0.7)
     with mounted(cluster, "arden", f"{container}@kept", tmp_path, "--after", arden.token()) as snapshot:
-        for top in mount("arden", "--cache-reads", "--after", arden.token()), snapshot:
+        for top in mount("arden", "--after", arden.token()), snapshot:
             with opened(top / "data", os.O_RDONLY) as file:
                 assert os.pread(file, 1, 0) == b"\0"
                 assert is_cached(file) == (top == snapshot)

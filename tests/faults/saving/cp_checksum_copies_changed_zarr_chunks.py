@@ -1,5 +1,5 @@
 """A zarr array with the standard crc32c codec comes out of an archive with fixed mtimes, and is uploaded. A
-new version, in which every value differs, is then copied over it with `plait cp -r --checksum`, and exported
+new version, in which every value differs, is then copied over it with `plait cp -r`, and exported
 over the old one in the same way. If the command succeeds, the target must have the new values. The control
 leaves out the codec."""
 
@@ -29,7 +29,7 @@ def version(seed):
 run("plait", "cp", "-r", old, "plait://c/array", check=True)
 run("plait", "cp", "-r", new, "plait://c/new", check=True)
 for name, source, target in ("upload", new, "plait://c/array"), ("download", "plait://c/new", old):
-    code = run("plait", "cp", "-r", "--checksum", source, target).returncode
+    code = run("plait", "cp", "-r", source, target).returncode
     wrong = (zarr.open_array(target, mode="r")[:] != values).sum()
     check(name, code or not wrong, f"exit code {code}, {wrong} of {len(values)} values are old")
 

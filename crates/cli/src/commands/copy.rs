@@ -28,11 +28,8 @@ pub struct Command {
     /// First delete from DST whatever SRC lacks
     #[arg(long, requires = "recursive")]
     delete: bool,
-    /// No effect: a file that DST seems to have already is always compared in full
-    #[arg(long, requires = "recursive")]
-    checksum: bool,
     /// Also copy the files that DST has already
-    #[arg(long, requires = "recursive", conflicts_with = "checksum")]
+    #[arg(long, requires = "recursive")]
     all: bool,
     /// A local path or plait://CONTAINER/PATH
     #[arg(value_parser = place())]

@@ -84,9 +84,6 @@ pub struct Mounting {
     /// Stay in the foreground, as it always does; Apptainer passes this
     #[arg(short = 'f', hide = true)]
     _foreground: bool,
-    /// Has no effect; commands for earlier releases pass this
-    #[arg(long = "cache-reads", hide = true)]
-    _cache_reads: bool,
 }
 
 impl Command {
