@@ -97,7 +97,7 @@ The cutter looks for that ten times a second.
   stay too, since they would slow any node. Reads avoid a node that is losing its writers.
 - A node that has stood still for 0.4 s or more (longer at a large site) takes no copies until it has run for 3 s, and is asked last for reads.
 
-`PLAIT_LOG=plait_protocol::node::round::balance=debug` makes the cutter log every node's strain.
+`PLAIT_LOG=plait_core::cutter::balance=debug` makes the cutter log every node's strain.
 
 ### Measured
 

@@ -3,7 +3,7 @@
 //! A delete frees nothing until every site has it, and it follows all that its site wrote before. Two full sites
 //! would each wait for the other to make room, and a small site would never hear that a large one has deleted what
 //! filled it. So a full site takes other sites' batches hollow: the records without the data. Those are no copies
-//! (`round/census.rs`), and the site keeps the versions that they replace. Sweeps fetch what is still named once there
+//! (`cutter/census.rs`), and the site keeps the versions that they replace. Sweeps fetch what is still named once there
 //! is room.
 
 use std::borrow::Cow;
