@@ -33,7 +33,7 @@ struct Remainder {
     since: Reached,
     until: Seen,
     from: GrowthCursor,
-    /// At `since`, unless that has expired. They then last until the file's end is as old.
+    /// At the published part of `since`, unless that has expired. They then last until the file's end is as old.
     lease: Option<Result<Reader>>,
 }
 
@@ -158,8 +158,7 @@ impl Follow {
                     if is_due { Self::look(self.name.as_ref(), reader.clone()).await? } else { None };
                 let (path, until) = (self.path.clone(), seen.clone());
                 let from = GrowthCursor { has_ended: true, ..GrowthCursor::default() };
-                // An early view has no cut to lease.
-                let since = self.since.take().filter(|it| it.early.is_none());
+                let since = self.since.take();
                 self.remainder =
                     since.map(|since| Box::new(Remainder { path, since, until, from, lease: None }));
                 (self.replay, self.was_replaced) = (Some((reader, 0)), true);

@@ -43,14 +43,15 @@ impl Reading {
     pub fn choose_view(&mut self, cx: &Context, voter: &Voter) -> bool {
         if !cx.is_caught_up() || self.needs_a_round(cx, voter) {
             return false;
-        } else if let Some(least) = self.early.as_ref().map(Sighting::least) {
-            return self.choose_early_view(cx, voter, &least);
         }
-        let since = self.earlier_cut().map(|since| cx.cuts().refer(since));
         if let Read::Growth { since: Some(since), from: Some(from), .. } = &self.read {
             let bar = &cx.floor().pledge.bar;
             self.bar = (from.has_ended && !since.covers(bar)).then(|| bar.clone());
         }
+        if let Some(least) = self.early.as_ref().map(Sighting::least) {
+            return self.choose_early_view(cx, voter, &least);
+        }
+        let since = self.earlier_cut().map(|since| cx.cuts().refer(since));
         if let At::Pinned(view) = &self.at {
             self.fix_view(cx.cuts().refer(&view.cut), view.clone(), since);
             return true;
