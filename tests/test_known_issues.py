@@ -11,14 +11,13 @@ import sys
 import threading
 import time
 import weakref
-from concurrent.futures import ThreadPoolExecutor
 
 import plait
 import pyarrow as pa
 import pytest
 from conftest import running
 from harness import PATIENCE, eventually, noise, paths
-from mounts import mounted, opened
+from mounts import mounted
 
 MIB = 1 << 20
 # Only an assertion with this message is expected to fail, so a broken set-up fails its test.
@@ -109,20 +108,6 @@ def test_a_new_mount_dates_a_directory_after_its_late_change(own_cluster, contai
     with mounted(own_cluster, "arden", container, tmp_path, "--after", here.token()) as top:
         assert sorted(os.listdir(top / "d")) == ["first", "late"]
         assert (top / "d").stat().st_mtime_ns > (top / "target").stat().st_mtime_ns, PROMISE
-
-
-@pytest.mark.xfail(raises=BROKEN, strict=False, reason="a known issue, in a race")
-def test_an_untraced_append_by_writev_stays_whole(blind_mount, mount):
-    def append(top, letter):
-        with opened(top / "log", os.O_WRONLY | os.O_APPEND) as log:
-            for _ in range(500):
-                assert os.writev(log, [letter] * 300 + [b"\n"]) == 301
-
-    (blind_mount / "log").touch()
-    other = mount()
-    with ThreadPoolExecutor() as pool:
-        list(pool.map(append, (blind_mount, other), (b"a", b"b")))
-    assert set((other / "log").read_bytes().split()) == {b"a" * 300, b"b" * 300}, PROMISE
 
 
 def test_an_untraced_mkdir_p_works_beside_a_delete(blind_mount, arden):

@@ -274,3 +274,26 @@ def test_an_open_file_is_told_from_a_replacement_of_the_same_time(new_cluster, t
                 winner = cluster.run("arden", "cat", f"c/{name}").stdout
                 eventually(lambda path=top / name, winner=winner: path.read_bytes() == winner)
                 assert os.read(file, 99) == b"aa"
+
+
+SETTERS = {
+    "mode": (os.chmod, lambda path: path.stat().st_mode & 0o777, (0o600, 0o640, 0o660)),
+    "mtime": (lambda it, time: os.utime(it, (time, time)), lambda path: path.stat().st_mtime, (1, 2, 3)),
+    "xattr": (
+        lambda it, value: os.setxattr(it, "user.key", value),
+        lambda path: os.getxattr(path, "user.key"),
+        (b"a", b"b", b"c"),
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", SETTERS)
+def test_the_last_change_of_attributes_wins_though_a_mount_has_the_file_open(mount, kind):
+    (one, other), (set_to, value_of, values) = (mount(), mount()), SETTERS[kind]
+    with opened(one / "f") as file:
+        for value in values * 10:
+            set_to(file, values[0])
+            assert value_of(other / "f") == values[0]
+            set_to(other / "f", value)
+            assert value_of(one / "f") == value
+            set_to(other / "f", values[1])

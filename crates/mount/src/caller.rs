@@ -1,8 +1,10 @@
 //! What `/proc` says of the thread that waits for an answer, where FUSE does not say it.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
@@ -10,9 +12,26 @@ use parking_lot::Mutex;
 
 use crate::errors::{Result, warn};
 
+/// Whether `/proc` has the numbers that requests give their threads. Those are of the PID namespace that mounted.
+static HAS_THEIR_NUMBERS: LazyLock<AtomicBool> = LazyLock::new(|| {
+    let status = std::fs::read("/proc/self/status").unwrap_or_default();
+    // It has this process's number in each namespace, from that of `/proc` inward.
+    let is_nested = |line: &str| line.starts_with("NSpid:") && line.split_whitespace().count() > 2;
+    (!status.is_empty() && !String::from_utf8_lossy(&status).lines().any(is_nested)).into()
+});
+
+fn open(thread: u32, name: &str) -> io::Result<File> {
+    if !HAS_THEIR_NUMBERS.load(Relaxed) {
+        return Err(io::ErrorKind::NotFound.into());
+    }
+    File::open(format!("/proc/{thread}/{name}"))
+}
+
 /// Whether a signal is ending it. Nobody is then left to be misled by an error, as those who wait for a normal exit would be.
 pub async fn is_dying(thread: u32) -> bool {
-    let stat = tokio::fs::read(format!("/proc/{thread}/stat")).await.unwrap_or_default();
+    let mut stat = Vec::new();
+    let read = move || open(thread, "stat").and_then(|mut file| file.read_to_end(&mut stat)).map(|_| stat);
+    let Ok(Ok(stat)) = tokio::task::spawn_blocking(read).await else { return false };
     dies(&String::from_utf8_lossy(&stat)).unwrap_or(false)
 }
 
@@ -29,10 +48,16 @@ fn dies(stat: &str) -> Option<bool> {
 }
 
 /// Looks at the system calls that threads are in. Opening the file takes longest, so the last one stays open.
-#[derive(Default)]
-pub struct Syscalls(Mutex<Option<(u32, File)>>);
+pub struct Syscalls {
+    last: Mutex<Option<(u32, File)>>,
+    is_behind_descriptor: bool,
+}
 
 impl Syscalls {
+    pub fn new(is_behind_descriptor: bool) -> Self {
+        Self { last: Mutex::default(), is_behind_descriptor }
+    }
+
     /// Whether it is seen to remove a name.
     pub fn unlinks(&self, thread: u32) -> bool {
         self.of(thread).is_some_and(|(number, _)| match number {
@@ -75,8 +100,15 @@ impl Syscalls {
         const FALLS_ASLEEP: Duration = Duration::from_secs(5);
         let (began, mut line) = (Instant::now(), [0; 256]);
         while let Some(call) = self.read(thread, &mut line) {
-            if !call.starts_with("running") || began.elapsed() > FALLS_ASLEEP {
+            if !call.starts_with("running") {
                 return parse(call);
+            } else if began.elapsed() > FALLS_ASLEEP {
+                // Whoever mounted a descriptor may be in another namespace, and nothing else shows that.
+                if self.is_behind_descriptor {
+                    HAS_THEIR_NUMBERS.store(false, Relaxed);
+                    self.last.lock().take();
+                }
+                break;
             }
             std::thread::yield_now();
         }
@@ -86,9 +118,9 @@ impl Syscalls {
     fn read<'a>(&self, thread: u32, line: &'a mut [u8]) -> Option<&'a str> {
         let mut read = |file: File| Some((file.read_at(line, 0).ok()?, file));
         // One that is kept fails once its thread has ended, and another may have the number.
-        let kept = self.0.lock().take_if(|(last, _)| *last == thread).and_then(|(_, file)| read(file));
-        let (len, file) = kept.or_else(|| read(File::open(format!("/proc/{thread}/syscall")).ok()?))?;
-        *self.0.lock() = Some((thread, file));
+        let kept = self.last.lock().take_if(|(last, _)| *last == thread).and_then(|(_, file)| read(file));
+        let (len, file) = kept.or_else(|| read(open(thread, "syscall").ok()?))?;
+        *self.last.lock() = Some((thread, file));
         str::from_utf8(&line[..len]).ok()
     }
 }
@@ -102,7 +134,7 @@ impl Memory {
         thread: u32,
         read: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let reading = move || read(&Self(File::open(format!("/proc/{thread}/mem"))?));
+        let reading = move || read(&Self(open(thread, "mem")?));
         tokio::task::spawn_blocking(reading).await.map_err(|_| Errno::EIO)?.map_err(|error| {
             warn(format!("cannot read the arguments of a program's call: {error}"));
             Errno::EFAULT

@@ -18,10 +18,10 @@ use crate::handles::Handles;
 use crate::interrupts::Interrupts;
 use crate::lease::Lease;
 use crate::owners;
-use crate::replies::{self, Answer, Ownership};
+use crate::replies::{self, Answer, Attributes};
 use crate::retries::Retries;
-use crate::volume::{Changes, OpenDir, OpenFile, Target, Volume, awaited_by};
-use crate::writes::{self, Meaning};
+use crate::volume::{Changes, Node, OpenDir, OpenFile, Target, Volume, awaited_by};
+use crate::writes::{self, Meaning, Place};
 
 pub struct Kernel {
     volume: Arc<Volume>,
@@ -32,15 +32,15 @@ pub struct Kernel {
     syscalls: Arc<Syscalls>,
     can_revoke: bool,
     read_only: bool,
-    owner: Ownership,
+    attrs: Attributes,
     files: Arc<Handles<OpenFile>>,
     dirs: Arc<Handles<tokio::sync::Mutex<OpenDir>>>,
 }
 
 /// Runs `$work` with the volume as `$volume` and owned copies of the listed names, and answers with it.
-macro_rules! serve {
+macro_rules! serve_now {
     ($kernel:ident, $request:ident, $reply:ident, |$volume:ident $(, $name:ident)*| $work:expr) => {{
-        let ($volume, lease, owner) = ($kernel.volume.clone(), $kernel.lease.clone(), $kernel.owner);
+        let ($volume, lease, attrs) = ($kernel.volume.clone(), $kernel.lease.clone(), $kernel.attrs.clone());
         $(let $name = $name.to_owned();)*
         let (retries, thread) = ($kernel.retries.clone(), $request.pid());
         $kernel.calls.run($request, async move { $work }, move |result| {
@@ -48,9 +48,31 @@ macro_rules! serve {
                 retries.expect(thread);
             }
             lease.pass_on(None);
-            $reply.answer(result, owner)
+            $reply.answer(result, &attrs)
         })
     }};
+}
+
+/// Like `serve_now`, once every write that was answered before is queued. A request that holds a file's lock in the
+/// kernel calls [`Volume::end_append`] first, or this would wait for that lock.
+macro_rules! serve {
+    ($kernel:ident, $request:ident, $reply:ident, |$volume:ident $(, $name:ident)*| $work:expr) => {{
+        let thread = $request.pid();
+        serve_now!($kernel, $request, $reply, |$volume $(, $name)*| {
+            $volume.await_append(thread).await;
+            $work
+        })
+    }};
+}
+
+/// Like `serve`, for a change. Any may be a marker, so it also follows what was written through mappings.
+macro_rules! change {
+    ($kernel:ident, $request:ident, $reply:ident, |$volume:ident $(, $name:ident)*| $work:expr) => {
+        serve!($kernel, $request, $reply, |$volume $(, $name)*| {
+            $volume.write_back_mappings(None).await;
+            $work
+        })
+    };
 }
 
 /// Like `serve`, for an answer that shows a program the state of the container.
@@ -69,18 +91,24 @@ fn lock_owner(owner: LockOwner, pid: u32, fh: FileHandle) -> owners::Owner {
 }
 
 impl Kernel {
-    pub fn new(volume: Arc<Volume>, lease: Arc<Lease>, timeout: Duration, read_only: bool) -> Self {
-        let (calls, owner) = (Calls::new(volume.session.clone(), timeout), Ownership::of_this_process());
+    pub fn new(
+        volume: Arc<Volume>,
+        lease: Arc<Lease>,
+        syscalls: Syscalls,
+        timeout: Duration,
+        read_only: bool,
+    ) -> Self {
+        let (calls, attrs) = (Calls::new(volume.session.clone(), timeout), Attributes::new(volume.clone()));
         Self {
             volume,
             calls,
             interrupts: Arc::default(),
             lease,
             retries: Arc::default(),
-            syscalls: Arc::default(),
+            syscalls: syscalls.into(),
             can_revoke: false,
             read_only,
-            owner,
+            attrs,
             files: Arc::default(),
             dirs: Arc::default(),
         }
@@ -93,13 +121,30 @@ impl Kernel {
         reply: impl Answer<T> + Send + 'static,
         work: impl FnOnce(Arc<Volume>, BoxFuture<'static, ()>) -> F,
     ) {
-        let (lease, owner) = (self.lease.clone(), self.owner);
+        let (volume, lease, attrs) = (self.volume.clone(), self.lease.clone(), self.attrs.clone());
+        let thread = request.pid();
         let work = work(self.volume.clone(), Box::pin(self.interrupts.listen(request.request_id())));
         self.calls.runtime.spawn(async move {
+            volume.await_append(thread).await;
             let result = work.await;
             lease.pass_on(None);
-            reply.answer(result, owner);
+            reply.answer(result, &attrs);
         });
+    }
+
+    /// The kernel holds the lock of a file that it removes or renames.
+    fn end_append_at(&self, parent: INodeNo, name: &OsStr) {
+        if let Some(ino) = self.volume.known_child(parent.0, name) {
+            self.volume.end_append(ino);
+        }
+    }
+
+    /// Answers one of the mount's own calls with attributes that the kernel then drops.
+    fn answer_internal(&self, ino: Option<u64>, is_found: bool, reply: impl Answer<Node>) {
+        let node = ino.filter(|_| self.can_revoke).and_then(|ino| self.volume.known_node(ino, is_found));
+        node.iter().for_each(|node| self.lease.revoke(INodeNo(node.ino)));
+        // Most other errors make the kernel forget the name.
+        reply.answer(node.ok_or(Errno::ENOMEM), &self.attrs);
     }
 
     fn set_lock(
@@ -196,12 +241,16 @@ impl Filesystem for Kernel {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (volume, lease, owner) = (self.volume.clone(), self.lease.clone(), self.owner);
+        if self.volume.is_internal(request.pid()) {
+            return self.answer_internal(self.volume.known_child(parent.0, name), true, reply);
+        }
+        let (volume, lease, attrs) = (self.volume.clone(), self.lease.clone(), self.attrs.clone());
         let (name, since, can_revoke) = (name.to_owned(), lease.answers(), self.can_revoke);
         let (retry, syscalls, thread) =
             (self.retries.of(request.pid()), self.syscalls.clone(), request.pid());
         let may_write = !self.read_only;
         let find = async move {
+            volume.await_append(thread).await;
             let Some(retry) = retry else {
                 let look = || volume.showing(volume.lookup(parent.0, &name, || syscalls.creates(thread)));
                 let found = look().await;
@@ -227,7 +276,7 @@ impl Filesystem for Kernel {
         self.calls.run(request, find, move |found| {
             let at_rest = found.as_ref().ok().filter(|(_, is_at_rest)| *is_at_rest && can_revoke);
             let keep = lease.pass_on(at_rest.map(|(node, _)| (INodeNo(node.ino), since)));
-            reply.answer(found.map(|(node, _)| (node, keep)), owner);
+            reply.answer(found.map(|(node, _)| (node, keep)), &attrs);
         });
     }
 
@@ -235,20 +284,29 @@ impl Filesystem for Kernel {
         self.volume.state.lock().inodes.forget(ino.0, lookups);
     }
 
-    fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let (volume, lease, owner) = (self.volume.clone(), self.lease.clone(), self.owner);
+    fn getattr(&self, request: &Request, ino: INodeNo, fh: Option<FileHandle>, reply: ReplyAttr) {
+        if self.volume.is_internal(request.pid()) {
+            return self.answer_internal(Some(ino.0), false, reply);
+        } else if fh.is_some() {
+            // It comes from `lseek`, which holds the file's lock.
+            self.volume.end_append(ino.0);
+        }
+        let (volume, lease, attrs) = (self.volume.clone(), self.lease.clone(), self.attrs.clone());
         let news = volume.is_read_from_pages(ino.0).then(|| volume.session.horizon().news);
         let (retries, thread) = (self.retries.clone(), request.pid());
         self.calls.run(
             request,
-            async move { volume.showing(volume.attributes(ino.0)).await },
+            async move {
+                volume.await_append(thread).await;
+                volume.showing(volume.attributes(ino.0)).await
+            },
             move |found| {
                 if matches!(found, Err(Errno::ESTALE)) {
                     retries.expect(thread);
                 }
                 lease.pass_on(None);
                 let keep = news.map_or(Duration::ZERO, |news| lease.for_reads(ino, news));
-                reply.answer(found.map(|node| (node, keep)), owner);
+                reply.answer(found.map(|node| (node, keep)), &attrs);
             },
         );
     }
@@ -262,16 +320,18 @@ impl Filesystem for Kernel {
         _: bool,
         reply: ReplyAttr,
     ) {
-        let (mode, allowed) = (set.mode.map(|mode| mode.bits()), self.owner.allows_chown(set.uid, set.gid));
+        let (mode, allowed) = (set.mode.map(|mode| mode.bits()), self.attrs.allows_chown(set.uid, set.gid));
         let mut changes = Changes { size: set.size, mode, mtime: set.mtime, ..Changes::default() };
         let truncated = fh.filter(|_| set.size.is_some()).map(|fh| self.files.get(fh));
+        self.volume.end_append(ino.0);
         serve!(self, request, reply, |volume| {
             ensure(allowed, Errno::EPERM)?;
+            volume.write_back_mappings(changes.size.map(|_| ino.0)).await;
             if let Some(file) = truncated.transpose()? {
                 file.check_truncation().await?;
-                changes.is_by_placer = !file.appends;
+                (changes.is_write, changes.is_by_placer) = (true, !file.appends);
             }
-            volume.setattr(ino.0, changes, fh.is_none()).await
+            volume.setattr(ino.0, changes).await
         });
     }
 
@@ -301,7 +361,7 @@ impl Filesystem for Kernel {
             FileType::NamedPipe => Kind::Fifo,
             _ => return reply.error(Errno::EPERM),
         };
-        serve!(self, request, reply, |volume, name| volume
+        change!(self, request, reply, |volume, name| volume
             .make(parent.0, &name, kind, mode.bits(), Vec::new())
             .await);
     }
@@ -317,7 +377,7 @@ impl Filesystem for Kernel {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        serve!(self, request, reply, |volume, name| {
+        change!(self, request, reply, |volume, name| {
             volume.make(parent.0, &name, Kind::Directory, mode.bits(), Vec::new()).await
         });
     }
@@ -333,17 +393,18 @@ impl Filesystem for Kernel {
         reply: ReplyEntry,
     ) {
         let target = target.as_os_str().as_bytes();
-        serve!(self, request, reply, |volume, name, target| {
+        change!(self, request, reply, |volume, name, target| {
             volume.make(parent.0, &name, Kind::Symlink, Kind::Symlink.default_mode(), target).await
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        serve!(self, request, reply, |volume, name| volume.unlink(parent.0, &name).await);
+        self.end_append_at(parent, name);
+        change!(self, request, reply, |volume, name| volume.unlink(parent.0, &name).await);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        serve!(self, request, reply, |volume, name| volume.rmdir(parent.0, &name).await);
+        change!(self, request, reply, |volume, name| volume.rmdir(parent.0, &name).await);
     }
 
     fn rename(
@@ -357,13 +418,16 @@ impl Filesystem for Kernel {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
-        serve!(self, request, reply, |volume, name, new_name| {
+        self.end_append_at(parent, name);
+        self.end_append_at(new_parent, new_name);
+        change!(self, request, reply, |volume, name, new_name| {
             volume.rename((parent.0, &name), (new_parent.0, &new_name), flags).await
         });
     }
 
     fn link(&self, request: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        serve!(self, request, reply, |volume, name| volume.link(ino.0, parent.0, &name).await);
+        self.volume.end_append(ino.0);
+        change!(self, request, reply, |volume, name| volume.link(ino.0, parent.0, &name).await);
     }
 
     fn create(
@@ -380,13 +444,18 @@ impl Filesystem for Kernel {
         reply: ReplyCreate,
     ) {
         let files = self.files.clone();
-        serve!(self, request, reply, |volume, name| {
+        change!(self, request, reply, |volume, name| {
             let (node, file) = volume.create(parent.0, &name, mode.bits(), open_flags(flags)).await?;
             Ok((node, replies::file_flags(&file), files.add(file)))
         });
     }
 
     fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if let Some(handle) = self.volume.root.get().and_then(|root| root.calls.open(request.pid(), ino.0)) {
+            let flags =
+                FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+            return reply.opened(handle, flags);
+        }
         self.lease.revoke(ino);
         let (files, retry) = (self.files.clone(), self.retries.end(request.pid()));
         let kept = retry.and_then(|retry| retry.lock().take()).filter(|kept| kept.ino == ino.0);
@@ -395,6 +464,9 @@ impl Filesystem for Kernel {
             && self.can_revoke
             && !open_flags(flags).contains(OFlags::DIRECT);
         serve!(self, request, reply, |volume| {
+            if open_flags(flags).contains(OFlags::TRUNC) {
+                volume.write_back_mappings(None).await;
+            }
             let mut file = volume.open(ino.0, open_flags(flags), kept.is_some()).await?;
             if may_cache {
                 file.choose_caching().await?;
@@ -419,7 +491,7 @@ impl Filesystem for Kernel {
         // Only a read into the kernel's pages has no owner.
         match owner {
             Some(_) => show!(self, request, reply, |volume| file?.read(range).await),
-            None => serve!(self, request, reply, |_volume| file?.read_pages(range).await),
+            None => serve_now!(self, request, reply, |_volume| file?.read_pages(range).await),
         }
     }
 
@@ -438,32 +510,65 @@ impl Filesystem for Kernel {
         let (file, len) = (self.files.get(fh), data.len() as u32);
         if origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
             let id = request.request_id();
-            return serve!(self, request, reply, |_volume, data| file?
+            return serve_now!(self, request, reply, |_volume, data| file?
                 .write_pages(id, offset, data)
                 .await
                 .map(|()| len));
         }
-        let (thread, file_appends) = (request.pid(), open_flags(flags).contains(OFlags::APPEND));
-        if file.as_ref().is_ok_and(|file| file.rests.take(thread, offset, len)) {
-            return serve!(self, request, reply, |_volume| Ok(len));
+        let (thread, flags, end) = (request.pid(), open_flags(flags), offset + u64::from(len));
+        if let Some(file) = file.as_ref().ok().filter(|file| file.rests.take(thread, offset, len)) {
+            file.note_written(end);
+            return serve_now!(self, request, reply, |_volume| Ok(len));
         }
-        let call = self.syscalls.of(thread);
-        let write = writes::Request { thread, offset, data: data.to_vec(), file_appends };
+        let (call, data) = (self.syscalls.of(thread), data.to_vec());
         // The kernel sends no `fsync` of its own for files that it does not cache.
-        let is_synchronous = open_flags(flags).intersects(OFlags::SYNC);
-        serve!(self, request, reply, |_volume| {
-            let (file, Meaning { appends, data }) = (file?, write.meaning(call).await?);
-            let edits = OpenFile::edits((appends != Some(true)).then_some(offset), &data)?;
-            file.admit().await?;
-            if appends.is_none() {
-                file.check_end(offset..offset + u64::from(len)).await?;
+        let (file_appends, is_synchronous) = (flags.contains(OFlags::APPEND), flags.intersects(OFlags::SYNC));
+        serve_now!(self, request, reply, |volume| {
+            let file = file?;
+            let write =
+                writes::Request { thread, offset, data, file_appends, may_be_end: file.may_end_at(offset) };
+            let Meaning { place, data } = write.meaning(call).await?;
+            let (rest, may_hold) =
+                (end..offset + data.len() as u64, place == Place::EndUnseen && !is_synchronous);
+            if !may_hold {
+                volume.end_append(file.ino);
+                volume.await_append(thread).await;
             }
-            file.write(edits).await.inspect_err(|&errno| file.note_if_stale(errno))?;
+            volume.write_back_mappings(None).await;
+            file.admit().await?;
+            if place == Place::OffsetUnseen {
+                file.check_end(offset..end).await?;
+            }
+            if let Some(data) = if may_hold { file.hold_append(thread, data).await } else { Some(data) } {
+                let at = matches!(place, Place::Offset | Place::OffsetUnseen).then_some(offset);
+                file.write(OpenFile::edits(at, &data)?)
+                    .await
+                    .inspect_err(|&errno| file.note_if_stale(errno))?;
+            }
             if is_synchronous {
                 file.telling(file.sync().await)?;
             }
-            file.rests.expect(thread, offset + u64::from(len)..offset + data.len() as u64);
+            file.rests.expect(thread, rest);
+            file.note_written(end);
             Ok(len)
+        });
+    }
+
+    fn fallocate(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        fh: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        let (file, keeps_size) = (self.files.get(fh), mode == FallocateFlags::FALLOC_FL_KEEP_SIZE);
+        self.volume.end_append(ino.0);
+        change!(self, request, reply, |volume| {
+            ensure(mode.is_empty() || keeps_size, Errno::EOPNOTSUPP)?;
+            file?.allocate(offset.saturating_add(length), keeps_size).await
         });
     }
 
@@ -485,9 +590,10 @@ impl Filesystem for Kernel {
         });
     }
 
-    fn fsync(&self, request: &Request, _: INodeNo, fh: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsync(&self, request: &Request, ino: INodeNo, fh: FileHandle, _: bool, reply: ReplyEmpty) {
         let file = self.files.get(fh);
-        serve!(self, request, reply, |_volume| {
+        self.volume.end_append(ino.0);
+        serve!(self, request, reply, |volume| {
             let file = file?;
             file.telling(file.fsync().await)
         });
@@ -503,6 +609,9 @@ impl Filesystem for Kernel {
         _: bool,
         reply: ReplyEmpty,
     ) {
+        if self.volume.root.get().is_some_and(|root| root.calls.release(fh)) {
+            return reply.ok();
+        }
         let _runtime = self.calls.runtime.enter();
         for kind in [LockKind::File, LockKind::Bytes] {
             drop(self.volume.unlock((kind, ino.0), move |it| it.handle == fh.0, Span::whole(false)));
@@ -545,6 +654,10 @@ impl Filesystem for Kernel {
     }
 
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        // The kernel asks for one of its own with the file's lock held.
+        if plait_model::xattr::key_of(name).is_none() {
+            return reply.error(Errno::ENOTSUP);
+        }
         if let Some(token) = awaited_by(ino.0, name).map(str::to_owned) {
             let timeout = self.calls.timeout;
             return self.wait(request, reply, move |volume, interrupted| async move {
@@ -572,13 +685,18 @@ impl Filesystem for Kernel {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        serve!(self, request, reply, |volume, name, value| volume
+        self.volume.end_append(ino.0);
+        change!(self, request, reply, |volume, name, value| volume
             .set_xattr(ino.0, &name, Some(&value), flags)
             .await);
     }
 
     fn removexattr(&self, request: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        serve!(self, request, reply, |volume, name| volume
+        self.volume.end_append(ino.0);
+        if self.volume.is_internal(request.pid()) {
+            return reply.error(Errno::ENODATA);
+        }
+        change!(self, request, reply, |volume, name| volume
             .set_xattr(ino.0, &name, None, XattrFlags::XATTR_REPLACE)
             .await);
     }

@@ -18,6 +18,7 @@ mod kernel;
 mod lease;
 mod numbers;
 mod originals;
+mod own_calls;
 mod owners;
 mod place;
 mod predict;
@@ -26,6 +27,7 @@ mod renewal;
 mod replies;
 mod retries;
 mod scratch;
+mod sizes;
 mod streams;
 mod times;
 mod turns;
@@ -43,8 +45,10 @@ use plait_client::{ClientConfig, Session, Token};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
+use crate::caller::Syscalls;
 use crate::kernel::Kernel;
 use crate::lease::Lease;
+use crate::own_calls::OwnCalls;
 use crate::place::{Place, Root};
 use crate::streams::Streams;
 use crate::volume::{Closes, Volume};
@@ -99,6 +103,8 @@ impl Mount {
         options: Options,
     ) -> Result<Self, Error> {
         let cannot_mount = |error| Error::Mount(dir.to_owned(), error);
+        // It comes first, since it keeps a copy of each descriptor. Behind one that is the device, it must not last.
+        let own_calls = OwnCalls::start().await.map_err(cannot_mount)?;
         let place = Place::find(dir).map_err(cannot_mount)?;
         if matches!(place, Place::Descriptor(_)) && (options.read_only || options.allow_other) {
             let reason = "whoever mounted the descriptor decides who may use it, and whether to write";
@@ -126,8 +132,9 @@ impl Mount {
         tasks.spawn(freshness::keep(volume.clone(), watcher));
 
         let lease = Arc::new(Lease::new(volume.session.clone()));
+        let syscalls = Syscalls::new(matches!(place, Place::Descriptor(_)));
         let (kernel, config) = (
-            Kernel::new(volume.clone(), lease.clone(), timeout, options.read_only),
+            Kernel::new(volume.clone(), lease.clone(), syscalls, timeout, options.read_only),
             fuse_config(container, &options),
         );
         let (fuse, root) = match place {
@@ -142,7 +149,7 @@ impl Mount {
         // In a user namespace the kernel refuses writes in the root until it has asked who owns it.
         if let Some(root) = root {
             tokio::fs::metadata(&root).await.map_err(cannot_mount)?;
-            _ = volume.root.set(Root::of(root).map_err(cannot_mount)?);
+            _ = volume.root.set(Root::of(root, own_calls).map_err(cannot_mount)?);
         }
         Ok(Self { volume, timeout, unmounter, ended, _tasks: tasks })
     }
@@ -174,6 +181,7 @@ impl Mount {
         };
         let session = self.volume.session.clone();
         let publish = async {
+            self.volume.await_append(0).await;
             let refusal = self.volume.close().await;
             session.unlock_all().await;
             session.publish().await?;

@@ -2,16 +2,19 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use tokio::sync::oneshot;
 
 use crate::inodes::ROOT;
+use crate::own_calls::OwnCalls;
 
 pub enum Place {
     /// With what keeps others from mounting there, until the mount itself does.
@@ -43,30 +46,69 @@ impl Place {
 }
 
 /// A directory, and the device that a mount has put there.
-pub struct Root(PathBuf, (u32, u32));
+pub struct Root {
+    dir: PathBuf,
+    device: (u32, u32),
+    pub calls: OwnCalls,
+}
 
 impl Root {
-    pub fn of(dir: PathBuf) -> io::Result<Self> {
-        device_at(&dir).map(|device| Self(dir, device))
+    pub fn of(dir: PathBuf, calls: OwnCalls) -> io::Result<Self> {
+        device_at(&dir).map(|device| Self { dir, device, calls })
     }
 
     /// False once someone has unmounted it, also lazily. The directory may then show another mount.
     pub fn is_in_place(&self) -> bool {
-        device_at(&self.0).is_ok_and(|device| device == self.1)
+        is_at(self.device, &self.dir)
+    }
+
+    /// Makes `call` on the file at `path`, unless that now leads out of the mount.
+    fn on<F: FnOnce(&Path)>(&self, path: &plait_client::Path, call: F) -> impl FnOnce() + use<F> {
+        let (dir, device, path) = (self.dir.clone(), self.device, path.clone());
+        move || {
+            if is_at(device, &dir) {
+                call(&dir.join(OsStr::from_bytes(path.as_bytes())));
+            }
+        }
     }
 
     /// Has the kernel ask this mount for a file's attributes.
     pub async fn stat(&self, path: &plait_client::Path) {
-        let path = self.0.join(OsStr::from_bytes(path.as_bytes()));
-        let ask = move || {
-            // A thread that waits for the mount cannot be killed while the FUSE device is open, so it must not hold that.
-            // SAFETY: it closes only this thread's copies of the descriptors, and the thread uses none.
-            if unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0 {
-                _ = path.symlink_metadata();
-            }
-        };
-        _ = tokio::task::spawn_blocking(|| std::thread::Builder::new().spawn(ask).map(|it| it.join())).await;
+        self.calls.run(self.on(path, |path| drop(path.symlink_metadata()))).await;
     }
+
+    /// Has the kernel take its lock on a file, and send a request while it holds that.
+    pub async fn probe_lock(&self, path: &plait_client::Path) {
+        // The kernel checks no rights for names of this kind.
+        let probe = |path: &Path| _ = rustix::fs::lremovexattr(path, "system.plait.probe");
+        self.calls.run_internal(None, self.on(path, probe)).await;
+    }
+
+    /// Has the kernel send the changed pages of a file, and keep them. Gives its inode, if that has worked.
+    pub async fn write_back(&self, path: &plait_client::Path) -> Option<u64> {
+        /// A name that the kernel has forgotten takes its directory's lock, which the waiting request may hold.
+        const OPENS_WITHIN: Duration = Duration::from_millis(250);
+        const ALL: u32 = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        let ((opening, opened), (done, is_done)) = (oneshot::channel(), oneshot::channel());
+        let sync = |path: &Path| {
+            let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            // Unlike `fsync`, it does not take the file's lock, which the waiting request may hold too.
+            // SAFETY: the descriptor is open.
+            let sync = |file: OwnedFd| unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, ALL) } == 0;
+            _ = done.send(rustix::fs::open(path, flags, Mode::empty()).is_ok_and(sync));
+        };
+        drop(self.calls.run_internal(Some(opening), self.on(path, sync)));
+        let (ino, released) = tokio::time::timeout(OPENS_WITHIN, opened).await.ok()?.ok()?;
+        // The release is queued behind the write-backs.
+        _ = released.await;
+        is_done.await.ok()?.then_some(ino)
+    }
+}
+
+fn is_at(device: (u32, u32), dir: &Path) -> bool {
+    device_at(dir).is_ok_and(|found| found == device)
 }
 
 /// It puts no question to the file system there.

@@ -5,6 +5,7 @@
 //! under the [`Lease`](crate::lease::Lease).
 
 use std::io::IoSlice;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,31 +17,33 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::errors::Result;
 use crate::times::system_time;
-use crate::volume::{Caching, NAME, Node, Obstacle, OpenDir, OpenFile, Space};
+use crate::volume::{Caching, NAME, Node, Obstacle, OpenDir, OpenFile, Space, Volume};
 
 /// Programs size their buffers by this.
 const BUFFER: u32 = 256 << 10;
 /// The unit of `df`, and the least that it counts for a file.
 const UNIT: u64 = 4096;
 
-/// The user and group that own every file.
-#[derive(Clone, Copy)]
-pub struct Ownership {
+/// Gives the kernel files' attributes. This process's user and group own every file.
+#[derive(Clone)]
+pub struct Attributes {
+    volume: Arc<Volume>,
     uid: u32,
     gid: u32,
 }
 
-impl Ownership {
-    pub fn of_this_process() -> Self {
-        Self { uid: geteuid().as_raw(), gid: getegid().as_raw() }
+impl Attributes {
+    pub fn new(volume: Arc<Volume>) -> Self {
+        Self { volume, uid: geteuid().as_raw(), gid: getegid().as_raw() }
     }
 
     /// No `chown` has an effect. Root's succeeds, since `tar` and `cp -a` expect it to.
-    pub fn allows_chown(self, uid: Option<u32>, gid: Option<u32>) -> bool {
+    pub fn allows_chown(&self, uid: Option<u32>, gid: Option<u32>) -> bool {
         self.uid == 0 || (uid.is_none_or(|uid| uid == self.uid) && gid.is_none_or(|gid| gid == self.gid))
     }
 
-    fn attr(self, Node { ino, stat, links, linked_at }: &Node) -> FileAttr {
+    fn of(&self, Node { ino, stat, links, linked_at }: &Node) -> FileAttr {
+        self.volume.note_size(*ino, stat.size);
         let mtime = system_time(stat.mtime);
         FileAttr {
             ino: INodeNo(*ino),
@@ -83,14 +86,14 @@ pub fn file_flags(file: &OpenFile) -> FopenFlags {
 }
 
 pub trait Answer<T> {
-    fn answer(self, result: Result<T>, owner: Ownership);
+    fn answer(self, result: Result<T>, attrs: &Attributes);
 }
 
 /// Says how each kind of reply gives a value. All give an error alike.
 macro_rules! answers {
-    ($($reply:ident: $Reply:ty, $value:pat => $Value:ty, $owner:pat => $give:expr;)*) => {$(
+    ($($reply:ident: $Reply:ty, $value:pat => $Value:ty, $attrs:pat => $give:expr;)*) => {$(
         impl Answer<$Value> for $Reply {
-            fn answer(self, result: Result<$Value>, $owner: Ownership) {
+            fn answer(self, result: Result<$Value>, $attrs: &Attributes) {
                 #[allow(unused_mut, reason = "only a listing is filled in")]
                 let mut $reply = self;
                 match result {
@@ -105,16 +108,16 @@ macro_rules! answers {
 answers! {
     reply: ReplyEmpty, () => (), _ => reply.ok();
     reply: ReplyWrite, len => u32, _ => reply.written(len);
-    reply: ReplyAttr, node => Node, owner => reply.attr(&Duration::ZERO, &owner.attr(&node));
-    reply: ReplyAttr, (node, lease) => (Node, Duration), owner => reply.attr(&lease, &owner.attr(&node));
+    reply: ReplyAttr, node => Node, attrs => reply.attr(&Duration::ZERO, &attrs.of(&node));
+    reply: ReplyAttr, (node, lease) => (Node, Duration), attrs => reply.attr(&lease, &attrs.of(&node));
     reply: ReplyOpen, (flags, handle) => (FopenFlags, FileHandle), _ => reply.opened(handle, flags);
-    reply: ReplyEntry, node => Node, owner => reply.answer(Ok((node, Duration::ZERO)), owner);
-    reply: ReplyEntry, (node, attributes) => (Node, Duration), owner => {
+    reply: ReplyEntry, node => Node, attrs => reply.answer(Ok((node, Duration::ZERO)), attrs);
+    reply: ReplyEntry, (node, attributes) => (Node, Duration), attrs => {
         // The kernel keeps no name, since another mount may give it to something else.
-        reply.entry_with_ttls(&attributes, &Duration::ZERO, &owner.attr(&node), Generation(0));
+        reply.entry_with_ttls(&attributes, &Duration::ZERO, &attrs.of(&node), Generation(0));
     };
-    reply: ReplyCreate, (node, flags, handle) => (Node, FopenFlags, FileHandle), owner => {
-        reply.created(&Duration::ZERO, &owner.attr(&node), Generation(0), handle, flags);
+    reply: ReplyCreate, (node, flags, handle) => (Node, FopenFlags, FileHandle), attrs => {
+        reply.created(&Duration::ZERO, &attrs.of(&node), Generation(0), handle, flags);
     };
     reply: ReplyData, parts => Vec<Bytes>, _ => {
         reply.data_vectored(&parts.iter().map(|part| IoSlice::new(part)).collect::<Vec<_>>());

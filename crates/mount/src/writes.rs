@@ -4,13 +4,14 @@ use std::io;
 
 use fuser::Errno;
 use parking_lot::Mutex;
-use plait_model::limits;
 use rustc_hash::FxHashMap;
 
 use crate::caller::{Memory, Syscall};
 use crate::errors::{Result, ensure};
 
-/// A request has 256 pages, of which each buffer starts a new one. So up to this many never split a block.
+/// An append up to this long stays whole.
+pub const ATOMIC: usize = 512 << 10;
+/// A request has 256 pages, of which each buffer starts a new one. So up to this many never split such an append.
 const FEW_BUFFERS: u64 = 64;
 
 /// A write as the kernel sends it.
@@ -20,12 +21,23 @@ pub struct Request {
     pub data: Vec<u8>,
     /// The file has `O_APPEND`.
     pub file_appends: bool,
+    /// The offset may be the kernel's size of the file, as that of every append is.
+    pub may_be_end: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Place {
+    Offset,
+    End,
+    /// The call cannot be seen, and may have `RWF_APPEND`.
+    OffsetUnseen,
+    /// The call cannot be seen, and may go on.
+    EndUnseen,
 }
 
 /// What is to be written for it.
 pub struct Meaning {
-    /// `None` if the call cannot be seen, and may have `RWF_APPEND`.
-    pub appends: Option<bool>,
+    pub place: Place,
     /// With all that follows, if the kernel has split an append that must stay whole.
     pub data: Vec<u8>,
 }
@@ -61,8 +73,17 @@ impl Request {
         has(libc::RWF_APPEND) || (self.file_appends && !has(libc::RWF_NOAPPEND))
     }
 
+    /// `appends` is `None` if the call cannot be seen.
     fn into_meaning(self, appends: Option<bool>) -> Meaning {
-        Meaning { appends: appends.or(self.file_appends.then_some(true)), data: self.data }
+        let place = match appends {
+            Some(true) => Place::End,
+            Some(false) => Place::Offset,
+            None if !self.file_appends => Place::OffsetUnseen,
+            None if self.may_be_end => Place::EndUnseen,
+            // It has `RWF_NOAPPEND`.
+            None => Place::Offset,
+        };
+        Meaning { place, data: self.data }
     }
 
     pub async fn meaning(self, call: Option<Syscall>) -> Result<Meaning> {
@@ -85,8 +106,12 @@ impl Request {
 
     /// An append from these buffers.
     fn whole(mut self, memory: &Memory, buffers: &Buffers) -> io::Result<Meaning> {
-        if buffers.len() <= limits::BLOCK as u64 {
-            let rest = buffers.read(memory, self.data.len() as u64, limits::BLOCK)?;
+        if buffers.len() <= ATOMIC as u64 {
+            // Behind a descriptor, the thread's number may be one of another PID namespace.
+            if buffers.read(memory, 0, self.data.len())? != self.data {
+                return Ok(self.into_meaning(None));
+            }
+            let rest = buffers.read(memory, self.data.len() as u64, ATOMIC)?;
             self.data.extend(rest);
         }
         Ok(self.into_meaning(Some(true)))

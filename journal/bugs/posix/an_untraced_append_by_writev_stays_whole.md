@@ -1,4 +1,4 @@
-# An append from many buffers is torn if the mount cannot trace its program
+# An append from many buffers was torn if the mount could not trace its program
 
 **Found by.** A review of the fix for traced programs.
 
@@ -6,9 +6,11 @@
 written from 301 buffers.
 
 **Cause.** The kernel splits the call, and no request says that another follows. [The
-fix](../hard/a_small_append_by_writev_stays_whole.md) reads the call from `/proc`.
+first fix](../hard/a_small_append_by_writev_stays_whole.md) reads the call from `/proc`.
 
-**Fix.** None is possible in the mount: such a program sends the same requests for one call as for two. Holding back each part
-until the next comes would delay the last without end.
+**A wrong claim.** This file said that no fix is possible, since such a program sends the same requests for one call as for two. That overlooked the kernel's
+lock on the file, which is free only between calls.
 
-**Test.** The test of this name in `tests/test_known_issues.py`, expected to fail.
+**Fix.** The mount [gathers the parts until that lock was free](../../mount-own-calls.md#the-end-of-an-append).
+
+**Test.** The test of this name in `tests/test_mount_unseen.py`, and those beside it for order and stalls.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use plait_model::query::Lineage;
 
+use crate::sizes::Sizes;
 use crate::version::Version;
 
 #[derive(Default)]
@@ -12,8 +13,9 @@ pub struct Open {
     writers: u32,
     /// How often someone else has been seen to start it over.
     takeovers: u64,
-    /// The size that the kernel has.
+    /// The size that the kernel most likely has.
     pub kernel_size: u64,
+    pub sizes: Sizes,
     /// While it is closed, the state of the file that all the kernel's pages are from.
     pub paged: Option<(Lineage, u64)>,
     pub version: Option<Arc<Version>>,
@@ -21,7 +23,7 @@ pub struct Open {
 
 impl Open {
     pub(super) fn new(kernel_size: u64) -> Self {
-        Self { kernel_size, ..Self::default() }
+        Self { kernel_size, sizes: Sizes::new(kernel_size), ..Self::default() }
     }
 
     pub fn handles(&self) -> u32 {

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fuser::{AccessFlags, Errno, TimeOrNow};
 use plait_client::{Kind, Stat};
+use plait_model::stencil::Stencil;
 use plait_model::{OrderKey, limits};
 
 use super::writes::Intent;
-use super::{Node, Volume};
+use super::{Node, OpenFile, Volume};
 use crate::backlog::Edit;
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::ROOT;
@@ -17,6 +18,10 @@ use crate::times;
 #[derive(Default)]
 pub struct Changes {
     pub size: Option<u64>,
+    /// The file is lengthened to this, unless it is longer where the change takes effect.
+    pub least_size: Option<u64>,
+    /// It comes through an open file, and like a write is waited for only by `fsync` and `close`.
+    pub is_write: bool,
     /// The size is set through an open file that writes at offsets.
     pub is_by_placer: bool,
     pub mode: Option<u16>,
@@ -26,10 +31,13 @@ pub struct Changes {
 
 impl Changes {
     fn into_edits(self, stat: &Stat, now: i64) -> Vec<Edit> {
-        let Self { size, is_by_placer, mode, mtime, meta } = self;
+        let Self { size, least_size, is_by_placer, mode, mtime, meta, .. } = self;
         let truncation =
             |size| if size == 0 && is_by_placer { Edit::StartOver } else { Edit::Truncate(size) };
         let mut edits = Vec::from_iter(size.map(truncation));
+        // A write of the last byte, in which that byte does not count.
+        let lengthening = |size| Edit::Patch(size - 1, vec![0], Stencil::new([], Vec::new()).into());
+        edits.extend(least_size.map(lengthening));
         let mtime = match mtime {
             Some(TimeOrNow::SpecificTime(time)) => Some(times::nanoseconds(time)),
             // An empty append takes the site's time, which is never before a cause, as this machine's may be.
@@ -114,42 +122,26 @@ impl Volume {
         self.permit(&stat, access)
     }
 
-    /// `by_path` is false if the caller came through an open file, which has shown its rights.
-    pub async fn setattr(&self, ino: u64, changes: Changes, by_path: bool) -> Result<Node> {
+    pub async fn setattr(&self, ino: u64, changes: Changes) -> Result<Node> {
         let _pin = self.pin(ino).await;
-        if by_path && changes.size.is_some() {
-            return self.truncate_by_path(ino, changes).await;
+        let node = if changes.is_write { self.node(ino).await? } else { self.node_to_change(ino).await? };
+        if changes.size.is_some() && !changes.is_write {
+            // An open file has shown its rights.
+            self.permit(&node.stat, AccessFlags::W_OK)?;
         }
-        let node = self.node_to_change(ino).await?;
         let stat = self.change(&node, changes).await?;
         Ok(Node { stat, ..node })
     }
 
-    /// Its caller has opened nothing and will close nothing, even if another program has the file open for writing.
-    async fn truncate_by_path(&self, ino: u64, changes: Changes) -> Result<Node> {
-        self.catch_up_names(ino).await?;
-        let node = self.node(ino).await?;
-        self.permit(&node.stat, AccessFlags::W_OK)?;
-        let before = self.state.lock().inodes.get(ino)?.writes.written();
-        let stat = self.change(&node, changes).await?;
-        let written = self.state.lock().inodes.get(ino)?.writes.written();
-        if written > before {
-            let ((), announced) = futures::join!(self.acknowledged(written), self.announce_file(ino));
-            self.state.lock().inodes.get(ino)?.writes.refused().map_or(announced, Err)?;
-        }
-        Ok(Node { stat, ..node })
-    }
-
-    /// A change to a file that another mount has replaced would be void. One that is open for writing has asked.
+    /// A change must sort after those that other mounts have made, and would be void if one has replaced the file.
     pub(super) async fn node_to_change(&self, ino: u64) -> Result<Node> {
-        if self.state.lock().inodes.get(ino)?.open.writers() == 0 {
-            self.catch_up_names(ino).await?;
-        }
+        self.catch_up_names(ino).await?;
         self.node(ino).await
     }
 
-    /// Waits for the acknowledgement, unless the file is open for writing and its `close` will.
+    /// Waits for the acknowledgement, unless it [is a write](Changes::is_write).
     pub(super) async fn change(&self, node: &Node, changes: Changes) -> Result<Stat> {
+        let (is_write, mut is_queued) = (changes.is_write, false);
         ensure(changes.size.is_none_or(|size| size <= limits::FILE), Errno::EFBIG)?;
         let empties = changes.size == Some(0);
         self.admit_to(node.ino, |path| if empties { Intent::Discard(path) } else { Intent::Change }).await?;
@@ -178,6 +170,7 @@ impl Volume {
                 inode.edit_nameless(edit, self.files.scratch())?;
             } else if inode.open.writers() > 0 {
                 self.queue_for(state, node.ino, edit)?;
+                is_queued = true;
             } else {
                 let targets = inode.targets();
                 self.make_explicit(state, &stat)?;
@@ -193,6 +186,41 @@ impl Volume {
         }
         futures::future::try_join_all(outcomes).await?;
         futures::future::try_join_all(changed.iter().map(|path| self.announce(path))).await?;
+        if is_queued && !is_write {
+            let written = self.state.lock().inodes.get(node.ino)?.writes.written();
+            let ((), announced) = futures::join!(self.acknowledged(written), self.announce_file(node.ino));
+            self.state.lock().inodes.get(node.ino)?.writes.refused().map_or(announced, Err)?;
+        }
         Ok(stat)
+    }
+}
+
+impl OpenFile {
+    /// Makes the file at least `end` long, unless it `keeps_size`. No room is set aside, but there must be enough now.
+    pub async fn allocate(&self, end: u64, keeps_size: bool) -> Result<()> {
+        /// Less is not worth asking the site about.
+        const SIZABLE: u64 = 1 << 20;
+        let (volume, ino) = (&self.volume, self.ino);
+        ensure(end <= limits::FILE, Errno::EFBIG)?;
+        let size = {
+            let _pin = volume.pin(ino).await;
+            volume.node_to_change(ino).await?.stat.size
+        };
+        let more = end.saturating_sub(size);
+        ensure(more < SIZABLE || more <= volume.space().await?.available, Errno::ENOSPC)?;
+        if keeps_size {
+            return Ok(());
+        }
+        if more > 0 {
+            self.check_truncation().await?;
+            volume
+                .setattr(ino, Changes { least_size: Some(end), is_write: true, ..Changes::default() })
+                .await?;
+        }
+        let state = &mut *volume.state.lock();
+        let open = &mut state.inodes.get(ino)?.open;
+        open.kernel_size = open.kernel_size.max(end);
+        open.sizes.tell(end);
+        Ok(())
     }
 }

@@ -8,6 +8,7 @@
 mod attrs;
 mod cached;
 mod files;
+mod internal;
 mod locks;
 mod names;
 mod space;

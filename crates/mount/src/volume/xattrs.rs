@@ -36,9 +36,10 @@ impl Volume {
         tokio::time::timeout(timeout, self.showing(async {})).await.map_err(|_| Errno::EIO)
     }
 
-    pub async fn get_xattr(&self, ino: u64, name: &OsStr) -> Result<Vec<u8>> {
+    pub async fn get_xattr(self: &Arc<Self>, ino: u64, name: &OsStr) -> Result<Vec<u8>> {
         let key = key_of(name).ok_or(Errno::ENOTSUP)?;
         if ino == ROOT && key == TOKEN {
+            self.write_back_mappings(None).await;
             self.drain().await;
             // A token starts the next step, as a marker does.
             self.admit(Intent::Change).await?;

@@ -1,6 +1,8 @@
 //! Open files: their handles, and the kernel's pages of them.
 
+mod appends;
 mod ends;
+mod mappings;
 mod open;
 mod pages;
 mod read;
@@ -14,12 +16,14 @@ use parking_lot::Mutex;
 use plait_model::OrderKey;
 use rustc_hash::FxHashMap;
 
+use self::appends::HeldAppend;
 pub use self::pages::Caching;
 use self::pages::Pages;
 use self::shifts::Bookmark;
 use crate::cache::Asked;
 use crate::read_ahead::ReadAhead;
 use crate::scratch::ScratchDir;
+use crate::sizes::Emptier;
 use crate::streams::Streams;
 use crate::volume::{State, Volume};
 use crate::writes::Rests;
@@ -30,6 +34,9 @@ pub struct Files {
     scratch: Option<ScratchDir>,
     /// The session's news up to which the kernel's pages are known to be current.
     pages_checked: tokio::sync::Mutex<u64>,
+    /// Held shared while a mapping's changes are being queued.
+    writing_back: tokio::sync::RwLock<()>,
+    held: HeldAppend,
     streams: Arc<Streams>,
 }
 
@@ -38,6 +45,8 @@ impl Files {
         Self {
             scratch: ScratchDir::open().ok(),
             pages_checked: Default::default(),
+            writing_back: Default::default(),
+            held: HeldAppend::default(),
             streams: Arc::new(streams),
         }
     }
@@ -62,6 +71,7 @@ pub struct OpenFile {
     pub caching: Caching,
     /// It was opened with `O_TRUNC`.
     truncates: bool,
+    emptier: Option<Emptier>,
     /// It was opened with `O_APPEND`.
     pub appends: bool,
     /// The inode's takeovers when it was opened. After another, its offsets mean nothing.
@@ -77,6 +87,20 @@ pub struct OpenFile {
     end_asked: Mutex<Option<Asked>>,
     bookmark: Mutex<Option<Bookmark>>,
     pub rests: Rests,
+}
+
+impl OpenFile {
+    /// Whether the kernel may have sent an append with this offset.
+    pub fn may_end_at(&self, offset: u64) -> bool {
+        self.volume.state.lock().inodes.get(self.ino).map_or(true, |inode| inode.open.sizes.may_be(offset))
+    }
+
+    /// Comes before the kernel hears that a write up to `end` has worked.
+    pub fn note_written(&self, end: u64) {
+        if let Ok(inode) = self.volume.state.lock().inodes.get(self.ino) {
+            inode.open.sizes.wrote(end, self.emptier.as_ref());
+        }
+    }
 }
 
 impl Drop for OpenFile {

@@ -49,6 +49,7 @@ impl Volume {
             writes,
             caching: Caching::None,
             truncates,
+            emptier: truncates.then(|| inode.open.sizes.empty()),
             appends: flags.contains(OFlags::APPEND),
             takeovers,
             since: inode.writes.last_write().map(|(.., key)| key),
@@ -107,7 +108,7 @@ impl Volume {
             self.queue(state, path, born, Witness::File(node.ino), edit)?;
         }
         if access_of(flags) != AccessFlags::W_OK {
-            state.files.pages.entry(node.ino).or_default();
+            state.files.pages.entry(node.ino).or_default().note_open(access_of(flags));
         }
         state.inodes.get(node.ino)?.is_new = true;
         // Creating is a write, for which `close` waits.
@@ -150,7 +151,7 @@ impl Volume {
             self.with_version(ino, |inode, _| self.hold(ino, inode, flags)).await?
         };
         if access != AccessFlags::W_OK {
-            self.state.lock().files.pages.entry(ino).or_default();
+            self.state.lock().files.pages.entry(ino).or_default().note_open(access);
         }
         if file.writes {
             let inodes = &mut self.state.lock().inodes;

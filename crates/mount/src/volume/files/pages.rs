@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, INodeNo, Notifier, RequestId};
+use fuser::{AccessFlags, Errno, INodeNo, Notifier, RequestId};
 use futures::future::join_all;
 use plait_client::{Kind, Stat};
 use plait_model::limits;
@@ -56,11 +56,22 @@ pub struct Pages {
     sure_size: Option<u64>,
     /// A mapping has changed it.
     is_changed: bool,
+    /// It has been opened for both reading and writing, as it must be for a mapping that can change it.
+    is_mappable: bool,
     /// A handle's `read` uses them.
     are_read: bool,
 }
 
 impl Pages {
+    pub(super) fn note_open(&mut self, access: AccessFlags) {
+        self.is_mappable |= access.contains(AccessFlags::R_OK | AccessFlags::W_OK);
+    }
+
+    /// Whether the kernel may have pages that a mapping has changed.
+    pub(super) fn may_be_changed(&self) -> bool {
+        self.is_mappable && self.originals.bytes() > 0
+    }
+
     /// The state of the file that they are from, if there is just one.
     pub fn only_state(&self) -> Option<(Lineage, u64)> {
         if let [state] = self.from[..] {
@@ -210,7 +221,7 @@ impl Volume {
 
     /// Has the kernel send what mappings have changed.
     pub(in crate::volume) async fn write_back(self: &Arc<Self>, ino: u64) {
-        if self.with_pages(ino, |pages| pages.originals.bytes() > 0) == Some(true) {
+        if self.with_pages(ino, |pages| pages.may_be_changed()) == Some(true) {
             self.drop_pages(ino).await;
         }
     }
@@ -264,6 +275,7 @@ impl Volume {
         let storing = move |volume: &Volume, kernel: &Notifier| {
             // The page with the old end has zeros after that, and the stored byte must not pass for a mapping's.
             let Some(end) = volume.kernel_size(ino) else { return };
+            volume.note_size(ino, size);
             let drop_tail = || kernel.inval_inode(INodeNo(ino), end.min(size - 1) as i64, 0);
             let stored = drop_tail().and_then(|()| kernel.store(INodeNo(ino), size - 1, &last));
             if stored.and_then(|()| drop_tail()).is_ok() {
@@ -323,8 +335,17 @@ impl OpenFile {
         let (volume, ino) = (&self.volume, self.ino);
         volume.state.lock().files.pages.entry(ino).or_default().reading += 1;
         let _reading = Reading(self);
+        // A write to the file waits for this, with its lock held.
+        if volume.end_append_if(|held| held == ino) {
+            volume.await_append(0).await;
+        }
         let (parts, from) = self.fetch(range.clone(), false).await?;
         volume.check_other_pages(ino).await;
+        let end = range.start + parts.iter().map(|part| part.len() as u64).sum::<u64>();
+        if end < range.end {
+            // The kernel takes that for the file's end.
+            volume.note_size(ino, end);
+        }
 
         let state = &mut *volume.state.lock();
         let pages = state.files.pages.entry(ino).or_default();
@@ -350,7 +371,13 @@ impl OpenFile {
     pub async fn write_pages(&self, request: RequestId, offset: u64, data: Vec<u8>) -> Result<()> {
         // The call may be given up wherever it waits.
         let mut write_back = WriteBack { file: self, outcome: Err(Errno::EIO) };
-        write_back.outcome = self.queue_pages(offset, data).await;
+        write_back.outcome = {
+            let _writing_back = self.volume.files.writing_back.read().await;
+            // The append's own call may be waiting for this.
+            self.volume.end_append_if(|_| true);
+            self.volume.await_append(0).await;
+            self.queue_pages(offset, data).await
+        };
         write_back.outcome?;
         if let Some(gathering) = self.gather(request) {
             self.volume.acknowledged(self.written()?).await;

@@ -254,6 +254,35 @@ impl OpenFile {
         }
     }
 
+    /// An append that the program was told had worked could not be queued.
+    pub(in crate::volume) fn lose_append(&self, errno: Errno) {
+        let is_known = |inode: &mut Inode| inode.writes.refused().is_some();
+        if errno == Errno::ESTALE {
+            self.note_if_stale(errno);
+        } else if !self.volume.state.lock().inodes.get(self.ino).is_ok_and(is_known) {
+            self.lose("an append", errno);
+        }
+    }
+
+    /// Counts bytes that were never queued as a write that the site has refused.
+    fn lose(&self, what: &str, errno: Errno) {
+        let (volume, ino) = (&self.volume, self.ino);
+        let path = {
+            let State { inodes, writes: WriteState { fence, .. }, .. } = &mut *volume.state.lock();
+            let Ok(inode) = inodes.get(ino) else { return };
+            if matches!(inode.link, Link::Unlinked(_)) {
+                // Nobody else would have seen them, so they hold no marker back.
+                inode.writes.refuse(errno);
+                return;
+            }
+            let born = inode.stat.lineage.opening().filter(|&born| Some(born) != UNSTAMPED);
+            fence.raise(&inode.stat.path, Loss { ino, born, len: 0, errno, is_told: false });
+            inode.stat.path.clone()
+        };
+        let cause = format!("{what}: {}", std::io::Error::from_raw_os_error(errno.code()));
+        volume.report(&path, Witness::File(ino), cause, errno);
+    }
+
     /// Passes on an outcome that the program is going to get.
     pub fn telling(&self, outcome: Result<()>) -> Result<()> {
         outcome.inspect_err(|_| self.volume.state.lock().writes.fence.tell(self.ino))
@@ -268,17 +297,8 @@ pub struct WriteBack<'a> {
 
 impl Drop for WriteBack<'_> {
     fn drop(&mut self) {
-        let (Err(errno), OpenFile { volume, ino, .. }) = (self.outcome, self.file) else { return };
-        let path = {
-            let State { inodes, writes: WriteState { fence, .. }, .. } = &mut *volume.state.lock();
-            let Some(inode) = inodes.get(*ino).ok().filter(|it| !matches!(it.link, Link::Unlinked(_))) else {
-                return;
-            };
-            let born = inode.stat.lineage.opening().filter(|&born| Some(born) != UNSTAMPED);
-            fence.raise(&inode.stat.path, Loss { ino: *ino, born, len: 0, errno, is_told: false });
-            inode.stat.path.clone()
-        };
-        let cause = format!("a mapping's changes: {}", std::io::Error::from_raw_os_error(errno.code()));
-        volume.report(&path, Witness::File(*ino), cause, errno);
+        if let Err(errno) = self.outcome {
+            self.file.lose("a mapping's changes", errno);
+        }
     }
 }

@@ -1,0 +1,34 @@
+//! Answers to the mount's [internal calls](crate::own_calls::OwnCalls::run_internal), which show no program anything.
+
+use std::ffi::OsStr;
+
+use super::{Node, Volume};
+
+impl Volume {
+    pub fn is_internal(&self, thread: u32) -> bool {
+        self.root.get().is_some_and(|root| root.calls.is_internal(thread))
+    }
+
+    /// The inode that has this name, as far as the mount knows.
+    pub fn known_child(&self, parent: u64, name: &OsStr) -> Option<u64> {
+        let path = self.path_in(parent, name)?;
+        self.state.lock().inodes.at(&path)
+    }
+
+    /// What the mount last saw of an inode, with the kernel's size. `is_found` counts a look-up of it.
+    pub fn known_node(&self, ino: u64, is_found: bool) -> Option<Node> {
+        let inodes = &mut self.state.lock().inodes;
+        let inode = inodes.get(ino).ok().filter(|inode| inode.is_named() || !is_found)?;
+        let mut node = Node::of(ino, inode);
+        node.stat.size = inode.open.kernel_size;
+        if is_found {
+            inodes.remember(&node.stat);
+        }
+        Some(node)
+    }
+
+    /// Comes before the kernel is told of this size.
+    pub fn note_size(&self, ino: u64, size: u64) {
+        _ = self.state.lock().inodes.get(ino).map(|inode| inode.open.sizes.tell(size));
+    }
+}
