@@ -8,11 +8,7 @@ use crate::{Pending, Result, Session};
 impl Session {
     /// Queues the truncation of only the file that began at `born`.
     pub async fn start_emptying(&self, path: &Path, born: OrderKey) -> Result<Pending> {
-        self.start_change(path, Change::ToFile { born, amendment: Amendment::Clear }).await
-    }
-
-    /// Likewise for a writer at offsets. A rewrite that makes its writes void spares the file this truncation too.
-    pub async fn start_over(&self, path: &Path, born: OrderKey) -> Result<Pending> {
-        self.start_change(path, Change::ToFile { born, amendment: Amendment::StartOver { seen: None } }).await
+        self.start_change(path, Change::ToFile { born, amendment: Amendment::TruncateToZero { seen: None } })
+            .await
     }
 }

@@ -32,8 +32,6 @@ pub enum Edit {
     /// A write at an offset, of which only some bytes count.
     Patch(u64, Vec<u8>, Box<Stencil>),
     Truncate(u64),
-    /// A truncation to nothing by a writer at offsets, which is void if its writes are.
-    StartOver,
     /// Opening with `O_TRUNC`.
     Rewrite,
     SetAttrs {

@@ -328,8 +328,7 @@ impl Filesystem for Kernel {
             ensure(allowed, Errno::EPERM)?;
             volume.write_back_mappings(changes.size.map(|_| ino.0)).await;
             if let Some(file) = truncated.transpose()? {
-                file.check_truncation().await?;
-                (changes.is_write, changes.is_by_placer) = (true, !file.appends);
+                (changes.is_write, changes.takeovers) = (true, file.check_truncation().await?);
             }
             volume.setattr(ino.0, changes).await
         });

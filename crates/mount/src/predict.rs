@@ -37,7 +37,7 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
     let begins_file = match edit {
         Edit::Put(..) => true,
         Edit::Append(_) | Edit::WriteAt(..) | Edit::Patch(..) | Edit::Truncate(_) => !is_file,
-        Edit::Rewrite | Edit::StartOver => !is_file,
+        Edit::Rewrite => !is_file,
         Edit::SetAttrs { .. } | Edit::Delete => false,
     };
     let resized = |old: Option<Stat>, size: &dyn Fn(u64) -> u64| {
@@ -62,7 +62,7 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
         Edit::WriteAt(offset, data) | Edit::Patch(offset, data, _) => {
             resized(old, &|size| size.max(offset + data.len() as u64))
         }
-        Edit::Rewrite | Edit::StartOver => resized(old, &|_| 0),
+        Edit::Rewrite => resized(old, &|_| 0),
         Edit::Truncate(size) => resized(old, &|_| *size),
         Edit::SetAttrs { mode, mtime, meta } => {
             let set = |mut stat: Stat| {
@@ -82,7 +82,7 @@ pub fn predict(path: &Path, old: Option<Stat>, edit: &Edit) -> Prediction {
             stat.lineage.born = UNSTAMPED;
         }
         if *edit == Edit::Rewrite {
-            stat.lineage.rewritten = UNSTAMPED;
+            (stat.lineage.rewritten, stat.lineage.readmitted) = (UNSTAMPED, None);
         }
     }
     Prediction { stat, stamps_mtime, begins_file: begins_file || *edit == Edit::Rewrite, is_unsure: false }

@@ -1,4 +1,3 @@
-# xfail sometimes
 """A job at Arden opens a lock file with `O_TRUNC`, locks it, calls `ftruncate(0)` and closes it. Just before that truncation, Brisk
 opens it with `O_TRUNC` too. Nobody writes a byte, so the job must not fail. In the control Brisk opens it a second later."""
 

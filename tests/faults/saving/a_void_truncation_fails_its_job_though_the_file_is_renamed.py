@@ -1,4 +1,3 @@
-# xfail sometimes
 """In a partition, Brisk saves a file with `>`. A job at Arden then empties it with `ftruncate` and sets its mode. After the
 heal someone renames the file, and then the job closes it. The file must be empty, or the job must fail.
 In the control nobody renames it. With `one` the job cuts it to one byte."""

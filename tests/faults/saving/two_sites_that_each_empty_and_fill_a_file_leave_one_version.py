@@ -1,4 +1,3 @@
-# xfail
 """In a partition, a job at Brisk runs `: > out; echo >> out`, and then one at Arden `truncate -s 0 out; echo >> out`. After the
 heal, the file must be one of the two. In the control Arden empties it with `: > out`."""
 

@@ -100,7 +100,7 @@ impl Inode {
         [&mut self.stat]
             .into_iter()
             .chain(&mut self.twins)
-            .for_each(|name| name.lineage.rewritten = UNSTAMPED);
+            .for_each(|name| (name.lineage.rewritten, name.lineage.readmitted) = (UNSTAMPED, None));
     }
 
     fn names(&self) -> impl Iterator<Item = &Stat> {
@@ -150,7 +150,7 @@ impl Inode {
             Edit::Patch(offset, data, stencil) => (stencil.changed(0..data.len() as u64))
                 .try_for_each(|at| scratch.write(dir, offset + at, &data[at as usize..][..1]))?,
             Edit::Truncate(size) => scratch.truncate(*size),
-            Edit::Rewrite | Edit::StartOver => scratch.truncate(0),
+            Edit::Rewrite => scratch.truncate(0),
             _ => {}
         }
         let prediction = predict(&self.stat.path, Some(self.stat.clone()), &edit);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use fuser::Errno;
 use plait_client::{Path, Stat};
+use plait_model::incarnation::{Incarnation, Write};
 use plait_model::{OrderKey, SessionId};
 use rustc_hash::FxHashMap;
 
@@ -24,8 +25,15 @@ fn update(name: &mut Stat, now: &Stat, is_being_written: bool) {
         name.lineage.born = old.born;
     }
     if new.rewritten == UNSTAMPED || (is_being_written && new.rewritten < old.rewritten) {
-        name.lineage.rewritten = old.rewritten;
+        (name.lineage.rewritten, name.lineage.readmitted) = (old.rewritten, old.readmitted);
     }
+}
+
+/// Whether someone else has emptied the file since it was `old`, so that its writers' offsets mean nothing.
+fn is_taken_over(old: &Stat, now: &Stat) -> bool {
+    let file = Incarnation { began: old.lineage.opening(), ..now.lineage.incarnation() };
+    let is_void = |born| !file.admits(Write { born, has_offset: true, is_renamed: false });
+    file.rewritten != UNSTAMPED && file.began.is_some_and(is_void)
 }
 
 /// Whether only this mount has changed a name since it was `old`, as far as its last change tells.
@@ -194,8 +202,7 @@ impl Inodes {
                     // A call that is under way may have come by another name, and must not undo this change.
                     && (!is_linked || (inode.open.handles() > 0 && inode.stat.lineage.born == now.lineage.born)) =>
             {
-                let rewritten = now.lineage.rewritten.filter(|_| now.lineage.rewritten != UNSTAMPED);
-                if rewritten > inode.stat.lineage.opening() {
+                if is_taken_over(&inode.stat, now) {
                     inode.open.note_takeover();
                 }
                 update(&mut inode.stat, now, is_being_written);
@@ -285,6 +292,7 @@ impl Inodes {
             self.by_path.insert(path.clone(), ino);
             name.lineage.origin = name.identity_abroad().map(|identity| identity.renamed(&path));
             (name.path, name.lineage.born, name.lineage.rewritten) = (path, Some(key), None);
+            name.lineage.readmitted = None;
         }
     }
 }

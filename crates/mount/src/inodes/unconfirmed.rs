@@ -34,8 +34,6 @@ pub struct Unconfirmed {
     last_write: Option<(Path, OrderKey, OrderKey)>,
     /// Those of them that gave it bytes, for each path that it had.
     fills: Vec<(Path, Fills)>,
-    /// Likewise, with those that started it over. A file that is removed or replaced loses nothing by these.
-    fills_and_starts: Vec<(Path, Fills)>,
     /// It was offered bytes after someone else had ended it.
     is_filled_late: bool,
     /// Whether all its writes at an offset, if it has had any, were those of a lock file's holder.
@@ -55,7 +53,6 @@ impl Default for Unconfirmed {
             check_at: Some(Instant::now() + CHECK_EVERY),
             last_write: None,
             fills: Vec::new(),
-            fills_and_starts: Vec::new(),
             is_filled_late: false,
             is_shared: None,
         }
@@ -103,7 +100,7 @@ impl Unconfirmed {
     /// Forgets what became of its earlier writers' operations.
     pub fn start_afresh(&mut self) {
         (self.refused, self.is_amended) = (None, false);
-        (self.fills, self.fills_and_starts, self.is_filled_late, self.is_shared) = Default::default();
+        (self.fills, self.is_filled_late, self.is_shared) = Default::default();
     }
 
     pub fn note_queued(&mut self, seq: Seq, begins: bool, fills: bool) {
@@ -160,30 +157,19 @@ impl Unconfirmed {
         self.check_at = Some(Instant::now() + CHECK_EVERY);
     }
 
-    pub fn note_fill(
-        &mut self,
-        path: &Path,
-        born: OrderKey,
-        has_offset: bool,
-        key: OrderKey,
-        starts_over: bool,
-    ) {
+    pub fn note_fill(&mut self, path: &Path, born: OrderKey, has_offset: bool, key: OrderKey) {
         let new = Fills { first: key, last: key, born, has_offset, is_shared: false };
-        for list in (!starts_over).then_some(&mut self.fills).into_iter().chain([&mut self.fills_and_starts])
-        {
-            match list.last_mut() {
-                Some((same, fills)) if same == path => *fills = Fills { first: fills.first, ..new },
-                _ => list.push((path.clone(), new)),
-            }
+        match self.fills.last_mut() {
+            Some((same, fills)) if same == path => *fills = Fills { first: fills.first, ..new },
+            _ => self.fills.push((path.clone(), new)),
         }
     }
 
     /// Its fills after the write with the key `since`, or all.
-    pub fn fills_after(&self, since: Option<OrderKey>, with_starts: bool) -> Vec<(Path, Fills)> {
-        let list = if with_starts { &self.fills_and_starts } else { &self.fills };
+    pub fn fills_after(&self, since: Option<OrderKey>) -> Vec<(Path, Fills)> {
         let first = since.map(|key| OrderKey { time: key.time + 1, ..key }).unwrap_or_default();
         let is_shared = self.is_shared == Some(true);
-        (list.iter().filter(|(_, fills)| first <= fills.last))
+        (self.fills.iter().filter(|(_, fills)| first <= fills.last))
             .map(|(path, fills)| (path.clone(), Fills { first: first.max(fills.first), is_shared, ..*fills }))
             .collect()
     }

@@ -22,8 +22,8 @@ pub struct Changes {
     pub least_size: Option<u64>,
     /// It comes through an open file, and like a write is waited for only by `fsync` and `close`.
     pub is_write: bool,
-    /// The size is set through an open file that writes at offsets.
-    pub is_by_placer: bool,
+    /// The size is set through an open file that writes at offsets, and was opened after so many takeovers.
+    pub takeovers: Option<u64>,
     pub mode: Option<u16>,
     pub mtime: Option<TimeOrNow>,
     pub meta: BTreeMap<String, Option<String>>,
@@ -31,10 +31,8 @@ pub struct Changes {
 
 impl Changes {
     fn into_edits(self, stat: &Stat, now: i64) -> Vec<Edit> {
-        let Self { size, least_size, is_by_placer, mode, mtime, meta, .. } = self;
-        let truncation =
-            |size| if size == 0 && is_by_placer { Edit::StartOver } else { Edit::Truncate(size) };
-        let mut edits = Vec::from_iter(size.map(truncation));
+        let Self { size, least_size, mode, mtime, meta, .. } = self;
+        let mut edits = Vec::from_iter(size.map(Edit::Truncate));
         // A write of the last byte, in which that byte does not count.
         let lengthening = |size| Edit::Patch(size - 1, vec![0], Stencil::new([], Vec::new()).into());
         edits.extend(least_size.map(lengthening));
@@ -159,6 +157,11 @@ impl Volume {
             self.stamped(last).await;
             now = self.session.site_time().await.map_err(errno)? as i64;
         }
+        // A truncation beats the rewrites that the mount has not seen, so no answer from before it may bring one afterwards.
+        let turn = if changes.size.is_some() { Some(self.turns.take(&node.stat.path).await) } else { None };
+        if let Some(takeovers) = changes.takeovers {
+            self.state.lock().check_not_taken(node.ino, takeovers)?;
+        }
         for edit in changes.into_edits(&node.stat, now) {
             let state = &mut *self.state.lock();
             let next = predict(&stat.path, Some(stat.clone()), &edit).stat.ok_or(Errno::EIO)?;
@@ -184,6 +187,7 @@ impl Volume {
             }
             stat = next;
         }
+        drop(turn);
         futures::future::try_join_all(outcomes).await?;
         futures::future::try_join_all(changed.iter().map(|path| self.announce(path))).await?;
         if is_queued && !is_write {
@@ -212,9 +216,12 @@ impl OpenFile {
             return Ok(());
         }
         if more > 0 {
-            self.check_truncation().await?;
+            let takeovers = self.check_truncation().await?;
             volume
-                .setattr(ino, Changes { least_size: Some(end), is_write: true, ..Changes::default() })
+                .setattr(
+                    ino,
+                    Changes { least_size: Some(end), is_write: true, takeovers, ..Changes::default() },
+                )
                 .await?;
         }
         let state = &mut *volume.state.lock();

@@ -1,7 +1,7 @@
 //! Lets the appends by path go that lie under a truncation through an open file.
 //!
-//! A put that is still on its way can make the truncation void, and they would show again. So it is stored in its plain
-//! form, which frees none. If the file is still the same once the floor has that, the node stores a copy under the same
+//! A put that is still on its way can make the truncation void, and they would show again. So it frees none by
+//! itself. If the file is still the same once the floor has that, the node stores a copy under the same
 //! key that takes them even if it turns out void. If the node stops first, the file's next truncation takes them.
 
 use std::collections::BTreeMap;
@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use plait_model::access::Bearer;
 use plait_model::change::Amendment;
-use plait_model::query::Lineage;
 use plait_model::{Change, Container, Deps, OrderKey, Path, Position, limits};
 use plait_protocol::ms;
 use plait_protocol::wire::client::{At, Edit, Op, Read, Response, Value};
@@ -30,7 +29,6 @@ type File = (Container, Path);
 pub struct Truncation {
     key: OrderKey,
     born: OrderKey,
-    starts_over: bool,
 }
 
 struct Clearing {
@@ -50,22 +48,16 @@ pub struct Clearings {
     asked: Option<File>,
 }
 
-/// Turns the clearings of `op` into plain truncations. Gives all that are to get a copy, each with its path.
+/// The truncations of `op` that are to get a copy, each with its path.
 pub fn make_plain(log: &Log, op: &mut Op) -> Vec<(Path, Truncation)> {
     let key = OrderKey { time: op.time, session: log.session.wrapping_add(op.part.into()) };
-    let plain = |edit: &mut Edit| {
-        let Change::ToFile { born, amendment: Amendment::Clear | Amendment::StartOver { seen: None } } =
-            edit.change
-        else {
-            return None;
-        };
-        let starts_over = edit.change.starts_over();
-        if !starts_over {
-            edit.change = Change::Truncate { size: 0 }.to_file(born);
+    let truncation = |edit: &Edit| match edit.change {
+        Change::ToFile { born, amendment: Amendment::TruncateToZero { seen: None } } => {
+            Some((edit.path.clone(), Truncation { key, born }))
         }
-        Some((edit.path.clone(), Truncation { key, born, starts_over }))
+        _ => None,
     };
-    op.edits.iter_mut().filter_map(plain).collect()
+    op.edits.iter().filter_map(truncation).collect()
 }
 
 fn weight((_, path): &File) -> usize {
@@ -125,19 +117,17 @@ fn may_write(cx: &Context) -> bool {
     cx.is_caught_up() && !cx.is_draining() && !cx.is_closed() && cx.disk().space().free > 0
 }
 
-/// Does nothing if `response` shows another file, or a rewrite that may have made it void.
+/// Does nothing if `response` shows another file.
 fn store_again(cx: &mut Context, author: &mut Author, file: &File, clearing: Clearing, response: Response) {
     let Response { value: Value::Stats(stats), decided_by: mut seen, .. } = response else { return };
     let (deps, Clearing { truncation, principal, .. }) = (clearing.deps(), clearing);
-    let Truncation { key, born, starts_over } = truncation;
-    let is_same = |now: Lineage| now.continues(born) && (!starts_over || now.rewritten <= Some(born));
-    if !stats.iter().flatten().any(|stat| !stat.is_dir() && is_same(stat.lineage)) {
+    let Truncation { key, born } = truncation;
+    if !stats.iter().flatten().any(|stat| !stat.is_dir() && stat.lineage.continues(born)) {
         return;
     }
     seen.truncate(limits::PIECES);
     let (container, path) = file.clone();
-    let amendment =
-        if starts_over { Amendment::StartOver { seen: Some(seen) } } else { Amendment::Empty { seen } };
+    let amendment = Amendment::TruncateToZero { seen: Some(seen) };
     let edit = Edit { path, change: Change::ToFile { born, amendment } };
     let mut log = Log::new(caller::OWN, author.new_log(), key.session, container, principal);
     let op = Op { time: key.time, deps, edits: vec![edit], ..Op::default() };

@@ -72,14 +72,15 @@ impl OpenFile {
     }
 
     /// A writer whose next write would be refused must not cut the contents that took the place of its own.
-    pub async fn check_truncation(&self) -> Result<()> {
+    /// Gives the [`Changes::takeovers`](crate::volume::Changes::takeovers) of its truncation.
+    pub async fn check_truncation(&self) -> Result<Option<u64>> {
         let shares = self.shares();
         self.note_placing(&mut self.volume.state.lock(), shares)?;
         self.meet_rewrites().await?;
-        if self.appends || shares { Ok(()) } else { self.check_not_taken(&mut self.volume.state.lock()) }
+        Ok((!self.appends && !shares).then_some(self.takeovers))
     }
 
-    /// Makes its next change name the last rewrite that another mount has closed, which would otherwise void that.
+    /// Makes its next change name the last rewrite that another mount has closed, so that it counts as following that.
     async fn meet_rewrites(&self) -> Result<()> {
         let _pin = self.volume.pin(self.ino).await;
         self.volume.catch_up_names(self.ino).await?;
@@ -98,18 +99,12 @@ impl OpenFile {
         let has_lost = takeovers != self.takeovers
             && self.has_placed.load(Relaxed)
             && (self.placed.load(Relaxed) > handed_over
-                || volume.has_void_fill(self.ino, self.since, true).await?);
+                || volume.has_void_fill(self.ino, self.since).await?);
         if has_lost { self.check_not_taken(&mut volume.state.lock()) } else { Ok(()) }
     }
 
     fn check_not_taken(&self, state: &mut State) -> Result<()> {
-        let inode = state.inodes.get(self.ino)?;
-        if inode.open.takeovers() != self.takeovers {
-            let path = inode.stat.path.clone();
-            state.note_stale(path);
-            return Err(Errno::ESTALE);
-        }
-        Ok(())
+        state.check_not_taken(self.ino, self.takeovers)
     }
 
     /// Saves the writes so far, and announces them, so that no rename in another mount leaves them behind.

@@ -13,6 +13,17 @@ use crate::inodes::{Inode, Link};
 use crate::volume::{State, Volume};
 
 impl State {
+    /// Fails if someone else has emptied the file since it had had so many `takeovers`.
+    pub(in crate::volume) fn check_not_taken(&mut self, ino: u64, takeovers: u64) -> Result<()> {
+        let inode = self.inodes.get(ino)?;
+        if inode.open.takeovers() != takeovers {
+            let path = inode.stat.path.clone();
+            self.note_stale(path);
+            return Err(Errno::ESTALE);
+        }
+        Ok(())
+    }
+
     pub(in crate::volume) fn note_stale(&mut self, path: Path) {
         let refusal = Error::Stale(path).to_string();
         warn(format!("a write may not have been saved: {refusal}"));
@@ -57,22 +68,17 @@ impl Volume {
         let Some((path, born, key)) = last_write else { return Ok(false) };
         let fate = self.session.fate(&path, born, Some(key)).await.map_err(errno)?;
         Ok((fate == Fate::Carried || (fate == Fate::Stays && may_end))
-            && !self.has_void_fill(ino, None, false).await?)
+            && !self.has_void_fill(ino, None).await?)
     }
 
     /// Whether a write of bytes after `since` is void. What became of the file after that write makes no difference.
-    pub(in crate::volume) async fn has_void_fill(
-        &self,
-        ino: u64,
-        since: Option<OrderKey>,
-        with_starts: bool,
-    ) -> Result<bool> {
+    pub(in crate::volume) async fn has_void_fill(&self, ino: u64, since: Option<OrderKey>) -> Result<bool> {
         let (fills, written) = self
             .state
             .lock()
             .inodes
             .get(ino)
-            .map(|it| (it.writes.fills_after(since, with_starts), it.writes.written()))?;
+            .map(|it| (it.writes.fills_after(since), it.writes.written()))?;
         self.acknowledged(written).await;
         let asks: Vec<_> = fills.iter().map(|(path, fills)| self.session.is_any_void(path, *fills)).collect();
         Ok(try_join_all(asks).await.map_err(errno)?.contains(&true))

@@ -87,9 +87,8 @@ impl Fence {
 
     /// The error of an operation that may not be sent.
     pub fn stops(&self, op: &Op) -> Option<Errno> {
-        let makes_room =
-            matches!(op.edit, Edit::Delete | Edit::Truncate(0) | Edit::StartOver | Edit::Rewrite)
-                && self.clearing_after.is_some_and(|seq| op.seq > seq);
+        let makes_room = matches!(op.edit, Edit::Delete | Edit::Truncate(0) | Edit::Rewrite)
+            && self.clearing_after.is_some_and(|seq| op.seq > seq);
         let passes = makes_room || matches!(op.witness, Witness::Nobody);
         self.losses.values().next().filter(|_| !passes).map(|loss| loss.errno)
     }
@@ -191,7 +190,7 @@ impl Volume {
         let mut is_hopeless = false;
         for ((path, loss), found) in losses.iter().zip(found) {
             let is_gone =
-                match loss.born.filter(|_| found.is_none_or(|now| now.lineage.opening() > loss.born)) {
+                match loss.born.filter(|&born| found.is_none_or(|now| !now.lineage.admits(born, true))) {
                     Some(born) => !self.has_moved(path, born).await?,
                     None => false,
                 };

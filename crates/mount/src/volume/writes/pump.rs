@@ -46,7 +46,7 @@ impl Volume {
         }
         let changes_bytes = !matches!(edit, Edit::SetAttrs { .. });
         let fills = edit.fills();
-        if let (Some(ino), Edit::StartOver | Edit::Truncate(0)) = (witness.ino(), &edit) {
+        if let (Some(ino), Edit::Truncate(0)) = (witness.ino(), &edit) {
             state.writes.fence.drop_unreported(ino);
         }
         let prediction = match born {
@@ -174,9 +174,7 @@ impl Volume {
 
     async fn send(&self, series: &Session, op: Op) -> Sent {
         let (begins_file, changes_names, fills) = (op.begins_file(), op.changes_names(), op.edit.fills());
-        let starts_over = op.edit == Edit::StartOver;
-        let has_offset =
-            starts_over || matches!(op.edit, Edit::WriteAt(..) | Edit::Patch(..) | Edit::Truncate(1..));
+        let has_offset = matches!(op.edit, Edit::WriteAt(..) | Edit::Patch(..) | Edit::Truncate(1..));
         let stopped = {
             let State { inodes, writes: WriteState { fence, .. }, .. } = &mut *self.state.lock();
             // What was accepted for a file that someone else has ended is void or late, and no loss that stops others.
@@ -212,8 +210,8 @@ impl Volume {
                         && inode.twins.iter().all(|twin| twin.path != path)
                     {
                         inode.writes.note_stamped(&path, born.unwrap_or(key), key);
-                        if fills || starts_over {
-                            inode.writes.note_fill(&path, born.unwrap_or(key), has_offset, key, starts_over);
+                        if fills {
+                            inode.writes.note_fill(&path, born.unwrap_or(key), has_offset, key);
                         }
                     }
                     if changes_names {
@@ -260,9 +258,6 @@ impl Volume {
             }
             Edit::Truncate(0) if let Some(born) = born => session.start_emptying(path, born).await,
             Edit::Truncate(size) => change(Change::Truncate { size }).await,
-            Edit::StartOver => {
-                session.start_over(path, born.ok_or_else(|| Error::NotFound(path.clone()))?).await
-            }
             Edit::SetAttrs { mode, mtime, meta } => change(Change::SetAttrs { mode, mtime, meta }).await,
             Edit::Rewrite => change(Change::Rewrite).await,
             Edit::Delete => change(Change::Delete).await,
