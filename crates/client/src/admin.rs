@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use plait_model::access::Policy;
+use plait_model::lost::UNSAVED;
 use plait_model::status::{Inventory, Status};
 use plait_model::{LaneId, Offset, SiteId, Topology};
 use plait_protocol::wire::client::{At, Call, Read, Value};
@@ -33,7 +34,8 @@ impl Session {
         let mut status = self.status().await?;
         if status.publishing && status.waiting.is_none() {
             let answer = self.port().call(Call::Read { at: At::Latest, read: Read::Voided }, PATIENCE).await;
-            if let Ok(Value::Voided(files)) = answer.map(|response| response.value) {
+            if let Ok(Value::Voided(mut files)) = answer.map(|response| response.value) {
+                files.retain(|file| !file.container.starts_with(UNSAVED));
                 status.voided = Some(files);
             }
         }

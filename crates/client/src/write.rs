@@ -92,8 +92,8 @@ impl Pending {
         self.1
     }
 
-    async fn staged(self) -> Result<(Piece, Option<Voucher>)> {
-        match port::outcome(self.0.await)? {
+    async fn staged(&mut self) -> Result<(Piece, Option<Voucher>)> {
+        match port::outcome((&mut self.0).await)? {
             Outcome::Acknowledged(Some(piece)) => Ok(piece),
             _ => Err(port::unexpected()),
         }
@@ -193,14 +193,20 @@ impl Upload {
         Ok(())
     }
 
+    /// Waits until `left` blocks of `staging` remain. However that ends, those still continue `pieces`.
+    async fn await_staged(&mut self, left: usize) -> Result<()> {
+        while self.staging.len() > left {
+            let staged = self.staging[0].staged().await;
+            self.staging.pop_front();
+            self.pieces.push(staged.inspect_err(|_| self.staging.clear())?);
+        }
+        Ok(())
+    }
+
     async fn stage(&mut self, payload: Payload) -> Result<()> {
         // Enough to keep the session's window full.
         const IN_FLIGHT: usize = 32;
-        if self.staging.len() == IN_FLIGHT
-            && let Some(oldest) = self.staging.pop_front()
-        {
-            self.pieces.push(oldest.staged().await?);
-        }
+        self.await_staged(IN_FLIGHT - 1).await?;
         let lease = Some(self.lease.get_or_insert_with(|| self.session.lease(None)).clone());
         let staged_before = ((self.pieces.len() + self.staging.len()) * limits::BLOCK) as u64;
         let draft = Draft { payload: Some(payload), lease, staged_before, ..Draft::default() };
@@ -219,9 +225,7 @@ impl Upload {
             self.pack().await?;
         }
         self.stage_packed(0).await?;
-        while let Some(oldest) = self.staging.pop_front() {
-            self.pieces.push(oldest.staged().await?);
-        }
+        self.await_staged(0).await?;
         let mut starts = vec![0];
         for (piece, _) in &self.pieces {
             starts.push(starts[starts.len() - 1] + piece.size());
@@ -247,16 +251,49 @@ impl Upload {
     }
 
     /// Queues the operation that makes the bytes part of `path`, all at once.
-    pub async fn commit(mut self, path: impl AsRef<[u8]>, write: Write) -> Result<Pending> {
+    pub async fn commit(self, path: impl AsRef<[u8]>, write: Write) -> Result<Pending> {
+        self.store(path, |pieces| write.change(pieces)).await
+    }
+
+    pub(crate) fn session(&self) -> &Session {
+        &self.session
+    }
+
+    /// Gives up all from the first byte that may be missing.
+    pub(crate) fn mend(&mut self) {
+        if std::mem::take(&mut self.torn) {
+            (self.packing, self.rest, self.gathering) = Default::default();
+        }
+    }
+
+    /// Writes all that `source` gives, and returns its length.
+    pub(crate) async fn write_from(&mut self, source: impl AsyncRead) -> Result<u64> {
+        let mut total = 0;
+        tokio::pin!(source);
+        loop {
+            let mut block = Vec::with_capacity(limits::BLOCK);
+            let read = source.as_mut().take(limits::BLOCK as u64).read_to_end(&mut block).await;
+            total += read.map_err(|error| Error::Local(error.to_string()))? as u64;
+            let last = block.len() < limits::BLOCK;
+            self.write(block.into()).await?;
+            if last {
+                return Ok(total);
+            }
+        }
+    }
+
+    pub(crate) async fn store(
+        mut self,
+        path: impl AsRef<[u8]>,
+        change: impl FnOnce(Vec<Piece>) -> Change,
+    ) -> Result<Pending> {
         self.check_whole()?;
         self.stage_packed(0).await?;
-        for staging in self.staging {
-            self.pieces.push(staging.staged().await?);
-        }
+        self.await_staged(0).await?;
         let last = if self.gathering.is_empty() { self.rest } else { self.gathering.freeze() };
         let vouchers = self.pieces.iter().filter_map(|&(_, voucher)| voucher).collect();
         let pieces = self.pieces.into_iter().map(|(piece, _)| piece).collect();
-        let draft = draft(path, write.change(pieces), last_block(last))?;
+        let draft = draft(path, change(pieces), last_block(last))?;
         self.session.queue(Draft { lease: self.lease, vouchers, ..draft }).await
     }
 }
@@ -388,18 +425,9 @@ impl Session {
         source: impl AsyncRead,
     ) -> Result<u64> {
         draft(&path, write.clone().change(Vec::new()), None)?;
-        let (mut upload, mut total) = (self.upload(), 0);
-        tokio::pin!(source);
-        loop {
-            let mut block = Vec::with_capacity(limits::BLOCK);
-            let read = source.as_mut().take(limits::BLOCK as u64).read_to_end(&mut block).await;
-            total += read.map_err(|error| Error::Local(error.to_string()))? as u64;
-            let last = block.len() < limits::BLOCK;
-            upload.write(block.into()).await?;
-            if last {
-                return upload.commit(path, write).await?.await.map(|()| total);
-            }
-        }
+        let mut upload = self.upload();
+        let total = upload.write_from(source).await?;
+        upload.commit(path, write).await?.await.map(|()| total)
     }
 
     pub async fn put(&self, path: impl AsRef<[u8]>, data: impl Into<Bytes>) -> Result<()> {

@@ -123,6 +123,7 @@ impl Shape {
             Change::Rewrite => (0, 0, 0, true),
             Change::SetAttrs { .. } | Change::MovedAway(_) => return None,
             Change::ToFile { .. } | Change::RewriteAs { .. } => return None,
+            Change::Unsaved(_) | Change::Dismiss(_) => return None,
             Change::Departed(_) | Change::DepartedWith { .. } => return None,
         };
         let written = at.min(LONGEST)..at.saturating_add(len).min(LONGEST);

@@ -11,6 +11,8 @@
 //! deep     a hint or below row, with 4 | container | 0 | the short form of its path | 0 for a name
 //! mark     3 0 | its number | 0
 //! unmet    6 0 0 | as in the key of a departure's record
+//! dismiss  7 | as in the key of a dismissal's record
+//! author   8 | container | 0 | lane | log | 0 | 0
 //! ```
 
 use plait_model::codec::Damaged;
@@ -42,6 +44,26 @@ pub fn first_below(name: &[u8]) -> Vec<u8> {
 /// Stands for a name in the rows that list the departures from it.
 pub fn departures(name: &[u8]) -> Vec<u8> {
     [&[5], name].concat()
+}
+
+/// Stands for a name in the rows of its dismissals.
+pub fn dismissals(name: &[u8]) -> Vec<u8> {
+    [&[7], name].concat()
+}
+
+/// The name that it stands for, if it is such a one.
+pub fn dismissed(name: &[u8]) -> Option<&[u8]> {
+    name.strip_prefix(&[7])
+}
+
+/// Stands for a name in the row of a log's author.
+pub fn author(container: &str, (lane, log): (LaneId, LogId)) -> Vec<u8> {
+    [&[8], container.as_bytes(), &[0], &lane.0.to_be_bytes(), &log.to_be_bytes(), &[0]].concat()
+}
+
+/// The container whose files are this one's unsaved files.
+pub fn unsaved(container: &str) -> String {
+    [plait_model::lost::UNSAVED, container].concat()
 }
 
 /// Stands for the name of a deep directory in its hint and first writes. Rows of 0.3.0 have the name itself.

@@ -10,7 +10,7 @@ use plait_model::change::Verb;
 use plait_model::incarnation::{Incarnation, Write};
 use plait_model::late::{Departure, Fate, Writes};
 use plait_model::tenure::NEVER;
-use plait_model::{Change, Moved, OrderKey, Piece, Position, Time, codec};
+use plait_model::{Change, Moved, OrderKey, Piece, Position, Time, codec, stored};
 use rustc_hash::FxHashMap;
 
 use crate::error::Result;
@@ -100,7 +100,7 @@ impl Rename {
     }
 
     /// Whether it took that file without this write.
-    fn leaves(&self, born: OrderKey, has_offset: bool, write: OrderKey) -> bool {
+    pub fn leaves(&self, born: OrderKey, has_offset: bool, write: OrderKey) -> bool {
         self.admits(born, has_offset) && !self.mask.hides(write)
     }
 
@@ -170,8 +170,12 @@ fn late_name(old: &[u8], writes: Writes, time: Time) -> Vec<u8> {
 
 /// The path's departures above `low` that the view has.
 pub fn renames(reader: Reader, name: &[u8], low: OrderKey) -> Result<Vec<Rename>> {
-    let mut parts = stored_parts(reader.table, name, low)?;
-    parts.retain(|&(_, position, _)| reader.sight.has(position));
+    renames_in(reader.table, reader.sight, name, low)
+}
+
+pub fn renames_in(table: &dyn Table, sight: Sight, name: &[u8], low: OrderKey) -> Result<Vec<Rename>> {
+    let mut parts = stored_parts(table, name, low)?;
+    parts.retain(|&(_, position, _)| sight.has(position));
     Ok(Rename::all(&parts).map(|(_, rename)| rename).collect())
 }
 
@@ -265,7 +269,7 @@ impl Finder<'_> {
         for (number, rename) in Rename::all(&parts) {
             for &(born, has_offset, write) in &writes {
                 if rename.leaves(born, has_offset, write.key)
-                    && let Ok(change) = codec::decode::<Change>(write.change, "change")
+                    && let Ok(change) = stored::decode(write.change)
                 {
                     self.keep(
                         name,

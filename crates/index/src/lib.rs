@@ -6,7 +6,9 @@
 
 mod absent;
 mod activity;
+mod authors;
 mod content;
+mod dismissals;
 mod emptying;
 mod ends;
 mod error;

@@ -11,6 +11,7 @@ use plait_model::codec::{self, Damaged};
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::ranges::LaneRanges;
 use plait_model::stencil::Stencil;
+use plait_model::stored;
 use plait_model::topology::Lost;
 use plait_model::{Block, Change, Cut, Offset, OrderKey, Piece, Position, SiteId, Time, View, late, limits};
 use rustc_hash::FxHashMap;
@@ -44,8 +45,9 @@ pub struct Arrival<'a> {
 
 /// Adds the rows of the record with this key.
 pub fn store(rows: &mut Rows, key: &[u8], change: &[u8], tuning: &Tuning) {
+    let (mark, _) = stored::split(change);
     if change.len() > tuning.inline_bytes
-        && let Ok(mut change) = codec::decode::<Change>(change, "change")
+        && let Ok(mut change) = stored::decode(change)
         && let Some(pieces) = change.pieces_mut()
         && pieces.len() > tuning.part_pieces
     {
@@ -58,7 +60,7 @@ pub fn store(rows: &mut Rows, key: &[u8], change: &[u8], tuning: &Tuning) {
             }
         }
         *pieces = vec![Piece::Zeros(end)];
-        rows.push(key, &[&[IN_PARTS], &codec::encode(&change)]);
+        rows.push(key, &[&[IN_PARTS], mark, &codec::encode(&change)]);
     } else {
         rows.push(key, &[&[INLINE], change]);
     }
@@ -72,6 +74,8 @@ pub struct Record {
     pub change: Change,
     /// Where the only file that it may change began.
     pub to_file: Option<OrderKey>,
+    /// See [`stored`].
+    pub is_kept_if_void: bool,
     /// Which bytes of a write at an offset count, if not all do.
     pub stencil: Option<Box<Stencil>>,
     /// What a truncation through an open file takes even if it is void: in order, the highest of each log.
@@ -111,7 +115,7 @@ impl Record {
     /// checksums, so it was written that way, and every replica passes over it alike.
     pub fn decode(key: OrderKey, position: Position, value: &[u8]) -> Option<Self> {
         let (&flag, change) = value.split_first().filter(|(flag, _)| **flag != NO_CHANGE)?;
-        let change = codec::decode::<Change>(change, "change").ok()?;
+        let (is_kept_if_void, change) = (stored::is_kept_if_void(change), stored::decode(change).ok()?);
         let stencil = change.stencil().cloned().map(Box::new);
         let seen = change.seen().map(|seen| {
             let mut seen = seen.to_vec();
@@ -127,6 +131,7 @@ impl Record {
             key,
             change,
             to_file,
+            is_kept_if_void,
             stencil,
             seen,
             truncates_to_zero,

@@ -6,11 +6,14 @@ use std::sync::{Arc, Weak};
 use parking_lot::{Mutex, RwLock};
 use plait_model::activity::Notes;
 use plait_model::change::Verb;
+use plait_model::lost::Group;
 use plait_model::query::{Answer, Ask, Detail, Query};
 use plait_model::ranges::LaneRanges;
 use plait_model::topology::Lost;
 use plait_model::usage::{Region, Survey};
-use plait_model::{Cut, LaneId, Offset, Path, Position, Retained, View, deep, entry, limits};
+use plait_model::{
+    Change, Cut, LaneId, Offset, Path, Position, Retained, View, codec, deep, entry, limits, stored,
+};
 
 use crate::activity::Activity;
 use crate::error::{Error, Result};
@@ -25,7 +28,7 @@ use crate::table::{DiskTable, Frontier, MemoryTable, Rows, Table};
 use crate::tuning::Tuning;
 use crate::vacancies::Vacancies;
 use crate::voided::Voids;
-use crate::{key, priority, query};
+use crate::{authors, dismissals, key, priority, query};
 
 /// Up to this many look-ups are quicker done on the spot than handed to another thread.
 const PROMPT_ASKS: usize = 32;
@@ -155,8 +158,12 @@ impl Replica {
             let entry = entry?;
             notes = Notes::decode(&entry, from);
             let written = entry.record.filter(|stamped| !stamped.change.is_empty());
+            let verb = written.and_then(|stamped| Verb::of(stamped.change));
             key.clear();
             if entry.end <= from || !is_container(entry.container) {
+                continue;
+            } else if let Some((log, user)) = entry.author() {
+                authors::store(&mut rows, entry.container, (lane, log), user);
                 continue;
             } else if Path::file(entry.path).is_ok() {
                 key::push_name(&mut key, entry.container, entry.path);
@@ -165,9 +172,25 @@ impl Replica {
             } else {
                 continue;
             }
-            if let Some(stamped) = written {
+            if let (Some(stamped), Some(Verb::Unsaved | Verb::Dismiss)) = (written, verb) {
+                let position = Position { lane, log: stamped.log, end: entry.end };
+                let change = match stored::decode(stamped.change) {
+                    Ok(Change::Unsaved(file)) => file.into_put(),
+                    Ok(Change::Dismiss(dismissal)) if dismissal.group == Group::Unsaved => Change::Delete,
+                    Ok(Change::Dismiss(dismissal)) => {
+                        dismissals::store(&mut rows, &key, (stamped.key, position), &dismissal);
+                        continue;
+                    }
+                    _ => continue,
+                };
+                let (mut row, change) =
+                    (key::name(&key::unsaved(entry.container), entry.path), codec::encode(&change));
+                touches.push(&row, stamped.log, entry.end);
+                keys.push((stamped.key, Verb::of(&change)));
+                key::push_record(&mut row, stamped.key, position);
+                record::store(&mut rows, &row, &change, &self.tuning);
+            } else if let Some(stamped) = written {
                 touches.push(&key, stamped.log, entry.end);
-                let verb = Verb::of(stamped.change);
                 keys.push((stamped.key, verb));
                 voids.mark(&mut rows, &key, verb);
                 let position = Position { lane, log: stamped.log, end: entry.end };

@@ -14,11 +14,13 @@ use plait_model::{Block, Change, Cut, Kind, LaneId, Offset, OrderKey, Position, 
 use rustc_hash::FxHashMap;
 
 use crate::absent::Absent;
-use crate::ends::End;
+use crate::dismissals::{Dismissed, group_of};
+use crate::ends::{End, Ends};
 use crate::error::Result;
 use crate::fold::{self, Mask};
 use crate::key;
-use crate::record::{self, Record};
+use crate::late::{self, Rename};
+use crate::record::{self, Record, Sight};
 use crate::table::Table;
 use crate::undoing::Sequel;
 use crate::voided;
@@ -231,6 +233,10 @@ pub struct Judge<'a> {
     may_uncover: bool,
     /// Those of the path, once a write through an open file has needed them.
     ends: Option<Vec<(End, Position)>>,
+    /// Likewise what the floor has of these, and its ends for the file that was last asked about.
+    dismissed: Option<Dismissed>,
+    renames: Option<Vec<Rename>>,
+    emptyings: Option<(OrderKey, Ends)>,
 }
 
 impl<'a> Judge<'a> {
@@ -253,6 +259,9 @@ impl<'a> Judge<'a> {
             open_renames: OpenRenames::default(),
             may_uncover: false,
             ends: None,
+            dismissed: None,
+            renames: None,
+            emptyings: None,
         }
     }
 
@@ -261,6 +270,7 @@ impl<'a> Judge<'a> {
         if self.name != name {
             name.clone_into(&mut self.name);
             (self.at_floor, self.at_kept, self.open_renames, self.ends) = Default::default();
+            (self.dismissed, self.renames, self.emptyings) = Default::default();
             self.put_off.clear();
         }
         let needed = || record.partners.iter().copied().chain([position]);
@@ -310,8 +320,8 @@ impl<'a> Judge<'a> {
         self.put_off.clear();
     }
 
-    /// Whether the record that was judged last is abandoned, or wrote through an open file and is void in every view
-    /// that has it. It comes before [`Self::shows`].
+    /// Whether the record that was judged last is abandoned, or wrote through an open file, is void in every view
+    /// that has it, and is not kept for `plait lost`. It comes before [`Self::shows`].
     pub fn is_void(&mut self, table: &dyn Table, record: &Record) -> Result<bool> {
         if self.is_abandoned {
             return Ok(true);
@@ -335,7 +345,46 @@ impl<'a> Judge<'a> {
             None => (kept.iter().filter(|kept| kept.container.as_str().as_bytes() == container))
                 .all(|kept| !record.is_in(&kept.cut) || is_void_in(&kept.cut)),
         };
-        Ok(is_void_in_snapshots && (!self.applying.0 || is_void_in(self.floor)))
+        let has_ended = is_void_in(self.floor);
+        Ok(is_void_in_snapshots && (!self.applying.0 || self.is_released(table, record, born, has_ended)?))
+    }
+
+    /// Whether a write that applies at the floor is void there, and dismissed or in a late file. `has_ended` if the floor
+    /// has the end of its file. Once that is so it stays so, or freed bytes would be sought.
+    fn is_released(
+        &mut self,
+        table: &dyn Table,
+        record: &Record,
+        born: OrderKey,
+        has_ended: bool,
+    ) -> Result<bool> {
+        let has_offset = record.change.has_offset();
+        if !(has_ended || has_offset) || (has_ended && !record.is_kept_if_void) {
+            return Ok(has_ended);
+        }
+        let sight = Sight { view: &self.retained.floor.clone().into(), lost: self.absent.lost };
+        let dismissed = match &self.dismissed {
+            Some(dismissed) => dismissed,
+            None => self.dismissed.insert(Dismissed::at(table, &self.name, |at| sight.has(at))?),
+        };
+        let is_dismissed = dismissed.has(group_of(record), record.key.time);
+        if has_ended && !is_dismissed {
+            let renames = match &self.renames {
+                Some(renames) => renames,
+                None => self.renames.insert(late::renames_in(table, sight, &self.name, OrderKey::default())?),
+            };
+            Ok(renames.iter().any(|rename| rename.leaves(born, has_offset, record.key)))
+        } else if is_dismissed && !has_ended {
+            let (_, ends) = match self.emptyings.take().filter(|(of, _)| *of == born) {
+                Some(known) => self.emptyings.insert(known),
+                None => {
+                    self.emptyings.insert((born, Ends::read(table, &self.name, born, |at| sight.has(at))?))
+                }
+            };
+            Ok(ends.emptyings(born, record.key).next().is_some())
+        } else {
+            Ok(is_dismissed)
+        }
     }
 
     /// What makes a clearing void may lie below the appends, and above the floor.

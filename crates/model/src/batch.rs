@@ -241,6 +241,17 @@ pub struct Chunk<'a> {
     pub records: Vec<Record<'a>>,
 }
 
+impl<'a> Chunk<'a> {
+    /// Its session's container. A snapshot's record is in the folder that is named after that.
+    pub fn owner(&self) -> Option<&'a str> {
+        if self.container.starts_with('.') {
+            str::from_utf8(self.records.first()?.path.split(|&byte| byte == b'/').next()?).ok()
+        } else {
+            Some(self.container)
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record<'a> {
     #[serde(serialize_with = "as_bytes")]

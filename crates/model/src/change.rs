@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::checksum;
 use crate::compression::{self, Codec};
 use crate::late::Departure;
+use crate::lost::{Dismissal, Unsaved};
 use crate::ranges::LaneRanges;
 use crate::stencil::Stencil;
 pub use crate::verb::{Amends, Verb};
@@ -185,6 +186,9 @@ pub enum Change {
         departure: Box<Departure>,
         freight: Box<Freight>,
     },
+    /// This and the next change no file, and the index stores them apart from their path's records.
+    Unsaved(Box<Unsaved>),
+    Dismiss(Box<Dismissal>),
 }
 
 /// The changes that an open file can take.
@@ -333,6 +337,7 @@ impl Change {
                     | Amendment::Patch { pieces, .. },
                 ..
             } => pieces,
+            Change::Unsaved(file) => &file.pieces,
             _ => &[],
         }
     }
@@ -349,6 +354,7 @@ impl Change {
                     | Amendment::Patch { pieces, .. },
                 ..
             } => Some(pieces),
+            Change::Unsaved(file) => Some(&mut file.pieces),
             _ => None,
         }
     }
@@ -367,6 +373,8 @@ impl Change {
                 return Ok(());
             }
             Change::Rewrite | Change::RewriteAs { .. } | Change::EnsureDir { .. } => return Ok(()),
+            Change::Dismiss(_) => return Ok(()),
+            Change::Unsaved(file) => file.check().map(|()| (0, &file.pieces[..], 0))?,
             _ if self.stencil().is_some_and(|stencil| !stencil.is_within_limits()) => {
                 return Err("a patch may cover one block".into());
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::batch::BatchIndex;
+use crate::batch::{BatchIndex, Opener};
 use crate::codec::{self, Damaged, as_bytes};
 use crate::{LogId, Offset, OrderKey, deep, path};
 
@@ -21,9 +21,20 @@ pub struct Entry<'a> {
     pub record: Option<Stamped<'a>>,
 }
 
-impl Entry<'_> {
+/// In the place of a path, for the entry that has the name of a log's user in the place of a change.
+const AUTHOR: &[u8] = b"/";
+
+impl<'a> Entry<'a> {
+    /// The log and its user's name, if that is what it tells.
+    pub fn author(&self) -> Option<(LogId, &'a [u8])> {
+        self.record.filter(|_| self.path == AUTHOR).map(|record| (record.log, record.change))
+    }
+
     /// Decides its shard.
     pub fn hash(&self) -> u64 {
+        if let Some((log, _)) = self.author() {
+            return log;
+        }
         deep::parse_stand_in(self.path)
             .map_or_else(|| path::hash(self.container, self.path), |(hash, _)| hash)
     }
@@ -72,7 +83,19 @@ pub fn of_batch<'a>(index: &'a BatchIndex<'a>, end: Offset) -> impl Iterator<Ite
     }
     let hints =
         hints.into_iter().map(move |((container, path), record)| Entry { container, path, end, record });
-    hints.chain(records(index, end))
+    hints.chain(authors(index, end)).chain(records(index, end))
+}
+
+fn authors<'a>(index: &'a BatchIndex<'a>, end: Offset) -> impl Iterator<Item = Entry<'a>> {
+    index.chunks.iter().filter_map(move |chunk| {
+        let user = match &chunk.principal {
+            Opener::Unnamed => return None,
+            Opener::Named(name) => name.as_bytes(),
+            Opener::Unchecked(bearer) => bearer.name.as_bytes(),
+        };
+        let record = Some(Stamped { log: chunk.log, key: OrderKey::default(), change: user });
+        Some(Entry { container: chunk.owner()?, path: AUTHOR, end, record })
+    })
 }
 
 fn records<'a>(index: &'a BatchIndex<'a>, end: Offset) -> impl Iterator<Item = Entry<'a>> {

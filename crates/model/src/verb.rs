@@ -24,6 +24,8 @@ pub enum Verb {
     EnsureDir,
     /// This too comes out as moved away.
     DepartedWith,
+    Unsaved,
+    Dismiss,
 }
 
 /// The start of an [`Amendment`](crate::change::Amendment).
@@ -41,8 +43,8 @@ pub enum Amends {
 }
 
 impl Verb {
-    pub fn of(encoded: &[u8]) -> Option<Self> {
-        Some(match postcard::take_from_bytes(encoded).ok()?.0 {
+    pub fn of(stored: &[u8]) -> Option<Self> {
+        Some(match postcard::take_from_bytes(crate::stored::split(stored).1).ok()?.0 {
             Verb::Departed | Verb::DepartedWith => Verb::MovedAway,
             Verb::RewriteAs => Verb::Rewrite,
             verb => verb,

@@ -63,7 +63,12 @@ fn path_of(request: &Request) -> Option<&Path> {
             | Read::LastChange { path, .. }
             | Read::Growth { path, .. } => Some(path),
             Read::List { dir, .. } | Read::Changes { dir, .. } => Some(dir),
-            Read::View | Read::Nothing | Read::Snapshots { .. } | Read::Written | Read::Voided => None,
+            Read::View
+            | Read::Nothing
+            | Read::Snapshots { .. }
+            | Read::Written
+            | Read::Voided
+            | Read::Lost(_) => None,
         },
         _ => None,
     }

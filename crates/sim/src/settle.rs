@@ -70,6 +70,9 @@ impl Sim {
         self.world().recovery = self.now() - healed;
         self.repair_all().await;
         self.insist("convergence", async || self.converged(&sites, true).await).await;
+        for site in sites {
+            self.check_lost(site).await;
+        }
     }
 
     /// Calls the operator if injected faults have left work that only an operator can do: a last copy is gone, or

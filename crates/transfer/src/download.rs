@@ -4,8 +4,9 @@ use std::io::Write;
 use std::path::Path as LocalPath;
 use std::sync::Arc;
 
+use futures::stream::BoxStream;
 use futures::{TryFutureExt, TryStreamExt};
-use plait_client::{Reader, Stat};
+use plait_client::{Bytes, Download, Reader, Stat};
 
 use crate::batch::{self, AT_ONCE, Work, blocking};
 use crate::destination::Destination;
@@ -29,7 +30,7 @@ pub async fn download(
     let root = match blocking(move || Target::open(&named, kind)).await.map_err(Error::at(to))? {
         Target::At(root) => root,
         Target::Through(sink) => {
-            let sink = pour(view, &top, sink, to, progress).await?;
+            let sink = pour(view.download(&top.path, 0, None).await?.chunks, sink, to, progress).await?;
             return close(sink).map_err(Error::at(to)).and_then(|()| progress.settle(Ok(())));
         }
     };
@@ -83,19 +84,35 @@ async fn store_stream(
     {
         return Ok(());
     }
-    let file =
-        pour(view, &stat, destination.begin(&path).map_err(Error::at(&path))?, &path, progress).await?;
+    let chunks = view.download(&stat.path, 0, None).await?.chunks;
+    install(Download { stat, chunks }, destination, progress).await
+}
+
+/// Copies a stream to the local path `to`, as [`download`] does a file.
+pub async fn save(file: Download, to: &LocalPath) -> Result<()> {
+    let (named, progress) = (to.to_owned(), &Progress::default());
+    match blocking(move || Target::open(&named, file.stat.kind)).await.map_err(Error::at(to))? {
+        Target::Through(sink) => close(pour(file.chunks, sink, to, progress).await?).map_err(Error::at(to)),
+        Target::At(root) => {
+            let (_writers, writing) = Writers::new();
+            let destination = Arc::new(Destination::new(root, &file.stat, writing, progress)?);
+            install(file, destination, progress).await
+        }
+    }
+}
+
+async fn install(file: Download, destination: Arc<Destination>, progress: &Progress) -> Result<()> {
+    let (path, Download { stat, chunks }) = (destination.locate(&file.stat), file);
+    let file = pour(chunks, destination.begin(&path).map_err(Error::at(&path))?, &path, progress).await?;
     blocking(move || destination.complete(file, &stat, &path).map_err(Error::at(&path))).await
 }
 
 async fn pour<W: Write + Send + 'static>(
-    view: &Reader,
-    stat: &Stat,
+    mut chunks: BoxStream<'static, plait_client::Result<Bytes>>,
     mut sink: W,
     name: &LocalPath,
     progress: &Progress,
 ) -> Result<W> {
-    let mut chunks = view.download(&stat.path, 0, None).await?.chunks;
     let mut next = chunks.try_next().await?;
     while let Some(chunk) = next {
         progress.add_bytes(chunk.len());

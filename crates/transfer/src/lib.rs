@@ -20,7 +20,7 @@ mod target;
 mod upload;
 
 pub use compare::Compare;
-pub use download::download;
+pub use download::{download, save};
 pub use error::{Error, Result};
 pub use progress::Progress;
 pub use remote::{copy_between, remove_tree};

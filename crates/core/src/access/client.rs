@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use plait_model::access::{ANY_CONTAINER, Allowance, Policy, Subject};
+use plait_model::lost::UNSAVED;
 use plait_model::status::{HoldCause, Status};
 use plait_model::{Change, Container, SessionId, Time};
 use plait_protocol::Error;
@@ -75,6 +76,7 @@ impl Client {
     }
 
     pub fn may_read(&self, container: &str) -> bool {
+        let container = container.strip_prefix(UNSAVED).unwrap_or(container);
         let right = |container| self.who.credential.terms.right(&container);
         self.who.admin || Container::try_from(container).ok().and_then(right).is_some()
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::access::Usage;
+use plait_model::access::{Quota, Usage};
 use plait_model::query::{Answer, Ask, Found, Query};
 use plait_model::{Container, Cut, LaneCut, NodeId, Path, ShardId};
 use plait_protocol::wire::access::{Count, Notice};
@@ -48,6 +48,7 @@ struct Walk {
     is_unsure: bool,
     shards: u16,
     usage: Usage,
+    unsaved: Usage,
     parts: BTreeMap<RequestId, Part>,
     askers: BTreeMap<NodeId, u64>,
 }
@@ -152,8 +153,9 @@ impl Tally {
         let published = cx.cuts().published.as_ref().filter(|_| !is_unsure);
         let cut = published.map_or_else(|| all_acknowledged(cx), |(_, cut)| cut.clone());
         let (shards, askers) = (cx.directory().layout(cx.site().shards), std::mem::take(&mut self.askers));
-        let (usage, parts) = Default::default();
-        let walk = self.walk.insert(Walk { began: cx.now(), cut, is_unsure, shards, usage, parts, askers });
+        let (usage, unsaved, parts) = Default::default();
+        let walk =
+            self.walk.insert(Walk { began: cx.now(), cut, is_unsure, shards, usage, unsaved, parts, askers });
         ShardId::all(shards).for_each(|shard| walk.add_part(cx, container, shard, None));
     }
 }
@@ -183,7 +185,7 @@ impl Counter {
     }
 
     pub fn answered(&mut self, cx: &mut Context, id: RequestId, answers: Result<Vec<Answer>, Unanswered>) {
-        let Some(Answer { found: Found::Usage { usage, until }, .. }) =
+        let Some(Answer { found: Found::Usage { usage, unsaved, until }, .. }) =
             answers.ok().and_then(|mut it| it.pop())
         else {
             return;
@@ -191,15 +193,19 @@ impl Counter {
         for (container, tally) in &mut self.tallies {
             let Some(walk) = &mut tally.walk else { continue };
             let Some(part) = walk.parts.remove(&id) else { continue };
-            walk.usage = walk.usage + usage;
+            (walk.usage, walk.unsaved) = (walk.usage + usage, walk.unsaved + unsaved);
             if until.is_some() {
                 walk.add_part(cx, container, part.shard, until.clone());
             }
-            let Some(Walk { began, cut, is_unsure, usage, askers, .. }) =
+            let Some(Walk { began, cut, is_unsure, usage, unsaved, askers, .. }) =
                 tally.walk.take_if(|walk| walk.parts.is_empty())
             else {
                 continue;
             };
+            // Unsaved files have as much room again, so that a job which has failed can run a second time.
+            let Quota { bytes, files } = cx.policy().quota(container).unwrap_or_default();
+            let usage = usage
+                + (unsaved - Usage { bytes: bytes.unwrap_or(u64::MAX), files: files.unwrap_or(u64::MAX) });
             // A small container whose count met a stalled node is still a small one.
             let slow = cx.now() > began + SLOW && usage.files > plait_model::limits::PAGE as u64;
             let rest = (cx.now() - began) * REST;

@@ -74,6 +74,7 @@ fn of_read(read: &Read) -> Need {
         | Read::Written
         | Read::Fate { .. }
         | Read::AnyVoid { .. }
+        | Read::Lost(_)
         | Read::SizeAfter { .. }
         | Read::Tenure { .. }
         | Read::LastChange { .. }

@@ -11,7 +11,7 @@ use plait_model::access::Bearer;
 use plait_model::batch::{Batch, BatchIndex, Chunk, HEADER, Hint, Opener, Part, Record};
 use plait_model::retained::Claim;
 use plait_model::{
-    Container, Deps, LaneId, LogId, Offset, Path, Piece, Position, SessionId, Time, codec, deep, path,
+    Container, Deps, LaneId, LogId, Offset, Path, Piece, Position, SessionId, Time, codec, deep, path, stored,
 };
 use plait_protocol::wire::client::{Op, Seq};
 use plait_protocol::{Error, Now};
@@ -333,7 +333,7 @@ impl Author {
                 edit.change.check().map_err(Error::Invalid)?;
             }
             let from = self.changes.len();
-            codec::encode_into(&edit.change, &mut self.changes);
+            stored::encode_into(&edit.change, &mut self.changes);
             size += 32 + edit.path.as_bytes().len() + self.changes.len() - from;
             // Hints are counted too: those of a long path outweigh it.
             for dir in deep::named_above(edit.path.as_bytes()) {

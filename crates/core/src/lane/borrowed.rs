@@ -3,7 +3,7 @@
 use plait_model::batch::{BatchIndex, Chunk};
 use plait_model::retained::Claim;
 use plait_model::snapshot::Snapshot;
-use plait_model::{Change, Container, LaneId, Offset, Piece, codec};
+use plait_model::{Change, Container, LaneId, Offset, Piece, stored};
 use plait_protocol::wire::floor::Borrowed;
 
 /// `start` is where the chunk's batch starts.
@@ -19,7 +19,7 @@ pub fn borrowed_by(
     // Earlier releases cleared nothing.
     let mut borrowed = Borrowed { is_uncleared: index.sealed.is_some(), ..Borrowed::default() };
     for record in &chunk.records {
-        let Ok(change) = codec::decode::<Change>(record.change, "change") else { continue };
+        let Ok(change) = stored::decode(record.change) else { continue };
         if change.moved().is_some() && stated.is_some() {
             borrowed.departs.get_or_insert(record.time);
         }

@@ -48,13 +48,7 @@ pub fn needs_of(
             Part::More => NeedKind::Unfinished,
             Part::Last => NeedKind::Finished,
         };
-        let container = if chunk.container == Container::snapshots().as_str() {
-            // A snapshot's record is in the folder that is named after its container.
-            chunk.records.first().and_then(|record| record.path.split(|&byte| byte == b'/').next())
-        } else {
-            Some(chunk.container.as_bytes())
-        };
-        let container = container.and_then(|name| str::from_utf8(name).ok()?.try_into().ok());
+        let container = chunk.owner().and_then(|name| name.try_into().ok());
         let (from, end, deps) = (range.start, range.end, chunk.deps.clone());
         let is_unproven = index.unproven.binary_search(&chunk.log).is_ok();
         Some((

@@ -3,6 +3,7 @@
 mod changes;
 mod growth;
 mod list;
+mod lost;
 mod page;
 mod size;
 mod tenure;
@@ -69,7 +70,10 @@ pub fn answer(
                 let pager = Pager::new(container, &root, after.as_ref(), u32::MAX, &paging, &mut unused);
                 let page = list::recursive(now, pager, Detail::Stat)?;
                 let each = page.items.iter().map(|file| Usage { bytes: file.stat.size, files: 1 });
-                Found::Usage { usage: each.fold(Usage::default(), |sum, one| sum + one), until: page.until }
+                let usage = each.fold(Usage::default(), |sum, one| sum + one);
+                let unsaved =
+                    if after.is_none() { lost::unsaved_usage(now, container)? } else { Usage::default() };
+                Found::Usage { usage, unsaved, until: page.until }
             }
             Query::EntryTimes(dirs) => {
                 let entries = |dir: &Path| {
@@ -79,7 +83,8 @@ pub fn answer(
                 };
                 Found::EntryTimes(dirs.iter().map(entries).collect::<Result<_>>()?)
             }
-            Query::Voided => Found::Voided(voids::list(now)?),
+            Query::Voided => Found::Voided([voids::list(now)?, lost::latest_unsaved(now)?].concat()),
+            Query::Lost(query) => lost::answer(now, container, query)?,
             Query::AnyVoid { path, fills } => {
                 let name = key::name(container, path.as_bytes());
                 Found::AnyVoid(voids::any(now, &name, fills, &mut decided_by)?)

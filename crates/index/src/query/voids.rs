@@ -6,11 +6,13 @@ use std::collections::BTreeMap;
 use plait_model::change::Verb;
 use plait_model::ids::DAY;
 use plait_model::late::Fills;
+use plait_model::lost::Group;
 use plait_model::query::Voided;
 use plait_model::tenure::NEVER;
 use plait_model::{OrderKey, Position, Time};
 
 use crate::absent::Absent;
+use crate::dismissals::Dismissed;
 use crate::ends::Ends;
 use crate::error::Result;
 use crate::history::Reader;
@@ -26,13 +28,14 @@ struct Notes<'a> {
     now: Reader<'a>,
     /// The renames that took each file, by its name and beginning.
     renames: BTreeMap<(Vec<u8>, OrderKey), Vec<Rename>>,
+    dismissed: BTreeMap<Vec<u8>, Dismissed>,
     /// Those that the view has, by name.
     ends: BTreeMap<Vec<u8>, Ends>,
 }
 
 impl<'a> Notes<'a> {
     fn new(now: Reader<'a>) -> Self {
-        Self { now, renames: BTreeMap::new(), ends: BTreeMap::new() }
+        Self { now, renames: BTreeMap::new(), dismissed: BTreeMap::new(), ends: BTreeMap::new() }
     }
 
     /// Whether the write in this row is void.
@@ -55,6 +58,16 @@ impl<'a> Notes<'a> {
             rename.carries(born, is_rewrite, write) && !truncation.is_some_and(|key| rename.has_seen(key))
         };
         Ok(!self.renames(name, born)?.iter().any(carries))
+    }
+
+    fn is_dismissed(&mut self, write: OrderKey, value: &[u8]) -> Result<bool> {
+        let Some(Reason { born, .. }) = voided::reason(value)? else { return Ok(false) };
+        let (now, name) = (self.now, voided::name(value)?);
+        if !self.dismissed.contains_key(name) {
+            self.dismissed.insert(name.into(), Dismissed::at(now.table, name, |at| now.sight.has(at))?);
+        }
+        let group = |appends| Group::Void { session: write.session, born, appends };
+        Ok([false, true].into_iter().any(|appends| self.dismissed[name].has(group(appends), write.time)))
     }
 
     fn ends(&mut self, name: &[u8], born: OrderKey) -> Result<&Ends> {
@@ -132,7 +145,7 @@ pub fn list(now: Reader) -> Result<Vec<Voided>> {
         let (key, name) = (key::parse_record(row)?.0, voided::name(value)?);
         if key.time < now.sight.view.cut.time.saturating_sub(LISTED.2) {
             break;
-        } else if !notes.counts(row, value)? {
+        } else if !notes.counts(row, value)? || notes.is_dismissed(key, value)? {
             cursor.advance()?;
             continue;
         }

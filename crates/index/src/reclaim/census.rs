@@ -167,6 +167,10 @@ impl Census {
                     // Nothing else makes a suspect of an append that came after the end of its file.
                     if trail.name == key::VOIDED && !(judge.is_some() && floor.contains(position)) {
                         self.suspects.add(voided::name(value)?, position, floor);
+                    } else if let Some(name) = key::dismissed(&trail.name).filter(|_| is_new)
+                        && !(judge.is_some() && floor.contains(position))
+                    {
+                        self.suspects.add(name, position, floor);
                     }
                 }
             }

@@ -6,6 +6,7 @@ mod lacking;
 mod late;
 mod long_files;
 mod lost;
+mod lost_writes;
 mod model;
 mod open_files;
 mod reclaim;

@@ -106,6 +106,8 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             | Change::Departed(_)
             | Change::DepartedWith { .. }
             | Change::RewriteAs { .. }
+            | Change::Unsaved(_)
+            | Change::Dismiss(_)
             | Change::EnsureDir { .. } => {
                 continue;
             }

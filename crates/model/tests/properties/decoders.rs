@@ -77,7 +77,7 @@ proptest! {
     #[test]
     fn decoders_survive_any_bytes(bytes in prop_oneof![mutated(), vec(any::<u8>(), 0..200), vec(0..4u8, 0..40)]) {
         assert_stable!(&bytes, Cut, View, Token, Change, Topology, Ask, Answer, BatchIndex);
-        _ = codec::decode::<Change>(&bytes, "change").map(|change| change.check());
+        _ = plait_model::stored::decode(&bytes).map(|change| change.check());
         _ = codec::decode::<Topology>(&bytes, "topology").map(|topology| topology.check());
         prop_assert!(entry::decode_all(&bytes).count() <= bytes.len());
         prop_assert!(Batch::parse(&bytes.into(), LaneId(78), 0).is_err());

@@ -8,6 +8,7 @@ use plait_model::access::{Allowance, KeyId, Policy, Quota, SessionKey, Shown, Us
 use plait_model::change::Payload;
 use plait_model::cut::EVERY_LOG;
 use plait_model::late::{Fate, Fills};
+use plait_model::lost::{Hidden, LostQuery};
 use plait_model::page::Pages;
 use plait_model::query::{Detail, Entries, Event, File, GrowthCursor, Share, Stat, Voided};
 use plait_model::retained::Claim;
@@ -110,7 +111,7 @@ impl Op {
             use Change::*;
             matches!(
                 edit.change,
-                Put { .. } | Append { .. } | WriteAt { .. } | Truncate { .. } | EnsureDir { .. }
+                Put { .. } | Append { .. } | WriteAt { .. } | Truncate { .. } | EnsureDir { .. } | Unsaved(_)
             )
         };
         self.payload.is_some() || (!moves && !self.only_keeps_dir() && self.edits.iter().any(adds))
@@ -235,6 +236,8 @@ pub enum Read {
         path: Path,
         fills: Fills,
     },
+    /// About the container's writes that do not show.
+    Lost(LostQuery),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -459,4 +462,6 @@ pub enum Value {
     /// The members that were canvassed, each with its key if it has the policy on disk.
     Keys(BTreeMap<NodeId, Option<KeyId>>),
     AnyVoid(bool),
+    Lost(Pages<Hidden>),
+    Authors(Vec<Option<String>>),
 }

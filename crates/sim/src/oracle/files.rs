@@ -249,6 +249,26 @@ impl Files {
         late.map(|(path, _)| path).chain([path])
     }
 
+    /// All that was done to the path, in order. A rename from there has no effect of its own.
+    pub fn writes(&self, path: &Path) -> Vec<(OrderKey, OpId, Option<&Effect>)> {
+        let writes = self.entries(path).map(|(key, op, entry)| match entry {
+            Entry::Effect(effect, _) => (key, op, Some(effect)),
+            Entry::MovedAway(..) | Entry::Undone => (key, op, None),
+        });
+        writes.collect()
+    }
+
+    /// The operations on the path that `view` has in its file or in a late one, or that a rename has taken.
+    pub fn placed(&self, path: &Path, view: &OpSet) -> OpSet {
+        let (mut placed, shown) = (OpSet::default(), self.shown(path, |op, at| view.has_at(op, at)));
+        placed.extend(self.state_at(path, view).writers());
+        let is_taken = |key| shown.iter().any(|(.., entry)| entry.passes(key));
+        let is_late = |op| self.renames_that_missed(op).any(|rename| view.has_at(rename, path));
+        placed
+            .extend(shown.iter().filter(|&&(key, op, _)| is_taken(key) || is_late(op)).map(|&(_, op, _)| op));
+        placed
+    }
+
     /// The renames that have put `op` in a late file.
     pub fn renames_that_missed(&self, op: OpId) -> impl Iterator<Item = OpId> {
         self.late.values().flatten().filter(move |it| it.write == op).map(|it| it.rename)

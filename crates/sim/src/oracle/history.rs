@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::batch::{Batch, Part};
 use plait_model::topology::Lost;
-use plait_model::{Block, Change, Deps, Offset, OrderKey, Path, Piece, Position, SessionId, Time, codec};
+use plait_model::{Block, Deps, Offset, OrderKey, Path, Piece, Position, SessionId, Time, stored};
 use plait_protocol::Now;
 use plait_protocol::wire::client::Seq;
 
@@ -160,7 +160,7 @@ impl History {
                 let attempt = attempt.expect("it was just added");
                 (attempt.last, attempt.complete) = (position, chunk.part != Part::More);
                 let path = Path::file(record.path).expect("a stored path is valid");
-                let change: Change = codec::decode(record.change, "change").expect("a change decodes");
+                let change = stored::decode(record.change).expect("a change decodes");
                 let record = Record {
                     path,
                     start: batch.header.start,

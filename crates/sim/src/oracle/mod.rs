@@ -13,6 +13,7 @@ mod files;
 mod floors;
 mod fresh;
 mod health;
+mod hidden;
 mod history;
 mod holders;
 mod results;
@@ -24,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use plait_model::topology::Lost;
-use plait_model::{Cut, CutName, NodeId, SiteId, Topology};
+use plait_model::{Cut, CutName, NodeId, Path, SiteId, Topology};
 use plait_protocol::Now;
 
 use self::access::Credentials;
@@ -39,6 +40,7 @@ use self::floors::Floors;
 use self::fresh::Freshness;
 use self::health::Health;
 pub use self::health::{Excuse, Faults, REVIEW_EVERY};
+pub use self::hidden::Listed;
 use self::history::History;
 use self::sessions::Session;
 pub use self::sessions::{Past, SessionNumber};
@@ -71,6 +73,8 @@ pub struct Oracle {
     is_alone: bool,
     destroyed: BTreeSet<SiteId>,
     lost: Vec<Lost>,
+    /// The paths at which someone has dismissed a lost write.
+    dismissed: BTreeSet<Path>,
 }
 
 impl Oracle {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plait_model::status::Status;
-use plait_model::{Attrs, OrderKey, Path, Piece, Position, SessionId, SiteId, Time, View};
+use plait_model::{Attrs, Change, OrderKey, Path, Piece, Position, SessionId, SiteId, Time, View};
 use plait_protocol::wire::client::{self as wire, Call, CallId, Reply, Request};
 use plait_protocol::{Error, Now};
 
@@ -205,6 +205,8 @@ impl Oracle {
         let mut borrowed = None;
         if op.snapshot {
             self.snapshot_sent(op, id);
+        } else if let [wire::Edit { path, change: Change::Dismiss(_) }] = &op.edits[..] {
+            self.dismissed.insert(path.clone());
         } else if let Some((path, effect, attrs)) = session.intents.remove(&op.time) {
             self.files.add(path, key, id, effect, attrs);
         } else {

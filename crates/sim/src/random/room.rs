@@ -34,7 +34,7 @@ async fn fill_up(sim: &Sim, site: SiteId) -> Result<()> {
     Ok(())
 }
 
-/// Deletes all that shows at the site, and gives how much that was.
+/// Deletes all that shows at the site, dismisses what is lost, and gives how much that was.
 async fn delete_all(sim: &Sim, site: SiteId) -> Result<usize> {
     let client = sim.open(sim.any_node_of(site)).await?;
     let snapshots = client.session.snapshots().await?;
@@ -47,8 +47,10 @@ async fn delete_all(sim: &Sim, site: SiteId) -> Result<usize> {
     let files = client.list(&client.session.latest(), "", true).await?;
     let names: Vec<_> = files.iter().map(|file| String::from_utf8_lossy(file.path.as_bytes())).collect();
     try_join_all(names.iter().map(|name| client.write(name, Effect::Delete))).await?;
+    let lost = client.session.lost().await?.rest().await?;
+    client.session.dismiss(&lost).await?;
     client.session.close().await?;
-    Ok(snapshots.len() + files.len())
+    Ok(snapshots.len() + files.len() + lost.len())
 }
 
 /// For a settled cluster.
@@ -70,7 +72,7 @@ pub async fn deletes_free_everything(sim: &Sim) {
         let deleted = try_join_all(sites.iter().map(|&site| delete_all(sim, site))).await;
         match deleted.map_err(|error| error.to_string())?.into_iter().sum() {
             0 => sim.world().oracle.leftover().map_or(Ok(()), Err),
-            count => Err(format!("{count} files or snapshots were left")),
+            count => Err(format!("{count} files, snapshots or lost writes were left")),
         }
     };
     sim.insist("room", emptied).await;

@@ -21,6 +21,16 @@ pub fn tenure(since: OrderKey, shards: impl Iterator<Item = Found>) -> OrderKey 
     tenure::reach(shards.flat_map(tenures).collect(), since)
 }
 
+/// Each log's is known to one shard.
+pub fn authors(logs: usize, shards: impl Iterator<Item = Found>) -> Vec<Option<String>> {
+    let mut all = vec![None; logs];
+    for found in shards {
+        let Found::Authors(users) = found else { continue };
+        all.iter_mut().zip(users).for_each(|(known, user)| *known = known.take().or(user));
+    }
+    all
+}
+
 /// The latest first.
 pub fn voided(shards: impl Iterator<Item = Found>) -> Vec<Voided> {
     let files = |found| if let Found::Voided(files) = found { files } else { Vec::new() };

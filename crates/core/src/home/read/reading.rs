@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::cut::{EVERY_LOG, keep_highest};
+use plait_model::lost::LostQuery;
 use plait_model::page::Pages;
 use plait_model::query::{Answer, Ask, Detail, File, Found, Growth, Query, Stat};
 use plait_model::snapshot::Snapshot;
@@ -159,6 +160,9 @@ impl Reading {
             Read::Stat(paths) | Read::Get { paths, .. } if paths.len() > limits::PATHS => {
                 Err(Error::Invalid(format!("one request may name {} paths", limits::PATHS)))
             }
+            Read::Lost(LostQuery::Authors(logs)) if logs.len() > LostQuery::LOGS => {
+                Err(Error::Invalid(format!("one request may name {} logs", LostQuery::LOGS)))
+            }
             Read::EntryTimes(dirs) if dirs.len() > limits::DIRS => Err(Error::Invalid(format!(
                 "one request may ask for the times of {} directories",
                 limits::DIRS
@@ -264,6 +268,10 @@ impl Reading {
                     )]
                 }
                 Read::EntryTimes(dirs) => self.everyone(Query::EntryTimes(dirs.clone())).collect(),
+                Read::Lost(query @ LostQuery::Bytes { record, .. }) => {
+                    vec![self.owner(record, Query::Lost(query.clone()))]
+                }
+                Read::Lost(query) => self.everyone(Query::Lost(query.clone())).collect(),
                 Read::Voided => self.everyone(Query::Voided).collect(),
                 &Read::Fate { ref path, born, write } => {
                     vec![self.owner(path, Query::Fate { path: path.clone(), born, write })]
@@ -335,7 +343,14 @@ impl Reading {
                 let found = found.collect();
                 return self.conclude_stat(found);
             }
-            Read::Get { .. } | Read::Growth { .. } => {
+            Read::Lost(LostQuery::Authors(logs)) => {
+                Value::Authors(merge::authors(logs.len(), found.flatten()))
+            }
+            Read::Lost(LostQuery::Unsaved { .. } | LostQuery::Hidden { .. }) => {
+                let page = |found| if let Some(Found::Lost(page)) = found { Some(page) } else { None };
+                Value::Lost(Pages(found.filter_map(page).collect()))
+            }
+            Read::Get { .. } | Read::Growth { .. } | Read::Lost(LostQuery::Bytes { .. }) => {
                 self.found = found.collect();
                 return self.plan_fetch();
             }

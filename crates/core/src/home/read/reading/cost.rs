@@ -1,6 +1,7 @@
 //! About how much memory a read takes at each of its steps.
 
 use plait_model::change::meta_bytes;
+use plait_model::lost::LostQuery;
 use plait_model::query::{Found, Growth};
 use plait_model::{Block, Piece};
 use plait_protocol::wire::client::{Read, Reply, Response, Value};
@@ -33,6 +34,9 @@ impl Reading {
             Read::List { .. } | Read::Changes { since: None, .. } | Read::Changes { after: Some(_), .. } => {
                 Cost { look_ups: 0, bytes: PAGE }
             }
+            Read::Lost(LostQuery::Unsaved { .. } | LostQuery::Hidden { .. }) => {
+                Cost { look_ups: 0, bytes: PAGE }
+            }
             _ => Cost::default(),
         }
     }
@@ -62,6 +66,7 @@ pub fn cost_of_sending(reply: &Reply) -> usize {
         Value::Stats(all) => all.iter().flatten().map(|stat| meta_bytes(&stat.meta)).sum(),
         Value::Grew { data, .. } => data.len(),
         Value::List(pages) => pages.encoded_len(),
+        Value::Lost(pages) => pages.encoded_len(),
         Value::Changes(pages) => pages.encoded_len(),
         Value::Layout(Some(file)) => size_of_val(&file.pieces[..]),
         _ => 0,

@@ -1,0 +1,184 @@
+//! Writes that are stored and do not show: listing, reading and dismissing them.
+
+mod reasons;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use futures::{StreamExt, stream};
+use plait_model::lost::{Dismissal, Form, Group, Hidden, LostQuery};
+use plait_model::{Change, LaneId, LogId, Path, Time, View, limits};
+use plait_protocol::Error;
+use plait_protocol::wire::client::{At, Call, Content, Read, Value};
+
+use self::reasons::Reasons;
+use crate::port::unexpected;
+use crate::{Download, Pending, Reader, Result, Session};
+
+/// One session's writes to one path that do not show.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostWrite {
+    /// The same at every site.
+    pub id: String,
+    pub path: Path,
+    /// `None` if the index does not know who opened the log.
+    pub user: Option<String>,
+    /// Of the last write, in nanoseconds since the Unix epoch.
+    pub time: Time,
+    pub why: String,
+    pub form: Form,
+    /// Of the copy.
+    pub size: u64,
+    /// The log of the first write.
+    pub log: (LaneId, LogId),
+    record: Path,
+    group: Group,
+}
+
+/// A container's lost writes at one view, which it leases: unsaved files, the latest first, and then the others by path.
+pub struct LostWrites {
+    reader: Reader,
+    view: View,
+    /// `None` after the last page.
+    next: Option<LostQuery>,
+    reasons: Reasons,
+}
+
+async fn ask(reader: &Reader, view: &View, query: LostQuery) -> Result<Value> {
+    let call = Call::Read { at: At::Pinned(view.clone()), read: Read::Lost(query) };
+    Ok(reader.session().call(call).await?.value)
+}
+
+impl LostWrites {
+    /// The next entries; none at the end.
+    pub async fn next_page(&mut self) -> Result<Vec<LostWrite>> {
+        while let Some(query) = self.next.clone() {
+            let Value::Lost(pages) = ask(&self.reader, &self.view, query.clone()).await? else {
+                return Err(unexpected());
+            };
+            let page = pages.merge().map_err(|_| unexpected())?;
+            let writes = self.describe(page.items).await?;
+            self.next = match (query, page.until) {
+                (LostQuery::Unsaved { .. }, None) => Some(LostQuery::Hidden { after: None }),
+                (LostQuery::Unsaved { .. }, after) => Some(LostQuery::Unsaved { after }),
+                (_, after) => after.is_some().then_some(LostQuery::Hidden { after }),
+            };
+            if !writes.is_empty() {
+                return Ok(writes);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// All that are left.
+    pub async fn rest(&mut self) -> Result<Vec<LostWrite>> {
+        let mut all = Vec::new();
+        while let page @ [_, ..] = &self.next_page().await?[..] {
+            all.extend_from_slice(page);
+        }
+        Ok(all)
+    }
+
+    /// Those with these ids, among the entries that are left. It fails if one is not.
+    pub async fn find(&mut self, ids: &[String]) -> Result<Vec<LostWrite>> {
+        let (mut wanted, mut found) = (ids.iter().collect::<std::collections::BTreeSet<_>>(), Vec::new());
+        while let Some(&id) = wanted.first() {
+            let page = self.next_page().await?;
+            if page.is_empty() {
+                let container = &self.reader.session().0.container;
+                return Err(Error::Invalid(format!("{container} has no lost write with the id {id:?}")));
+            }
+            found.extend(page.into_iter().filter(|write| wanted.remove(&write.id)));
+        }
+        Ok(found)
+    }
+
+    async fn describe(&mut self, groups: Vec<Hidden>) -> Result<Vec<LostWrite>> {
+        let mut writes = Vec::new();
+        for hidden in groups {
+            let Some(why) = self.reasons.of(self.reader.session(), &hidden).await? else { continue };
+            let (id, Hidden { record, group, form, size, position, time, unsaved }) = (hidden.id(), hidden);
+            let (path, log) =
+                (unsaved.map_or(record.clone(), |(path, _)| path), (position.lane, position.log));
+            writes.push(LostWrite { id, path, user: None, time, why, form, size, log, record, group });
+        }
+        let mut users: BTreeMap<_, _> = writes.iter().map(|write| (write.log, None)).collect();
+        for logs in users.keys().copied().collect::<Vec<_>>().chunks(LostQuery::LOGS) {
+            match ask(&self.reader, &self.view, LostQuery::Authors(logs.into())).await? {
+                Value::Authors(names) => users.extend(logs.iter().copied().zip(names)),
+                _ => return Err(unexpected()),
+            }
+        }
+        writes.iter_mut().for_each(|write| write.user.clone_from(&users[&write.log]));
+        Ok(writes)
+    }
+
+    /// Streams the copy of one of these. It has the mode of a late file, since the original may have been private.
+    pub async fn download(&self, write: &LostWrite) -> Result<Download> {
+        let (reader, view, LostWrite { record, group, path, time, .. }) =
+            (self.reader.clone(), self.view.clone(), write.clone());
+        let read = move |offset| {
+            let query = LostQuery::Bytes { record: record.clone(), group, offset, len: limits::REPLY as u64 };
+            let (reader, view) = (reader.clone(), view.clone());
+            async move {
+                let Value::Contents(mut contents) = ask(&reader, &view, query).await? else {
+                    return Err(unexpected());
+                };
+                contents.pop().flatten().ok_or_else(|| Error::Invalid("the write is no longer listed".into()))
+            }
+        };
+        let Content { mut stat, data } = read(0).await?;
+        (stat.path, stat.mode, stat.mtime) =
+            (path, plait_model::late::MODE, time.try_into().unwrap_or(i64::MAX));
+        stat.meta.clear();
+        let size = stat.size;
+        let rest = stream::try_unfold(data.len() as u64, move |offset| {
+            let reading = (offset < size).then(|| read(offset));
+            async move {
+                let Some(reading) = reading else { return Ok(None) };
+                let data =
+                    Some(reading.await?.data).filter(|data| !data.is_empty()).ok_or_else(unexpected)?;
+                let end = offset + data.len() as u64;
+                Ok(Some((data, end)))
+            }
+        });
+        let first = Some(data).filter(|data| !data.is_empty()).map(Ok);
+        Ok(Download { stat, chunks: stream::iter(first).chain(rest).boxed() })
+    }
+}
+
+impl Session {
+    /// Lists the container's lost writes, as of all that the site has published. Each shard reads all that it has of the
+    /// container.
+    pub async fn lost(&self) -> Result<LostWrites> {
+        if self.is_snapshot() {
+            return Err(Error::Invalid("a snapshot has no lost writes; name its container".into()));
+        } else if self.is_early() {
+            return Err(Error::Invalid(
+                "early views show writes that others lack; list lost ones in an ordinary session".into(),
+            ));
+        }
+        self.refresh().await?;
+        let (reader, next) = (self.view().await?, Some(LostQuery::Unsaved { after: None }));
+        let view = reader.view().cloned().ok_or_else(unexpected)?;
+        Ok(LostWrites { reader, view, next, reasons: Reasons::default() })
+    }
+
+    /// Takes them off the list at every site. The bytes of unsaved files and void writes are then freed.
+    pub async fn dismiss(&self, writes: &[LostWrite]) -> Result<()> {
+        const IN_FLIGHT: usize = 1024;
+        let mut queued = VecDeque::<Pending>::new();
+        for &LostWrite { ref record, group, time, .. } in writes {
+            if queued.len() == IN_FLIGHT
+                && let Some(oldest) = queued.pop_front()
+            {
+                oldest.await?;
+            }
+            let change = Change::Dismiss(Dismissal { group, through: time }.into());
+            queued.push_back(self.start_change(record, change).await?);
+        }
+        for pending in queued {
+            pending.await?;
+        }
+        Ok(())
+    }
+}

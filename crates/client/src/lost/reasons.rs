@@ -1,0 +1,72 @@
+//! Why a write does not show. For one that is held back, the status says that, and whether it is only on its way.
+
+use std::collections::BTreeMap;
+
+use plait_model::LogId;
+use plait_model::lost::{Group, Hidden};
+use plait_model::status::{HeldBack, Status};
+
+use crate::{Result, Session};
+
+/// A log that has stood still for less than this many seconds is on its way.
+const STUCK_S: f64 = 2.0;
+/// In each of the lists of a status.
+const MOST_LISTED: usize = 1000;
+
+const VOID: &str = "its file was replaced, rewritten, deleted or renamed while it was open";
+const PARTIAL: &str = "some of its bytes were declared lost, and the copy has the rest";
+const REVOKED: &str = "withheld, because its credentials were revoked: it may be the work of an intruder";
+const HELD: &str = "held back";
+
+#[derive(Default)]
+pub struct Reasons(Option<Logs>);
+
+struct Logs {
+    /// By lane and log. `None` for one that is on its way.
+    listed: BTreeMap<(String, LogId), Option<String>>,
+    /// The status has left some out. Otherwise the others have been released, or end in a change that is unfinished.
+    is_partial: bool,
+}
+
+fn awaited(log: &HeldBack) -> String {
+    match (log.lacks.first(), log.waits_for.first()) {
+        (Some(bytes), _) => format!("{HELD}, because it names freed bytes of lane {}", bytes.lane),
+        (None, Some(cause)) => {
+            format!(
+                "{HELD}, because it follows writes at {} (lane {}) that do not show",
+                cause.node, cause.lane
+            )
+        }
+        (None, None) => HELD.into(),
+    }
+}
+
+impl From<Status> for Logs {
+    fn from(Status { held_back, unshown, .. }: Status) -> Self {
+        let is_partial = [held_back.len(), unshown.len()].contains(&MOST_LISTED);
+        let held = held_back
+            .iter()
+            .map(|it| ((it.lane.clone(), it.log), (it.held_s >= STUCK_S).then(|| awaited(it))));
+        let revoked = unshown.into_iter().map(|it| ((it.lane, it.log), Some(REVOKED.into())));
+        Self { listed: held.chain(revoked).collect(), is_partial }
+    }
+}
+
+impl Reasons {
+    /// `None` if it is not to be listed.
+    pub async fn of(&mut self, session: &Session, hidden: &Hidden) -> Result<Option<String>> {
+        Ok(match hidden.group {
+            Group::Unsaved => hidden.unsaved.as_ref().map(|(_, why)| why.clone()),
+            Group::Void { .. } => Some(VOID.into()),
+            Group::Partial(_) => Some(PARTIAL.into()),
+            Group::Held { .. } => {
+                let logs = match &mut self.0 {
+                    Some(logs) => logs,
+                    none => none.insert(session.status().await?.into()),
+                };
+                let listed = logs.listed.get(&(hidden.position.lane.to_string(), hidden.position.log));
+                listed.cloned().unwrap_or(logs.is_partial.then(|| HELD.into()))
+            }
+        })
+    }
+}

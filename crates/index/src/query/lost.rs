@@ -1,0 +1,87 @@
+//! Lists and reads the writes that are stored and do not show. It goes by the records alone, so a write that is held
+//! back is never applied to a file.
+
+mod copy;
+mod held;
+mod unsaved;
+mod void;
+
+use std::collections::BTreeMap;
+
+use plait_model::change::Verb;
+use plait_model::lost::{Group, Hidden, LostQuery};
+use plait_model::query::Found;
+use plait_model::{Path, limits};
+
+use self::copy::Writes;
+pub use self::unsaved::{latest as latest_unsaved, usage as unsaved_usage};
+use super::page::Pager;
+use crate::dismissals::Dismissed;
+use crate::error::Result;
+use crate::history::Reader;
+use crate::table::Cursor;
+use crate::{authors, key, record};
+
+/// About what a group adds to a reply, besides its paths and its reason.
+const GROUP_BYTES: usize = 96;
+
+type Groups = BTreeMap<Group, Writes>;
+
+/// Nothing decides the answer, since whoever copies a write out must not come to wait for what that waits for.
+pub fn answer(now: Reader, container: &str, query: &LostQuery) -> Result<Found> {
+    let (root, unused) = (Path::default(), &mut Vec::new());
+    Ok(match query {
+        LostQuery::Unsaved { after } => Found::Lost(unsaved::list(now, container, after.as_ref())?.pack()),
+        LostQuery::Hidden { after } => {
+            let pager = Pager::new(container, &root, after.as_ref(), u32::MAX, now.tuning, unused);
+            Found::Lost(pager.walk(now.table, |pager, name, cursor| add(now, pager, name, cursor))?.pack())
+        }
+        &LostQuery::Bytes { ref record, group, offset, len } => {
+            let (len, name) = (len.min(limits::REPLY as u64), key::name(container, record.as_bytes()));
+            let file = match group {
+                Group::Unsaved => unsaved::file(now, container, record, offset, len)?,
+                _ => {
+                    let find = if matches!(group, Group::Held { .. }) { held::groups } else { void::groups };
+                    let writes = find(now, &name)?.remove(&group);
+                    writes
+                        .map(|writes| writes.file(now, &name, offset..offset.saturating_add(len)))
+                        .transpose()?
+                }
+            };
+            Found::File { file, hinted: false }
+        }
+        LostQuery::Authors(logs) => {
+            let users = logs.iter().take(LostQuery::LOGS).map(|&log| authors::of(now.table, container, log));
+            Found::Authors(users.collect::<Result<_>>()?)
+        }
+    })
+}
+
+/// Adds the groups of the path whose rows `cursor` is at. One look at those rules most paths out.
+fn add(now: Reader, pager: &mut Pager<Hidden>, name: &[u8], cursor: &mut Cursor) -> Result<()> {
+    let (mut may_be_held, mut may_be_void) = (false, !now.sight.lost.is_empty());
+    while let Some((row, value)) = cursor.row().filter(|(row, _)| key::name_of(row) == name) {
+        if key::is_record(row) {
+            may_be_held |= held::is_held(&now.sight.view.cut, key::parse_record(row)?.1);
+            may_be_void |= matches!(record::verb(value), Some(Verb::ToFile { .. }));
+            pager.looked(&[]);
+        }
+        cursor.advance()?;
+    }
+    let mut groups = if may_be_held { held::groups(now, name)? } else { Groups::new() };
+    if may_be_void {
+        groups.append(&mut void::groups(now, name)?);
+    }
+    if groups.is_empty() {
+        return Ok(());
+    }
+    let dismissed = Dismissed::at(now.table, name, |position| now.sight.has(position))?;
+    for (group, writes) in groups {
+        if let Some(hidden) = writes.describe(key::checked_path(name)?, group)
+            && !dismissed.has(group, hidden.time)
+        {
+            pager.push(hidden, name.len() + GROUP_BYTES);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! A path's writes that are in the view and not in its file, or only in part: void ones, and those with lost bytes.
+//!
+//! They are judged as if the view were the floor. So what is listed is kept at every floor below it.
+
+use std::ops::ControlFlow;
+
+use plait_model::{OrderKey, Retained};
+
+use super::Groups;
+use super::copy::Write;
+use crate::absent::Absent;
+use crate::dismissals::group_of;
+use crate::error::Result;
+use crate::history::Reader;
+use crate::key;
+use crate::record::Record;
+use crate::table::Cursor;
+use crate::verdict::Judge;
+use crate::version::Wanted;
+
+pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
+    let (version, mut applied) = (now.version(name)?, Vec::new());
+    now.replay(name, &version, Wanted::KeysFrom(OrderKey::default()), |record, _, _| {
+        applied.extend((!record.is_hollow).then_some(record.key));
+        Ok(ControlFlow::Continue(()))
+    })?;
+    let retained = Retained { floor: now.sight.view.cut.clone(), ..Retained::default() };
+    let absent = Absent::declared(now.sight.lost);
+    let (mut judge, mut groups, mut listed) = (Judge::new(&retained, absent), Groups::new(), None);
+    let mut cursor = Cursor::name(now.table, name)?;
+    while let Some((row, value)) = cursor.row() {
+        if let Some((mut record, position)) = Record::in_row(row, value)?
+            && now.sight.has(position)
+            && key::partner(row).is_none()
+        {
+            if Some(record.key) < version.floor {
+                break;
+            }
+            record.look_for(now.table, name, absent)?;
+            let is_kept = judge.matters(name, &record, position) && !judge.is_void(now.table, &record)?;
+            if is_kept
+                && (record.to_file.is_some() || record.is_hollow)
+                && listed != Some(record.key)
+                && !version.mask.hides(record.key)
+                && applied.binary_search(&record.key).is_err()
+            {
+                let is_there =
+                    |bytes, block| !absent.has_some_of(block) && judge.shows(&record.change, bytes, block);
+                if let Some(write) = Write::of(now.table, name, (&record, position), is_there)?
+                    && write.has_data
+                {
+                    listed = Some(record.key);
+                    groups.entry(group_of(&record)).or_default().0.push(write);
+                }
+            }
+        }
+        cursor.advance()?;
+    }
+    Ok(groups)
+}

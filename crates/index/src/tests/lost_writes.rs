@@ -1,0 +1,224 @@
+//! Writes that do not show: what is listed, what its copy has, and for how long its bytes are kept.
+
+use plait_model::change::Freight;
+use plait_model::late::Departure;
+use plait_model::lost::{Dismissal, Form, Group, Hidden, LostQuery, Unsaved};
+use plait_model::query::{Detail, Found, Query};
+use plait_model::topology::Lost;
+use plait_model::{Change, LaneId, OrderKey, Piece, Position, stored};
+
+use super::reclaim::{ids, retained};
+use super::rig::{self, Asker, Byte, CONTAINER, Script, append, blocks, bytes, data, put};
+use crate::Replica;
+
+const BORN: OrderKey = OrderKey { time: 1, session: 0 };
+
+/// Writer 0 has put block 100 at `f`.
+fn script() -> Script {
+    let mut script = Script::new(Replica::in_memory_tuned(rig::tiny()));
+    script.write(0, 1, "f", put(vec![data(100, 4)]));
+    script
+}
+
+/// Like [`Script::write`], in the form that a node stores.
+fn store(script: &mut Script, writer: u64, time: u64, change: Change) {
+    let (lane, mut encoded) = (LaneId(writer % 3), Vec::new());
+    let position = Position { lane, log: writer, end: script.cut.upto(lane) + 1 };
+    stored::encode_into(&change, &mut encoded);
+    let entry = rig::entry(CONTAINER, "f", OrderKey { time, session: writer }, position, &encoded);
+    script.replica.apply(lane, position.end, &entry).unwrap();
+    script.cut.lanes.entry(lane).or_default().upto = position.end;
+}
+
+fn write_at(offset: u64, pieces: Vec<Piece>) -> Change {
+    Change::WriteAt { offset, pieces }
+}
+
+fn listed(asker: &Asker) -> Vec<Hidden> {
+    let mut all = Vec::new();
+    for query in [|after| LostQuery::Unsaved { after }, |after| LostQuery::Hidden { after }] {
+        let mut next = Some(None);
+        while let Some(after) = next {
+            let Found::Lost(page) = asker.ask(Query::Lost(query(after))).found else { panic!("no page") };
+            let page = page.unpack().unwrap();
+            all.extend(page.items);
+            next = page.until.map(Some);
+        }
+    }
+    all
+}
+
+/// Each group's form and copy, which is read a few bytes at a time.
+fn copies(asker: &Asker) -> Vec<(Form, Vec<Byte>)> {
+    let copy = |Hidden { record, group, form, size, .. }| {
+        let mut copy = Vec::new();
+        while (copy.len() as u64) < size {
+            let query =
+                LostQuery::Bytes { record: Clone::clone(&record), group, offset: copy.len() as u64, len: 5 };
+            let Found::File { file: Some(file), .. } = asker.ask(Query::Lost(query)).found else {
+                panic!("no file")
+            };
+            assert!(file.stat.size == size && !file.pieces.is_empty());
+            copy.extend(bytes(&file.pieces));
+        }
+        (form, copy)
+    };
+    listed(asker).into_iter().map(copy).collect()
+}
+
+fn kept(script: &Script) -> Vec<u64> {
+    ids(script, &retained(&script.cut, &[]))
+}
+
+fn dismiss(script: &mut Script, time: u64, hidden: &Hidden) {
+    let change = Change::Dismiss(Dismissal { group: hidden.group, through: hidden.time }.into());
+    script.write(2, time, str::from_utf8(hidden.record.as_bytes()).unwrap(), change);
+}
+
+#[test]
+fn void_writes_are_listed_and_kept_until_they_are_dismissed() {
+    for end in [Change::Delete, put(Vec::new())] {
+        let mut script = script();
+        store(&mut script, 1, 3, append(200, 4).to_file(BORN));
+        store(&mut script, 1, 4, write_at(2, vec![data(300, 1), data(310, 1), data(320, 1)]).to_file(BORN));
+        store(&mut script, 1, 5, append(400, 4).to_file(BORN));
+        assert_eq!(copies(&script.now()), []);
+        script.write(0, 2, "f", end);
+        let writes = bytes(&[Piece::Zeros(2), data(300, 1), data(310, 1), data(320, 1)]);
+        let appends = (Form::Appends, bytes(&[data(200, 4), data(400, 4)]));
+        assert_eq!(copies(&script.now()), [(Form::Writes, writes), appends.clone()]);
+        assert_eq!(kept(&script), [200, 300, 310, 320, 400]);
+        let [writes, appended] = listed(&script.now()).try_into().unwrap();
+        dismiss(&mut script, 6, &writes);
+        assert_eq!((copies(&script.now()), kept(&script)), (vec![appends], vec![200, 400]));
+        store(&mut script, 1, 7, append(500, 4).to_file(BORN));
+        dismiss(&mut script, 8, &appended);
+        assert_eq!(
+            (copies(&script.now()), kept(&script)),
+            (vec![(Form::Appends, bytes(&[data(500, 4)]))], vec![500])
+        );
+    }
+}
+
+#[test]
+fn a_void_write_ends_as_if_it_had_applied() {
+    for end in [Change::Delete, put(Vec::new()), Change::Rewrite, Change::Truncate { size: 0 }.to_file(BORN)]
+    {
+        let mut script = script();
+        script.write(0, 2, "f", Change::Delete);
+        store(&mut script, 1, 3, append(200, 4).to_file(BORN));
+        assert_eq!(kept(&script), [200]);
+        store(&mut script, 1, 4, end);
+        assert_eq!((copies(&script.now()), kept(&script)), (vec![], vec![]));
+    }
+}
+
+#[test]
+fn a_void_write_from_before_the_mark_is_neither_listed_nor_sought() {
+    let mut script = script();
+    script.write(0, 2, "f", Change::Delete);
+    script.write(1, 3, "f", append(200, 4).to_file(BORN));
+    assert_eq!((copies(&script.now()), kept(&script)), (vec![], vec![]));
+}
+
+#[test]
+fn a_write_that_lost_to_a_rewrite_is_kept_until_it_is_dismissed() {
+    let mut script = script();
+    script.write(0, 2, "f", Change::Rewrite);
+    store(&mut script, 1, 3, write_at(0, vec![data(200, 4)]).to_file(BORN));
+    store(&mut script, 1, 4, append(300, 4).to_file(BORN));
+    assert_eq!(
+        (copies(&script.now()), kept(&script)),
+        (vec![(Form::Writes, bytes(&[data(200, 4)]))], vec![200, 300])
+    );
+    let void = listed(&script.now()).remove(0);
+    dismiss(&mut script, 5, &void);
+    assert_eq!((copies(&script.now()), kept(&script)), (vec![], vec![300]));
+}
+
+#[test]
+fn a_dismissal_frees_no_write_that_shows() {
+    let mut script = script();
+    store(&mut script, 1, 2, write_at(4, vec![data(200, 4)]).to_file(BORN));
+    let group = Group::Void { session: 1, born: BORN, appends: false };
+    script.write(2, 3, "f", Change::Dismiss(Dismissal { group, through: 9 }.into()));
+    assert_eq!((script.now().blocks("f"), kept(&script)), (Some(vec![100, 200]), vec![100, 200]));
+}
+
+#[test]
+fn a_write_in_a_late_file_is_not_listed_and_goes_with_that() {
+    let mut script = script();
+    let moved = script.now().file("f", Detail::Layout).0.unwrap().moved;
+    let departure = Box::new(Departure { moved, began: BORN, opening: BORN, is_last: true });
+    script.write(0, 2, "f", Change::DepartedWith { departure, freight: Box::<Freight>::default() });
+    store(&mut script, 1, 3, append(200, 4).to_file(BORN));
+    assert_eq!((copies(&script.now()), kept(&script)), (vec![], vec![200]));
+    let late = script.now().list("", true, 9).0.remove(0).stat.path;
+    script.rename_away(2, 4, str::from_utf8(late.as_bytes()).unwrap());
+    assert_eq!(kept(&script), [0; 0]);
+}
+
+#[test]
+fn a_put_with_lost_bytes_gives_the_others() {
+    let mut script = script();
+    script.write(0, 2, "f", put(vec![data(200, 2), data(300, 1), data(400, 2), data(301, 1)]));
+    let lost = [Lost { lane: LaneId(1), range: 300..302, time: 9 }];
+    let asker = Asker { lost: &lost, ..script.now() };
+    assert_eq!(asker.blocks("f"), Some(vec![100]));
+    assert_eq!(copies(&asker), [(Form::File, bytes(&[data(200, 2), Piece::Zeros(1), data(400, 2)]))]);
+}
+
+#[test]
+fn a_log_that_is_held_back_gives_what_it_would_leave() {
+    let mut script = script();
+    let writes = [
+        ("f", append(200, 4)),
+        ("f", write_at(1, vec![data(250, 1)])),
+        ("g", put(vec![data(300, 4)])),
+        ("g", put(vec![data(400, 4)])),
+        ("g", append(500, 4)),
+        ("g", Change::Truncate { size: 6 }),
+        ("h", Change::Delete),
+        ("i", put(vec![data(600, 4)])),
+        ("i", Change::MovedAway(Default::default())),
+        ("resent", put(vec![data(700, 4)])),
+    ];
+    (2..).zip(writes).for_each(|(time, (path, change))| _ = script.write(1, time, path, change));
+    script.try_write(2, OrderKey { time: 11, session: 1 }, "resent", &put(vec![data(800, 4)])).unwrap();
+    assert_eq!(copies(&script.now()), []);
+    script.cut.lanes.entry(LaneId(1)).or_default().held.insert(1, 0);
+    let expected = [
+        (Form::Writes, bytes(&[Piece::Zeros(1), data(250, 1)])),
+        (Form::Appends, bytes(&[data(200, 4)])),
+        (Form::File, bytes(&[data(400, 4), data(500, 4).slice(0, 2)])),
+        (Form::Delete, Vec::new()),
+    ];
+    assert_eq!(copies(&script.now()), expected);
+    let whole = listed(&script.now()).remove(2);
+    dismiss(&mut script, 20, &whole);
+    assert_eq!(listed(&script.now()).len(), 3);
+    script.cut.lanes.entry(LaneId(1)).or_default().held.remove(&1);
+    assert_eq!((script.now().blocks("g"), listed(&script.now())), (Some(vec![400, 500]), vec![]));
+}
+
+#[test]
+fn an_unsaved_file_is_in_no_listing_or_snapshot_and_stays_until_it_is_dismissed() {
+    let mut script = script();
+    let before = script.cut.clone();
+    for id in [200, 300] {
+        let file = Unsaved { path: rig::path("f"), why: "it failed".into(), pieces: vec![data(id, 4)] };
+        script.write(1, id, &id.to_string(), Change::Unsaved(file.into()));
+    }
+    assert_eq!(script.now().list("", true, 9).0.len(), 1);
+    assert_eq!(script.since(&before).changes("", None, 9).0, []);
+    script.write(0, 400, "f", Change::Delete);
+    let unsaved = listed(&script.now());
+    assert_eq!(unsaved[0].unsaved, Some((rig::path("f"), "it failed".into())));
+    assert_eq!(Vec::from_iter(copies(&script.now()).iter().flat_map(|(_, it)| blocks(it))), [200, 300]);
+    let snapshot = script.cut.clone();
+    dismiss(&mut script, 500, &unsaved[0]);
+    assert_eq!(
+        (listed(&script.now()).len(), ids(&script, &retained(&script.cut, &[&snapshot]))),
+        (1, vec![300])
+    );
+}

@@ -1,0 +1,169 @@
+//! Writes that are stored and do not show, as `plait lost` lists them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::page::Item;
+use crate::{Attrs, Change, LaneId, LogId, Meta, OrderKey, Path, Piece, Position, SessionId, Time};
+use crate::{codec, limits};
+
+/// The index keeps a container's unsaved files in a container of their own, whose name starts with this.
+pub const UNSAVED: &str = ".unsaved/";
+/// The bytes in a reason.
+pub const WHY: usize = 1 << 10;
+
+const PATH_KEY: &str = "path";
+const WHY_KEY: &str = "why";
+
+/// The bytes of a file that its program did not save. Its record has a path that no other has, and changes no file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsaved {
+    /// Where it would have gone.
+    pub path: Path,
+    pub why: String,
+    pub pieces: Vec<Piece>,
+}
+
+impl Unsaved {
+    /// The path of a new record. Later ones sort first.
+    pub fn record(time: Time, unique: u64) -> Path {
+        Path::file(format!("{:016x}{unique:016x}", !time)).expect("digits make a path")
+    }
+
+    /// What it does among the unsaved files. Metadata is text, so each byte of the path becomes a character.
+    pub fn into_put(self) -> Change {
+        let path = self.path.as_bytes().iter().copied().map(char::from).collect();
+        let meta = [(PATH_KEY.into(), path), (WHY_KEY.into(), self.why)].into();
+        Change::Put { attrs: Attrs { meta, ..Attrs::default() }, pieces: self.pieces }
+    }
+
+    /// The path and the reason in the metadata of such a put.
+    pub fn parse(mut meta: Meta) -> Option<(Path, String)> {
+        let path: Vec<u8> = meta.get(PATH_KEY)?.chars().map(|c| c.try_into().ok()).collect::<Option<_>>()?;
+        Some((Path::file(path).ok()?, meta.remove(WHY_KEY)?))
+    }
+
+    pub fn check(&self) -> Result<(), String> {
+        if self.path.is_root() {
+            Err("the root cannot be written".into())
+        } else if self.why.len() > WHY {
+            Err(format!("a reason may be {WHY} bytes long"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Which of a path's writes are listed and copied as one. Appends have no offset, so they are set apart from other writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Group {
+    Unsaved,
+    /// One session's void writes to the file that began at `born`.
+    Void {
+        session: SessionId,
+        born: OrderKey,
+        appends: bool,
+    },
+    /// A write by path, some of whose bytes were declared lost.
+    Partial(OrderKey),
+    /// One session's writes in logs that the cut holds back. After its own put, its appends go with that.
+    Held {
+        session: SessionId,
+        appends: bool,
+    },
+}
+
+/// Takes a group off the list, unless it has writes after `through`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dismissal {
+    pub group: Group,
+    pub through: Time,
+}
+
+/// What a group's bytes are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Form {
+    /// A whole file.
+    File,
+    Directory,
+    /// The target of a symbolic link.
+    Symlink,
+    /// Appends, one after another.
+    Appends,
+    /// Writes at their offsets, with zeros between them.
+    Writes,
+    /// There are none.
+    Delete,
+    Attributes,
+}
+
+impl Form {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::File => "file",
+            Self::Directory => "directory",
+            Self::Symlink => "symlink",
+            Self::Appends => "appends",
+            Self::Writes => "writes",
+            Self::Delete => "delete",
+            Self::Attributes => "attributes",
+        }
+    }
+}
+
+/// One group, as a shard tells of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hidden {
+    /// The path of its records.
+    pub record: Path,
+    pub group: Group,
+    pub form: Form,
+    pub size: u64,
+    /// Where its first write is.
+    pub position: Position,
+    /// Of its last.
+    pub time: Time,
+    /// For an unsaved file, its path and its writer's reason.
+    pub unsaved: Option<(Path, String)>,
+}
+
+impl Hidden {
+    /// It is the same at every site, and stays while the group grows.
+    pub fn id(&self) -> String {
+        format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&codec::encode(&(&self.record, self.group))))
+    }
+}
+
+impl Item for Hidden {
+    fn path(&self) -> &Path {
+        &self.record
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LostQuery {
+    /// A page of the unsaved files.
+    Unsaved { after: Option<Path> },
+    /// A page of the other groups.
+    Hidden { after: Option<Path> },
+    /// A range of a group's bytes, as a file.
+    Bytes { record: Path, group: Group, offset: u64, len: u64 },
+    /// Who opened each of up to [`Self::LOGS`] logs of the container.
+    Authors(Vec<(LaneId, LogId)>),
+}
+
+impl LostQuery {
+    pub const LOGS: usize = limits::PATHS;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unsaved_file_keeps_a_path_that_is_not_text() {
+        let path = Path::file(b"caf\xc3\xa9/\xff\n").unwrap();
+        let put = Unsaved { path: path.clone(), why: "é".into(), pieces: Vec::new() }.into_put();
+        let Change::Put { attrs, .. } = put else { panic!("{put:?}") };
+        assert_eq!(Unsaved::parse(attrs.meta), Some((path, "é".into())));
+    }
+}

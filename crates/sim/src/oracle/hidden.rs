@@ -1,0 +1,122 @@
+//! Nothing is silent: each acknowledged write shows, was overwritten, or is listed as lost with its bytes.
+
+use bytes::Bytes;
+use plait_model::{OrderKey, Path, View};
+
+use super::history::{Op, OpId};
+use super::{Effect, Oracle};
+
+/// An entry of the list, and its copy if that could be read.
+pub struct Listed {
+    pub path: Path,
+    pub time: u64,
+    pub copy: Option<Bytes>,
+}
+
+/// A write that must be listed.
+#[derive(Debug)]
+pub struct Hidden {
+    path: Path,
+    key: OrderKey,
+    /// What the copy must have, unless later writes may have changed that or its bytes may be gone.
+    effect: Option<Effect>,
+}
+
+fn plain(effect: &Effect) -> &Effect {
+    if let Effect::ToFile(_, inner) = effect { inner } else { effect }
+}
+
+/// Whether `later` would change the bytes that `effect` gave a file.
+fn overwrites(later: &Effect, effect: &Effect) -> bool {
+    match (plain(later), plain(effect)) {
+        (Effect::Append(_) | Effect::SetAttrs(..), _) | (Effect::WriteAt(..), Effect::Append(_)) => false,
+        (Effect::WriteAt(at, new), Effect::WriteAt(offset, old)) => {
+            *at < offset + old.len() && *offset < at + new.len()
+        }
+        (Effect::Truncate(size), Effect::WriteAt(offset, old)) => *size < offset + old.len(),
+        _ => true,
+    }
+}
+
+impl Hidden {
+    fn is_in(&self, Listed { path, time, copy }: &Listed) -> bool {
+        let has = |effect| match (plain(effect), copy) {
+            (Effect::Put(data), Some(copy)) => copy.starts_with(data),
+            (Effect::Append(data), Some(copy)) => {
+                data.is_empty() || copy.windows(data.len()).any(|it| it == data)
+            }
+            (Effect::WriteAt(offset, data), Some(copy)) => {
+                copy.get(*offset..offset + data.len()) == Some(data)
+            }
+            (Effect::Put(_) | Effect::Append(_) | Effect::WriteAt(..), None) => false,
+            _ => true,
+        };
+        *path == self.path && *time >= self.key.time && self.effect.as_ref().is_none_or(has)
+    }
+}
+
+impl Oracle {
+    /// The acknowledged writes that a settled site with this view must list.
+    pub fn hidden(&self, view: &View) -> Vec<Hidden> {
+        let (shown, view) = (self.shown(view), self.unabridged(view));
+        let is_held = |op: &Op| {
+            op.attempts.iter().any(|it| it.complete && !it.lost && it.last.end <= view.cut.upto(it.last.lane))
+        };
+        let mut hidden = Vec::new();
+        for path in self.files.at_or_below(&Path::default()).filter(|path| !self.dismissed.contains(path)) {
+            let (writes, placed) = (self.files.writes(path), self.files.placed(path, &shown));
+            for (at, &(key, id, effect)) in writes.iter().enumerate() {
+                let (op, Some(effect)) = (&self.history.ops[id], effect) else { continue };
+                let mut later = writes[at + 1..].iter();
+                let has_bytes = !self.files.hollow.contains_key(&id);
+                let is_changed = |later: Option<&Effect>| later.is_none_or(|later| overwrites(later, effect));
+                let effect = if op.returned.is_none() {
+                    continue;
+                } else if shown.has_at(id, path) {
+                    let is_void = matches!(effect, Effect::ToFile(..)) && !placed.has(id);
+                    let gives = matches!(plain(effect), Effect::Append(it) | Effect::WriteAt(_, it) if !it.is_empty());
+                    if !(is_void && gives && has_bytes)
+                        || later.any(|&(_, op, it)| shown.has(op) && is_changed(it))
+                    {
+                        continue;
+                    }
+                    Some(effect)
+                } else if !shown.has(id) && is_held(op) {
+                    let mut own =
+                        later.filter(|(other, ..)| other.session == key.session).map(|&(.., it)| it);
+                    if own.clone().any(|it| it.is_none()) {
+                        // The rename's put stands for it.
+                        continue;
+                    }
+                    // Writes at offsets may land on the appends of a whole file.
+                    let is_exact =
+                        !own.any(|it| is_changed(it) || matches!(it.map(plain), Some(Effect::WriteAt(..))));
+                    Some(effect).filter(|_| is_exact && has_bytes && op.borrowed.is_none())
+                } else {
+                    continue;
+                };
+                hidden.push(Hidden { path: path.clone(), key, effect: effect.cloned() });
+            }
+        }
+        hidden
+    }
+
+    /// What is wrong with the list of a settled site with this view.
+    pub fn mislisted(&mut self, view: &View, listed: &[Listed]) -> Option<String> {
+        let (hidden, shown) = (self.hidden(view), self.shown(view));
+        if let Some(Hidden { path, key, .. }) =
+            hidden.iter().find(|it| !listed.iter().any(|entry| it.is_in(entry)))
+        {
+            return Some(format!("{key:?} at {path:?} does not show, and no copy of a lost write has it"));
+        }
+        let is_needless = |entry: &&Listed| {
+            let (placed, writes) = (self.files.placed(&entry.path, &shown), self.files.writes(&entry.path));
+            let is_whole = |op: OpId| placed.has(op) && !self.files.hollow.contains_key(&op);
+            writes.iter().filter(|(key, ..)| key.time == entry.time).all(|&(_, op, _)| is_whole(op))
+        };
+        let needless =
+            listed.iter().find(is_needless).map(|it| format!("{:?} is listed, and shows", it.path));
+        hidden.iter().filter(|_| needless.is_none()).for_each(|_| self.checks.count("lost writes"));
+        needless
+    }
+}

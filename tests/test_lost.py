@@ -1,0 +1,139 @@
+"""`plait lost`: every write that does not show can be listed, copied out and dismissed."""
+
+import contextlib
+import json
+import os
+
+import pytest
+from conftest import running
+from harness import eventually, noise, run
+from mounts import mounted
+from test_open_files import assert_stale, pass_time, replace
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with running(tmp_path_factory.mktemp("two"), "--sites", "arden,brisk", "--retention", "1s") as cluster:
+        yield cluster
+
+
+def listed(cluster, site, container):
+    return [json.loads(line) for line in cluster.run(site, "lost", container, "--json").stdout.splitlines()]
+
+
+def freed(cluster, site):
+    return sum(node["freed_bytes"] for node in cluster.status(site)["nodes"])
+
+
+def await_a_sweep(cluster, container):
+    """Returns once bytes that were deleted after this call began have been freed at both sites."""
+    before = {site: freed(cluster, site) for site in ("arden", "brisk")}
+    with cluster.connect("arden", container) as session:
+        session.put("scratch", noise(1 << 20, 1))
+        session.delete("scratch")
+    eventually(lambda: all(freed(cluster, site) >= at + (2 << 20) for site, at in before.items()), "freeing")
+
+
+@contextlib.contextmanager
+def apart(cluster):
+    cluster.dev("partition", "arden")
+    try:
+        yield
+    finally:
+        cluster.dev("heal")
+
+
+def write_in_vain(cluster, container, folder, end, data, flags=os.O_APPEND):
+    """Brisk writes `data` to `d/out`, which Arden has ended."""
+    with (
+        mounted(cluster, "arden", container, folder / "arden") as here,
+        mounted(cluster, "brisk", container, folder / "brisk", code=1) as there,
+    ):
+        (there / "d").mkdir()
+        file = os.open(there / "d/out", os.O_WRONLY | os.O_CREAT | flags)
+        try:
+            os.write(file, b"first")
+            eventually(lambda: (here / "d/out").exists() and (here / "d/out").read_bytes() == b"first")
+            with apart(cluster):
+                end(here / "d/out")
+                (here / "ended").touch()
+                pass_time(there, (here / "ended").stat().st_mtime_ns)
+                os.write(file, data)
+                os.fsync(file)
+            eventually((there / "ended").exists)
+        finally:
+            assert_stale(os.close, file)
+
+
+@pytest.mark.parametrize(
+    "end, flags, form, before",
+    [
+        (os.unlink, os.O_APPEND, "appends", b""),
+        (replace, os.O_TRUNC, "writes", bytes(5)),
+        (lambda path: path.write_bytes(b"finished"), os.O_TRUNC, "writes", bytes(5)),
+    ],
+    ids=["deleted", "replaced", "rewritten"],
+)
+def test_a_void_write_outlasts_the_window_until_it_is_dismissed(
+    cluster, container, tmp_path, end, flags, form, before
+):
+    data = noise(5 << 20)
+    write_in_vain(cluster, container, tmp_path, end, data, flags)
+    eventually(lambda: [it["size"] for it in listed(cluster, "arden", container)] == [len(before + data)])
+    await_a_sweep(cluster, container)
+    [entry] = listed(cluster, "brisk", container)
+    assert (entry["path"], entry["user"], entry["form"]) == ("d/out", "dev", form)
+    assert "while it was open" in entry["why"] and entry["time"].endswith("Z")
+    assert f"{entry['id']}  {entry['time']}".encode() in cluster.run("arden", "lost", container).stdout
+    assert container.encode() in cluster.run("arden", "status", "--all").stdout
+    for site in ("arden", "brisk"):
+        assert listed(cluster, site, container) == [entry]
+        cluster.run(site, "lost", container, "--get", entry["id"], tmp_path / "copy")
+        assert (tmp_path / "copy").read_bytes() == before + data
+        assert (tmp_path / "copy").stat().st_mode & 0o777 == 0o600
+    cluster.run("arden", "flush", container)
+    was = freed(cluster, "brisk")
+    cluster.run("arden", "lost", container, "--dismiss", entry["id"])
+    assert listed(cluster, "arden", container) == []
+    assert container.encode() not in cluster.run("arden", "status", "--all").stdout
+    eventually(lambda: freed(cluster, "brisk") >= was + 2 * len(data), "freeing")
+    assert listed(cluster, "brisk", container) == []
+
+
+def test_a_job_that_writes_to_a_file_that_it_has_unlinked_leaves_nothing(cluster, container, tmp_path):
+    with (
+        mounted(cluster, "arden", container, tmp_path / "mount") as top,
+        open(top / "scratch", "wb", 0) as file,
+    ):
+        file.write(b"first")
+        os.fsync(file.fileno())
+        (top / "scratch").unlink()
+        file.write(noise(1 << 20))
+        os.fsync(file.fileno())
+    assert listed(cluster, "arden", container) == []
+    assert container.encode() not in cluster.run("arden", "status", "--all").stdout
+
+
+def test_only_a_reader_lists_and_only_a_writer_dismisses(cluster, container, tmp_path):
+    write_in_vain(cluster, container, tmp_path, os.unlink, b"private")
+    eventually(lambda: listed(cluster, "arden", container))
+    [entry] = listed(cluster, "arden", container)
+
+    def as_user(right, granted):
+        name = f"{container}{right}{granted}"[-30:].replace("-", "")
+        run("credential", cluster.dir, "arden", name, "--output", tmp_path / name, right, granted)
+        return lambda *args, code=0: run("--config", tmp_path / name, "lost", *args, code=code)
+
+    reader, stranger, writer = (
+        as_user("--read", container),
+        as_user("--write", "other"),
+        as_user("--write", container),
+    )
+    assert reader(container, "--get", entry["id"], "-").stdout == b"private"
+    assert b"denied" in reader(container, "--dismiss", entry["id"], code=1).stderr
+    for args in [("--json",), ("--get", entry["id"], "-")]:
+        assert b"denied" in stranger(container, *args, code=1).stderr
+    assert b"no lost write" in stranger("other", "--get", entry["id"], tmp_path / "none", code=1).stderr
+    assert not (tmp_path / "none").exists()
+    writer(container, "--dismiss-all")
+    assert listed(cluster, "arden", container) == []
