@@ -224,9 +224,9 @@ impl Node {
             ToVoter::Survey(survey) => self.member.surveyed(cx, route, survey),
             ToVoter::Await(ends) => self.member.await_ends(cx, ends),
             ToVoter::Revise { revision, kept } => self.member.revised(cx, revision, kept),
-            ToVoter::Propose { name, base, change, elsewhere, bar, hollow } => {
+            ToVoter::Propose { name, base, change, elsewhere, bar, forsaken, hollow } => {
                 cx.raise_bar(bar);
-                if voter::drops_stored_cut(cx, base, &change) {
+                if voter::drops_stored_cut(cx, base, &change, forsaken.as_deref()) {
                     self.keepers.start_over(cx);
                 }
                 self.voter.hear_of_copies(name, hollow);

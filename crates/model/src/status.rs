@@ -12,6 +12,9 @@ pub use self::witness::Testimony;
 use crate::query::Voided;
 use crate::topology::MemberState;
 
+/// No list of a status is longer.
+pub const MOST_LISTED: usize = 1000;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub site: String,
@@ -30,10 +33,16 @@ pub struct Status {
     pub links: Vec<LinkStatus>,
     /// Those that have stood still longest come first.
     pub held_back: Vec<HeldBack>,
+    /// The logs that wait for the rest of a lane that has ended. They are kept, and nothing waits for them.
+    pub stranded: Vec<HeldBack>,
+    /// The logs that stop at a late record which no batch says was acknowledged. Nothing waits for those either.
+    pub dropped: Vec<HeldBack>,
     /// Logs that never show, because their credentials turned out to be revoked.
     pub unshown: Vec<Unshown>,
     /// The files that lost writes in the last week, the latest first. A client adds them, if the index answers.
     pub voided: Option<Vec<Voided>>,
+    /// Likewise, the files that a client could not save, and whose bytes it has kept.
+    pub unsaved: Option<Vec<Voided>>,
     /// Bytes written at this site that no other site is known to have.
     pub unflushed_bytes: u64,
     /// Bytes with fewer copies on this site's live, active nodes than it should keep.
@@ -43,6 +52,8 @@ pub struct Status {
     /// Ranges that no live node holds, before batches that no cut needs and that were made while those ranges were
     /// unsealed. A crash leaves those among writes that were never acknowledged.
     pub gaps: Vec<Missing>,
+    /// The lanes that have ended, and of which more is known to have been written.
+    pub ended: Vec<Ended>,
     /// Bytes that this site's records name, and that it has sought at every holder in vain.
     pub gone_bytes: u64,
     /// Those of them that have been declared lost.
@@ -50,6 +61,23 @@ pub struct Status {
     /// Whether every shard of the topology's layout has two ready replicas on active nodes.
     pub index_complete: bool,
     pub floor: FloorStatus,
+}
+
+impl Status {
+    /// All that an operator could declare lost: what is missing, gaps, freed bytes, and the rest of lanes that have ended.
+    pub fn absent(&self) -> impl Iterator<Item = &Missing> {
+        let freed = self.held_back.iter().chain(&self.stranded).flat_map(|log| &log.lacks);
+        self.missing
+            .iter()
+            .chain(&self.gaps)
+            .chain(freed)
+            .chain(self.ended.iter().flat_map(|lane| &lane.missing))
+    }
+
+    /// The logs that are held back, for whatever reason.
+    pub fn logs_mut(&mut self) -> impl Iterator<Item = &mut HeldBack> {
+        self.held_back.iter_mut().chain(&mut self.stranded).chain(&mut self.dropped)
+    }
 }
 
 /// Too few of the site's nodes have kept running for it to know what it has published.
@@ -163,6 +191,18 @@ pub struct Missing {
     pub lane: String,
     pub from: u64,
     pub to: u64,
+    /// Its site is retired, and no site that is left has published it. So its lane can end before it.
+    pub unpublished: bool,
+}
+
+/// A retired site's lane, whose rest an operator has stopped waiting for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ended {
+    pub lane: String,
+    /// What would be listed as missing otherwise.
+    pub missing: Vec<Missing>,
+    /// The batches that this site has beyond that. They are read only once it is declared lost.
+    pub unindexed_bytes: u64,
 }
 
 /// How far behind the site's cut the floor is, below which space is reclaimed.

@@ -8,9 +8,9 @@ use plait_client::Error;
 use plait_core::Principal;
 use plait_model::access::{Policy, SessionKey};
 use plait_model::ranges::LaneRanges;
-use plait_model::status::{Status, inventory};
+use plait_model::status::{Missing, Status, inventory};
 use plait_model::topology::{MemberState, Site};
-use plait_model::{NodeId, SiteId, Topology};
+use plait_model::{LaneId, NodeId, SiteId, Topology};
 use plait_protocol::wire::client::{Basis, Call, Hello, Reply, Request};
 
 use crate::{Shape, Sim, ms, shape, users};
@@ -20,6 +20,10 @@ const PATIENCE: Duration = ms(20_000);
 
 fn site_mut(topology: &mut Topology, site: SiteId) -> &mut Site {
     &mut topology.sites[usize::from(site.0)]
+}
+
+fn lane_of(gap: &Missing) -> LaneId {
+    gap.lane.parse().expect("the status names a lane")
 }
 
 impl Sim {
@@ -159,14 +163,20 @@ impl Sim {
         confirmed == Some(true)
     }
 
-    /// Declares lost what the status lists as missing, as gaps or as freed, as far as no node says that it has it.
+    /// Ends the retired sites' lanes that the status lists as missing and unpublished. Whether there were any.
+    pub async fn end_lanes(&self, status: &Status) -> bool {
+        let lanes: Vec<_> = status.missing.iter().filter(|gap| gap.unpublished).map(lane_of).collect();
+        if !lanes.is_empty() {
+            self.world().faults.count("lane ended");
+            self.reconfigure(|topology| topology.ended.extend(&lanes)).await;
+        }
+        !lanes.is_empty()
+    }
+
+    /// Declares lost all that the status lists as absent, as `--let-in` does, as far as no node says that it has it.
     /// While one is silent that takes `--force`, and an operator who has looked at its disk.
     pub async fn declare_lost(&self, status: &Status) {
-        let freed = status.held_back.iter().flat_map(|log| &log.lacks);
-        let listed = status.missing.iter().chain(&status.gaps).chain(freed);
-        let listed: LaneRanges = listed
-            .map(|gap| (gap.lane.parse().expect("the status names a lane"), gap.from..gap.to))
-            .collect();
+        let listed: LaneRanges = status.absent().map(|gap| (lane_of(gap), gap.from..gap.to)).collect();
         if listed.is_empty() {
             return;
         }
@@ -194,7 +204,11 @@ impl Sim {
         if !lost.is_empty() {
             self.world().faults.count("range declared lost");
             let lost = inventory::declaration(&lost, &inventories);
-            self.reconfigure(|topology| topology.lost.extend(lost)).await;
+            self.reconfigure(|topology| {
+                topology.ended.retain(|&lane| lost.iter().all(|it| it.lane != lane));
+                topology.lost.extend(lost)
+            })
+            .await;
         }
     }
 }

@@ -77,7 +77,9 @@ impl Surveyor {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        let Some(revision) = cx.floor().revision.clone() else { return };
+        // Lost bytes would otherwise pass for sound ones, and supersede the version that their loss brings back.
+        let is_understood = |revision: &Arc<Revision>| revision.losses <= cx.topology().lost.len();
+        let Some(revision) = cx.floor().revision.clone().filter(is_understood) else { return };
         if self.recalled.back().is_none_or(|last| !Arc::ptr_eq(last, &revision)) {
             self.recalled.retain(|it| it.term == revision.term);
             self.recalled.push_back(revision.clone());

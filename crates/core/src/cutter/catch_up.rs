@@ -37,6 +37,10 @@ pub struct CatchUp {
     question: Option<Question>,
     /// What the site is known to have published or flushed. It need not be closed.
     pub goal: Cut,
+    /// The part of that which it is known to have published.
+    pub published: Cut,
+    /// When the first answer came.
+    pub told_at: Option<Now>,
     /// What a new or wiped site waits for beyond that: the cuts that the others showed.
     pub wanted: Cut,
     /// An answering site is as old as this one, or knew of something that it has published.
@@ -63,13 +67,22 @@ fn has_reached(cx: &Context, cut: &Cut, goal: &Cut) -> bool {
 }
 
 impl CatchUp {
-    /// Decides whether the round of `quorum`, whose reports join to `cut`, may publish.
-    pub fn is_sure(&mut self, cx: &mut Context, quorum: &Quorum, is_vouched: bool, cut: &Cut) -> bool {
+    /// Decides whether the round of `quorum`, whose reports join to `cut`, may publish. That cut still lacks
+    /// `unrecovered` bytes of the forsaken ones.
+    pub fn is_sure(
+        &mut self,
+        cx: &mut Context,
+        quorum: &Quorum,
+        is_vouched: bool,
+        cut: &Cut,
+        unrecovered: u64,
+    ) -> bool {
         let was_waiting = self.waiting.is_some();
         if quorum.is_current {
             *self = Self::default();
         } else {
-            self.waiting = if is_vouched { None } else { self.holdup(cx, quorum, cut) };
+            let recovering = (unrecovered > 0).then_some(Waiting::ForData { bytes: unrecovered });
+            self.waiting = if is_vouched { None } else { self.holdup(cx, quorum, cut).or(recovering) };
         }
         match &self.waiting {
             Some(waiting) if !was_waiting => tracing::info!("the site gives no views: {waiting}"),
@@ -167,6 +180,8 @@ impl CatchUp {
         };
         self.goal.join(&Cut { lanes: own.map(due).collect(), ..Cut::default() });
         self.goal.join(&published);
+        self.published.join(&published);
+        self.told_at.get_or_insert(cx.now());
         self.has_a_past |= !published.lanes.is_empty();
         self.is_known |= from <= cx.last_older_site() || self.has_a_past;
         self.topology_version = self.topology_version.max(topology_version);

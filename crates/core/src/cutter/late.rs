@@ -7,20 +7,26 @@
 //! taken without them if another site has published it, since the sites would otherwise differ, or if its site is retired and
 //! another session depends on it. At a site that goes on, such a session's writes came back with it, and wait with it.
 //!
+//! A site that was vouched for, and has heard no other since, cannot know the floor. There a record passes for late if
+//! it names bytes that the site lacks, until the bar shows otherwise.
+//!
 //! A late record that no batch has cleared was never acknowledged, as when its node stood still or died before it had a
 //! second copy. If its bytes are nowhere and it has not been shown, it is given up, and nobody waits for it.
 //! One that takes a file from its path is given up wherever its bytes are: it would uncover the writes that it missed,
 //! which some replicas have pruned and others have not. An acknowledged one waits until every holder has swept, since an
 //! earlier sweep may be about to free those writes.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use plait_model::ranges::LaneRanges;
 use plait_model::{Cut, LaneId, LogId, Offset, Position};
 use plait_protocol::wire::round::{Need, NeedKind, Offer, Presence};
 
+use super::census;
 use super::checks::{Checks, Moment, Wanted};
 use super::roster::Roster;
+use super::sites::Sites;
 use crate::state::context::Context;
 
 #[derive(Default)]
@@ -41,7 +47,7 @@ impl Late {
     pub fn review(
         &mut self,
         cx: &mut Context,
-        (roster, checks): (&Roster, &mut Checks),
+        (roster, sites, checks): (&Roster, &Sites, &mut Checks),
         (base, floor, promised): (&Cut, &Cut, Option<&Cut>),
         offers: &[(&Offer, Offset)],
         had_shown: impl Fn(Position) -> bool,
@@ -49,6 +55,7 @@ impl Late {
         let (before, mut copies) = (std::mem::take(&mut self.seen), BTreeMap::new());
         let given_up = std::mem::take(&mut self.given_up);
         (self.waiting, self.hopeless) = Default::default();
+        let uncopied = OnceCell::new();
         for (lane, (log, need)) in
             offers.iter().flat_map(|(it, _)| it.needs.iter().map(|need| (it.lane, need)))
         {
@@ -60,7 +67,14 @@ impl Late {
             let is_overtaken = borrowed.departs.is_some()
                 && may_be_uncleared
                 && promised.into_iter().chain([floor]).any(|floor| borrowed.is_passed_by(floor));
-            if !is_overtaken && borrowed.claim.allows(floor) {
+            let may_be_freed = sites.is_bar_unknown(cx) && {
+                let uncopied = uncopied.get_or_init(|| census::uncopied(cx, roster, base, Presence::Up));
+                borrowed.ranges.iter().any(|(lane, range)| uncopied.of(lane).bytes_within(range) > 0)
+            };
+            let is_timely = borrowed.claim.allows(floor)
+                && !may_be_freed
+                && (!before.contains_key(&position) || borrowed.claim.allows(&cx.floor().pledge.bar));
+            if !is_overtaken && is_timely {
                 continue;
             }
             let is_published = |cx: &Context| {
@@ -84,7 +98,7 @@ impl Late {
                 self.given_up.extend((was_given_up || borrowed.is_uncleared).then_some(position));
                 continue;
             }
-            if borrowed.claim.allows(floor) {
+            if is_timely {
                 continue;
             }
             let passed = || (base.upto(lane) >= need.end).then(|| cx.next_id());
@@ -126,7 +140,12 @@ impl Late {
 
     /// Whether the need's chunks are not acknowledged, and stay held back unless their lane brings more.
     pub fn is_given_up(&self, lane: LaneId, log: LogId, need: &Need) -> bool {
-        need.kind == NeedKind::Unfinished || self.given_up.contains(&Position { lane, log, end: need.end })
+        need.kind == NeedKind::Unfinished || self.is_dropped(lane, log, need)
+    }
+
+    /// Whether it is whole, and given up as a late record.
+    pub fn is_dropped(&self, lane: LaneId, log: LogId, need: &Need) -> bool {
+        self.given_up.contains(&Position { lane, log, end: need.end })
     }
 
     /// Tells `checks` of the late records that a round has taken on its way to `cut`.

@@ -15,6 +15,7 @@ pub mod election;
 mod elsewhere;
 mod floor;
 mod flushes;
+mod forsaken;
 mod gate;
 mod late;
 mod outlook;
@@ -26,6 +27,7 @@ mod status;
 mod status_calls;
 mod storing;
 mod stragglers;
+mod stranded;
 mod tickets;
 mod unchecked;
 
@@ -49,6 +51,7 @@ use self::echo::echo;
 use self::elsewhere::Heard;
 use self::floor::{Scene, Surveyor};
 use self::flushes::Flushes;
+use self::forsaken::Forsaken;
 use self::gate::Gate;
 use self::late::Late;
 use self::quorum::Quorum;
@@ -62,11 +65,14 @@ use crate::access::MOST_AHEAD;
 use crate::round::briefings::{self, Briefings};
 use crate::round::relay;
 use crate::state::context::Context;
-use crate::state::cuts::{descends, is_forsaken};
+use crate::state::cuts::descends;
 use crate::state::pace::{Every, Pacer};
 use crate::state::pressure::Pressure;
 use crate::state::rationing;
 use crate::state::sets::Sets;
+
+/// How long the bar may take to follow another site's answer. One of another release never sends it.
+const BAR_COMES_IN: Duration = ms(2000);
 
 enum Phase {
     Idle,
@@ -94,6 +100,9 @@ pub struct Cutter {
     base: Arc<Cut>,
     /// It has only cuts from the disks of nodes that have not caught up.
     is_base_tentative: bool,
+    forsaken: Forsaken,
+    /// A majority has reported to one of its rounds.
+    has_had_quorum: bool,
     proposed: Option<(CutName, Arc<Cut>)>,
     published: Option<(CutName, Arc<Cut>)>,
     published_at: Now,
@@ -112,6 +121,7 @@ pub struct Cutter {
     late: Late,
     /// The ends of the needs that the last round held back for their credentials.
     barred: BTreeSet<Position>,
+    stranded: stranded::Logs,
     flushes: Flushes,
     status_calls: StatusCalls,
     repairs: Every,
@@ -139,6 +149,8 @@ impl Cutter {
             pacer: Pacer::default(),
             base: cx.cuts().known.clone(),
             is_base_tentative: !cx.cuts().has_any(),
+            forsaken: Forsaken::default(),
+            has_had_quorum: false,
             proposed: None,
             published: None,
             published_at: cx.now(),
@@ -156,6 +168,7 @@ impl Cutter {
             hollow: true,
             late: Late::default(),
             barred: BTreeSet::new(),
+            stranded: BTreeSet::new(),
             flushes: Flushes::default(),
             status_calls: StatusCalls::default(),
             repairs: Every::default(),
@@ -202,8 +215,8 @@ impl Cutter {
                 {
                     let bar = Some(cx.floor().pledge.bar.clone());
                     let (change, elsewhere) = (cut.clone(), Some(self.heard.proposed.clone()));
-                    let (name, hollow) = (*name, self.hollow);
-                    tell(cx, ToVoter::Propose { name, base: None, change, elsewhere, bar, hollow });
+                    let (name, forsaken, hollow) = (*name, self.forsaken.cut(), self.hollow);
+                    tell(cx, ToVoter::Propose { name, base: None, change, elsewhere, bar, forsaken, hollow });
                 }
                 if let Some((name, _)) = self.published {
                     tell(cx, ToVoter::Publish { name, tickets: Arc::default(), policy: None });
@@ -246,19 +259,42 @@ impl Cutter {
 
     /// A node's offers leave out what its cut satisfies, so they are used only with that. A forsaken cut is left out.
     fn join_known(&mut self, cx: &mut Context, report: &mut Report) {
-        let (Some(known), bar) = (report.known.take(), &cx.floor().pledge.bar) else { return };
-        if !report.counts && is_forsaken(&known, &self.base, bar) {
+        let Some(known) = report.known.take() else { return };
+        // Its node has yet to hear so.
+        let was_left_out = self.forsaken.covers(&known)
+            && !self.base.covers(&known)
+            && !known.terms.contains_key(&self.round.term);
+        if !report.counts && (was_left_out || self.forsaken.judge(cx, &known, &self.base)) {
             return report.offers.clear();
         }
-        if self.is_base_tentative && is_forsaken(&self.base, &known, bar) {
-            self.base = Arc::default();
-            self.roster.drop_offers();
+        if self.is_base_tentative && self.forsaken.judge(cx, &self.base, &known) {
+            self.start_over();
         }
         if !self.base.covers(&known) {
             self.checks.doubt(cx.next_id());
         }
         Arc::make_mut(&mut self.base).join(&known);
         self.is_base_tentative &= !report.counts;
+    }
+
+    fn start_over(&mut self) {
+        self.base = Arc::default();
+        self.roster.drop_offers();
+    }
+
+    /// Has the disks' cuts judged by what the site is known to have published, if they may be forsaken. Whether that
+    /// waits for another site.
+    fn awaits_judgement(&mut self, cx: &Context, quorum: &Quorum) -> bool {
+        let is_open = self.is_base_tentative && self.catch_up.waiting.is_some();
+        if !is_open || !forsaken::is_suspect(cx, &self.roster, quorum, &self.base) {
+            return false;
+        }
+        let is_told =
+            self.catch_up.told_at.is_some_and(|at| self.sites.has_told_bar || cx.now() > at + BAR_COMES_IN);
+        if is_told && self.forsaken.judge(cx, &self.base, &self.catch_up.published) {
+            self.start_over();
+        }
+        !is_told
     }
 
     pub fn errand(&mut self, cx: &mut Context, from: NodeId, errand: Errand) {
@@ -292,7 +328,7 @@ impl Cutter {
     fn lasting(&mut self, cx: &mut Context, from: NodeId, message: Lasting) {
         match message {
             // Only a majority is sure to have all that the site has stored.
-            Lasting::Ask(id) if self.quorate && self.proposed.is_some() => {
+            Lasting::Ask(id) if self.quorate && self.has_had_quorum => {
                 let past = self.heard.past_of(cx, from.site, &self.base);
                 if let Some(to) = cx.way_to(from.site, self.sites.contacts(cx.now()).get(&from.site).copied())
                 {
@@ -315,7 +351,7 @@ impl Cutter {
             cx,
             &self.roster,
             &self.sites,
-            (&self.stragglers, &self.late, &self.barred),
+            (&self.stragglers, &self.late, &self.barred, &self.stranded),
             &self.catch_up,
             &cut,
             publishing,
@@ -465,6 +501,7 @@ impl Cutter {
             rations: rationing::rations(cx, self.roster.reports().map(|(_, report)| &report.demands)),
             index_wait: Pressure::of_site(self.roster.reports().filter_map(|(_, report)| report.index_wait)),
             unindexed: self.gate.overdue(cx.now(), cx.pace().feed_patience()),
+            stranded: self.stranded.iter().copied().filter(|it| it.0.author().site == cx.me().site).collect(),
             is_brief: self.brevity.is_brief,
             outlook: self.outlook.clone(),
             revision: self.surveyor.revision().map_or(0, |revision| revision.id),
@@ -497,15 +534,24 @@ impl Cutter {
         }
         let Some(quorum) = Quorum::of(cx, &self.roster, round) else { return };
         let is_vouched = self.roster.reports_to(round).any(|(_, report)| report.is_vouched);
-        let is_sure = self.catch_up.is_sure(cx, &quorum, is_vouched, &self.base);
-        (self.quorate, self.is_base_tentative) = (true, false);
+        let unrecovered = self.forsaken.unrecovered(&self.roster, &self.base);
+        let is_sure = self.catch_up.is_sure(cx, &quorum, is_vouched, &self.base, unrecovered);
+        (self.quorate, self.has_had_quorum) = (true, true);
         for attendee in self.roster.attendees.values_mut() {
             let late = attendee.report.as_ref().is_some_and(|it| it.round.round + 1 == round.round);
             // A node that only just missed the last round is waited for again now and then.
             attendee.prompt =
                 has_reported(attendee) || (late && !attendee.prompt && round.round.is_multiple_of(8));
         }
+        if self.awaits_judgement(cx, &quorum) {
+            self.phase = Phase::Idle;
+            return;
+        }
+        self.is_base_tentative = false;
         self.extend(cx);
+        if !self.brevity.is_brief {
+            self.stranded = stranded::find(cx, &self.roster, &self.sites, &self.base);
+        }
         self.sites.recall(&mut self.base);
         self.hollow = self.checks.has_hollow_copies(cx, &self.roster);
         self.wanted |=
@@ -529,7 +575,8 @@ impl Cutter {
         let bar = Some(&cx.floor().pledge.bar)
             .filter(|bar| base.is_none() || self.tickets.are_admitting() || !self.base.covers(bar))
             .cloned();
-        self.spread(cx, &ToVoter::Propose { name: round, base, change, elsewhere, bar, hollow: self.hollow });
+        let (forsaken, hollow) = (self.forsaken.cut().filter(|_| base.is_none()), self.hollow);
+        self.spread(cx, &ToVoter::Propose { name: round, base, change, elsewhere, bar, forsaken, hollow });
         self.phase = Phase::Storing(Storing::new(cx, quorum.voters));
     }
 
@@ -556,7 +603,7 @@ impl Cutter {
         let had_shown = |position| bar.contains(position) || goal.contains(position);
         self.late.review(
             cx,
-            (&self.roster, &mut self.checks),
+            (&self.roster, &self.sites, &mut self.checks),
             (&base, self.surveyor.floor(), self.surveyor.promised()),
             &offers,
             had_shown,
@@ -569,7 +616,10 @@ impl Cutter {
         }
         self.barred = unchecked::barred(&offers, |position, bearer| {
             let is_shown_elsewhere = || cx.cuts().elsewhere.0.values().any(|cut| cut.contains(position));
-            self.catch_up.lets_pass(cx, bearer, position) || had_shown(position) || is_shown_elsewhere()
+            self.catch_up.lets_pass(cx, bearer, position)
+                || had_shown(position)
+                || self.forsaken.contains(position)
+                || is_shown_elsewhere()
         });
         let is_barred = |position| self.late.waiting.contains(&position) || self.barred.contains(&position);
         let mut cut = closure::extend(&base, &offers, &cx.topology().lost, &bar, is_barred);

@@ -77,6 +77,10 @@ impl OtherSite {
 pub struct Sites {
     since: Now,
     pub others: BTreeMap<SiteId, OtherSite>,
+    /// Another site has told this cutter its bar.
+    pub has_told_bar: bool,
+    /// An earlier cutter had heard another site.
+    were_heard: bool,
     sending: Every,
 }
 
@@ -86,7 +90,14 @@ impl Sites {
         let others = inherited.map(|(&site, contact)| {
             (site, OtherSite { cutter: Some(contact.cutter), ..OtherSite::default() })
         });
-        Self { since: cx.now(), others: others.collect(), sending: Every::default() }
+        let were_heard = !cx.directory().contacts().is_empty();
+        Self {
+            since: cx.now(),
+            others: others.collect(),
+            has_told_bar: false,
+            were_heard,
+            sending: Every::default(),
+        }
     }
 
     pub fn contacts(&self, now: Now) -> BTreeMap<SiteId, Contact> {
@@ -98,6 +109,11 @@ impl Sites {
             })
         };
         self.others.iter().filter_map(|(&site, other)| Some((site, contact(other)?))).collect()
+    }
+
+    /// Whether the other sites may have freed anything, for all that this one has heard since it started.
+    pub fn is_bar_unknown(&self, cx: &Context) -> bool {
+        !self.has_told_bar && !self.were_heard && cx.other_sites().next().is_some()
     }
 
     /// Whether the site has been heard, or has had the time for that.
@@ -114,6 +130,7 @@ impl Sites {
 
     pub fn digest(&mut self, cx: &mut Context, roster: &mut Roster, term: u64, from: NodeId, digest: Digest) {
         cx.share_topology(from, digest.topology);
+        self.has_told_bar |= digest.bar.is_some();
         cx.raise_bar(digest.bar.clone());
         let other = self.others.entry(from.site).or_default();
         let recent = other.heard.is_some_and(|heard| cx.now() < heard + SEEK_AFTER);

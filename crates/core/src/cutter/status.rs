@@ -15,9 +15,8 @@ use super::late::Late;
 use super::roster::Roster;
 use super::sites::{OtherSite, Sites};
 use super::stragglers::{self, Hold, Stragglers};
+use super::stranded::Logs;
 use crate::state::context::Context;
-
-const MOST_LISTED: usize = 1000;
 
 /// The bytes of the lanes in `cut` that `other` lacks.
 pub fn lead(cut: &Cut, other: &Cut) -> u64 {
@@ -47,11 +46,7 @@ pub fn written_by(
 /// A crash can leave a gap too, but only before batches that were never sealed. So these count: what a keeper has
 /// sealed, a lane of the site's own in which a later batch says that the gap was sealed, and all of an orphan, which left
 /// its site only when sealed. Of batches that are too old to say, what two machines have counts.
-pub fn beyond_gaps(
-    cx: &Context,
-    roster: &Roster,
-    written: &BTreeMap<LaneId, Offset>,
-) -> Vec<(LaneId, Offset)> {
+fn beyond_gaps(cx: &Context, roster: &Roster, written: &BTreeMap<LaneId, Offset>) -> Vec<(LaneId, Offset)> {
     let held = held_beyond(roster, written);
     let was_sealed = |&&(node, lane, end): &&(NodeId, LaneId, Offset)| {
         match lane.author().site == cx.me().site
@@ -68,6 +63,11 @@ pub fn beyond_gaps(
     let offered = roster.reports().flat_map(|(_, report)| &report.offers).map(|it| (it.lane, it.upto));
     let held_ends = held.iter().filter(was_sealed).map(|&(_, lane, end)| (lane, end));
     held_ends.chain(offered.filter(|&(lane, end)| end > written.get(&lane).copied().unwrap_or(0))).collect()
+}
+
+/// Whether the site waits for a gap to be filled. It does not in a lane that has ended.
+pub fn has_gap(cx: &Context, roster: &Roster, written: &BTreeMap<LaneId, Offset>) -> bool {
+    beyond_gaps(cx, roster, written).iter().any(|(lane, _)| !cx.topology().ended.contains(lane))
 }
 
 fn seal(roster: &Roster, node: NodeId, lane: LaneId) -> Option<Seal> {
@@ -92,7 +92,7 @@ pub fn is_complete(cx: &Context, roster: &Roster, cut: &Cut) -> bool {
             || roster.presence(node) != Presence::Up
     };
     written.iter().all(|(&lane, &end)| end <= cut.upto(lane))
-        && beyond_gaps(cx, roster, &written).is_empty()
+        && !has_gap(cx, roster, &written)
         && held_beyond(roster, &written).iter().all(is_judged)
 }
 
@@ -112,14 +112,15 @@ pub fn describe(
     cx: &Context,
     roster: &Roster,
     sites: &Sites,
-    (stragglers, late, barred): (&Stragglers, &Late, &BTreeSet<Position>),
+    (stragglers, late, barred, stranded): (&Stragglers, &Late, &BTreeSet<Position>, &Logs),
     catch_up: &CatchUp,
     cut: &Cut,
     publishing: bool,
 ) -> Status {
     let needs = first_needs(roster, cut);
     let (links, unshown) = (links(cx, sites, cut), unshown(cx, &needs, barred));
-    let held_back = held_back(cx, &needs, (stragglers, late, &unshown), cut);
+    let [held_back, stranded, dropped] = held_back(cx, &needs, (stragglers, late, &unshown, stranded), cut);
+    let waiting = [&held_back[..], &stranded].concat();
     let written = written(roster, cut);
     let unflushed =
         written.iter().filter(|(lane, _)| lane.author().site == cx.me().site).map(|(&lane, &end)| {
@@ -132,11 +133,12 @@ pub fn describe(
         |site: &Site| site.hiding(|node| roster.listing(node).map_or(Testimony::Silent, Listing::testimony));
     let has_looked = has_looked(cx, sites);
     let shortages = Census::of_active(cx, roster, Presence::Up).shortages(cx, roster, cut);
-    let due = due(cx, roster, sites, (&written, [&catch_up.goal, &catch_up.wanted]), &held_back, &needs);
-    let mut missing = absent(cx, sites, &written, due.iter().map(|(&lane, &end)| (lane, 0..end)).collect());
+    let shown = shown(cx, sites, &written, [&catch_up.goal, &catch_up.wanted]);
+    let due = due(cx, roster, (&written, &shown), &waiting, &needs);
+    let (mut missing, ended) = missing(cx, roster, sites, [&written, &shown, &due]);
     // The bytes that a held-back log names are listed with that log, if it is listed.
     let is_listed = |&(lane, log): &(LaneId, LogId)| {
-        held_back.iter().any(|it| it.log == log && it.lane == lane.to_string())
+        waiting.iter().any(|it| it.log == log && it.lane == lane.to_string())
     };
     let late = late.hopeless.iter().filter(|(log, _)| is_listed(log));
     let late: LaneRanges = late.flat_map(|(_, lacks)| lacks.iter()).collect();
@@ -149,6 +151,7 @@ pub fn describe(
         if lacks_only_the_dead(cx, roster, &late) { (0, 0) } else { gone_bytes(cx, roster) };
     Status {
         voided: None,
+        unsaved: None,
         site: cx.site().name.clone(),
         cutter: cx.topology().node_name(cx.me()),
         topology_version: cx.topology().version,
@@ -179,6 +182,9 @@ pub fn describe(
         index_complete: ShardId::all(cx.site().shards).all(|shard| cx.is_safe(shard)),
         links,
         held_back,
+        stranded,
+        dropped,
+        ended,
         floor: FloorStatus::default(),
     }
 }
@@ -248,10 +254,10 @@ fn links(cx: &Context, sites: &Sites, cut: &Cut) -> Vec<LinkStatus> {
     cx.other_sites().map(describe).collect()
 }
 
-type Needs<'a> = BTreeMap<(LaneId, LogId), &'a Need>;
+pub type Needs<'a> = BTreeMap<(LaneId, LogId), &'a Need>;
 
 /// What each log that goes beyond `cut` needs next.
-fn first_needs<'a>(roster: &'a Roster, cut: &Cut) -> Needs<'a> {
+pub fn first_needs<'a>(roster: &'a Roster, cut: &Cut) -> Needs<'a> {
     let mut first_needs = Needs::new();
     for offer in roster.reports().flat_map(|(_, report)| &report.offers) {
         for (log, need) in offer.needs.iter().filter(|(log, need)| need.end > cut.reach(offer.lane, *log)) {
@@ -311,12 +317,13 @@ fn shorten(held: &mut Vec<Hold>, first_needs: &Needs<'_>, cut: &Cut) {
     held.retain(|hold| kept.contains(hold));
 }
 
+/// The logs that the site waits for, the stranded ones, and the dropped ones.
 fn held_back(
     cx: &Context,
     first_needs: &Needs<'_>,
-    (stragglers, late, unshown): (&Stragglers, &Late, &UnshownLogs),
+    (stragglers, late, unshown, stranded): (&Stragglers, &Late, &UnshownLogs, &Logs),
     cut: &Cut,
-) -> Vec<HeldBack> {
+) -> [Vec<HeldBack>; 3] {
     let awaited = |need: &Need| {
         let awaited = |(lane, offset): (LaneId, _)| Awaited {
             node: cx.topology().node_name(lane.author()),
@@ -326,10 +333,15 @@ fn held_back(
         let held_too = unmet(need, cut).filter(|&(lane, end)| end <= cut.upto(lane));
         unarrived(need, cut).chain(held_too).take(8).map(awaited).collect()
     };
-    let held = stragglers::holds(cut).filter(|&(lane, log, _)| {
-        first_needs.get(&(lane, log)).is_none_or(|need| !late.is_given_up(lane, log, need))
-            && !unshown.contains_key(&(lane, log))
-    });
+    let [mut held, mut left, mut dropped] = [const { Vec::new() }; 3];
+    for hold @ (lane, log, _) in stragglers::holds(cut).filter(|it| !unshown.contains_key(&(it.0, it.1))) {
+        match first_needs.get(&(lane, log)) {
+            Some(need) if need.kind == NeedKind::Unfinished => {}
+            Some(need) if late.is_dropped(lane, log, need) => dropped.push(hold),
+            _ if stranded.contains(&(lane, log)) => left.push(hold),
+            _ => held.push(hold),
+        }
+    }
     let describe = |(lane, log, at): (LaneId, _, _)| HeldBack {
         node: cx.topology().node_name(lane.author()),
         lane: lane.to_string(),
@@ -340,29 +352,42 @@ fn held_back(
         lacks: listed(late.hopeless.get(&(lane, log)).into_iter().flat_map(LaneRanges::iter)),
         waits_for: first_needs.get(&(lane, log)).map(|need| awaited(need)).unwrap_or_default(),
     };
-    let mut held: Vec<_> = held.collect();
-    held.sort_by_cached_key(|&hold| stragglers.since(cx.now(), hold));
-    shorten(&mut held, first_needs, cut);
-    held.into_iter().map(describe).collect()
+    [held, left, dropped].map(|mut held| {
+        held.sort_by_cached_key(|&hold| stragglers.since(cx.now(), hold));
+        shorten(&mut held, first_needs, cut);
+        held.into_iter().map(describe).collect()
+    })
 }
 
-/// How far each lane is known to go. `written` says how far the site's disks have it, and `goals` are what the site
-/// waits to catch up with.
-fn due(
-    cx: &Context,
-    roster: &Roster,
-    sites: &Sites,
-    (written, goals): (&BTreeMap<LaneId, Offset>, [&Cut; 2]),
-    held: &[HeldBack],
-    needs: &Needs<'_>,
-) -> BTreeMap<LaneId, Offset> {
-    let mut ends = written.clone();
+type Ends = BTreeMap<LaneId, Offset>;
+
+fn raised(mut ends: Ends, by: impl Iterator<Item = (LaneId, Offset)>) -> Ends {
+    for (lane, offset) in by {
+        let end = ends.entry(lane).or_default();
+        *end = offset.max(*end);
+    }
+    ends
+}
+
+/// How far the sites that are left have each lane, or have shown it. `written` says how far this site's disks have it, and
+/// `goals` are what it waits to catch up with.
+fn shown(cx: &Context, sites: &Sites, written: &Ends, goals: [&Cut; 2]) -> Ends {
     // The bar may come from a site that is gone, and reads wait for it.
     let cuts = sites.others.values().map(|other| &other.cut).chain([&cx.floor().pledge.bar]);
     // A site that has forgotten what it published would wait for that at its next restart.
     let recalled = cx.cuts().elsewhere.0.iter().filter(|(site, _)| sites.is_reachable(cx.now(), **site));
     let cuts = cuts.chain(recalled.map(|(_, cut)| cut)).map(|cut| &**cut).chain(goals);
-    let elsewhere = cuts.flat_map(|cut| &cut.lanes).map(|(&lane, cut)| (lane, cut.upto));
+    raised(written.clone(), cuts.flat_map(|cut| &cut.lanes).map(|(&lane, cut)| (lane, cut.upto)))
+}
+
+/// How far each lane is known to go.
+fn due(
+    cx: &Context,
+    roster: &Roster,
+    (written, shown): (&Ends, &Ends),
+    held: &[HeldBack],
+    needs: &Needs<'_>,
+) -> Ends {
     let awaited =
         held.iter().flat_map(|log| &log.waits_for).filter_map(|it| Some((it.lane.parse().ok()?, it.offset)));
     // An early session's later writes may wait for more of the lane: for all that the index has.
@@ -381,14 +406,42 @@ fn due(
         let change = needs.get(&(read.lane, read.log)).filter(|need| need.kind == NeedKind::Unfinished)?;
         let is_given_up = |lost: &Lost| lost.lane == read.lane && lost.range.start >= change.end;
         (read.end > change.from && !cx.topology().lost.iter().any(is_given_up))
-            .then(|| (read.lane, ends.get(&read.lane).map_or(0, |end| end + 1)))
+            .then(|| (read.lane, written.get(&read.lane).map_or(0, |end| end + 1)))
     });
-    let beyond = beyond_gaps(cx, roster, &ends);
-    for (lane, offset) in elsewhere.chain(awaited).chain(read_from).chain(beyond).collect::<Vec<_>>() {
-        let end = ends.entry(lane).or_default();
-        *end = offset.max(*end);
+    raised(shown.clone(), awaited.chain(read_from).chain(beyond_gaps(cx, roster, written)))
+}
+
+/// What is due and absent. In a lane that has ended, only what some site has shown counts as missing.
+fn missing(
+    cx: &Context,
+    roster: &Roster,
+    sites: &Sites,
+    [written, shown, due]: [&Ends; 3],
+) -> (Vec<Missing>, Vec<Ended>) {
+    let (mut needed, mut unpublished, mut ended) = (LaneRanges::default(), LaneRanges::default(), Vec::new());
+    for (&lane, &end) in due {
+        let is_retired = cx.topology().is_retired(lane.author().site);
+        let rest = if is_retired { shown.get(&lane).copied().unwrap_or(0) } else { end }..end;
+        needed.insert(lane, 0..rest.start);
+        if !cx.topology().ended.contains(&lane) {
+            unpublished.insert(lane, rest);
+            continue;
+        }
+        let held = roster.attendees.keys().flat_map(|&node| roster.holdings(node)).filter(|it| it.0 == lane);
+        let held: Ranges = held.flat_map(|(_, held)| held.within(rest.clone()).collect::<Vec<_>>()).collect();
+        let missing = absent_rest(cx, sites, written, [(lane, rest)].into_iter().collect());
+        ended.push(Ended { lane: lane.to_string(), missing, unindexed_bytes: held.bytes() });
     }
-    ends
+    ended.retain(|lane| !lane.missing.is_empty());
+    ended.truncate(MOST_LISTED);
+    let mut missing = absent(cx, sites, written, needed);
+    missing.extend(absent_rest(cx, sites, written, unpublished));
+    missing.truncate(MOST_LISTED);
+    (missing, ended)
+}
+
+fn absent_rest(cx: &Context, sites: &Sites, written: &Ends, ranges: LaneRanges) -> Vec<Missing> {
+    absent(cx, sites, written, ranges).into_iter().map(|gap| Missing { unpublished: true, ..gap }).collect()
 }
 
 /// The parts of `ranges` that no live node holds, and that are not declared lost.
@@ -419,7 +472,11 @@ fn absent(
 }
 
 fn listed(gaps: impl Iterator<Item = (LaneId, Range<Offset>)>) -> Vec<Missing> {
-    let describe =
-        |(lane, gap): (LaneId, Range<_>)| Missing { lane: lane.to_string(), from: gap.start, to: gap.end };
+    let describe = |(lane, gap): (LaneId, Range<_>)| Missing {
+        lane: lane.to_string(),
+        from: gap.start,
+        to: gap.end,
+        unpublished: false,
+    };
     gaps.take(MOST_LISTED).map(describe).collect()
 }

@@ -46,7 +46,8 @@ impl Storing {
         if cx.now() > self.asked + cx.pace().suspicion / 2 {
             self.asked = cx.now();
             let (base, change) = (Some(name), Arc::default());
-            let again = ToVoter::Propose { name, base, change, elsewhere: None, bar: None, hollow };
+            let again =
+                ToVoter::Propose { name, base, change, elsewhere: None, bar: None, forsaken: None, hollow };
             self.voters.keys().for_each(|&voter| cx.send(voter, Message::ToVoter(again.clone())));
         }
     }

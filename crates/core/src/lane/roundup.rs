@@ -204,7 +204,7 @@ impl Roundup {
                 };
             }
         }
-        let lagging = cut.zip(self.goal.as_ref()).map(|(cut, goal)| self.lagging(&cut, goal));
+        let lagging = cut.zip(self.goal.as_ref()).map(|(cut, goal)| self.lagging(voter, &cut, goal));
         if lagging.as_ref().is_some_and(Vec::is_empty) {
             return true;
         } else if self.asking.due(cx.now(), cx.pace().heartbeat) {
@@ -247,14 +247,16 @@ impl Roundup {
         }
     }
 
-    fn lagging(&self, cut: &Cut, goal: &BTreeMap<LaneId, Offset>) -> Vec<LaneId> {
+    fn lagging(&self, voter: &Voter, cut: &Cut, goal: &BTreeMap<LaneId, Offset>) -> Vec<LaneId> {
         let lags = |&(&lane, &end): &(&LaneId, &Offset)| {
             let is_awaited = |(&log, &reach): (&LogId, &Offset)| {
                 let exempt = self
                     .exempt
                     .get(&(lane, log))
                     .filter(|it| !(it.is_provisional && self.awaits_provisional));
-                reach < end && exempt.is_none_or(|it| reach < it.from || it.upto < end)
+                reach < end
+                    && exempt.is_none_or(|it| reach < it.from || it.upto < end)
+                    && !voter.is_stranded(lane, log)
             };
             let held = cut.lanes.get(&lane).filter(|_| self.awaits_held).map(|it| &it.held);
             cut.upto(lane) < end || held.into_iter().flatten().any(is_awaited)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use plait_model::cut::Elsewhere;
 use plait_model::disk::{Job, JobId};
 use plait_model::ids::later;
-use plait_model::{Cut, CutName, LaneId, NodeId, Offset, Time};
+use plait_model::{Cut, CutName, LaneId, LogId, NodeId, Offset, Time};
 use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::floor::Checked;
 use plait_protocol::wire::peer::{Errand, Message};
@@ -56,6 +56,7 @@ struct Followed {
     heard: Now,
     card_sent: Option<Arc<Card>>,
     echoes: Echoes,
+    stranded: Vec<(LaneId, LogId)>,
 }
 
 /// What the node's other roles have to report.
@@ -165,6 +166,11 @@ impl Voter {
     /// Whether waiting would bring back no more of the site's past than the published cut has.
     pub fn has_recalled_all(&self) -> bool {
         self.followed.as_ref().is_some_and(|followed| followed.recalled_all)
+    }
+
+    /// Whether one of the site's own logs waits for the rest of a lane that has ended.
+    pub fn is_stranded(&self, lane: LaneId, log: LogId) -> bool {
+        self.followed.as_ref().is_some_and(|followed| followed.stranded.binary_search(&(lane, log)).is_ok())
     }
 
     /// Whether other nodes of the site may well have newer cuts, or get rounds that this one cannot.
@@ -282,6 +288,7 @@ impl Voter {
                 heard: cx.now(),
                 card_sent: None,
                 echoes: Echoes::default(),
+                stranded: Vec::new(),
             });
         }
         let Some(followed) = self.followed.as_mut().filter(|followed| followed.term == poll.round.term)
@@ -300,6 +307,7 @@ impl Voter {
         if current {
             (self.current_at, self.informed_at) = (cx.now(), self.informed_at.max(confirmed));
         }
+        followed.stranded.clone_from(&poll.stranded);
         followed.recalled_all = current && poll.recalled_all;
         if poll.quorate {
             cx.set_rations(&poll.rations);
@@ -449,9 +457,14 @@ impl Voter {
 }
 
 /// Drops the disk's cut if a proposal shows that the site has gone on without it. Whether it did.
-pub fn drops_stored_cut(cx: &mut Context, base: Option<CutName>, change: &Cut) -> bool {
+pub fn drops_stored_cut(
+    cx: &mut Context,
+    base: Option<CutName>,
+    change: &Cut,
+    forsaken: Option<&Cut>,
+) -> bool {
     let bar = cx.floor().pledge.bar.clone();
-    let drops = base.is_none() && cx.cuts_mut().drop_if_forsaken(change, &bar);
+    let drops = base.is_none() && cx.cuts_mut().drop_if_forsaken(change, &bar, forsaken);
     if drops {
         tracing::info!("the site has gone on without this disk's cut, so its writes count as new");
     }

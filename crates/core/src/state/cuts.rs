@@ -44,9 +44,11 @@ impl Cuts {
         !self.named.is_empty()
     }
 
-    /// Drops the stored cut if the `first` that a cutter sends has forsaken it. Whether it did.
-    pub fn drop_if_forsaken(&mut self, first: &Cut, bar: &Cut) -> bool {
-        let drops = !self.has_any() && is_forsaken(&self.known, first, bar);
+    /// Drops the stored cut if the `first` that a cutter sends has forsaken it, or that cutter has `left_out` all of it.
+    /// Whether it did.
+    pub fn drop_if_forsaken(&mut self, first: &Cut, bar: &Cut, left_out: Option<&Cut>) -> bool {
+        let is_left_out = left_out.is_some_and(|it| it.covers(&self.known) && !first.covers(&self.known));
+        let drops = !self.has_any() && (is_left_out || is_forsaken(&self.known, first, bar));
         if drops {
             self.known = Arc::default();
         }

@@ -101,6 +101,8 @@ pub struct Revision {
     /// It covers the parts of the site's cut of which it has no copy with its bytes. What the records
     /// that name those would replace stays: it may be all that is left if another site is lost.
     pub lacked: Arc<LaneRanges>,
+    /// That leaves out so many of the topology's lost ranges, which a replica must therefore know.
+    pub losses: usize,
     /// If there are any: what the site would retain for its cut and that cut's snapshots alone. No flush needs more.
     pub shown: Option<Arc<Retained>>,
 }

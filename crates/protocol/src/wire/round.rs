@@ -47,6 +47,8 @@ pub enum ToVoter {
         elsewhere: Option<Arc<Elsewhere>>,
         /// Given to nodes that are catching up, and while the cut is below it.
         bar: Option<Arc<Cut>>,
+        /// Without a `base`: the stored cuts that the cutter has left out.
+        forsaken: Option<Arc<Cut>>,
         /// As in [`Poll`].
         hollow: bool,
     },
@@ -116,6 +118,8 @@ pub struct Poll {
     pub contacts: BTreeMap<SiteId, Contact>,
     /// Sealed offsets that too few replicas have been fed.
     pub unindexed: Vec<(LaneId, Offset)>,
+    /// The site's own logs that wait for the rest of a lane that has ended.
+    pub stranded: Vec<(LaneId, LogId)>,
     /// Keepers may leave out the logs that have long stood still.
     pub is_brief: bool,
     /// How long entries wait for the index, at the median node.

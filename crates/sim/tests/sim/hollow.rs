@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use plait_model::SiteId;
+use plait_model::status::inventory;
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::sweep::{Refill, Sweep};
 use plait_sim::{Conditions, Crash, Fullness, node, noise};
@@ -493,5 +494,33 @@ fn a_refill_of_a_batch_that_has_rotted_since_takes_no_room() {
             sim.world().back_up(holder).sound().all(|it| it != place),
             "room: no sweep knows of this batch"
         );
+    });
+}
+
+#[test]
+fn a_flushed_file_outlasts_a_declaration_that_its_cutter_hears_first() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let client = flush_and_fill(sim).await;
+        client.put("f", "second").await.unwrap();
+        sim.sleep(AGES * 2).await;
+        client.kill();
+        sim.world().destroy_site(LARGE);
+        sim.retire(LARGE).await;
+        sim.sleep(AGES).await;
+        let status = sim.status_of(SMALL).await.unwrap();
+        let mut topology = sim.world().topology.clone();
+        let cutter = topology.node_named(&status.cutter).unwrap();
+        let operator = open(sim, cutter).await;
+        let sites = [operator.session.inventory(SMALL).await.unwrap()];
+        let missing = status.missing.iter().map(|gap| (gap.lane.parse().unwrap(), gap.from..gap.to));
+        topology.lost = inventory::declaration(&missing.collect(), &sites);
+        topology.version += 1;
+
+        let untold = sim.world().lose(|_, _, it| matches!(it, Message::Topology(_)));
+        sim.world().configure(topology.clone());
+        sim.within(SOON, operator.session.reconfigure(topology)).await;
+        sim.world().heal([untold]);
+        sim.sleep(SOON).await;
+        assert_eq!(read(sim, node(1, 0), "f").await.unwrap(), "flushed");
     });
 }

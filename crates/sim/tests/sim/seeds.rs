@@ -53,20 +53,3 @@ fn runs_ask_favours() {
         |seed| random::run(seed, Trace::Off).checks.0.contains_key("reads that a favour finished");
     assert!((0..40).any(is_helped));
 }
-
-/// The open findings list these. A change to the protocol may move their traces, so that they pass without a fix.
-mod open_seeds {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "fresh: ")]
-    fn a_vouched_cut_outlasts_a_disk_from_before_the_restore() {
-        random::run(5019781, Trace::Off);
-    }
-
-    #[test]
-    #[should_panic(expected = "freed: a cut takes")]
-    fn a_vouched_site_publishes_no_rename_of_freed_bytes() {
-        random::run(5036198, Trace::Off);
-    }
-}

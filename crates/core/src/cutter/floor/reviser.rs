@@ -32,6 +32,7 @@ struct Draft {
     read: Vec<Vec<Kept>>,
     cut: Arc<Cut>,
     lacked: Arc<LaneRanges>,
+    losses: usize,
 }
 
 pub struct Reviser {
@@ -122,6 +123,7 @@ impl Reviser {
             read: Vec::new(),
             cut: scene.base.clone(),
             lacked: lacked(cx, scene).into(),
+            losses: cx.topology().lost.len(),
         });
     }
 
@@ -156,7 +158,7 @@ impl Reviser {
             draft.read.push(read.advance(cx)?);
             draft.unread.pop();
         }
-        let Draft { id, floor, horizon, permit, mut read, cut, lacked, .. } = self.draft.take()?;
+        let Draft { id, floor, horizon, permit, mut read, cut, lacked, losses, .. } = self.draft.take()?;
         let before = self.before(cx);
         let at_floor = read.remove(0);
         // One that was deleted before any revision kept it stays gone, even while its deletion is held back.
@@ -178,7 +180,7 @@ impl Reviser {
         let permit = if !permit.processes.is_empty() && checks.permit(id) { permit } else { Arc::default() };
         Some(
             self.current
-                .insert(Arc::new(Revision { term, id, oldest, retained, permit, lacked, shown }))
+                .insert(Arc::new(Revision { term, id, oldest, retained, permit, lacked, losses, shown }))
                 .clone(),
         )
     }

@@ -152,8 +152,8 @@ impl SiteSurvey {
         }
         let is_stored_elsewhere =
             |bar| cx.other_sites().all(|site| accounts.get(&site.id).is_some_and(|it| it.bar.covers(bar)));
-        self.has_gap = self.draft.is_some()
-            && !status::beyond_gaps(cx, scene.roster, &scene.written(cx.members())).is_empty();
+        self.has_gap =
+            self.draft.is_some() && status::has_gap(cx, scene.roster, &scene.written(cx.members()));
         let is_ready = !self.has_gap && self.draft.as_ref().is_some_and(|it| is_stored_elsewhere(&it.bar));
         let draft = self.draft.as_mut().filter(|_| is_ready);
         if let Some(promise) = draft.and_then(|draft| draft.finish(cx, scene)) {

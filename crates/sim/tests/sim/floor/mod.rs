@@ -1,6 +1,7 @@
 //! The floor: what holds it back, what it refuses, and the schedules that broke drafts of reclaiming.
 
 mod borrowing;
+mod ended_lanes;
 mod failover;
 mod late_files;
 mod leases;

@@ -5,6 +5,7 @@ mod late_files;
 pub mod one_disk;
 mod restored;
 pub mod tails;
+mod vouched;
 mod wiped;
 
 use std::cell::{Cell, RefCell};

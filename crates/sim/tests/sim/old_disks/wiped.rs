@@ -22,10 +22,18 @@ async fn disks_from_before_a_wipe(sim: &Sim) -> Vec<(NodeId, Disk)> {
     disks
 }
 
-/// No other disk has a later cut, so the site shows all that this one's has.
 fn restore_beside_empty_disks(sim: &Sim, disks: Vec<(NodeId, Disk)>, disk: usize) {
     wipe(sim, 1);
     restore(sim, disks.into_iter().skip(disk).take(1).collect());
+}
+
+/// The site is cut off and vouched for, so it publishes all that this disk's cut has.
+async fn vouch_for_one_old_disk(sim: &Sim, disks: Vec<(NodeId, Disk)>, disk: usize) {
+    let apart = sim.world().isolate(SiteId(1));
+    restore_beside_empty_disks(sim, disks, disk);
+    sim.sleep(SOON).await;
+    assert!(sim.vouch(SiteId(1)).await);
+    sim.world().heal(apart);
 }
 
 /// The disk comes back to a site that runs, or else with a power cut, after which its node is the cutter or is not.
@@ -53,14 +61,24 @@ fn one_old_disk_brings_no_rename_over_a_file_without_its_bytes() {
     assert!(HELD.get() > 0, "every disk with the rename had its bytes too");
 }
 
+/// No other disk has a later cut, so only the first site can tell that this one is forsaken. It may be out of reach at first.
 #[test]
-#[should_panic(expected = "the file is unreadable")]
 fn nor_does_an_old_disk_beside_empty_ones() {
-    for disk in 0..3 {
-        unsettled_case(&[BRIEF, Shape { remote_copies: 1, ..BRIEF }], async move |sim| {
-            restore_beside_empty_disks(sim, disks_from_before_a_wipe(sim).await, disk);
+    for (disk, is_cut_off) in (0..3).flat_map(|disk| [(disk, false), (disk, true)]) {
+        case(&[BRIEF, Shape { remote_copies: 1, ..BRIEF }], async move |sim| {
+            let disks = disks_from_before_a_wipe(sim).await;
+            let apart = is_cut_off.then(|| sim.world().isolate(SiteId(1)));
+            restore_beside_empty_disks(sim, disks, disk);
+            if let Some(apart) = apart {
+                sim.sleep(SOON).await;
+                cut_power(sim, &[0, 1, 2].map(|number| node(1, number)));
+                sim.sleep(SOON).await;
+                sim.world().heal(apart);
+            }
             sim.sleep(AGES).await;
-            assert!(open(sim, node(1, 1)).await.get("g").await.is_ok(), "the file is unreadable");
+            let g = read(sim, node(1, 1), "g").await.unwrap();
+            assert!(g == "good" || g == "bytes", "{g:?}");
+            assert_eq!(read(sim, HOME, "g").await.unwrap(), g);
         });
     }
 }
@@ -71,7 +89,7 @@ fn a_published_rename_that_comes_back_without_its_bytes_is_reported_and_holds_no
     for disk in 0..3 {
         case(&[BRIEF, Shape { remote_copies: 1, ..BRIEF }], async move |sim| {
             let disks = disks_from_before_a_wipe(sim).await;
-            restore_beside_empty_disks(sim, disks, disk);
+            vouch_for_one_old_disk(sim, disks, disk).await;
             sim.sleep(AGES).await;
             // One of the disks has only the cut.
             sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
@@ -104,7 +122,7 @@ fn after_a_rename_came_back(searches_end: bool, script: impl AsyncFn(&Sim) -> bo
             sim.world().lose(move |from, _, it| {
                 !searches_end && from.site.0 == 2 && matches!(it, Message::Sweep(Sweep::Refill { .. }))
             });
-            restore_beside_empty_disks(sim, disks, disk);
+            vouch_for_one_old_disk(sim, disks, disk).await;
             sim.sleep(AGES).await;
             sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
             sim.sleep(SOON).await;

@@ -1,0 +1,96 @@
+//! An operator vouches for a site that is cut off, and whose disks may be old.
+
+use plait_sim::{Fullness, users};
+
+use super::*;
+use crate::access::revocation;
+use crate::restarts::restart_site;
+
+const FAR: NodeId = node(1, 0);
+
+/// The second site's disks, which have the record of "f" without its bytes, and all of "g".
+async fn disks_with_a_hollow_file(sim: &Sim) -> Vec<(NodeId, Disk)> {
+    let writer = open(sim, HOME).await;
+    writer.put("g", "good").await.unwrap();
+    writer.flush(SOON).await.unwrap();
+    fill(sim, FAR.site.0, Fullness::Small);
+    sim.sleep(SOON).await;
+    writer.put("f", "bytes").await.unwrap();
+    writer.session.close().await.unwrap();
+    sees(sim, &open(sim, FAR).await, "f", "bytes").await;
+    back_up(sim, FAR.site.0)
+}
+
+/// Restarts the second site on `disks` while it is cut off, vouches for it, and renames "f" over "g" there.
+async fn rename_after_vouching(sim: &Sim, disks: Vec<(NodeId, Disk)>) {
+    let apart = sim.world().isolate(FAR.site);
+    restore(sim, disks);
+    fill(sim, FAR.site.0, Fullness::Roomy);
+    sim.sleep(SOON).await;
+    assert!(sim.vouch(FAR.site).await);
+    let renamer = open(sim, FAR).await;
+    renamer.rename("f", "g").await.unwrap();
+    renamer.kill();
+    sim.sleep(SOON).await;
+    sim.world().heal(apart);
+    sim.sleep(AGES).await;
+}
+
+#[test]
+fn a_vouched_site_publishes_no_rename_of_freed_bytes() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let disks = disks_with_a_hollow_file(sim).await;
+        delete(sim, HOME, "f").await;
+        space_is_freed(sim, HOME).await;
+        rename_after_vouching(sim, disks).await;
+        for reader in [HOME, FAR] {
+            assert_eq!(read(sim, reader, "g").await.unwrap(), "good");
+        }
+        let status = sim.status_of(FAR.site).await.unwrap();
+        assert!(status.held_back.iter().any(|log| !log.lacks.is_empty()), "{status:?}");
+    });
+}
+
+#[test]
+fn its_rename_of_bytes_that_another_site_has_shows_once_that_is_heard() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        rename_after_vouching(sim, disks_with_a_hollow_file(sim).await).await;
+        for reader in [HOME, FAR] {
+            assert_eq!(read(sim, reader, "g").await.unwrap(), "bytes");
+        }
+    });
+}
+
+/// Two nodes are restored and publish a put of a user whose revocation they have forgotten. The third keeps its disk.
+#[test]
+fn a_vouched_cut_outlasts_a_disk_from_before_the_restore() {
+    for absent in 0..3 {
+        case(&[BRIEF, BRIEF], async move |sim| {
+            let mut disks = back_up(sim, HOME.site.0);
+            let (absent, _) = disks.remove(absent);
+            let home = disks[0].0;
+            assert!(sim.amend(HOME, &revocation()).await);
+            publish(sim, FAR, "moves the bar", "").await;
+            sees(sim, &open(sim, HOME).await, "moves the bar", "").await;
+            floor_passes(sim, HOME).await;
+
+            let apart = sim.world().isolate(HOME.site);
+            sim.world().end_process(absent, Crash::PowerLoss);
+            restore(sim, disks);
+            let kim = sim.open_as(home, users::limited("kim".into()), None, false).await.unwrap();
+            kim.put("unchecked", "shown").await.unwrap();
+            kim.kill();
+            sim.sleep(SOON).await;
+            while !sim.vouch(HOME.site).await {}
+            publish(sim, home, "plain", "shown").await;
+            assert_eq!(read(sim, home, "unchecked").await.unwrap(), "shown");
+
+            restart_site(sim, HOME.site);
+            sim.sleep(SOON).await;
+            sim.world().heal(apart);
+            for path in ["plain", "unchecked"] {
+                assert_eq!(read(sim, home, path).await.as_deref(), Some("shown"), "{path}");
+            }
+        });
+    }
+}
