@@ -3,14 +3,12 @@
 import asyncio
 import contextlib
 import errno
-import gc
 import os
 import signal
 import subprocess
 import sys
 import threading
 import time
-import weakref
 
 import plait
 import pyarrow as pa
@@ -159,23 +157,6 @@ def test_a_compiled_wrapper_that_compiled_code_drops_saves_nothing(arden):
     streams[0].write(b"half")
     streams.clear()
     assert arden.get("f") == b"old", PROMISE
-
-
-@pytest.mark.filterwarnings("ignore:the write to")
-def test_a_weak_references_callback_saves_its_file(arden):
-    class Job:
-        pass
-
-    arden.put("f", b"old")
-    file, job = arden.writer("f"), Job()
-    file.write(b"whole")
-    job.itself, watcher = job, weakref.ref(job, lambda _: file.close())
-    del job
-    gc.collect()
-    assert watcher() is None
-    saved = arden.get("f")
-    arden.writer("f").close()  # Or this process fails at its exit.
-    assert saved == b"whole", PROMISE
 
 
 def test_a_close_at_exit_after_sys_exit_1_saves_nothing(cluster, container, arden):

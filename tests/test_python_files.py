@@ -8,6 +8,7 @@ import io
 import queue
 import subprocess
 import sys
+import weakref
 import zipfile
 from concurrent.futures import Future, ThreadPoolExecutor
 
@@ -162,7 +163,7 @@ def test_a_look_at_closed_is_no_write(fs, name, how):
 
 @every_opener
 def test_an_unknown_python_saves_nothing_beside_an_exception(fs, name, how, monkeypatch):
-    monkeypatch.setattr(plait._handlers, "IS_KNOWN", False)
+    monkeypatch.setattr(plait._intent._handlers, "IS_KNOWN", False)
     with pytest.raises((plait.Error, KeyError), match="not saved"), OPENERS[how](fs, name) as file:
         write(file, "half")
         raise KeyError
@@ -318,7 +319,7 @@ def test_nothing_passes_an_append_that_may_be_missing(fs, name):
 def test_a_text_file_has_one_byte_order_mark(fs, container, encoding):
     for mode in "wa":
         with fs.open(f"{container}/f", mode, encoding=encoding) as file:
-            if file.seekable():  # An `assert` would be rewritten.
+            if file.seekable() != (mode == "w"):  # An `assert` would be rewritten.
                 raise AssertionError
             file.write(mode)
         with fsspec.open(f"plait://{container}/g", "a", encoding=encoding) as file:
@@ -583,16 +584,32 @@ def test_a_compiled_wrapper_that_is_dropped_saves_nothing(fs, container):
     assert gzip.decompress(fs.cat(name)) == b"new"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
-def test_a_handled_failure_of_a_file_that_a_pool_opened_fails_no_process(fs, name, recwarn):
-    file = in_thread(lambda: fs.open(name, "wb"))
-    with pytest.raises(KeyError, match="not saved"):
-        try:
-            raise KeyError
-        finally:
-            in_thread(file.close)
-    assert not [it for it in recwarn if name in str(it.message)]
-    assert fs.cat(name) == OLD
+def test_a_handled_failure_of_a_file_that_a_pool_opened_fails_no_process(fs, name):
+    program = f"""if True:
+        import concurrent.futures, contextlib, fsspec
+        pool = concurrent.futures.ThreadPoolExecutor(1)
+        file = pool.submit(fsspec.filesystem("plait").open, {name!r}, "wb").result()
+        with contextlib.suppress(KeyError):
+            try:
+                pool.submit(file.write, b"half").result()
+                raise KeyError
+            finally:
+                concurrent.futures.ThreadPoolExecutor(1).submit(file.close).result()"""
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert (done.returncode, "was not saved" in done.stderr, fs.cat(name)) == (0, True, OLD), done.stderr
+
+
+def test_a_weak_references_callback_saves_its_file(arden):
+    class Job:
+        pass
+
+    arden.put("f", b"old")
+    file, job = arden.writer("f"), Job()
+    file.write(b"whole")
+    job.itself, watcher = job, weakref.ref(job, lambda _: file.close())
+    del job
+    gc.collect()
+    assert (watcher(), arden.get("f")) == (None, b"whole")
 
 
 @every_opener

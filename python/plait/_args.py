@@ -65,6 +65,11 @@ def contiguous(value: Data) -> Data:
         raise
 
 
+def any_data(value: Data) -> bytes:
+    """The bytes of whatever a file of `io` takes."""
+    return value if type(value) is bytes else data(contiguous(value))
+
+
 def check_data(value: Data) -> memoryview:
     try:
         return memoryview(value)

@@ -46,10 +46,11 @@ def release(holder: Leasing) -> None:
 
 
 def _fail_exit_if_owing() -> None:
-    """A worker ends with `os._exit`, which skips the handler that fails a process for an unsaved file."""
-    plain_exit, report_debts = os._exit, _native.report_debts
+    """A worker ends with `os._exit`, which skips the handlers that keep and report unsaved files."""
+    plain_exit, report_debts, keep_open_files = os._exit, _native.report_debts, _native.keep_open_files
 
     def _exit(status: int) -> NoReturn:
+        keep_open_files()
         plain_exit(1 if status == 0 and report_debts() else status)
 
     # A pickle finds it by these.

@@ -10,13 +10,13 @@ from typing import Any, Self
 
 from . import _args, _native
 from ._args import Data, Path
+from ._intent import Intent
 from ._link import Link
 from ._native import Follower
 from ._reading import Reading, View
 from ._records import Event, Occupant, Place, Purpose, Snapshot, decode
 from ._saving import check_metadata
 from ._streams import Writer
-from ._threads import across_threads
 from .errors import ConfigError, Error, InvalidError, IsDirectoryError, _from_errno
 
 
@@ -112,9 +112,7 @@ class Session(Reading):
     ) -> None:
         """Like `put`, but raises FileExistsError if the path is taken, by any session at this site."""
         attrs, content = _args.attrs("file", meta, mode), _args.data(data)
-        upload = self._upload(self._new_place(path).path, attrs, "refuse")
-        upload.write(content)
-        upload.commit()
+        self._upload(self._new_place(path).path, attrs, "refuse").commit(content)
 
     def put_many(self, files: Iterable[tuple[Path, Data]] | Mapping[Any, Data]) -> None:
         """Puts (path, data) pairs in order, without waiting for each, and returns when all are acknowledged.
@@ -131,7 +129,7 @@ class Session(Reading):
         """Overwrites a range of a file, which is created if missing. Holes read as zeros."""
         self._link.connection().write(_args.path(path), _args.integer("offset", offset), _args.data(data))
 
-    @across_threads
+    @Intent.across_threads
     def writer(self, path: Path, meta: Mapping[str, str] | None = None, *, mode: int | None = None) -> Writer:
         """Like `put`, through a file object, for data of any size."""
         attrs, place = _args.attrs("file", meta, mode), self._place(path, "file")

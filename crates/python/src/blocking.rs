@@ -88,6 +88,10 @@ impl<T> Owned<T> {
         self.pid == process::id()
     }
 
+    pub fn if_ours(&self) -> Option<&T> {
+        self.is_ours().then_some(&self.value)
+    }
+
     pub fn get(&self, py: Python<'_>) -> PyResult<&T> {
         let forked = || Error::Ended("an iterator or a writer cannot cross a fork; make it again".into());
         if self.is_ours() { Ok(&self.value) } else { Err(forked().raise(py)) }

@@ -16,6 +16,7 @@ use pyo3::types::{PyBytes, PyIterator};
 use crate::blocking::{Owned, block, duration, runtime};
 use crate::errors::Raise;
 use crate::items::{Follower, Items, Source};
+use crate::output::keep_files_of;
 use crate::reader::Reader;
 use crate::records::{self, Record};
 use crate::streams::{Appender, Occupant, Upload};
@@ -372,10 +373,12 @@ impl Connection {
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {
+        keep_files_of(py, self.0.get(py)?, true);
         block(py, self.0.get(py)?.close())
     }
 
     fn abort(&self, py: Python<'_>) -> PyResult<()> {
+        keep_files_of(py, self.0.get(py)?, false);
         self.0.get(py).map(Session::abort)
     }
 }

@@ -3,10 +3,12 @@
 
 mod blocking;
 mod connection;
+mod contents;
 mod errors;
 mod holding;
 mod items;
 mod mapped;
+mod output;
 mod reader;
 mod records;
 mod streams;
@@ -47,13 +49,15 @@ mod _native {
     #[pymodule_export]
     use super::items::{Follower, Items};
     #[pymodule_export]
+    use super::output::{Output, keep_open_files};
+    #[pymodule_export]
     use super::reader::Reader;
     #[pymodule_export]
     use super::run_command;
     #[pymodule_export]
     use super::streams::{Appender, Upload};
     #[pymodule_export]
-    use super::unsaved::{Watched, owe, report_debts, settle};
+    use super::unsaved::{Watched, collection, note_collection, owe, report_debts, settle};
     #[pymodule_export]
     use super::version::Version;
     #[pymodule_export]

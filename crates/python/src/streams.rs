@@ -1,17 +1,10 @@
-//! Writes that take several calls. Threads that share one take turns.
+//! Writes whose path is chosen before their bytes come.
 
 use plait_client::{Attrs, Bytes, Error, Path, Purpose, Session, Write};
 use plait_model::limits;
 use pyo3::prelude::*;
-use tokio::sync::Mutex;
 
 use crate::blocking::{Owned, block};
-
-type Shared<T> = Owned<Mutex<T>>;
-
-fn shared<T>(value: T) -> Shared<T> {
-    Owned::new(Mutex::new(value))
-}
 
 #[pyclass(frozen, module = "plait._native")]
 pub struct Appender(pub Owned<plait_client::Appender>);
@@ -38,23 +31,51 @@ pub enum Occupant {
     Refuse,
 }
 
-/// A write that fails or is interrupted takes the upload with it, so that a part cannot be committed.
-#[pyclass(frozen, module = "plait._native")]
-pub struct Upload {
-    upload: Shared<Option<(Session, plait_client::Upload)>>,
-    path: Path,
+/// Where an upload goes.
+#[derive(Clone)]
+pub struct Target {
+    pub session: Session,
+    pub path: Path,
     attrs: Attrs,
-    occupant: Occupant,
+    pub occupant: Occupant,
 }
+
+impl Target {
+    /// Leaves the upload where it is if the path cannot take it.
+    pub async fn commit(
+        &self,
+        upload: &mut Option<plait_client::Upload>,
+        occupant: Occupant,
+    ) -> Result<(), Error> {
+        let (session, attrs) = (&self.session, self.attrs.clone());
+        if let Occupant::Refuse = occupant {
+            let claim = session.claim(&self.path).await?;
+            upload.take().ok_or_else(spent)?.commit(&self.path, Write::Put(attrs)).await?.await?;
+            return claim.release().await;
+        }
+        // Much time may have passed since the caller looked.
+        let place = session.place(&self.path, Purpose::File).await?;
+        let attrs = if let Occupant::Narrow = occupant { place.narrow(attrs) } else { attrs };
+        upload.take().ok_or_else(spent)?.commit(&place.path, Write::Put(attrs)).await?.await
+    }
+}
+
+/// One put that looks at its path first. An `Output` can take its place, and collect the bytes bit by bit.
+#[pyclass(frozen, module = "plait._native")]
+pub struct Upload(Owned<Target>);
 
 impl Upload {
     pub fn new(session: &Session, path: Path, attrs: Attrs, occupant: Occupant) -> Self {
-        Self { upload: shared(Some((session.clone(), session.upload()))), path, attrs, occupant }
+        Self(Owned::new(Target { session: session.clone(), path, attrs, occupant }))
+    }
+
+    pub fn target(&self, py: Python<'_>) -> PyResult<&Target> {
+        self.0.get(py)
     }
 }
 
 fn spent() -> Error {
-    Error::Invalid("this writer was closed, or an earlier write to it failed".into())
+    Error::Invalid("an earlier attempt to save this file failed".into())
 }
 
 pub async fn feed(upload: &mut plait_client::Upload, data: &[u8]) -> Result<(), Error> {
@@ -66,29 +87,12 @@ pub async fn feed(upload: &mut plait_client::Upload, data: &[u8]) -> Result<(), 
 
 #[pymethods]
 impl Upload {
-    fn write(&self, py: Python<'_>, data: &[u8]) -> PyResult<()> {
-        let slot = self.upload.get(py)?;
+    fn commit(&self, py: Python<'_>, data: &[u8]) -> PyResult<()> {
+        let target = self.target(py)?;
         block(py, async {
-            let mut slot = slot.lock().await;
-            let (session, mut upload) = slot.take().ok_or_else(spent)?;
-            feed(&mut upload, data).await.map(|()| *slot = Some((session, upload)))
-        })
-    }
-
-    fn commit(&self, py: Python<'_>) -> PyResult<()> {
-        let slot = self.upload.get(py)?;
-        block(py, async {
-            let (session, upload) = slot.lock().await.take().ok_or_else(spent)?;
-            let attrs = self.attrs.clone();
-            if let Occupant::Refuse = self.occupant {
-                let claim = session.claim(&self.path).await?;
-                upload.commit(&self.path, Write::Put(attrs)).await?.await?;
-                return claim.release().await;
-            }
-            // Much time may have passed since the caller looked.
-            let place = session.place(&self.path, Purpose::File).await?;
-            let attrs = if let Occupant::Narrow = self.occupant { place.narrow(attrs) } else { attrs };
-            upload.commit(&place.path, Write::Put(attrs)).await?.await
+            let mut upload = target.session.upload();
+            feed(&mut upload, data).await?;
+            target.commit(&mut Some(upload), target.occupant).await
         })
     }
 }

@@ -1,5 +1,6 @@
 //! What Python code cannot do itself about a write that may not be saved.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::{c_int, c_void};
 use std::io::Write;
@@ -61,6 +62,26 @@ impl Watched {
 
 /// The process and the name of each. Only a holder of the GIL waits for this lock, so it is free at a fork.
 static OWED: Mutex<BTreeMap<u64, (u32, String)>> = Mutex::new(BTreeMap::new());
+
+thread_local! {
+    static COLLECTION: Cell<Option<(u64, usize)>> = const { Cell::new(None) };
+}
+
+/// For `gc.callbacks`, where a callback in Python could swallow a Ctrl-C.
+#[pyfunction]
+pub fn note_collection(phase: &str, _info: &Bound<'_, PyAny>) {
+    static NEXT: AtomicU64 = AtomicU64::new(0);
+    let matters = phase == "start" && OWED.try_lock().is_ok_and(|owed| !owed.is_empty());
+    // SAFETY: the caller holds the GIL, and only the frame's address is used.
+    COLLECTION
+        .set(matters.then(|| (NEXT.fetch_add(1, Relaxed), unsafe { pyo3::ffi::PyEval_GetFrame() }.addr())));
+}
+
+/// The number of the garbage collection that this thread is running, and the `id` of the frame that it interrupted.
+#[pyfunction]
+pub fn collection() -> Option<(u64, usize)> {
+    COLLECTION.get()
+}
 
 unsafe extern "C" {
     fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;

@@ -2,18 +2,19 @@
 
 import contextlib
 import os
-from typing import Any
+import shutil
+from typing import Any, cast
 
 from fsspec.implementations import cached
 
-from .. import _args
+from .. import _args, _native
 from .._forks import Lock
-from .._saving import Attempt, SavedOnClose, watched
+from .._saving import SavedOnClose, watched
 from ..errors import LinkError
 from ._base import is_ours
 from ._compression import wrap_compressors
 from ._listings import MISSING
-from ._transaction import complete
+from ._transaction import complete, give_up
 
 _Plain: Any = cached.LocalTempFile
 
@@ -21,14 +22,16 @@ _Plain: Any = cached.LocalTempFile
 class CachedFile(SavedOnClose, _Plain):
     """Unless it is uploaded, its local file goes, or reads through the cache would show that."""
 
-    is_complete = was_dropped = _is_uploaded = _is_removed = False
+    is_complete = _is_uploaded = _is_removed = _is_handed_over = False
     closed: bool = True
 
     def __init__(self, *args: Any, **options: Any) -> None:
         wrap_compressors()
         self._lock = Lock()
         super().__init__(*args, **options)
-        self._attempt = Attempt(self.path)
+        # At the program's end, fsspec removes a temporary cache before this file is finalised.
+        self._reading: int | None = os.open(self.fn, os.O_RDONLY)
+        self._begin(self.path)
 
     def __enter__(self) -> Any:
         return self
@@ -39,32 +42,59 @@ class CachedFile(SavedOnClose, _Plain):
     def __reduce__(self) -> Any:
         # The copy writes on, and saves the file.
         self.fh.flush()
-        if attempt := self._attempt:
-            attempt.hand_over()
+        if self._intent:
+            self._is_handed_over = True
+            _native.settle(self._debt)
         return super().__reduce__()
 
     @watched
     def write(self, data: Any) -> int:
         self._check_whole()
-        if self._attempt:
-            self._attempt.note_write()
+        if self._intent:
+            self._intent.note_write()
         return int(self.fh.write(data if isinstance(data, str) else _args.contiguous(data)))
 
     def _save(self) -> None:
         self.fh.close()
         self.closed = self.is_complete = True
         if self.autocommit:
-            self.commit()
+            self._upload()
+
+    def _upload(self) -> None:
+        super().commit()
+        self._is_uploaded = True
+
+    def is_unsaved(self) -> bool:
+        return not (self._is_uploaded or self._is_removed)
+
+    def _keep(self, why: str) -> bool | None:
+        if not self.is_unsaved():
+            return False
+        self.is_complete = False
+        with contextlib.suppress(OSError):  # What has reached the disk is worth keeping.
+            self.fh.close()
+        below = self.fs
+        while isinstance(below, cached.CachingFileSystem):
+            below = below.fs
+        local = self.fn if self._reading is None else os.dup(self._reading)
+        with open(local, "rb") as source, contextlib.ExitStack() as ending:
+            target = below.open(self.path, "wb")
+            ending.callback(target.discard)
+            shutil.copyfileobj(source, target)
+            return cast(SavedOnClose, target)._keep(why)
 
     def _dealloc_warn(self, wrapper: object) -> None:
-        self.was_dropped = not self.closed
-        if self._attempt and self._attempt.is_handed_over:
-            self._attempt, self.is_complete = None, True
+        if self._intent and self._is_handed_over:
+            self._forget()
+            self.is_complete = True
         super()._dealloc_warn(wrapper)
 
     def _release(self) -> None:
-        if "fh" not in vars(self):
+        if "_reading" not in vars(self):
             return
+        reading, self._reading = self._reading, None
+        if reading is not None:
+            os.close(reading)
         self.closed = True
         with contextlib.suppress(OSError):
             self.fh.close()
@@ -78,10 +108,9 @@ class CachedFile(SavedOnClose, _Plain):
         self.close()
         if self.is_complete and not self._is_uploaded:
             try:
-                super().commit()
-                self._is_uploaded = True
+                self._upload()
             except BaseException:
-                self.discard()
+                give_up([self], "its upload failed")
                 raise
 
     def discard(self) -> None:
@@ -102,15 +131,15 @@ def guard_cached_writes() -> None:
         if not is_ours(self):
             commit_many(self, files)
             return
-        with contextlib.ExitStack() as unsaved:
-            for file in files:
-                unsaved.callback(file.discard)
+        try:
             for file in files:
                 file.commit()
                 # fsspec keeps no copy of these.
                 if file.is_complete:
                     with contextlib.suppress(FileNotFoundError):
                         os.remove(file.fn)
+        finally:
+            give_up(files, "another file that was opened with it failed")
 
     def complete_checked(self: Any, commit: bool = True) -> None:
         complete(self, commit) if is_ours(self.fs) else complete_plainly(self, commit)

@@ -5,6 +5,7 @@ fsspec's compressors leave that to a finaliser, which saves nothing, and which a
 """
 
 import io
+import os
 from collections.abc import Callable
 from typing import Any
 
@@ -12,9 +13,11 @@ from fsspec.compression import compr, register_compression
 
 from .. import _args
 from .._forks import Lock
+from .._intent import Intent
 from .._saving import SavedOnClose, closed_on_failure, watched
-from .._threads import across_threads
-from ._files import AppendFile, ReadFile
+from ..errors import ClosedError
+from ._appends import AppendFile
+from ._files import ReadFile
 
 
 class CompressedFile(io.BufferedIOBase):
@@ -22,8 +25,8 @@ class CompressedFile(io.BufferedIOBase):
 
     def __init__(self, compressor: Any, file: Any) -> None:
         self._compressor, self._file = compressor, file
-        self._attempt = file._attempt if isinstance(file, SavedOnClose) else None
-        self._lock = Lock()
+        self._intent = file._intent if isinstance(file, SavedOnClose) else None
+        self._lock, self._pid = Lock(), os.getpid()
         if isinstance(file, AppendFile):
             file.is_compressed = True
 
@@ -31,7 +34,8 @@ class CompressedFile(io.BufferedIOBase):
         return bool(self._file.readable())
 
     def seekable(self) -> bool:
-        return bool(self._file.seekable() and self._compressor.seekable())
+        may_seek = self._file.seekable() if not self._file.writable() else Intent.is_asked_by_text_wrapper()
+        return bool(may_seek and self._compressor.seekable())
 
     def writable(self) -> bool:
         return bool(self._file.writable())
@@ -46,13 +50,20 @@ class CompressedFile(io.BufferedIOBase):
         return bytes(self._compressor.readline(-1 if size is None else size))
 
     def seek(self, offset: int, whence: int = 0, /) -> int:
-        return int(self._compressor.seek(offset, whence))
+        try:
+            return int(self._compressor.seek(offset, whence))
+        except (OSError, ValueError) as error:
+            # A caller that hides this would write on at the wrong place. One that only probes stays put.
+            if self._intent and offset != (self.tell() if whence == os.SEEK_SET else 0):
+                self._cut = error
+            raise
 
     @watched
     def write(self, data: Any, /) -> int:
-        if self._attempt:
-            self._attempt.check_process()
-            self._attempt.note_write()
+        if self._intent:
+            if self._pid != os.getpid() and not self._file._was_dropped:  # It would only fill a buffer.
+                raise ClosedError("a file that is being written cannot cross a fork; open another")
+            self._intent.note_write()
         with self._lock():
             if isinstance(self._file, AppendFile):
                 self._file.send_full_block()
@@ -70,16 +81,26 @@ class CompressedFile(io.BufferedIOBase):
     @property
     @watched
     def closed(self) -> bool:
-        if self._attempt:
-            self._attempt.note_look()
-        return bool(self._compressor.closed)
+        if self._intent:
+            self._intent.note_look()
+        return bool(self._compressor.closed or self._file.closed)
 
-    @across_threads
+    @Intent.across_threads
     def close(self) -> None:
         with self._lock(), self._file:
-            self._compressor.close()
+            if not self._file.closed:
+                self._compressor.close()
             if self._cut and isinstance(self._file, SavedOnClose):
                 self._file._cut = self._cut
+
+    def discard(self) -> None:
+        """Leaves the old file as it was. Only a file that replaces another can."""
+        if isinstance(self._file, SavedOnClose):
+            with self._lock():
+                try:
+                    self._compressor.close()
+                finally:
+                    self._file.discard()
 
     def _dealloc_warn(self, wrapper: object) -> None:
         if isinstance(self._file, SavedOnClose | AppendFile):

@@ -39,19 +39,20 @@ def ends_in_slash(name: Any) -> bool:
     return isinstance(name, DirectoryName) or stringify_path(name).endswith("/")
 
 
-def expand(fs: Any, names: Any, recursive: bool, maxdepth: int | None) -> list[str]:
+def expand(fs: Any, names: Any, recursive: bool, maxdepth: int | None, withdirs: bool = True) -> list[str]:
     """fsspec's `expand_path`, for reading."""
     check_depth(maxdepth)
     found: set[str] = set()
     for name in map(fs._strip_protocol, [names] if is_one(names) else names):
-        tops, depth = [name], maxdepth
+        tops: Any = [name]
+        depth = maxdepth
         if _is_pattern(fs, name):
-            tops, depth = fs.glob(name, maxdepth=maxdepth), maxdepth and maxdepth - 1
-            found.update(tops)
-        if not recursive:
-            found.update(tops)
-        elif depth != 0:
-            found.update(path for top in tops for path in fs.find(top, maxdepth=depth, withdirs=True))
+            tops, depth = fs.glob(name, maxdepth=maxdepth, detail=True), maxdepth and maxdepth - 1
+            found.update(top for top, info in tops.items() if withdirs or info["type"] != "directory")
+        elif not recursive:
+            found.add(name)
+        if recursive and depth != 0:
+            found.update(path for top in tops for path in fs.find(top, maxdepth=depth, withdirs=withdirs))
     if not found:
         raise _from_errno(errno.ENOENT, str(names))
     return sorted(found)

@@ -15,7 +15,7 @@ from .._reading import View
 from ..errors import Error, IsDirectoryError
 from ._files import ReadFile
 from ._listings import MISSING, Listings
-from ._patterns import expand, is_one, pair_up
+from ._patterns import expand, is_one, literally, pair_up
 
 Bound: TypeAlias = int | None
 
@@ -24,9 +24,16 @@ NO_FILE = (*MISSING, IsDirectoryError)
 
 class Reads(Listings):
     def expand_path(
-        self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any
+        self,
+        path: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        assume_literal: bool = False,
+        withdirs: bool = True,
+        **_: Any,
     ) -> list[str]:
-        return expand(self, path, recursive, maxdepth)
+        with literally() if assume_literal else contextlib.nullcontext():
+            return expand(self, path, recursive, maxdepth, withdirs)
 
     def cat_file(
         self, path: str, start: Bound = None, end: Bound = None, view: View | None = None, **options: Any

@@ -34,8 +34,7 @@ class SharedSession(Session):
 
     def _open_append(self, path: str) -> tuple[Callable[[bytes], None], int]:
         """A call that appends to the file, which is created if missing, and the file's size."""
-        real = self._place(path, "file").path
-        appender = self._link.connection().appender(_args.path(real))
+        appender = self._link.connection().appender(_args.path(path))
         return appender.append, appender.size
 
     def _copy_from(self, view: View, source: str, target: str) -> None:

@@ -1,13 +1,15 @@
 """Transactions, which hold back the files that are written in them."""
 
+import contextlib
 from collections import defaultdict
 from typing import Any
 
 from fsspec.transaction import Transaction
 
+from .._saving import keep_and_tell, warn_unsaved
 from ..errors import InvalidError
 from ._compression import CompressedFile
-from ._files import WriteFile
+from ._outputs import WriteFile
 
 
 def refuse_nesting() -> InvalidError:
@@ -32,15 +34,24 @@ def complete(transaction: Transaction, commit: bool) -> None:
             for file in files:
                 file.commit()
     finally:
+        give_up(files, "its transaction did not complete")
+
+
+def give_up(files: list[Any], why: str) -> None:
+    """Ends the files that are not saved. An exception or a rollback has told the program."""
+    with contextlib.ExitStack() as ending:
         for file in files:
-            file.discard()
+            ending.callback(file.discard)
+        for file in files:
+            if file.is_unsaved():
+                warn_unsaved(file.path, keep_and_tell(file._keep, why), fails_process=False)
 
 
 def _check(files: list[Any]) -> None:
     paths = defaultdict(list)
     for file in files:
         # A wrapper may still hold the last of its bytes.
-        if not file.closed or (file.was_dropped and not file.is_complete):
+        if not file.closed or (file._was_dropped and not file.is_complete):
             raise InvalidError(f"{file.path!r} was not closed, so the transaction saved nothing")
         if file.is_complete and isinstance(file, WriteFile):
             paths[file.session].append(file.place.path)

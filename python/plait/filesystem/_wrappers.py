@@ -7,11 +7,12 @@ from fsspec.core import OpenFile, PickleableTextIOWrapper
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.zip import ZipFileSystem
 
+from .._intent import Intent
 from .._saving import SavedOnClose, closed_on_failure
-from .._threads import across_threads
+from ..errors import NotFoundError
+from ._appends import AppendFile
 from ._base import is_ours
 from ._compression import CompressedFile
-from ._files import AppendFile
 from ._patterns import literally
 
 
@@ -33,8 +34,8 @@ def write_text_through() -> None:
 
 def close_across_threads() -> None:
     for wrapper in OpenFile, PickleableTextIOWrapper:
-        wrapper.close = across_threads(wrapper.close)
-    OpenFile.open = across_threads(OpenFile.open)
+        wrapper.close = Intent.across_threads(wrapper.close)
+    OpenFile.open = Intent.across_threads(OpenFile.open)
 
 
 def close_below_archives() -> None:
@@ -52,20 +53,29 @@ def close_below_archives() -> None:
     ZipFileSystem.close = close
 
 
-def remove_keys_literally() -> None:
-    """zarr deletes keys, which may be missing and may start with `*`, through this wrapper's `_rm`."""
+def serve_as_a_store() -> None:
+    """zarr uses this wrapper. The keys that it deletes may be missing, and may start with `*`.
+
+    Before its first write it asks whether the store is empty, which one in a new container is.
+    """
     begin = AsyncFileSystemWrapper.__init__
 
     @functools.wraps(begin)
     def __init__(self: Any, *args: Any, **options: Any) -> None:
         begin(self, *args, **options)
         if is_ours(self.sync_fs):
-            remove = self._rm
+            remove, find = self._rm, self._find
 
             async def remove_literally(*args: Any, **options: Any) -> None:
                 with literally():
                     await remove(*args, **options)
 
-            self._rm = remove_literally
+            async def find_or_nothing(*args: Any, **options: Any) -> Any:
+                try:
+                    return await find(*args, **options)
+                except NotFoundError:
+                    return {} if options.get("detail") else []
+
+            self._rm, self._find = remove_literally, find_or_nothing
 
     AsyncFileSystemWrapper.__init__ = __init__

@@ -4,9 +4,10 @@ import errno
 import io
 import itertools
 import os
+import re
 import stat
 import time
-from typing import Any
+from typing import Any, cast
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.core import get_compression
@@ -14,11 +15,13 @@ from fsspec.implementations.local import LocalFileSystem
 
 from .. import _args
 from .._args import Data
+from .._intent import Intent
 from .._saving import closed_on_failure
-from .._threads import across_threads
 from ..errors import InvalidError, _from_errno
+from ._appends import AppendFile
 from ._compression import wrap_compressors
-from ._files import AppendFile, ReadFile, WriteFile
+from ._files import ReadFile
+from ._outputs import WriteFile
 from ._patterns import pair_up
 from ._reads import Reads
 from ._transaction import CheckedTransaction, refuse_nesting
@@ -27,7 +30,11 @@ DEFAULT_MODE = 0o644
 
 
 class TextFile(io.TextIOWrapper):
-    close = across_threads(io.TextIOWrapper.close)
+    close = Intent.across_threads(io.TextIOWrapper.close)
+
+    def discard(self) -> None:
+        """Leaves the old file as it was."""
+        cast(Any, self.buffer).discard()
 
 
 class Writes(Reads):
@@ -38,7 +45,7 @@ class Writes(Reads):
             raise refuse_nesting()
         return super().start_transaction()
 
-    @across_threads
+    @Intent.across_threads
     def open(
         self,
         path: str,
@@ -64,11 +71,17 @@ class Writes(Reads):
         wrap_compressors()
         if mode == "rb":
             return ReadFile(self, path, **options)
-        if mode in ("wb", "xb"):
-            return WriteFile(self, path, mode, **options)
-        if mode == "ab" and options.get("autocommit", True):
-            return AppendFile(self, path, **options)
-        raise InvalidError(f"the mode {mode!r} is not supported{' in a transaction' if mode == 'ab' else ''}")
+        if not re.fullmatch(r"[rwxa](b|\+b|b\+)", mode):
+            raise InvalidError(f"the mode {mode!r} is not supported")
+        is_held_back = not options.get("autocommit", True)
+        if mode.startswith("a"):
+            if is_held_back:
+                raise InvalidError(f"the mode {mode!r} is not supported in a transaction")
+            return AppendFile(self, path, mode, **options)
+        file = WriteFile(self, path, mode, **options)
+        if is_held_back and mode.startswith("r"):  # fsspec lists all others.
+            self.transaction.files.append(file)
+        return file
 
     def pipe_file(self, path: str, value: Data, mode: str = "overwrite", **options: Any) -> None:
         self.pipe({path: value}, mode=mode, **options)
@@ -81,7 +94,7 @@ class Writes(Reads):
             _args.check_data(content)
         if self._intrans or mode != "overwrite" or options.get("compression"):
             for name, content in files.items():
-                with self.open(name, _open_mode(mode), **options) as file:
+                with self.open(name, _open_mode(mode), is_copy=True, **options) as file:
                     file.write(content)
             return
         placed = {
@@ -121,7 +134,7 @@ class Writes(Reads):
         callback.set_size(local.st_size)
         with (
             open(lpath, "rb") as source,
-            self.open(rpath, _open_mode(mode), bits=local.st_mode & 0o777) as target,
+            self.open(rpath, _open_mode(mode), bits=local.st_mode & 0o777, is_copy=True) as target,
         ):
             while block := source.read(self.blocksize):
                 callback.relative_update(target.write(block))
@@ -150,7 +163,7 @@ class Writes(Reads):
             if exist_ok:
                 session.mkdir(place.path)
             else:
-                session._upload(place.path, _args.attrs("directory"), "refuse").commit()
+                session._upload(place.path, _args.attrs("directory"), "refuse").commit(b"")
             self._settle(session)
         elif not exist_ok:
             raise _from_errno(errno.EEXIST, path)

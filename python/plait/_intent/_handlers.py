@@ -9,10 +9,10 @@ import sys
 import threading
 import traceback
 from collections.abc import Iterator
-from types import BuiltinMethodType, CodeType, FrameType
-from typing import NamedTuple
+from types import BuiltinMethodType, CodeType, FrameType, TracebackType
+from typing import Any, NamedTuple
 
-from ._blocks import handled_in, handlers_at, is_in_handler
+from ._blocks import contexts, handled_in, handlers_at, is_in_handler
 
 IS_KNOWN = sys.implementation.name == "cpython" and sys.version_info < (3, 16)
 """Whether the tests have held this module to this Python's compiler."""
@@ -25,6 +25,7 @@ _STACK_EXITS = (contextlib.ExitStack.__exit__.__code__, contextlib.AsyncExitStac
 _AWAITS = inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _YIELDS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 _RESUMES = _AWAITS | inspect.CO_GENERATOR
+_LOADS_NAME = {code for name, code in dis.opmap.items() if name.startswith("LOAD_") and name != "LOAD_CONST"}
 _ONLY_DROPS = ("POP_EXCEPT", "POP_TOP", "RERAISE", "RAISE_VARARGS", "STORE_FAST", "STORE_NAME", "DELETE_")
 
 
@@ -114,6 +115,30 @@ class Failure(NamedTuple):
     handler: Block | None = None
     within: frozenset[Block] = frozenset()
     """All the handlers that were running."""
+
+
+class Running(NamedTuple):
+    """A handler that another thread was running."""
+
+    error: BaseException
+    trace: TracebackType | None
+    block: Block | None
+
+    def is_still(self, failure: Failure) -> bool:
+        is_same = failure.error is self.error and self.error.__traceback__ is self.trace
+        return is_same and self.block is not None and self.block == (failure.handler or _block_at(self.trace))
+
+
+def _block_at(trace: TracebackType | None) -> Block | None:
+    return next(iter(_blocks(trace.tb_frame if trace else None)), None)
+
+
+def running_elsewhere() -> list[Running]:
+    handled: dict[int, Any] = sys._current_exceptions()
+    handled.pop(threading.get_ident(), None)
+    latest = (it[1] if isinstance(it, tuple) else it for it in handled.values())  # 3.11 gives an `exc_info`.
+    errors = (error for it in latest if it is not None for error in contexts(it))
+    return [Running(it, it.__traceback__, _block_at(it.__traceback__)) for it in errors]
 
 
 Routines = dict[tuple[int, CodeType], int]
@@ -221,23 +246,25 @@ def may_end_dropped_generator(error: BaseException) -> bool:
 
 
 @functools.lru_cache(maxsize=256)
-def _callee(code: CodeType, offset: int) -> object:
+def _callees(code: CodeType, offset: int) -> frozenset[object]:
     steps, at = _steps(code, offset)
     call = steps[at].positions
-    if "CALL" not in steps[at].opname or not call or call.col_offset is None:
-        return None
+    if "CALL" not in steps[at].opname or not call:
+        return frozenset()
+    on_its_line = [it for it in steps[:at] if it.positions and it.positions.lineno == call.lineno]
+    if call.col_offset is None:  # `-X no_debug_ranges` leaves only the lines.
+        return frozenset(it.argval for it in on_its_line if it.opcode in _LOADS_NAME)
     # In the source, what is called starts where the call does, and ends before it.
-    for step in reversed(steps[:at]):
+    for step in reversed(on_its_line):
         place = step.positions
-        starts_alike = place and (place.lineno, place.col_offset) == (call.lineno, call.col_offset)
-        if starts_alike and place != call and step.opname != "PUSH_NULL":
-            return step.argval if step.opname.startswith("LOAD_") else None
-    return None
+        if place and place.col_offset == call.col_offset and place != call and step.opname != "PUSH_NULL":
+            return frozenset([step.argval] if step.opname.startswith("LOAD_") else [])
+    return frozenset()
 
 
-def callee(frame: FrameType) -> object:
-    """The last name of what the frame is calling, if it has one."""
-    return _callee(frame.f_code, frame.f_lasti)
+def calls(frame: FrameType, names: set[str]) -> bool:
+    """Whether the last name of what the frame is calling is one of these."""
+    return not names.isdisjoint(_callees(frame.f_code, frame.f_lasti))
 
 
 def only_drops(frame: FrameType) -> bool:
@@ -258,7 +285,7 @@ def _cleans_up(frame: FrameType) -> bool:
         frame.f_code.co_name in CLEAN_UP
         or steps[at].opname == "WITH_EXCEPT_START"
         or [step.argrepr for step in before] == ["None"] * 3
-        or callee(frame) in CLEAN_UP
+        or calls(frame, CLEAN_UP)
     )
 
 
@@ -285,4 +312,4 @@ def brings_data(caller: FrameType, error: BaseException | None) -> bool:
 
 def writes(caller: FrameType, error: BaseException | None) -> bool:
     """Like `brings_data`, for a call that may be anything: only the usual ways to write text count."""
-    return callee(caller) in WRITES and brings_data(caller, error)
+    return calls(caller, WRITES) and brings_data(caller, error)

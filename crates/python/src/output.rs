@@ -1,0 +1,225 @@
+//! A file that is open for writing. It ends in one of three ways: it is saved, it is discarded, or its bytes are
+//! kept for `plait lost`. The last is what happens if nobody says otherwise. Threads that share one take turns.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::process;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Once, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use plait_client::{Error, Session};
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use tokio::runtime::Runtime;
+use tokio::sync::{Mutex, MutexGuard};
+
+use crate::blocking::{Owned, block, runtime};
+use crate::contents::Contents;
+use crate::errors::Raise;
+use crate::streams::{Occupant, Target, Upload};
+
+/// How long a program waits for bytes to be kept. The work then goes on beside it, and its exit waits.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Each file's process, and the file. Only a holder of the GIL waits for this lock, so it is free at a fork.
+static OPEN: std::sync::Mutex<BTreeMap<u64, (u32, Weak<File>)>> = std::sync::Mutex::new(BTreeMap::new());
+
+struct File {
+    target: Target,
+    runtime: &'static Runtime,
+    /// `None` once it has ended.
+    contents: Mutex<Option<Contents>>,
+}
+
+impl File {
+    /// Ends the file. The answer says whether there was anything to keep.
+    fn keep(self: Arc<Self>, why: String) -> Receiver<Result<bool, Error>> {
+        let (answer, answered) = mpsc::channel();
+        self.runtime.spawn(async move {
+            // Holding the lock makes a second caller wait for the first.
+            let mut slot = self.contents.lock().await;
+            let kept = self.keep_contents(slot.take(), &why).await;
+            if let Err(mpsc::SendError(Err(error))) = answer.send(kept) {
+                self.report(&error);
+            }
+        });
+        answered
+    }
+
+    async fn keep_contents(&self, contents: Option<Contents>, why: &str) -> Result<bool, Error> {
+        let Some(mut contents) = contents.filter(|it| it.is_changed && it.len > 0) else { return Ok(false) };
+        // After a failure the upload still has the bytes up to some point.
+        let assembled = contents.assemble().await;
+        let upload = contents.upload.take().ok_or(Error::Ended("the site did not take them".into()))?;
+        let _ = (upload, why);
+        assembled.and(Err(Error::Invalid("the client has no call for that".into())))
+    }
+
+    fn report(&self, error: &Error) {
+        let path = &self.target.path;
+        let _ =
+            writeln!(std::io::stderr(), "plait: not all unsaved bytes of {path:?} could be kept: {error}");
+    }
+}
+
+/// Keeps the bytes of this process's files that `is_meant` chooses, and gives the wait for that.
+fn keep_each(why: &str, is_meant: impl Fn(&File) -> bool) -> impl FnOnce(Duration) + Send + 'static {
+    let open = OPEN.lock().expect("no holder panics");
+    let ours = open.values().filter(|(pid, _)| *pid == process::id()).filter_map(|(_, file)| file.upgrade());
+    let work: Vec<_> = ours.filter(|it| is_meant(it)).map(|it| (it.clone().keep(why.into()), it)).collect();
+    move |patience| {
+        let began = std::time::Instant::now();
+        for (answered, file) in work {
+            if let Ok(Err(error)) = answered.recv_timeout(patience.saturating_sub(began.elapsed())) {
+                file.report(&error);
+            }
+        }
+    }
+}
+
+/// For a session that is about to end, and to take along what its files have sent.
+pub fn keep_files_of(py: Python<'_>, session: &Session, may_wait: bool) {
+    let wait = keep_each("its session was closed first", |file| file.target.session.id() == session.id());
+    py.detach(|| wait(if may_wait { Duration::MAX } else { PATIENCE }));
+}
+
+/// For a process that is about to end. Not every file that is left open is finalised.
+#[pyfunction]
+pub fn keep_open_files() {
+    keep_each("the process ended before the file was closed", |_| true)(Duration::MAX);
+}
+
+extern "C" fn at_exit() {
+    keep_open_files();
+}
+
+fn ended() -> Error {
+    Error::Ended("the file, or its session, is closed".into())
+}
+
+#[pyclass(frozen, module = "plait._native")]
+pub struct Output {
+    file: Owned<Arc<File>>,
+    number: u64,
+}
+
+impl Output {
+    fn lock(&self, py: Python<'_>) -> PyResult<MutexGuard<'_, Option<Contents>>> {
+        let contents = &self.file.get(py)?.contents;
+        contents.try_lock().or_else(|_| block(py, contents.lock().map(Ok::<_, Error>)))
+    }
+
+    fn with<T>(&self, py: Python<'_>, act: impl FnOnce(&mut Contents) -> Result<T, Error>) -> PyResult<T> {
+        let outcome = self.lock(py)?.as_mut().ok_or_else(ended).and_then(act);
+        outcome.map_err(|error| error.raise(py))
+    }
+}
+
+#[pymethods]
+impl Output {
+    /// Takes the place of `upload`. Up to `buffer` bytes stay in memory.
+    #[new]
+    fn new(py: Python<'_>, upload: &Upload, is_readable: bool, buffer: usize) -> PyResult<Self> {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        static AT_EXIT: Once = Once::new();
+        // SAFETY: the handler calls nothing of Python's, and Python never unloads a module.
+        AT_EXIT.call_once(|| _ = unsafe { pyo3::ffi::Py_AtExit(Some(at_exit)) });
+        let target = upload.target(py)?.clone();
+        let contents = Mutex::new(Some(Contents::new(target.session.clone(), is_readable, buffer)));
+        let (file, number) =
+            (Arc::new(File { target, runtime: runtime(py)?, contents }), NEXT.fetch_add(1, Relaxed));
+        OPEN.lock().expect("no holder panics").insert(number, (process::id(), Arc::downgrade(&file)));
+        Ok(Self { file: Owned::new(file), number })
+    }
+
+    fn write(&self, py: Python<'_>, data: &[u8]) -> PyResult<()> {
+        let slot = &self.file.get(py)?.contents;
+        let quick = slot.try_lock().ok().and_then(|mut slot| {
+            slot.as_mut().filter(|it| it.is_quick(data.len())).and_then(|it| it.write(data).now_or_never())
+        });
+        match quick {
+            Some(outcome) => outcome.map_err(|error| error.raise(py)),
+            None => block(py, async { slot.lock().await.as_mut().ok_or_else(ended)?.write(data).await }),
+        }
+    }
+
+    fn read<'py>(&self, py: Python<'py>, most: u64) -> PyResult<Bound<'py, PyBytes>> {
+        let data = self.with(py, |contents| {
+            let mut data = vec![0; contents.available(most)];
+            contents.read(&mut data).map(|()| data)
+        })?;
+        Ok(PyBytes::new(py, &data))
+    }
+
+    fn truncate(&self, py: Python<'_>, size: u64) -> PyResult<()> {
+        self.with(py, |contents| contents.truncate(size))
+    }
+
+    fn seek(&self, py: Python<'_>, position: u64) -> PyResult<u64> {
+        self.with(py, |contents| Ok(std::mem::replace(&mut contents.position, position))).map(|_| position)
+    }
+
+    fn tell(&self, py: Python<'_>) -> PyResult<u64> {
+        self.with(py, |contents| Ok(contents.position))
+    }
+
+    fn size(&self, py: Python<'_>) -> PyResult<u64> {
+        self.with(py, |contents| Ok(contents.len))
+    }
+
+    /// Goes to the start, and takes the bytes so far for those that the file had.
+    fn begin(&self, py: Python<'_>) -> PyResult<()> {
+        self.with(py, |contents| {
+            (contents.position, contents.is_changed) = (0, false);
+            Ok(())
+        })
+    }
+
+    fn is_changed(&self, py: Python<'_>) -> PyResult<bool> {
+        Ok(self.lock(py)?.as_ref().is_none_or(|contents| contents.is_changed))
+    }
+
+    /// With `is_new`, it fails if the path is taken. After a failure, the bytes can still be kept.
+    fn commit(&self, py: Python<'_>, is_new: bool) -> PyResult<()> {
+        let file = self.file.get(py)?;
+        let occupant = if is_new { Occupant::Refuse } else { file.target.occupant };
+        block(py, async {
+            let mut slot = file.contents.lock().await;
+            let contents = slot.as_mut().ok_or_else(ended)?;
+            contents.assemble().await?;
+            file.target.commit(&mut contents.upload, occupant).await.map(|()| *slot = None)
+        })
+    }
+
+    fn discard(&self, py: Python<'_>) -> PyResult<()> {
+        if self.file.is_ours() {
+            *self.lock(py)? = None;
+        }
+        Ok(())
+    }
+
+    /// Whether there was anything to keep, or `None` if the work goes on.
+    fn keep(&self, py: Python<'_>, why: String) -> PyResult<Option<bool>> {
+        let answered = self.file.get(py)?.clone().keep(why);
+        py.detach(move || answered.recv_timeout(PATIENCE).ok()).transpose().map_err(|error| error.raise(py))
+    }
+}
+
+impl Drop for Output {
+    fn drop(&mut self) {
+        let Some(file) = self.file.if_ours() else { return };
+        if file.contents.try_lock().is_ok_and(|contents| contents.is_some())
+            && let Ok(Err(error)) =
+                file.clone().keep("the file was dropped without close()".into()).recv_timeout(PATIENCE)
+        {
+            file.report(&error);
+        }
+        // The exit must find a file that is still being kept.
+        if Arc::strong_count(file) == 1 {
+            OPEN.lock().expect("no holder panics").remove(&self.number);
+        }
+    }
+}

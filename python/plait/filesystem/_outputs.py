@@ -1,0 +1,136 @@
+"""Files that replace what has their path when they are closed."""
+
+import contextlib
+import io
+from typing import Any
+
+from fsspec.spec import AbstractBufferedFile
+
+from .. import _args, _native
+from .._streams import OutputFile
+from ..errors import NotFoundError, StaleError
+from ._base import Base
+
+
+class ReadsToo(AbstractBufferedFile):
+    """A file that is written and, with `+` in its mode, read."""
+
+    def readable(self) -> bool:
+        return "+" in self.mode and not self.closed
+
+    def readline(self, size: int | None = -1) -> bytes:
+        with self._lock():
+            start, line = self.tell(), self.readuntil(blocks=io.DEFAULT_BUFFER_SIZE)
+            line = line[: None if size is None or size < 0 else size]
+            self.seek(start + len(line))
+            return bytes(line)
+
+    def readlines(self, hint: int = -1) -> list[bytes]:
+        return io.IOBase.readlines(self, hint)
+
+    def __hash__(self) -> int:
+        return id(self)
+
+    def _check_readable(self) -> None:
+        if "+" not in self.mode:
+            raise io.UnsupportedOperation("not readable; add '+' to the mode")
+
+
+class WriteFile(OutputFile, ReadsToo):
+    """Replaces the file atomically when it is closed or, in a transaction, committed."""
+
+    is_complete = False
+    """It was closed after a good write."""
+    _read_from: str | None = None
+    """The identity of the version that mode "r+" began with."""
+
+    def __init__(
+        self, fs: Base, name: str, mode: str, bits: int | None = None, is_copy: bool = False, **options: Any
+    ) -> None:
+        """If it `is_copy`, its caller still has the bytes and sees any error, so a failure keeps none."""
+        self._is_copy = is_copy
+        self.session, path = fs._locate(name)
+        is_new = mode.startswith("x")
+        self.place = self.session._new_place(path) if is_new else self.session._place(path, "file")
+        AbstractBufferedFile.__init__(self, fs, name, "wb", **options)
+        self.mode = mode
+        self._open(self._copy_old() if mode.startswith("r") else self._new_output(bits=bits), name)
+
+    def _new_output(self, **attrs: Any) -> _native.Output:
+        occupant: Any = "refuse" if self.mode.startswith("x") else "narrow"
+        upload = self.session._upload(self.place.path, _args.attrs("file", **attrs), occupant)
+        return _native.Output(upload, "+" in self.mode, self.blocksize)
+
+    def _copy_old(self) -> _native.Output:
+        with self.session.view() as view, contextlib.ExitStack() as on_failure:
+            stat = view.stat(self.place.path)
+            self._read_from = view._reader().identity(_args.path(self.place.path))
+            output = self._new_output(pairs=stat.meta, bits=stat.mode)
+            on_failure.callback(output.discard)
+            for chunk in view.chunks(self.place.path):
+                output.write(chunk)
+            output.begin()
+            on_failure.pop_all()
+        return output
+
+    # fsspec's constructor sets both.
+    closed = vars(OutputFile)["closed"].setter(lambda *_: None)
+    loc = property(OutputFile.tell, lambda *_: None)
+
+    def read(self, length: int | None = -1) -> bytes:
+        with self._lock():
+            output = self._opened()
+            self._check_readable()
+            return output.read(output.size() if length is None or length < 0 else length)
+
+    def _is_changed(self) -> bool:
+        return self._read_from is None or self._output is None or self._output.is_changed()
+
+    def _save(self) -> None:
+        self.is_complete = True
+        if self.autocommit:
+            self._commit(is_new=False)
+
+    def _save_if_new(self) -> bool:
+        if may_save := self.autocommit and self._read_from is None:
+            self._commit(is_new=True)
+        return bool(may_save)
+
+    def _commit(self, is_new: bool) -> None:
+        if self._output is None:
+            return
+        if self._read_from is not None:
+            self._check_unchanged()
+        self._output.commit(is_new)
+        self._output = None
+        self.fs._settle(self.session)
+
+    def _check_unchanged(self) -> None:
+        """The save would undo what others have written since the opening."""
+        session = self.fs._fresh(self.session.container)
+        with contextlib.suppress(NotFoundError):
+            if session._reader().identity(_args.path(self.place.path)) == self._read_from:
+                return
+        raise StaleError(f"{self.path!r} has changed since it was opened")
+
+    def _keep(self, why: str) -> bool | None:
+        if self._is_copy and self._output:
+            self._output.discard()
+        return super()._keep(why)
+
+    def _release(self) -> None:
+        self._is_closed = True
+        if not self.is_complete or self.autocommit:
+            self._output = None
+
+    def commit(self) -> None:
+        self.close()
+        if self.is_complete:
+            self._commit(is_new=False)
+
+    def is_unsaved(self) -> bool:
+        return self._output is not None
+
+    def discard(self) -> None:
+        self.is_complete = False
+        super().discard()
