@@ -6,6 +6,7 @@ pub mod batch;
 pub mod bounded;
 pub mod change;
 pub mod codec;
+mod compat;
 pub mod compression;
 pub mod cut;
 pub mod deep;

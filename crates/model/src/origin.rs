@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Meta, Path, Time, path};
+use crate::{Meta, Path, Time, compat, path};
 
 /// It sorts first, so it stays in the put of a file whose metadata takes several records.
 const KEY: &str = "\0id";
@@ -80,14 +80,14 @@ pub fn insert(meta: &mut Meta, Identity { root, descent, is_link }: Identity) {
     meta.insert(KEY.into(), [root, from, until, renames, trail].map(|it| format!("{it:016x}")).concat());
 }
 
-/// `None` for a user's metadata. The single number that directories of version 6 have gives no identity.
+/// `None` for a user's metadata. An earlier release's form gives no identity.
 pub(crate) fn parse(name: &str, value: &str) -> Option<Option<Identity>> {
-    if name != KEY || ![DIGITS, 5 * DIGITS].contains(&value.len()) {
-        return None;
+    if name != KEY || value.len() != 5 * DIGITS {
+        return (name == KEY && compat::is_identity_of_version_6(value)).then_some(None);
     }
     let number = |at: usize| u64::from_str_radix(value.get(at..at + DIGITS)?, 16).ok();
     let numbers: Vec<_> = (0..value.len()).step_by(DIGITS).map(number).collect::<Option<_>>()?;
-    let [root, from, until, renames, trail] = numbers[..] else { return Some(None) };
+    let [root, from, until, renames, trail] = numbers[..] else { return None };
     // An empty stretch would not even meet itself.
     let descent = Descent { from, until: until.max(from), renames: renames as u32, trail };
     Some(Some(Identity { root, descent, is_link: renames >> u32::BITS != 0 }))

@@ -6,6 +6,8 @@ use plait_model::snapshot::Snapshot;
 use plait_model::{Change, Container, LaneId, Offset, Piece, stored};
 use plait_protocol::wire::floor::Borrowed;
 
+use crate::state::compat;
+
 /// `start` is where the chunk's batch starts.
 pub fn borrowed_by(
     index: &BatchIndex<'_>,
@@ -16,8 +18,7 @@ pub fn borrowed_by(
         Some(claims) => Some(&claims[claims.binary_search_by_key(&chunk.log, |(log, _)| *log).ok()?].1),
         None => None,
     };
-    // Earlier releases cleared nothing.
-    let mut borrowed = Borrowed { is_uncleared: index.sealed.is_some(), ..Borrowed::default() };
+    let mut borrowed = Borrowed { is_uncleared: compat::author_clears(index), ..Borrowed::default() };
     for record in &chunk.records {
         let Ok(change) = stored::decode(record.change) else { continue };
         if change.moved().is_some() && stated.is_some() {

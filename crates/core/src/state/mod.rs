@@ -2,6 +2,7 @@
 
 pub mod beat;
 pub mod caller;
+pub mod compat;
 pub mod context;
 pub mod cuts;
 mod delays;

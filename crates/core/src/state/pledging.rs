@@ -9,6 +9,7 @@ use plait_model::{Cut, Topology};
 use plait_protocol::ms;
 use plait_protocol::wire::floor::Revision;
 
+use super::compat;
 use super::context::Context;
 use super::pledges::bar_checksum;
 
@@ -43,11 +44,9 @@ impl Context {
         self.save_pledge();
     }
 
-    /// A loss beyond those `known` can uncover records whose bytes were freed. So can one that was declared before
-    /// 0.6.0, since it may have hidden more then.
+    /// A loss beyond those `known` can uncover records whose bytes were freed. So can an undated one.
     pub fn doubt_copies_after_losses(&mut self, known: usize, new: &Topology) {
-        let is_old = new.lost.first().is_some_and(|lost| lost.time == 0);
-        if (new.lost.len() > known || is_old) && self.disk.thinning.is_thinned {
+        if (new.lost.len() > known || compat::has_undated_loss(new)) && self.disk.thinning.is_thinned {
             self.doubt_thinned_copies(&self.floor.pledge.retained.floor.clone());
             self.save_pledge();
         }
