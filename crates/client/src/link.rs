@@ -1,10 +1,14 @@
 //! Carries a session to a node of its site, and to another when that one fails.
 
+mod references;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use plait_net::config::ClientConfig;
 use plait_net::frame::{Reader, Writer};
 use plait_net::tls::{self, Dialer, Duplex};
@@ -73,8 +77,32 @@ impl Link {
                     Err(error) => Ok(Err(error)),
                 }
             };
-            let result = match self.ticking(dial).await {
-                Ok(Ok((input, output))) => self.converse(input, output).await,
+            let mut answers = references::ask(&self.dialer, self.others(&address));
+            let checked = async {
+                let (mut dial, mut prompt) = (pin!(dial), pin!(references::await_prompt(&mut answers)));
+                tokio::select! {
+                    biased;
+                    () = &mut prompt => dial.await,
+                    dialled = &mut dial => {
+                        if matches!(dialled, Ok(Ok(_))) {
+                            prompt.await;
+                        }
+                        dialled
+                    }
+                }
+            };
+            let result = match self.ticking(checked).await {
+                Ok(Ok((input, output))) => {
+                    let late = async {
+                        answers.count().await;
+                        std::future::pending().await
+                    };
+                    tokio::select! {
+                        biased;
+                        never = late => never,
+                        result = self.converse(input, output) => result,
+                    }
+                }
                 Ok(Err(error)) => Err(error),
                 Err(elapsed) => {
                     dial_limit = LONGEST_DIAL.min(dial_limit * 2);
@@ -115,6 +143,13 @@ impl Link {
             let laps = (failures / (self.nodes.len() + 1)).min(10) as u32;
             self.ticking(sleep(Duration::from_millis(20) * laps)).await;
         }
+    }
+
+    /// The nodes to ask about the one at `address`. Those that it has left are likely to be silent.
+    fn others(&self, address: &str) -> impl Iterator<Item = &String> {
+        let others = self.nodes.iter().filter(move |it| *it != address);
+        let has_left_all = others.clone().all(|it| self.left.contains(it));
+        others.filter(move |it| has_left_all || !self.left.contains(it))
     }
 
     /// Connects, and moves to a Unix socket if the node is on this machine. An empty message asks for one, and

@@ -76,11 +76,12 @@ pub struct Node {
 impl Node {
     pub fn new(mut setup: Setup, clocks: Clocks) -> Self {
         let (replicas, had_data) = (std::mem::take(&mut setup.replicas), setup.disk.cut.is_some());
+        let counts = std::mem::take(&mut setup.disk.counts);
         let mut cx = Context::new(setup, clocks);
         let (mut keepers, mut shards) = (Keepers::default(), Shards::default());
         replicas.into_iter().for_each(|shard| shards.open(&mut cx, shard));
         let mut node = Self {
-            guard: Guard::new(&mut cx),
+            guard: Guard::new(&mut cx, counts),
             home: Home::new(&mut cx, &mut keepers),
             keepers,
             shipper: Shipper::default(),

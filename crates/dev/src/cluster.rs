@@ -95,6 +95,11 @@ impl Cluster {
         Ok(ClientConfig::load(&self.client_file(site))?)
     }
 
+    /// The same, as the directory's commands use it.
+    pub fn operator_config(&self, site: &str) -> Result<ClientConfig> {
+        Ok(deploy::load_as_operator(&self.dir, &self.client_file(site))?)
+    }
+
     pub fn data_dir(&self, node: &str) -> PathBuf {
         self.dir.join(node).join("data")
     }

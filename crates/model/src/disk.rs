@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::access::Policy;
+use crate::access::{Counts, Policy};
 use crate::batch::{Batch, Outline};
 use crate::cut::Elsewhere;
 use crate::ranges::LaneRanges;
@@ -29,6 +29,7 @@ pub struct Recovered {
     pub pledge: Option<Pledged>,
     pub policy: Policy,
     pub elsewhere: Elsewhere,
+    pub counts: Counts,
 }
 
 /// Bytes of a lane in which no block is needed any more, and the rest. Headers and indexes always stay.
@@ -123,6 +124,7 @@ pub enum Job {
     },
     SaveTopology(Arc<Topology>),
     SaveElsewhere(Arc<Elsewhere>),
+    SaveCounts(Arc<Counts>),
     /// Like `SaveCut`.
     SavePledge {
         id: JobId,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::access::Policy;
+use crate::access::{Counts, Policy};
 use crate::cut::Elsewhere;
 use crate::held::Held;
 use crate::layered::Patch;
@@ -72,6 +72,8 @@ impl<T: HasCuts> Patched<T> {
 }
 
 impl HasCuts for Policy {}
+
+impl HasCuts for Counts {}
 
 impl HasCuts for Topology {}
 

@@ -5,9 +5,10 @@ mod common;
 use std::{collections::BTreeSet, sync::Arc};
 
 use common::deployment;
-use plait_model::access::{Policy, Right, Subject, Terms};
+use plait_model::access::{Credential, Policy, Right, Subject, Terms};
 use plait_model::{Container, NodeId, SiteId};
-use plait_net::deploy::Deployment;
+use plait_net::config::ClientConfig;
+use plait_net::deploy::{Deployment, load_as_operator};
 use plait_net::tls::{self, Acceptor, Dialer, Identity, Peer, Stream, is_rejection};
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair, PKCS_ED25519, SanType};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -123,4 +124,57 @@ fn a_node_knows_every_name_that_its_cluster_has_had() {
         deployment.renew_nodes(&[ARDEN_0]).unwrap();
     }
     assert_eq!(names.len(), 3);
+}
+
+/// Whether `client` takes `server` for arden-0, once it has asked `witness`.
+async fn accepts(client: &Identity, server: &Identity, witness: &Identity) -> bool {
+    let listener = tls::listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let (address, dialer) = (listener.local_addr().unwrap().to_string(), Dialer::new(client));
+    let tell = async { Acceptor::new(witness).tell_former_keys(&mut listener.accept().await?.0).await };
+    let (asked, told) = tokio::join!(dialer.ask_for_former_keys(&address), tell);
+    assert!(asked.is_ok() && told.unwrap());
+    let accept = async { Acceptor::new(server).accept(listener.accept().await?.0).await };
+    tokio::join!(dialer.to_node(&address, ARDEN_0), accept).0.is_ok()
+}
+
+#[tokio::test]
+async fn a_client_refuses_the_former_keys_that_its_authority_has_signed() {
+    let (dir, foreign) = (deployment(), deployment());
+    let [ours, theirs] = [&dir, &foreign].map(|it| Deployment::open(it.path()).unwrap());
+    let client = |name: &str| ClientConfig::load(&dir.path().join(name)).unwrap().identity;
+    let (former, witness) = (node(&ours, ARDEN_0), node(&ours, ARDEN_1));
+    ours.renew_nodes(&[ARDEN_0]).unwrap();
+    let present = node(&ours, ARDEN_0);
+    for deployment in [&ours, &theirs] {
+        let mut register = deployment.register().unwrap();
+        register.withdraw(ARDEN_0, Some(present.credential().terms.issued));
+        register.save().unwrap();
+    }
+    let mut altered = ours.policy().unwrap().former_keys.first().unwrap().clone();
+    altered.issued_before.insert(ARDEN_1, 1);
+    for unsigned in
+        [theirs.policy().unwrap(), Policy { former_keys: Arc::new([altered].into()), ..Policy::default() }]
+    {
+        witness.enforce(unsigned.into());
+        assert!(accepts(&client("arden.toml"), &former, &witness).await);
+    }
+    ours.issue("arden", "kim", false, Terms::default(), &dir.path().join("later.toml")).unwrap();
+    assert!(!accepts(&client("later.toml"), &former, &witness).await);
+    witness.enforce(ours.policy().unwrap().into());
+    assert!(!accepts(&client("arden.toml"), &former, &witness).await);
+    assert!(accepts(&client("arden.toml"), &present, &witness).await);
+}
+
+#[tokio::test]
+async fn only_a_directory_with_the_authoritys_key_shows_that() {
+    let (dir, foreign) = (deployment(), deployment());
+    let (server, file) =
+        (node(&Deployment::open(dir.path()).unwrap(), ARDEN_0), dir.path().join("arden.admin.toml"));
+    let plain = ClientConfig::load(&file).unwrap().identity.credential();
+    assert!(!plain.holds_authority);
+    for (used, holds_authority) in [(&dir, true), (&foreign, false)] {
+        let operator = load_as_operator(used.path(), &file).unwrap().identity;
+        let (stream, _) = connect(&operator, &server).await.1.unwrap();
+        assert_eq!(*stream.credential(), Credential { holds_authority, ..plain.clone() });
+    }
 }

@@ -53,7 +53,7 @@ async fn noting_failure(from: SocketAddr, serving: impl Future<Output = io::Resu
 async fn greet(
     shared: Arc<Shared>,
     own: Identity,
-    (tcp, from): (TcpStream, SocketAddr),
+    (mut tcp, from): (TcpStream, SocketAddr),
     descriptors: Descriptors,
     turn: OwnedSemaphorePermit,
 ) -> io::Result<()> {
@@ -63,7 +63,11 @@ async fn greet(
             shared.audit.refused(from, error);
         }
     };
-    let (stream, peer) = crowd::in_turns(Acceptor::new(&own).accept(tcp)).await.inspect_err(note)?;
+    let acceptor = Acceptor::new(&own);
+    if acceptor.tell_former_keys(&mut tcp).await.inspect_err(note)? {
+        return Ok(());
+    }
+    let (stream, peer) = crowd::in_turns(acceptor.accept(tcp)).await.inspect_err(note)?;
     let is_link = matches!(peer, Peer::Node(_)) && !stream.is_http();
     let place = if is_link { None } else { Some(admit(&descriptors)?) };
     drop(turn);

@@ -2,14 +2,16 @@
 
 use plait_core::Principal;
 use plait_model::Container;
-use plait_model::access::Right;
+use plait_model::access::{Credential, Right};
 
 pub fn container() -> Container {
     "sim".try_into().expect("the name is valid")
 }
 
+/// An operator, whose deployment directory has the authority's key.
 pub fn admin() -> Principal {
-    Principal { name: "sim".into(), admin: true, ..Principal::default() }
+    let credential = Credential { holds_authority: true, ..Credential::default() };
+    Principal { name: "sim".into(), admin: true, credential, ..Principal::default() }
 }
 
 /// May only write the container, and so needs vouchers for the blocks that it names.

@@ -7,6 +7,7 @@
 mod ballast;
 mod cached;
 mod commits;
+mod compat;
 mod directory;
 mod disk;
 mod error;
@@ -111,6 +112,7 @@ impl Store {
                 disk.save(|it| &it.topology, topology.clone(), Some(Outcome::TopologySaved(topology)))
             }
             Job::SaveElsewhere(elsewhere) => disk.save(|it| &it.elsewhere, elsewhere, None),
+            Job::SaveCounts(counts) => disk.save(|it| &it.counts, counts, None),
             Job::SavePolicy { id, policy } => {
                 disk.save(|it| &it.policy, policy, Some(Outcome::PolicySaved { id }))
             }

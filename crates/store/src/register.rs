@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::{os::unix::fs::FileExt, sync::Arc};
 
 use parking_lot::Mutex;
-use plait_model::access::Policy;
+use plait_model::access::{Counts, Policy};
 use plait_model::cut::Elsewhere;
 use plait_model::disk::{Outcome, Recovered};
 use plait_model::patched::{HasCuts, Patched, Visit};
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::directory::{self, settle};
 use crate::error::{Error, Fault, is_shortage};
-use crate::{pool::Inbox, scan};
+use crate::{compat, pool::Inbox, scan};
 
 const DRAFT: &str = "slot.new";
 const FIRST_SIZE: usize = 256 << 10;
@@ -81,13 +81,15 @@ impl Stored for Elsewhere {
     const VERSION: u8 = 1;
 }
 
+impl Stored for Counts {
+    const VERSION: u8 = 1;
+}
+
 impl Stored for Policy {
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
-        let (sequence, revoked, revoked_before, quotas, secrets) =
-            codec::unwrap(1, split_record(slot)?.0, "slot").ok()?;
-        Some((sequence, Self { revoked, revoked_before, quotas, secrets, ..Self::default() }))
+        compat::policy::read(split_record(slot)?.0)
     }
 }
 
@@ -119,6 +121,7 @@ pub struct Registers {
     pub pledge: Register<Pledged>,
     pub policy: Register<Policy>,
     pub elsewhere: Register<Elsewhere>,
+    pub counts: Register<Counts>,
 }
 
 impl Registers {
@@ -126,9 +129,10 @@ impl Registers {
     pub fn open(dir: &Path) -> Result<(Self, Recovered), Error> {
         let (cut, topology) = (Register::open(dir, "cut")?, Register::open(dir, "topology")?);
         let (pledge, policy) = (Register::open(dir, "pledge")?, Register::open(dir, "policy")?);
-        let elsewhere = Register::open(dir, "elsewhere")?;
+        let (elsewhere, counts) = (Register::open(dir, "elsewhere")?, Register::open(dir, "counts")?);
         let registers = Self {
             elsewhere: elsewhere.0,
+            counts: counts.0,
             cut: cut.0,
             topology: topology.0,
             pledge: pledge.0,
@@ -140,6 +144,7 @@ impl Registers {
             pledge: pledge.1,
             policy: policy.1.unwrap_or_default(),
             elsewhere: elsewhere.1.unwrap_or_default(),
+            counts: counts.1.unwrap_or_default(),
             ..Recovered::default()
         };
         Ok((registers, values))

@@ -6,7 +6,12 @@
 
 **Cause.** A node keeps [the last count](a_full_quota_holds_while_the_majority_pauses.md) only in memory, and goes by zero without one.
 
-**Fix.** None yet. Waiting for a count would break the promise that any two machines can acknowledge. Asking the other nodes for theirs helps only if one has kept running.
-Left to try: store the last counts, which leaves old and empty disks.
+**Fix.** Each node saves, once a second if it has changed, what it takes each container to hold: the last count and its own writes since.
+Saving only the count would give the same room back at every restart. A node without a majority also tells its neighbours its counts, and one that has
+not caught up takes the higher, which covers an old or empty disk beside a sound one.
 
-**Test.** The test of this name in the simulator, which is expected to fail.
+**Cost.** One sync a second at each node while a container with a quota changes, and 512 KiB of slots.
+
+**Not covered.** Two nodes that both have old or empty disks. Waiting for a count would break the promise that any two machines can acknowledge.
+
+**Test.** The test of this name in the simulator, and `further_restarts_without_a_majority_give_no_room_back`.

@@ -11,7 +11,11 @@ shards stayed after the heal.
 The site's disks and messages are the same in both until the heal. In that run her `vouch` or `retire` is the only way to end the
 wait, and the other site may never return.
 
-What would end it is to ask more at such a site: a proof that the command holds `authority.key`, whose holder no revocation stops
-anyway. It was not built, since `Session::vouch` has only the credentials, as has an operator who keeps that key elsewhere.
+So such a site asks for more: `authority.key`, whose holder no revocation stops anyway. The command signs a second certificate for the
+administrator's own key and terms, with one more name in it, and keeps that in memory. She is then the same bearer to every other rule. A
+certificate under a name of its own would have let her topologies past the other sites. `admit` takes the key too.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** An administrator who has only a client file cannot vouch for a site that waits, or change its topology. A Rust program loads its file with
+`load_as_operator`. Without the key, such a call waits up to 3 s after a start, in case word from another site is on its way.
+
+**Test.** The case of this name, and `what_cannot_be_undone_takes_the_authoritys_key_until_the_site_has_heard_another` in the simulator.

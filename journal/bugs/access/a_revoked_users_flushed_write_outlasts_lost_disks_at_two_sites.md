@@ -11,6 +11,6 @@ The write was kept, and never showed.
 site is destroyed, and the operator repeats the revocation. The remaining disks and messages are the same as in the first run, and there the write must never show.
 No mark can tell them apart, since the restore takes back whatever was stored after the write. Nor can a time on the revocation: in both runs the one that is left is later than the write.
 
-So Plait keeps the write, lists it under `unshown`, and does not show it. That takes the loss of disks at two sites together, where the promise of a flush ends.
+So Plait keeps the write, lists it under `unshown`, and shows it only after `plait admin admit`. That takes the loss of disks at two sites together, where the promise of a flush ends.
 
-**Test.** `a_revoked_users_flushed_write_outlasts_lost_disks_at_two_sites` in `crates/sim/tests/sim/known_issues.rs`, expected to fail.
+**Test.** `a_revoked_users_flushed_write_outlasts_lost_disks_at_two_sites` in `crates/sim/tests/sim/unshown.rs`, which admits the log.

@@ -13,4 +13,6 @@ be hours wrong, and may step. Ages by each process's monotonic clock would order
 and a suspended machine would then let a revoked user's write in. A site that acknowledged nothing while it waits would stop
 writes in a partition.
 
-**Test.** The case of this name, which is expected to fail.
+So a person decides: `plait admin admit` lets the log in. It names one log, where a revocation spares all of a key's logs in a lane.
+
+**Test.** The case of this name, which admits the log, and `an_admitted_log_shows_whole_and_in_its_old_place_however_late` in the simulator.

@@ -1,4 +1,3 @@
-# xfail
 """An administrator is revoked while one site is down. That site starts again, cut off from the other. The former
 administrator must not be able to end its wait, nor to change its topology for good. With `control` the site is
 up when she is revoked."""

@@ -30,7 +30,7 @@ pub fn freed_bytes(status: &Status) -> u64 {
 impl Nemesis<'_> {
     pub async fn admin(&self, site: &str) -> Result<Session> {
         let options = Options { timeout: Duration::from_secs(5), ..Options::default() };
-        Ok(Session::connect_with(&self.cluster.client_config(site)?, "check", options).await?)
+        Ok(Session::connect_with(&self.cluster.operator_config(site)?, "check", options).await?)
     }
 
     pub async fn status(&self, site: &str) -> Result<Status> {

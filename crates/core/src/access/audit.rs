@@ -35,7 +35,10 @@ fn amendment_in_words(new: &Policy, old: &Policy) -> String {
         let (bytes, files) = (limit(setting.quota.bytes), limit(setting.quota.files));
         format!("set the quota of {container} to {bytes} bytes and {files} files")
     });
-    let mut changes = keys.chain(subjects).chain(quotas);
+    let logs = new.admitted.difference(&old.admitted).map(|(lane, log)| format!("admit log {lane}:{log}"));
+    let former = Policy { former_keys: new.former_keys.clone(), ..Policy::default() };
+    let former = (!old.includes(&former)).then(|| "list former keys for clients".into());
+    let mut changes = keys.chain(subjects).chain(quotas).chain(logs).chain(former);
     let mut told: Vec<_> = changes.by_ref().take(MOST_TOLD).collect();
     told.extend(Some(changes.count()).filter(|&rest| rest > 0).map(|rest| format!("{rest} more")));
     if told.is_empty() { "confirm the policy in force".into() } else { told.join("; ") }

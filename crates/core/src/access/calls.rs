@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plait_model::access::{Bearer, Policy, Quota, Setters, Subject};
+use plait_model::access::{Act, KeyId, Policy, Quota, Setters, Spare, Spared, Subject};
 use plait_model::{Container, LaneId, Offset, codec, limits};
 use plait_protocol::wire::client::{Call, Value};
 use plait_protocol::{Error, Now, ms};
@@ -53,19 +53,41 @@ fn of_nodes(acts: &Policy) -> Box<Policy> {
     Box::new(Policy { revoked_before, ..Policy::default() })
 }
 
+/// Adds all that a key has done here and that waits to be checked. It is older than a revocation that has just come.
+fn spare(cx: &Context, lanes: &BTreeMap<LaneId, Offset>, key: KeyId, spared: &mut Spared) {
+    lanes.iter().for_each(|(&lane, &upto)| spared.add(Spare::Writes(lane, upto)));
+    let acts =
+        cx.policy().unchecked.iter().filter(|(author, _)| author.key == key).flat_map(|(_, acts)| acts);
+    acts.for_each(|act| spared.add(Spare::act(act)));
+}
+
+/// Whether the call does what cannot be undone if its caller turns out to be revoked.
+pub fn is_final(call: &Call) -> bool {
+    match call {
+        Call::Vouch(_) | Call::VouchFor(..) | Call::Reconfigure(_) => true,
+        Call::Amend(amendment) => !amendment.admitted.is_empty(),
+        _ => false,
+    }
+}
+
 /// Adds an operator's revocations and quotas to the node's.
 fn amend(
     cx: &mut Context,
     voter: &Voter,
     gossip: &mut Gossip,
     mut acts: Policy,
-    author: Bearer,
+    author: &Principal,
 ) -> Result<(), Error> {
-    acts.spared.values_mut().for_each(|lanes| *lanes = waiting_lanes(cx, voter));
-    let mut amendment = acts.on_the_word_of(author.clone());
-    // What an administrator did before her first revocation stands, on the word of whoever revokes her.
-    let earlier = cx.policy().unchecked.iter().filter(|(by, _)| acts.spared.contains_key(&by.key));
-    amendment.unchecked.entry(author).or_default().extend(earlier.flat_map(|(_, hers)| hers).cloned());
+    if let Some(new) = acts.new_revocation {
+        let lanes = waiting_lanes(cx, voter);
+        for (&key, revocations) in &mut acts.revocations {
+            revocations.get_mut(&new).into_iter().for_each(|spared| spare(cx, &lanes, key, spared));
+        }
+    }
+    let mut amendment = acts.on_the_word_of(author.bearer());
+    if author.credential.holds_authority {
+        amendment.unchecked.values_mut().for_each(|acts| _ = acts.insert(Act::HoldsAuthority));
+    }
     if gossip.can_check(cx) {
         amendment = amendment.in_force();
     }
@@ -103,16 +125,16 @@ impl Calls {
             }
             Call::Amend(amendment) => {
                 let awaited = Awaited::Saved(of_nodes(&amendment));
-                match amend(cx, voter, gossip, amendment, who.bearer()) {
+                match amend(cx, voter, gossip, amendment, who) {
                     Ok(()) => _ = self.waiting.insert(caller, (awaited, cx.now())),
                     Err(error) => cx.finish(caller, Err(error)),
                 }
             }
-            Call::Vouch(revocations) => match amend(cx, voter, gossip, revocations, who.bearer()) {
+            Call::Vouch(revocations) => match amend(cx, voter, gossip, revocations, who) {
                 Ok(()) => return Some(Call::Vouch(Policy::default())),
                 Err(error) => cx.finish(caller, Err(error)),
             },
-            Call::VouchFor(site, revocations) => match amend(cx, voter, gossip, revocations, who.bearer()) {
+            Call::VouchFor(site, revocations) => match amend(cx, voter, gossip, revocations, who) {
                 Ok(()) => return Some(Call::VouchFor(site, Policy::default())),
                 Err(error) => cx.finish(caller, Err(error)),
             },

@@ -45,6 +45,9 @@ pub struct Gossip {
     /// Since it started, it has had another site's revocations, or the policy of a node that has. An operator's word
     /// does not stand in for that, since the operator may be the one who is revoked.
     pub has_heard_abroad: bool,
+    /// The last time that it was seen not to have caught up, and its start.
+    behind: Now,
+    began: Now,
     ticked: Now,
     comparing: Every,
 }
@@ -78,6 +81,8 @@ impl Gossip {
             catching: None,
             has_compared: false,
             has_heard_abroad: false,
+            behind: cx.now(),
+            began: cx.now(),
             ticked: cx.now(),
             comparing: Every::default(),
         }
@@ -91,6 +96,12 @@ impl Gossip {
     pub fn can_check(&self, cx: &Context) -> bool {
         let is_alone = || cx.is_caught_up() && cx.other_sites().next().is_none();
         self.is_informed(cx.now()) && (self.has_heard_abroad || is_alone())
+    }
+
+    /// Just after a node has started, caught up or been paused, word from another site may be on its way.
+    pub fn may_check_soon(&self, cx: &Context) -> bool {
+        let since = if cx.is_caught_up() { self.behind } else { self.began };
+        !self.is_informed(cx.now()) || cx.now() < since + GRACE
     }
 
     pub fn is_saved(&self) -> bool {
@@ -167,6 +178,9 @@ impl Gossip {
         if cx.now() >= std::mem::replace(&mut self.ticked, cx.now()) + ABSENCE {
             self.catching = Some(Catching { since: cx.now(), heard: BTreeSet::new() });
             self.start = cx.next_id();
+        }
+        if !cx.is_caught_up() {
+            self.behind = cx.now();
         }
         self.catching.take_if(|catching| cx.now() > catching.since + GRACE);
         let leads = voter.cutter() == Some(cx.me());

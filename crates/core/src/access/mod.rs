@@ -18,7 +18,7 @@ mod vouchers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use plait_model::access::{KeyId, Policy};
+use plait_model::access::{Counts, KeyId, Policy};
 use plait_model::disk::JobId;
 use plait_model::query::Answer;
 use plait_model::{NodeId, Time};
@@ -77,9 +77,9 @@ fn is_catching_up(cx: &Context, voter: &Voter) -> bool {
 }
 
 impl Guard {
-    pub fn new(cx: &mut Context) -> Self {
+    pub fn new(cx: &mut Context, counts: Counts) -> Self {
         let gossip = Gossip::new(cx);
-        let (clients, holding, expiring, sequels, accounts, counter, calls, reassuring) = Default::default();
+        let (clients, holding, expiring, sequels, counter, calls, reassuring) = Default::default();
         let (enforced, clock) = (cx.policy().clone(), cx.wall());
         Self {
             key: KeyId::default(),
@@ -89,7 +89,7 @@ impl Guard {
             sequels,
             gossip,
             enforced,
-            accounts,
+            accounts: Accounts::new(counts),
             counter,
             calls,
             reassuring,
@@ -144,7 +144,10 @@ impl Guard {
 
     pub fn receive(&mut self, cx: &mut Context, voter: &Voter, from: NodeId, notice: Notice) {
         match notice {
-            Notice::Compare { start, digest } => return self.gossip.compare(cx, from, start, digest),
+            Notice::Compare { start, digest } => {
+                self.accounts.share(cx, voter, from);
+                return self.gossip.compare(cx, from, start, digest);
+            }
             Notice::Compared { start, informed, can_check, differing } => {
                 if let Some(theirs) = differing {
                     self.gossip.compared(cx, voter, from, &theirs);
@@ -171,6 +174,7 @@ impl Guard {
             }
             Notice::Stored { container, count } => self.accounts.stored(cx, voter, &container, count),
             Notice::LastCount { container, usage } => self.accounts.overheard(container, usage),
+            Notice::LastCounts(counts) => self.accounts.shared(cx, counts),
         }
         cx.wake_now();
     }
@@ -236,6 +240,7 @@ impl Guard {
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
         self.gossip.tick(cx, voter);
         self.counter.tick(cx, voter);
+        self.accounts.save(cx);
         self.depths.tick(cx.now());
         self.calls.canvasses.tick(cx);
         if self.summing_up.due(cx.now(), ms(1000)) {

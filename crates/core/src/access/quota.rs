@@ -2,13 +2,15 @@
 //!
 //! A write never reads the index, so the node adds what it has let through to the site's last count, as
 //! if nothing had been replaced or deleted. Before it refuses on that sum, it waits for a new count. If none
-//! comes, it goes by the last that it has heard of.
+//! comes, it goes by the last that it has heard of. It keeps that sum on disk, since it may start without a majority.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::access::{Bearer, Quota, Usage};
-use plait_model::{Change, Container, Piece, Position, limits};
+use plait_model::access::{Bearer, Counts, Quota, Usage};
+use plait_model::disk::Job;
+use plait_model::{Change, Container, NodeId, Piece, Position, limits};
 use plait_protocol::wire::access::{Count, Notice};
 use plait_protocol::wire::client::{Op, Seq};
 use plait_protocol::{Error, Now, ms};
@@ -18,6 +20,7 @@ use super::gossip::tell;
 use crate::round::voter::Voter;
 use crate::state::context::Context;
 use crate::state::io::Principal;
+use crate::state::pace::Every;
 
 /// The longest that one write waits for counts.
 const PATIENCE: Duration = ms(2000);
@@ -76,6 +79,12 @@ struct Account {
 }
 
 impl Account {
+    /// What the node takes the container to hold. The `last` count to come may be older than the account's own, and lack
+    /// charges that have been dropped.
+    fn held(&self, last: Usage) -> Usage {
+        self.stored.unwrap_or(self.counted.unwrap_or_default().each_max(last)) + self.uncounted
+    }
+
     fn draw(&mut self, cx: &mut Context) -> u64 {
         if self.drawn <= self.sent.0 {
             self.drawn = cx.next_id();
@@ -118,10 +127,16 @@ pub enum Decision {
 pub struct Accounts {
     open: BTreeMap<Container, Account>,
     /// The last count that came for each container, asked for or not. It outlasts the account.
-    last: BTreeMap<Container, Usage>,
+    last: Counts,
+    saved: Arc<Counts>,
+    saving: Every,
 }
 
 impl Accounts {
+    pub fn new(saved: Counts) -> Self {
+        Self { last: saved.clone(), saved: saved.into(), ..Self::default() }
+    }
+
     fn of(&mut self, cx: &Context, container: &Container) -> &mut Account {
         let account = self.open.entry(container.clone()).or_default();
         account.used = cx.now();
@@ -151,10 +166,7 @@ impl Accounts {
         let (account, charge, staging) = (self.of(cx, container), charge_of(op), op.edits.is_empty());
         let adds = Usage { bytes: if staging { op.staged_before.min(limits::FILE) } else { 0 }, files: 0 }
             + charge.usage;
-        // The last to come may be the older, and lack charges that have been dropped.
-        let own = account.counted.unwrap_or_default();
-        let counted = Usage { bytes: own.bytes.max(last.bytes), files: own.files.max(last.files) };
-        let before = account.stored.unwrap_or(counted) + account.uncounted;
+        let before = account.held(last);
         let after = before + adds;
         let excess = match quota {
             Quota { bytes: Some(most), .. } if charge.usage.bytes > 0 && after.bytes > most => {
@@ -252,6 +264,39 @@ impl Accounts {
 
     pub fn overheard(&mut self, container: Container, usage: Usage) {
         self.last.insert(container, usage);
+    }
+
+    /// Tells a neighbour the last counts, if neither may get a new one.
+    pub fn share(&self, cx: &mut Context, voter: &Voter, to: NodeId) {
+        if to.site == cx.me().site && !voter.is_quorate(cx) && !self.last.is_empty() {
+            tell(cx, to, Notice::LastCounts(self.last.clone()));
+        }
+    }
+
+    /// Nothing says whose are newer, so the higher count.
+    pub fn shared(&mut self, cx: &Context, counts: Counts) {
+        for (container, usage) in counts.into_iter().filter(|_| !cx.is_caught_up()) {
+            let last = self.last.entry(container).or_default();
+            *last = last.each_max(usage);
+        }
+    }
+
+    pub fn save(&mut self, cx: &mut Context) {
+        if !self.saving.due(cx.now(), RECOUNT) {
+            return;
+        }
+        self.last.retain(|container, _| cx.policy().quota(container).is_some() || !cx.is_caught_up());
+        let mut held = self.last.clone();
+        for (container, account) in &self.open {
+            held.insert(
+                container.clone(),
+                account.held(self.last.get(container).copied().unwrap_or_default()),
+            );
+        }
+        if held != *self.saved {
+            self.saved = held.into();
+            cx.submit(Job::SaveCounts(self.saved.clone()));
+        }
     }
 
     pub fn stored(&mut self, cx: &Context, voter: &Voter, container: &Container, count: Count) {

@@ -5,12 +5,15 @@ use plait_protocol::wire::client::{MOST_SHOWN, Op, Reply, Request};
 
 use super::needs::{self, Need};
 use super::quota::Decision;
-use super::{Guard, Sequel, audit, is_catching_up, vouchers};
+use super::{Guard, Sequel, audit, calls, is_catching_up, vouchers};
 use crate::home::Home;
 use crate::round::voter::Voter;
 use crate::state::context::Context;
 use crate::state::io::{AuditEvent, ConnId};
 use crate::state::refusal::Refusal;
+
+const NEEDS_AUTHORITY: &str = "the site has heard no other since it restarted, and may have missed a revocation, so this \
+                               takes a deployment directory with the cluster's authority.key";
 
 /// What the guard makes of a request.
 enum Verdict {
@@ -125,7 +128,15 @@ impl Guard {
                 }
             }
             Request::Call { id, basis, call } => {
-                if let Err(reason) = client.check(needs::of_call(&call)) {
+                let mut allowed = client.check(needs::of_call(&call));
+                let is_sure = || client.who.credential.holds_authority || self.gossip.can_check(cx);
+                if allowed.is_ok() && calls::is_final(&call) && !is_sure() {
+                    if self.gossip.may_check_soon(cx) {
+                        return Verdict::Hold(Request::Call { id, basis, call });
+                    }
+                    allowed = Err(NEEDS_AUTHORITY.into());
+                }
+                if let Err(reason) = allowed {
                     let error = client.deny(cx, reason);
                     cx.finish((conn, id), Err(error));
                     return Verdict::Handled;

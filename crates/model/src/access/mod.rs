@@ -1,17 +1,25 @@
 //! Who may do what: the terms in a certificate, the cluster's policy, and the proofs that sessions carry.
 
+mod former;
 mod policy;
 mod proofs;
+mod quota;
 mod setters;
+mod sparing;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::policy::{Act, Policy, Quota, QuotaSetting, Subject, Unchecked, Usage};
+pub use self::former::FormerKeys;
+pub use self::policy::{Act, Policy, Subject, Unchecked};
 pub use self::proofs::{Allowance, Secret, SessionKey, Shown, Voucher};
+pub use self::quota::{Counts, Quota, QuotaSetting, Usage};
 pub use self::setters::Setters;
+pub use self::sparing::{RevocationId, Revocations, Spare, Spared};
 use crate::codec::Damaged;
 use crate::{Container, Time, text};
 
@@ -81,6 +89,8 @@ impl FromStr for Terms {
 pub struct Credential {
     pub key: KeyId,
     pub terms: Terms,
+    /// It was signed just now, by a command that has the authority's key. No file has such a certificate.
+    pub holds_authority: bool,
 }
 
 /// As much of a client's credentials as tells whether they are revoked.
@@ -93,7 +103,8 @@ pub struct Bearer {
 
 impl Bearer {
     fn credential(&self) -> Credential {
-        Credential { key: self.key, terms: Terms { issued: self.issued, ..Terms::default() } }
+        let terms = Terms { issued: self.issued, ..Terms::default() };
+        Credential { key: self.key, terms, holds_authority: false }
     }
 
     pub fn is_revoked(&self, policy: &Policy) -> bool {

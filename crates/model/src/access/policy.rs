@@ -4,15 +4,20 @@
 //! that author turns out to be revoked.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Bearer, Credential, KeyId, Secret, Setters};
+use super::sparing::all_spare;
+use super::{
+    Bearer, Credential, FormerKeys, KeyId, Quota, QuotaSetting, RevocationId, Revocations, Secret, Setters,
+    Spare,
+};
 use crate::ids::DAY;
-use crate::{Container, LaneId, NodeId, Offset, Position, Time, codec};
+use crate::{Container, LaneId, LogId, NodeId, Position, Time, codec};
 
 /// Secrets that are this much older than the newest are forgotten.
-const SECRETS_KEPT: Time = 7 * DAY;
+pub(super) const SECRETS_KEPT: Time = 7 * DAY;
 
 /// Whom certificates are issued to.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,50 +26,27 @@ pub enum Subject {
     Client(String),
 }
 
-/// What a container holds: the sum of its files' sizes, and its files, links and made directories.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Usage {
-    pub bytes: u64,
-    pub files: u64,
-}
-
-impl std::ops::Add for Usage {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self { bytes: self.bytes.saturating_add(other.bytes), files: self.files.saturating_add(other.files) }
-    }
-}
-
-impl std::ops::Sub for Usage {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        Self { bytes: self.bytes.saturating_sub(other.bytes), files: self.files.saturating_sub(other.files) }
-    }
-}
-
-/// Limits on a container's [`Usage`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Quota {
-    pub bytes: Option<u64>,
-    pub files: Option<u64>,
-}
-
-/// The later of two settings wins. A lifted quota stays as one without limits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct QuotaSetting {
-    pub set: Time,
-    pub quota: Quota,
-}
-
 /// One entry of a [`Policy`].
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Act {
     Revoke(KeyId),
     RevokeBefore(Subject, Time),
     Limit(Container, QuotaSetting),
-    Spare(KeyId, LaneId, Offset),
+    Spare(KeyId, RevocationId, Spare),
+    Admit(LaneId, LogId),
+    Withdraw(FormerKeys),
+    /// Among unchecked acts: their author has shown the authority's key, so nothing waits for them to be undone.
+    HoldsAuthority,
+}
+
+impl Act {
+    fn revokes(&self, subject: &Subject, credential: &Credential) -> bool {
+        match self {
+            Act::Revoke(key) => *key == credential.key,
+            Act::RevokeBefore(whose, time) => whose == subject && credential.terms.issued < *time,
+            _ => false,
+        }
+    }
 }
 
 /// Acts, by their authors.
@@ -78,9 +60,14 @@ pub struct Policy {
     pub quotas: BTreeMap<Container, QuotaSetting>,
     /// They make and check vouchers, and never leave the nodes.
     pub secrets: BTreeSet<Secret>,
-    /// How far lanes went when each key was first revoked. Its writes up to there are older than that, and may show.
-    /// An operator lists only the keys, and each node adds the lanes.
-    pub spared: BTreeMap<KeyId, BTreeMap<LaneId, Offset>>,
+    /// What each key's revocations leave standing. An operator only names the revocation, and each node adds the rest.
+    pub revocations: BTreeMap<KeyId, Revocations>,
+    /// Only in an operator's amendment: the one of those that has never been sent, and that nodes are to add to.
+    pub new_revocation: Option<RevocationId>,
+    /// The logs that an operator has let in, though they were withheld.
+    pub admitted: BTreeSet<(LaneId, LogId)>,
+    /// For clients, which keep no revocations.
+    pub former_keys: Arc<BTreeSet<FormerKeys>>,
     /// Acts whose authors have yet to be checked against another site's revocations. All the rest is for good.
     pub unchecked: Unchecked,
     pub setters: Setters,
@@ -88,12 +75,8 @@ pub struct Policy {
 
 impl Policy {
     pub fn revokes(&self, subject: &Subject, credential: &Credential) -> bool {
-        let revokes = |act: &Act| match act {
-            Act::Revoke(key) => *key == credential.key,
-            Act::RevokeBefore(whose, time) => whose == subject && credential.terms.issued < *time,
-            Act::Limit(..) | Act::Spare(..) => false,
-        };
-        self.revokes_for_good(subject, credential) || self.unchecked.values().flatten().any(revokes)
+        self.revokes_for_good(subject, credential)
+            || self.unchecked_acts().any(|it| it.revokes(subject, credential))
     }
 
     pub fn revokes_for_good(&self, subject: &Subject, credential: &Credential) -> bool {
@@ -101,16 +84,45 @@ impl Policy {
             || self.revoked_before.get(subject).is_some_and(|&time| credential.terms.issued < time)
     }
 
-    /// Whether a write must not show, which a node took from `bearer` before it had the revocations.
-    pub fn withholds(&self, bearer: &Bearer, write: Position) -> bool {
-        let spare = Act::Spare(bearer.key, write.lane, write.end);
-        let spares = |act: &Act| matches!(*act, Act::Spare(key, lane, upto) if (key, lane) == (bearer.key, write.lane) && upto >= write.end);
-        bearer.is_revoked(self) && !self.has(&spare) && !self.unchecked.values().flatten().any(spares)
+    fn unchecked_acts(&self) -> impl Iterator<Item = &Act> + Clone {
+        self.unchecked.values().flatten()
     }
 
-    /// Likewise, and not only by an act that may yet be undone.
+    /// The key's revocations that are for good, and those among `acts`.
+    fn revocations_with<'a>(&self, key: KeyId, acts: impl Iterator<Item = &'a Act>) -> Revocations {
+        let mut revocations = self.revocations.get(&key).cloned().unwrap_or_default();
+        for act in acts {
+            if let Act::Spare(whose, id, spare) = *act
+                && whose == key
+            {
+                revocations.entry(id).or_default().add(spare);
+            }
+        }
+        revocations
+    }
+
+    /// Whether a write must not show, which a node took from `bearer` before it had the revocations.
+    pub fn withholds(&self, bearer: &Bearer, write: Position) -> bool {
+        self.withholds_with(bearer, write, self.unchecked_acts())
+    }
+
+    /// Likewise, and not only by an act that is expected to be checked. Only an operator lets such a write in.
     pub fn withholds_for_good(&self, bearer: &Bearer, write: Position) -> bool {
-        bearer.is_revoked_for_good(self) && self.withholds(bearer, write)
+        let firm = self.unchecked.values().filter(|acts| acts.contains(&Act::HoldsAuthority));
+        self.withholds(bearer, write) && self.withholds_with(bearer, write, firm.flatten())
+    }
+
+    fn withholds_with<'a>(
+        &self,
+        bearer: &Bearer,
+        write: Position,
+        acts: impl Iterator<Item = &'a Act> + Clone,
+    ) -> bool {
+        let revokes = |act: &Act| act.revokes(&Subject::Client(bearer.name.clone()), &bearer.credential());
+        let admission = Act::Admit(write.lane, write.log);
+        (bearer.is_revoked_for_good(self) || acts.clone().any(revokes))
+            && !(self.has(&admission) || acts.clone().any(|act| *act == admission))
+            && !all_spare(&self.revocations_with(bearer.key, acts), Spare::Writes(write.lane, write.end))
     }
 
     /// Why the credentials are good for nothing at `clock`, as the end of a sentence about them.
@@ -124,7 +136,7 @@ impl Policy {
 
     /// The container's quota, if that limits anything.
     pub fn quota(&self, container: &Container) -> Option<Quota> {
-        let unchecked = self.unchecked.values().flatten().filter_map(|act| match act {
+        let unchecked = self.unchecked_acts().filter_map(|act| match act {
             Act::Limit(whose, setting) if whose == container => Some(setting),
             _ => None,
         });
@@ -137,9 +149,12 @@ impl Policy {
         let keys = self.revoked.iter().map(|&key| Act::Revoke(key));
         let subjects = self.revoked_before.iter().map(|(it, &time)| Act::RevokeBefore(it.clone(), time));
         let quotas = self.quotas.iter().map(|(it, &setting)| Act::Limit(it.clone(), setting));
-        let spared = (self.spared.iter())
-            .flat_map(|(&key, lanes)| lanes.iter().map(move |(&lane, &upto)| Act::Spare(key, lane, upto)));
-        keys.chain(subjects).chain(quotas).chain(spared)
+        let spared = self.revocations.iter().flat_map(|(&key, all)| {
+            all.iter().flat_map(move |(&id, spared)| spared.iter().map(move |it| Act::Spare(key, id, it)))
+        });
+        let admitted = self.admitted.iter().map(|&(lane, log)| Act::Admit(lane, log));
+        let withdrawn = self.former_keys.iter().cloned().map(Act::Withdraw);
+        keys.chain(subjects).chain(quotas).chain(spared).chain(admitted).chain(withdrawn)
     }
 
     /// Whether it has the act for good, or a later one in its place.
@@ -148,7 +163,12 @@ impl Policy {
             Act::Revoke(key) => self.revoked.contains(key),
             Act::RevokeBefore(subject, time) => self.revoked_before.get(subject) >= Some(time),
             Act::Limit(container, setting) => self.quotas.get(container) >= Some(setting),
-            Act::Spare(key, lane, upto) => self.spared.get(key).and_then(|it| it.get(lane)) >= Some(upto),
+            Act::Spare(key, id, spare) => {
+                self.revocations.get(key).and_then(|all| all.get(id)).is_some_and(|it| it.has(*spare))
+            }
+            Act::Admit(lane, log) => self.admitted.contains(&(*lane, *log)),
+            Act::Withdraw(list) => self.former_keys.iter().any(|it| it.covers(list)),
+            Act::HoldsAuthority => true,
         }
     }
 
@@ -158,22 +178,50 @@ impl Policy {
             Act::Revoke(key) => _ = self.revoked.insert(key),
             Act::RevokeBefore(subject, time) => _ = self.revoked_before.insert(subject, time),
             Act::Limit(container, setting) => _ = self.quotas.insert(container, setting),
-            Act::Spare(key, lane, upto) => _ = self.spared.entry(key).or_default().insert(lane, upto),
+            Act::Spare(key, id, spare) => {
+                self.revocations.entry(key).or_default().entry(id).or_default().add(spare)
+            }
+            Act::Admit(lane, log) => _ = self.admitted.insert((lane, log)),
+            Act::Withdraw(list) => {
+                let lists = Arc::make_mut(&mut self.former_keys);
+                lists.retain(|it| !list.covers(it));
+                lists.insert(list);
+            }
+            Act::HoldsAuthority => {}
         }
     }
 
-    /// Whether an unchecked act can no longer matter.
-    fn has_settled(&self, author: &Bearer, act: &Act) -> bool {
-        self.has(act) || author.is_revoked_for_good(self)
+    /// Tells whether an unchecked act of `author` can no longer matter. An unchecked revocation ends no act, since it may
+    /// be undone itself.
+    fn has_settled(&self, author: &Bearer) -> impl Fn(&Act) -> bool {
+        let revocations = author.is_revoked_for_good(self).then(|| {
+            let mut all = self.revocations_with(author.key, self.unchecked_acts());
+            if let Some(for_good) = self.revocations.get(&author.key) {
+                all.retain(|id, _| for_good.contains_key(id));
+            }
+            all
+        });
+        move |act| self.has(act) || revocations.as_ref().is_some_and(|all| !all_spare(all, Spare::act(act)))
     }
 
+    /// An act that goes may have spared another.
     fn drop_settled(&mut self) {
-        let mut unchecked = std::mem::take(&mut self.unchecked);
-        unchecked.retain(|author, acts| {
-            acts.retain(|act| !self.has_settled(author, act));
-            !acts.is_empty()
-        });
-        self.unchecked = unchecked;
+        loop {
+            let left = self.unchecked.iter().filter_map(|(author, acts)| {
+                let has_settled = self.has_settled(author);
+                let mut left: BTreeSet<_> = acts.iter().filter(|act| !has_settled(act)).cloned().collect();
+                if left.is_empty() {
+                    return None;
+                }
+                left.extend(acts.get(&Act::HoldsAuthority).cloned());
+                Some((author.clone(), left))
+            });
+            let left = left.collect();
+            if left == self.unchecked {
+                return;
+            }
+            self.unchecked = left;
+        }
     }
 
     /// Its revocations and quotas, as unchecked acts of `author`.
@@ -183,16 +231,28 @@ impl Policy {
 
     /// For a node that has another site's revocations. Authors who have revoked each other both stay unchecked.
     pub fn check_authors(&mut self) {
-        let passed = self.unchecked.iter().filter(|(author, _)| !author.is_revoked(self));
-        let acts: Vec<_> = passed.flat_map(|(_, acts)| acts).cloned().collect();
-        acts.into_iter().for_each(|act| self.enact(act));
-        self.drop_settled();
+        loop {
+            let passed = self.unchecked.iter().flat_map(|(author, acts)| {
+                let revocations =
+                    self.revocations.get(&author.key).filter(|_| author.is_revoked_for_good(self));
+                let is_valid = !author.is_revoked(self);
+                acts.iter().filter(move |act| {
+                    is_valid || revocations.is_some_and(|it| all_spare(it, Spare::act(act)))
+                })
+            });
+            let acts: Vec<_> = passed.filter(|act| !self.has(act)).cloned().collect();
+            if acts.is_empty() {
+                return;
+            }
+            acts.into_iter().for_each(|act| self.enact(act));
+            self.drop_settled();
+        }
     }
 
     /// All that is in force, as if it were for good.
     pub fn in_force(&self) -> Policy {
         let mut all = Policy { unchecked: BTreeMap::new(), ..self.clone() };
-        self.unchecked.values().flatten().for_each(|act| all.enact(act.clone()));
+        self.unchecked_acts().for_each(|act| all.enact(act.clone()));
         all
     }
 
@@ -210,78 +270,15 @@ impl Policy {
 
     /// Whether it has all the revocations and quotas of `other`, or later ones.
     pub fn includes(&self, other: &Policy) -> bool {
-        let knows = |author, act| {
-            self.has_settled(author, act) || self.unchecked.get(author).is_some_and(|it| it.contains(act))
+        let knows = |(author, acts): (&Bearer, &BTreeSet<Act>)| {
+            let (has_settled, own) = (self.has_settled(author), self.unchecked.get(author));
+            acts.iter().all(|act| has_settled(act) || own.is_some_and(|it| it.contains(act)))
         };
-        other.acts().all(|act| self.has(&act))
-            && other.unchecked.iter().all(|(author, acts)| acts.iter().all(|act| knows(author, act)))
+        other.acts().all(|act| self.has(&act)) && other.unchecked.iter().all(knows)
     }
 
     /// Equal for equal policies, and otherwise not.
     pub fn digest(&self) -> u64 {
         super::proofs::first_word(blake3::hash(&codec::encode(self)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::access::Terms;
-
-    fn joined(a: &Policy, b: &Policy) -> Policy {
-        let mut both = a.clone();
-        both.join(b);
-        both
-    }
-
-    #[test]
-    fn a_join_keeps_every_revocation_and_the_later_quota_in_either_order() {
-        let (kim, container) = (Subject::Client("kim".into()), Container::try_from("c").unwrap());
-        let policy = |key, time, bytes| Policy {
-            revoked: [KeyId(key)].into(),
-            revoked_before: [(kim.clone(), time)].into(),
-            quotas: [(container.clone(), QuotaSetting { set: time, quota: Quota { bytes, files: None } })]
-                .into(),
-            secrets: [Secret { made: time * SECRETS_KEPT, key: [0; 32] }].into(),
-            ..Policy::default()
-        };
-        let (old, new) = (policy(1, 10, Some(5)), policy(2, 20, None));
-        let both = joined(&old, &new);
-        assert_eq!((&both, both.digest()), (&joined(&new, &old), joined(&both, &old).digest()));
-        let revokes = |key, issued| {
-            both.revokes(&kim, &Credential { key: KeyId(key), terms: Terms { issued, ..Terms::default() } })
-        };
-        assert_eq!(
-            [revokes(1, 30), revokes(2, 30), revokes(3, 19), revokes(3, 20)],
-            [true, true, true, false]
-        );
-        assert_eq!((both.quota(&container), both.secrets), (None, new.secrets));
-    }
-
-    fn bearer(name: &str) -> Bearer {
-        Bearer { name: name.into(), key: KeyId(0), issued: 0 }
-    }
-
-    fn ban(name: &str) -> Policy {
-        Policy { revoked_before: [(Subject::Client(name.into()), 1)].into(), ..Policy::default() }
-    }
-
-    #[test]
-    fn an_unchecked_act_is_in_force_until_its_author_is_revoked() {
-        let hers = ban("kim").on_the_word_of(bearer("eve"));
-        assert!(bearer("kim").is_revoked(&hers) && !bearer("kim").is_revoked_for_good(&hers));
-        assert_eq!([joined(&hers, &ban("eve")), joined(&ban("eve"), &hers)], [ban("eve"), ban("eve")]);
-        assert!(ban("eve").includes(&hers) && ban("kim").includes(&hers) && !ban("lee").includes(&hers));
-    }
-
-    #[test]
-    fn a_check_passes_no_author_whom_an_unchecked_act_revokes() {
-        let word = |author, name| ban(name).on_the_word_of(bearer(author));
-        let mut both = joined(&word("eve", "kim"), &word("lee", "eve"));
-        let mut feud = joined(&both, &word("eve", "lee"));
-        both.check_authors();
-        assert_eq!(both, ban("eve"));
-        feud.check_authors();
-        assert!(feud.revoked_before.is_empty() && bearer("eve").is_revoked(&feud));
     }
 }

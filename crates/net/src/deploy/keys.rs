@@ -9,15 +9,16 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use plait_model::access::{Credential, Terms};
+use plait_model::access::{Credential, FormerKeys, Policy, Terms};
 use plait_model::topology::Site;
 use plait_model::{NodeId, limits};
 
 use super::register::{Register, next_time};
 use super::{AUTHORITY, Deployment, admin_file, client_file, in_parallel, private_folder};
 use crate::config::{self, ClientConfig, ConfigError, NodeFile, Source};
-use crate::tls::{Authority, Identity, Peer};
+use crate::tls::{Authority, FORMER_KEYS, Identity, Peer};
 
 const NEXT: &str = "authority.next.key";
 const OLD: &str = "authority.old.key";
@@ -54,11 +55,32 @@ impl Authorities {
         Ok(Self { current: load(AUTHORITY)?, next: optional(NEXT)?, old: optional(OLD)?, former })
     }
 
+    fn all(&self) -> impl Iterator<Item = &Authority> {
+        [Some(&self.current), self.next.as_ref(), self.old.as_ref()].into_iter().flatten()
+    }
+
     /// Follows new credentials with the certificates of the authorities that their holder is to trust.
     fn with_trusted(&self, credentials: String) -> String {
-        let trusted = [Some(&self.current), self.next.as_ref(), self.old.as_ref()].into_iter().flatten();
-        trusted.fold(credentials, |pem, authority| pem + authority.certificate())
+        self.all().fold(credentials, |pem, authority| pem + authority.certificate())
     }
+
+    /// The register's list, signed, unless it is empty.
+    fn former_keys(&self, dir: &Path) -> Result<Option<FormerKeys>, ConfigError> {
+        let list = Some(Register::load(dir)?.former_keys()?).filter(|list| *list != FormerKeys::default());
+        list.map(|list| self.current.sign(list).map_err(|cause| ConfigError::new(dir, cause))).transpose()
+    }
+}
+
+/// An administrator's client file, as the commands of the deployment directory `dir` use it: it shows the nodes that
+/// they have the authority's key, if they do, and refuses the former keys that the directory knows.
+pub fn load_as_operator(dir: &Path, file: &Path) -> Result<ClientConfig, ConfigError> {
+    let (authorities, mut config) = (Authorities::load(dir)?, ClientConfig::load(file)?);
+    for authority in authorities.all() {
+        let endorsed = authority.endorse(&config.identity).map_err(|cause| ConfigError::new(file, cause))?;
+        config.identity = endorsed.unwrap_or(config.identity);
+    }
+    authorities.former_keys(dir)?.into_iter().for_each(|list| config.identity.refuse(list));
+    Ok(config)
 }
 
 impl Deployment {
@@ -95,7 +117,8 @@ impl Deployment {
         terms: Terms,
         path: &Path,
     ) -> Result<(), ConfigError> {
-        let pem = self.sign_client(principal, admin, terms)?;
+        let mut pem = self.sign_client(principal, admin, terms)?;
+        pem.extend(self.authorities.former_keys(&self.dir)?.map(|list| format!("{FORMER_KEYS}{list}\n")));
         config::save_client(path, &site.name, site.members().map(|(_, member)| member.address.clone()), pem)
     }
 
@@ -117,6 +140,27 @@ impl Deployment {
 
     pub fn register(&self) -> Result<Register, ConfigError> {
         Register::load(&self.dir)
+    }
+
+    /// The register's revocations, and its former keys.
+    pub fn policy(&self) -> Result<Policy, ConfigError> {
+        let former_keys = Arc::new(self.authorities.former_keys(&self.dir)?.into_iter().collect());
+        Ok(Policy { former_keys, ..self.register()?.policy()? })
+    }
+
+    /// Enters the keys of the topology's removed nodes as former ones. The cluster must have taken that topology.
+    pub fn withdraw_removed_nodes(&self) -> Result<(), ConfigError> {
+        let ids = |site: &Site| {
+            site.nodes.iter().map(|it| NodeId { site: site.id, number: it.number }).collect::<Vec<_>>()
+        };
+        let mut removed =
+            self.topology.sites.iter().flat_map(ids).filter(|&it| self.topology.is_removed(it)).peekable();
+        if removed.peek().is_none() {
+            return Ok(());
+        }
+        let mut register = self.register()?;
+        removed.for_each(|node| register.withdraw(node, None));
+        register.save()
     }
 
     pub fn node_key_file(&self, node: NodeId) -> PathBuf {

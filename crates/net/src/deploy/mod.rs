@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! authority.key      signs all credentials; no node needs it
-//! authority.register the client credentials that have been issued and revoked
+//! authority.register the client credentials that have been issued and revoked, and nodes' former keys
 //! topology.toml
 //! SITE.toml          a client file
 //! SITE.admin.toml    a client file that may also administer
@@ -29,9 +29,9 @@ use plait_model::{NodeId, SiteId, Topology};
 use crate::config::{self, ConfigError, NodeFile, Source};
 pub use hosts::{DEFAULT_PORT, Host};
 use keys::Authorities;
-pub use keys::AuthorityStep;
+pub use keys::{AuthorityStep, load_as_operator};
 pub use machines::check_machines;
-pub use register::{Issued, Register, next_time};
+pub use register::{Issued, Register, new_revocation, next_time};
 
 const AUTHORITY: &str = "authority.key";
 const SAVERS: usize = 32;

@@ -1,19 +1,32 @@
-//! A deployment directory's list of the client credentials that it has issued and revoked.
+//! A deployment directory's list of the client credentials that it has issued and revoked, and of its nodes'
+//! former keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use plait_model::Time;
-use plait_model::access::{Credential, Policy, Right, Subject};
+use plait_model::access::{Credential, FormerKeys, KeyId, Policy, RevocationId, Right, Subject};
+use plait_model::{NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{self, ConfigError, Source};
+use crate::tls::parse_node;
+
+/// The highest time that TOML holds.
+const FOR_EVER: Time = i64::MAX as Time;
 
 /// The time of day, but later than `after` even if the clock has gone back.
 pub fn next_time(after: Time) -> Time {
     let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     (now.as_nanos() as Time).max(after.saturating_add(1))
+}
+
+/// Random, since copies of a directory know nothing of each other.
+pub fn new_revocation() -> RevocationId {
+    let mut bytes = [0; 8];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system gives random numbers");
+    // TOML's numbers have a sign.
+    u64::from_le_bytes(bytes) >> 1
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -25,6 +38,8 @@ pub struct Issued {
     pub issued: Time,
     pub expires: Option<Time>,
     pub grants: Option<BTreeMap<String, Right>>,
+    /// The revocation that this directory took for their first.
+    pub revocation: Option<RevocationId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -37,6 +52,8 @@ pub struct Register {
     pub revoked_keys: BTreeSet<String>,
     /// Each name's credentials that were issued before this time are revoked.
     pub revoked_names: BTreeMap<String, Time>,
+    /// Likewise each node's keys, by its id.
+    former_nodes: BTreeMap<String, Time>,
     pub issued: Vec<Issued>,
 }
 
@@ -57,21 +74,48 @@ impl Register {
         self.last_time
     }
 
-    pub(super) fn add(&mut self, name: &str, admin: bool, Credential { key, terms }: &Credential) {
+    pub(super) fn add(&mut self, name: &str, admin: bool, Credential { key, terms, .. }: &Credential) {
         let grants = (terms.grants.as_ref())
             .map(|grants| grants.iter().map(|(container, &right)| (container.to_string(), right)).collect());
         let (key, name, issued, expires) = (key.to_string(), name.into(), terms.issued, terms.expires);
-        self.issued.push(Issued { key, name, admin, issued, expires, grants });
+        self.issued.push(Issued { key, name, admin, issued, expires, grants, revocation: None });
+    }
+
+    /// Notes that the node no longer has the keys that were issued before `time`, or without one, any key.
+    pub fn withdraw(&mut self, node: NodeId, time: Option<Time>) {
+        let before = self.former_nodes.entry(node.to_string()).or_default();
+        *before = time.unwrap_or(FOR_EVER).max(*before);
+    }
+
+    fn key(&self, text: &str) -> Result<KeyId, ConfigError> {
+        text.parse().map_err(|cause: String| ConfigError::new(&self.path, cause))
     }
 
     /// Its revocations, for the cluster.
     pub fn policy(&self) -> Result<Policy, ConfigError> {
-        let revoked = self.revoked_keys.iter().map(|key| key.parse()).collect::<Result<_, String>>();
         let names = self.revoked_names.iter().map(|(name, &time)| (Subject::Client(name.clone()), time));
+        let first = self.issued.iter().filter_map(|it| Some((&it.key, it.revocation?)));
+        let first = first.map(|(key, id)| Ok((self.key(key)?, [(id, Default::default())].into())));
         Ok(Policy {
-            revoked: revoked.map_err(|cause| ConfigError::new(&self.path, cause))?,
+            revoked: self.revoked_keys.iter().map(|key| self.key(key)).collect::<Result<_, _>>()?,
             revoked_before: names.collect(),
+            revocations: first.collect::<Result<_, ConfigError>>()?,
             ..Policy::default()
+        })
+    }
+
+    /// Not yet signed. A revoked key that no client was given may be a node's.
+    pub(super) fn former_keys(&self) -> Result<FormerKeys, ConfigError> {
+        let clients: BTreeSet<_> = self.issued.iter().map(|it| &it.key).collect();
+        let keys = self.revoked_keys.iter().filter(|key| !clients.contains(key)).map(|key| self.key(key));
+        let nodes = self.former_nodes.iter().map(|(id, &time)| match parse_node(id) {
+            Some(node) => Ok((node, time)),
+            None => Err(ConfigError::new(&self.path, format!("{id:?} is not a node's id, such as 0.2"))),
+        });
+        Ok(FormerKeys {
+            issued_before: nodes.collect::<Result<_, _>>()?,
+            keys: keys.collect::<Result<_, _>>()?,
+            ..FormerKeys::default()
         })
     }
 }

@@ -4,14 +4,14 @@
 use aws_lc_rs::rand::SystemRandom;
 use aws_lc_rs::signature::Ed25519KeyPair;
 use plait_model::NodeId;
-use plait_model::access::Terms;
+use plait_model::access::{FormerKeys, Terms};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519,
-    SanType,
+    BasicConstraints, Certificate, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    PKCS_ED25519, SanType, SigningKey,
 };
 
-use super::identity::{FORMERLY, NODES_ONLY};
+use super::identity::{FORMERLY, Identity, NODES_ONLY};
 use super::peer::{self, Peer};
 
 pub(crate) struct Authority {
@@ -72,13 +72,39 @@ impl Authority {
         self.issue(CertificateParams::default(), &Peer::Client { principal: principal.into(), admin }, terms)
     }
 
-    fn issue(
+    /// The list, with this authority's signature.
+    pub fn sign(&self, list: FormerKeys) -> Result<FormerKeys, rcgen::Error> {
+        let key = self.issuer.key();
+        let signer =
+            key.public_key_raw().try_into().map_err(|_| rcgen::Error::UnsupportedSignatureAlgorithm)?;
+        Ok(FormerKeys { signer, signature: key.sign(&list.signed_bytes())?, ..list })
+    }
+
+    /// The same credentials under a certificate which shows that their holder has this authority's key. `None` if
+    /// another has issued them.
+    pub fn endorse(&self, identity: &Identity) -> Result<Option<Identity>, Box<dyn std::error::Error>> {
+        if identity.issuer() != name_of(self.issuer.key()) {
+            return Ok(None);
+        }
+        let uris = identity.peer().uris(&identity.credential().terms);
+        let uris = [&uris[..], &[peer::HOLDS_AUTHORITY.into()]].concat();
+        let key = KeyPair::try_from(identity.private_key())?;
+        Ok(Some(identity.with_certificate(self.certify(CertificateParams::default(), uris, &key)?.into())?))
+    }
+
+    fn issue(&self, params: CertificateParams, peer: &Peer, terms: &Terms) -> Result<String, rcgen::Error> {
+        // OpenSSL 3.0, and so curl, cannot read the later form of key file that rcgen would write.
+        let key = Ed25519KeyPair::generate_pkcs8v1(&SystemRandom::new());
+        let key = KeyPair::try_from(key.map_err(|_| rcgen::Error::RingUnspecified)?.as_ref())?;
+        Ok(key.serialize_pem() + &self.certify(params, peer.uris(terms).into(), &key)?.pem())
+    }
+
+    fn certify(
         &self,
         mut params: CertificateParams,
-        peer: &Peer,
-        terms: &Terms,
-    ) -> Result<String, rcgen::Error> {
-        let uris = peer.uris(terms);
+        uris: Vec<String>,
+        key: &KeyPair,
+    ) -> Result<Certificate, rcgen::Error> {
         params.distinguished_name.push(DnType::CommonName, &uris[0]);
         for uri in uris {
             params.subject_alt_names.push(SanType::URI(uri.try_into()?));
@@ -86,10 +112,6 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages.push(ClientAuth);
         params.use_authority_key_identifier_extension = true;
-        // OpenSSL 3.0, and so curl, cannot read the later form of key file that rcgen would write.
-        let key = Ed25519KeyPair::generate_pkcs8v1(&SystemRandom::new());
-        let key = KeyPair::try_from(key.map_err(|_| rcgen::Error::RingUnspecified)?.as_ref())?;
-        let certificate = params.signed_by(&key, &self.issuer)?;
-        Ok(key.serialize_pem() + &certificate.pem())
+        params.signed_by(key, &self.issuer)
     }
 }

@@ -5,6 +5,7 @@
 
 mod authority;
 mod duplex;
+mod former;
 mod identity;
 mod local;
 mod peer;
@@ -30,6 +31,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 pub(crate) use authority::Authority;
 pub use duplex::Duplex;
+pub(crate) use identity::FORMER_KEYS;
 pub use identity::Identity;
 pub use local::{Meeting, Met};
 pub use peer::Peer;
@@ -218,13 +220,16 @@ fn too_slow() -> io::Error {
 
 /// Why a dialer and the node that it reached did not accept each other, in an operator's terms.
 pub fn explain_rejection(error: &io::Error) -> String {
-    use CertificateError::{BadSignature, NotValidForName, NotValidForNameContext, UnknownIssuer};
+    use CertificateError::{BadSignature, NotValidForName, NotValidForNameContext, Revoked, UnknownIssuer};
     let cause = match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature)) => {
             "they are from different clusters, or one is from before the authority was replaced"
         }
         Some(rustls::Error::InvalidCertificate(NotValidForName | NotValidForNameContext { .. })) => {
             "the wrong node answers at that address; check the name of the site, and which node's folder that machine runs"
+        }
+        Some(rustls::Error::InvalidCertificate(Revoked)) => {
+            "it has the key of a node that was removed, or one that was replaced"
         }
         _ => return error.to_string(),
     };

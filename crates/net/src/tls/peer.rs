@@ -1,13 +1,15 @@
 //! The names in certificates.
 //!
-//! Every certificate has a URI that says who holds it, and may have a second with its terms. A node's also
-//! has two DNS names, for itself and for its site, which dialers ask for. They are never looked up.
+//! Every certificate has a URI that says who holds it, and may have a second with its terms and a third
+//! for [`Credential::holds_authority`]. A node's also has two DNS names, for itself and for its site, which dialers ask for. They are never looked up.
 
 use std::fmt;
 
 use plait_model::access::{Credential, KeyId, Subject, Terms};
 use plait_model::{NodeId, SiteId};
 use rustls::pki_types::CertificateDer;
+
+pub(super) const HOLDS_AUTHORITY: &str = "plait:authority";
 
 /// The holder of a certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,7 +67,8 @@ impl Holder {
         };
         let public = certificate.subject_public_key_info();
         let key = KeyId(u64::from_be_bytes(*public.last_chunk::<32>()?.first_chunk()?));
-        Some(Self { peer, credential: Credential { key, terms }, issuer: certificate.issuer().into() })
+        let credential = Credential { key, terms, holds_authority: uris.next() == Some(HOLDS_AUTHORITY) };
+        Some(Self { peer, credential, issuer: certificate.issuer().into() })
     }
 }
 

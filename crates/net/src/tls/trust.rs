@@ -1,10 +1,11 @@
 //! What a process presents and accepts. A node changes both while it runs.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 
-use plait_model::access::{Credential, Policy};
+use plait_model::access::{Credential, FormerKeys, Policy};
 use rustls::{CertificateError, ClientConfig, ServerConfig};
 
 use super::peer::{Holder, Peer};
@@ -15,6 +16,8 @@ pub(super) struct Keys {
     pub authorities: Vec<Vec<u8>>,
     /// Those of them whose clients are admitted.
     pub of_clients: Vec<Vec<u8>>,
+    /// The authorities' public keys.
+    pub signers: Vec<[u8; 32]>,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
 }
@@ -23,6 +26,8 @@ pub(super) struct Keys {
 pub(super) struct State {
     pub keys: Arc<Keys>,
     pub policy: Arc<Policy>,
+    /// What a client goes by in place of a policy.
+    pub former_keys: Arc<BTreeSet<FormerKeys>>,
 }
 
 pub(super) struct Trust {
@@ -32,7 +37,8 @@ pub(super) struct Trust {
 
 impl Trust {
     pub fn new(keys: Arc<Keys>) -> Self {
-        Self { state: RwLock::new(State { keys, policy: Arc::default() }), changes: AtomicU64::new(1) }
+        let state = State { keys, policy: Arc::default(), former_keys: Arc::default() };
+        Self { state: RwLock::new(state), changes: AtomicU64::new(1) }
     }
 
     pub fn state(&self) -> State {
@@ -66,13 +72,16 @@ impl Remote {
         if changes == self.judged {
             return Ok(());
         }
-        let (State { keys, policy }, Holder { peer, credential, issuer }) =
+        let (State { keys, policy, former_keys }, Holder { peer, credential, issuer }) =
             (self.trust.state(), &self.holder);
         let is_node = matches!(peer, Peer::Node(_));
         let trusted = if is_node { &keys.authorities } else { &keys.of_clients };
         let flaw = if !trusted.contains(issuer) {
             CertificateError::UnknownIssuer
-        } else if is_node && policy.revokes_for_good(&peer.subject(), credential) {
+        } else if let Peer::Node(node) = *peer
+            && (policy.revokes_for_good(&peer.subject(), credential)
+                || former_keys.iter().any(|list| list.lists(node, credential)))
+        {
             CertificateError::Revoked
         } else {
             self.judged = changes;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use plait_model::access::{KeyId, Policy, Usage};
+use plait_model::access::{Counts, KeyId, Policy, Usage};
 use plait_model::cut::LaneCut;
 use plait_model::{Container, LaneId};
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,8 @@ pub enum Notice {
         container: Container,
         usage: Usage,
     },
+    /// The last counts of a node that has no majority. The receiver's disk may have older ones, or none.
+    LastCounts(Counts),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use plait_model::access::Policy;
+use plait_model::access::{Counts, Policy};
 use plait_model::batch::Batch;
 use plait_model::cut::Elsewhere;
 use plait_model::disk::{Job, Lack, Outcome, Recovered, Unnamed};
@@ -60,6 +60,7 @@ pub struct Disk {
     pledge: Option<(u64, Arc<Pledged>)>,
     pub(super) policy: Policy,
     pub(super) elsewhere: Elsewhere,
+    counts: Counts,
 }
 
 pub fn range_of(batches: &[Batch]) -> (LaneId, Range<Offset>) {
@@ -82,6 +83,7 @@ impl Disk {
             topology,
             policy: self.policy.clone(),
             elsewhere: self.elsewhere.clone(),
+            counts: self.counts.clone(),
             pledge,
         }
     }
@@ -281,6 +283,10 @@ impl Disk {
             }
             Job::SaveElsewhere(elsewhere) => {
                 self.elsewhere.join(&elsewhere);
+                None
+            }
+            Job::SaveCounts(counts) => {
+                self.counts = Counts::clone(&counts);
                 None
             }
             Job::SavePolicy { id, policy } => {

@@ -84,6 +84,10 @@ fn eve() -> Principal {
     Principal { name: "eve".into(), ..users::admin() }
 }
 
+fn eve_without_the_authority() -> Principal {
+    Principal { credential: Default::default(), ..eve() }
+}
+
 async fn revoke_eve(sim: &Sim, at: NodeId) {
     let revoked_before = [(Subject::Client("eve".into()), 1)].into();
     assert!(sim.amend(at, &Policy { revoked_before, ..Policy::default() }).await);
@@ -131,7 +135,7 @@ fn a_site_token_leaves_out_no_write_that_she_hides_meanwhile() {
         revoke_eve(sim, node(1, 0)).await;
         open_limited(sim, node(0, 0), false).await.unwrap().put("f", "innocent").await.unwrap();
         let hers = Policy { revoked: [KIMS_KEY].into(), ..Policy::default() };
-        assert!(sim.call_as(eve(), node(0, 0), Call::Amend(hers)).await);
+        assert!(sim.call_as(eve_without_the_authority(), node(0, 0), Call::Amend(hers)).await);
         assert!(sim.vouch(SiteId(0)).await);
         let client = open(sim, node(0, 1)).await;
         assert_eq!(client.status().await.unwrap().unshown.len(), 1);
@@ -140,6 +144,34 @@ fn a_site_token_leaves_out_no_write_that_she_hides_meanwhile() {
         sim.world().heal(apart);
         client.site_token(AGES).await.unwrap();
         assert_eq!(text(&client, "f").await.unwrap(), "innocent");
+    });
+}
+
+#[test]
+fn what_cannot_be_undone_takes_the_authoritys_key_until_the_site_has_heard_another() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        let apart = restart_apart(sim).await;
+        let mut topology = sim.world().topology.clone();
+        (topology.version, topology.sites[0].shards) = (2, 5);
+        let admission = Policy { admitted: [(plait_model::LaneId(1), 1)].into(), ..Policy::default() };
+        let calls = [Call::Vouch(Policy::default()), Call::Amend(admission), Call::Reconfigure(topology)];
+        let outcomes = async || {
+            let mut outcomes = Vec::new();
+            for call in calls.clone() {
+                outcomes.push(sim.call_as(eve_without_the_authority(), node(0, 1), call).await);
+            }
+            outcomes
+        };
+        sim.sleep(SOON).await;
+        assert_eq!(outcomes().await, [false; 3]);
+        assert!(sim.status_of(SiteId(0)).await.unwrap().waiting.is_some());
+        assert!(sim.vouch(SiteId(0)).await);
+        sim.sleep(SOON * 2).await;
+        assert_eq!(outcomes().await, [false; 3]);
+        assert_eq!(sim.status_of(SiteId(0)).await.unwrap().topology_version, 1);
+        sim.world().heal(apart);
+        restart_site(sim, SiteId(0));
+        assert_eq!(outcomes().await, [true; 3]);
     });
 }
 
@@ -350,16 +382,43 @@ fn an_idle_node_without_a_majority_goes_by_the_sites_last_count() {
 }
 
 #[test]
-#[should_panic(expected = "a write passed the quota")]
 fn a_full_quota_holds_at_a_node_that_starts_without_a_majority() {
+    for (home, is_emptied) in [(node(0, 0), false), (node(0, 1), false), (node(0, 1), true)] {
+        case(&[Shape::of(5)], async move |sim| {
+            limit_bytes(sim, node(0, 0), 5).await;
+            publish(sim, node(0, 0), "f", "full").await;
+            let client = open(sim, home).await;
+            sim.sleep(ms(15_000)).await;
+            (0..5).for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
+            sim.world().start(node(0, 0));
+            if is_emptied {
+                restart_with(sim, node(0, 1), None)
+            } else {
+                sim.world().start(node(0, 1))
+            }
+            let outcome = client.put("g", "more").await;
+            assert!(matches!(outcome, Err(Error::OverQuota(_))), "a write passed the quota: {outcome:?}");
+            client.put("h", "1").await.expect("a write that fits was refused");
+        });
+    }
+}
+
+#[test]
+fn further_restarts_without_a_majority_give_no_room_back() {
     case(&[Shape::of(5)], async |sim| {
         limit_bytes(sim, node(0, 0), 5).await;
-        publish(sim, node(0, 0), "f", "full").await;
-        let client = open(sim, node(0, 0)).await;
-        sim.sleep(ms(15_000)).await;
-        (0..5).for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
-        (0..2).for_each(|number| sim.world().start(node(0, number)));
-        assert!(client.put("g", "more").await.is_err(), "a write passed the quota");
+        publish(sim, node(0, 0), "f", "1").await;
+        sim.sleep(SOON).await;
+        (2..5).for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
+        let mut taken = Vec::new();
+        for name in ["g", "h"] {
+            restart(sim, &[node(0, 0), node(0, 1)]);
+            let client = open(sim, node(0, 0)).await;
+            taken.push(client.put(name, "more").await.is_ok());
+            client.kill();
+            sim.sleep(ms(1500)).await;
+        }
+        assert_eq!(taken, [true, false]);
     });
 }
 

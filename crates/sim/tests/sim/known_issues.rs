@@ -57,26 +57,6 @@ fn an_early_sessions_write_outlasts_a_site_that_it_read_from() {
 }
 
 #[test]
-#[should_panic(expected = "a flushed write does not show")]
-fn a_revoked_users_flushed_write_outlasts_lost_disks_at_two_sites() {
-    unsettled_case(&[THREE, THREE], async |sim| {
-        let apart = sim.world().isolate(HERE);
-        restart_site(sim, HERE);
-        let kim = sim.open_as(HOME, users::limited("kim".into()), None, false).await.unwrap();
-        kim.put("f", "flushed").await.unwrap();
-        let disks = back_up(sim, 0);
-        sim.world().heal(apart);
-        kim.flush(AGES).await.unwrap();
-        kim.kill();
-        sim.world().destroy_site(THERE);
-        restore(sim, disks);
-        assert!(sim.amend(HOME, &revocation()).await);
-        sim.settle().await;
-        assert!(read(sim, HOME, "f").await.is_some(), "a flushed write does not show");
-    });
-}
-
-#[test]
 #[should_panic(expected = "a dead holder keeps its lock")]
 fn a_lock_is_freed_while_its_holder_and_its_node_are_silent() {
     unsettled_case(&[THREE], async |sim| {

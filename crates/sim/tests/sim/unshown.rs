@@ -1,14 +1,14 @@
 //! What a node takes before it has the revocations shows only if its credentials pass, or some site has shown it.
 
 use plait_client::Error;
-use plait_model::access::Policy;
+use plait_model::access::{KeyId, Policy, RevocationId};
 use plait_model::{Deps, SiteId};
 use plait_protocol::wire::lasting::Lasting;
 use plait_protocol::wire::peer::{Errand, Message};
 use plait_protocol::wire::round::ToVoter;
 use plait_sim::{Crash, node, users};
 
-use crate::access::revocation;
+use crate::access::{is_denied, revocation};
 use crate::restarts::restart_site;
 use crate::*;
 
@@ -16,6 +16,20 @@ const HERE: SiteId = SiteId(0);
 
 async fn open_kim(sim: &Sim) -> Client {
     sim.open_as(node(0, 0), users::limited("kim".into()), None, false).await.unwrap()
+}
+
+/// As a directory sends it that takes it for Kim's first.
+fn first_revocation(id: RevocationId) -> Policy {
+    let revocations = [(KeyId::default(), [(id, Default::default())].into())].into();
+    Policy { revocations, new_revocation: Some(id), ..revocation() }
+}
+
+/// Lets in all that the node's site withholds.
+async fn admit(sim: &Sim, at: NodeId) {
+    let unshown = sim.status_of(at.site).await.unwrap().unshown;
+    assert!(!unshown.is_empty(), "nothing is withheld");
+    let admitted = unshown.iter().map(|it| (it.lane.parse().unwrap(), it.log)).collect();
+    assert!(sim.amend(at, &Policy { admitted, ..Policy::default() }).await);
 }
 
 async fn open_in_another_container(sim: &Sim) -> Client {
@@ -272,7 +286,7 @@ fn a_write_from_before_its_users_first_revocation_shows() {
             restart_site(sim, HERE);
             open_kim(sim).await.put("f", "in time").await.unwrap();
             sim.sleep(pause).await;
-            let first = Policy { spared: [Default::default()].into(), ..revocation() };
+            let first = first_revocation(1);
             for node in nodes {
                 assert!(sim.amend(node, &first).await);
             }
@@ -282,4 +296,77 @@ fn a_write_from_before_its_users_first_revocation_shows() {
             sees(sim, &open(sim, node(1, 0)).await, "f", "in time").await;
         });
     }
+}
+
+#[test]
+fn a_revoked_users_flushed_write_outlasts_lost_disks_at_two_sites() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        let kim = open_kim(sim).await;
+        kim.put("f", "flushed").await.unwrap();
+        let disks = back_up(sim, 0);
+        sim.world().heal(apart);
+        kim.flush(AGES).await.unwrap();
+        kim.kill();
+        sim.world().destroy_site(SiteId(1));
+        restore(sim, disks);
+        assert!(sim.amend(node(0, 0), &revocation()).await);
+        sim.settle().await;
+        admit(sim, node(0, 0)).await;
+        sees(sim, &open(sim, node(0, 1)).await, "f", "flushed").await;
+        assert!(is_denied(sim, node(0, 0)).await);
+    });
+}
+
+#[test]
+fn an_admitted_log_shows_whole_and_in_its_old_place_however_late() {
+    case(&[BRIEF, BRIEF], async |sim| {
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        let (kim, other) = (open_kim(sim).await, open_kim(sim).await);
+        kim.put("f", "hers").await.unwrap();
+        kim.put("g", "hers").await.unwrap();
+        other.put("h", "not admitted").await.unwrap();
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        publish(sim, node(1, 0), "g", "later").await;
+        sim.sleep(AGES * 3).await;
+        let first = &sim.status_of(SiteId(1)).await.unwrap().unshown[0];
+        let admitted = [(first.lane.parse().unwrap(), first.log)].into();
+        assert!(sim.amend(node(1, 0), &Policy { admitted, ..Policy::default() }).await);
+        for home in [node(0, 1), node(1, 1)] {
+            let client = open(sim, home).await;
+            sees(sim, &client, "f", "hers").await;
+            assert_eq!([text(&client, "g").await, text(&client, "h").await], [Some("later".into()), None]);
+        }
+    });
+}
+
+/// Kim is revoked at the other site, and then writes at this one, where she is revoked again.
+async fn revoke_twice(sim: &Sim) -> Vec<u64> {
+    let apart = sim.world().isolate(HERE);
+    restart_site(sim, HERE);
+    assert!(sim.amend(node(1, 0), &first_revocation(1)).await);
+    open_kim(sim).await.put("f", "hers").await.unwrap();
+    for number in 0..3 {
+        assert!(sim.amend(node(0, number), &first_revocation(2)).await);
+    }
+    apart.into_iter().collect()
+}
+
+#[test]
+fn what_a_site_has_shown_stays_when_it_hears_of_an_earlier_revocation() {
+    case(&[THREE, THREE], async |sim| {
+        let apart = revoke_twice(sim).await;
+        assert!(sim.vouch(HERE).await);
+        sees(sim, &open(sim, node(0, 1)).await, "f", "hers").await;
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        restart_site(sim, HERE);
+        for home in [node(0, 1), node(1, 1)] {
+            assert_eq!(read(sim, home, "f").await.unwrap(), "hers");
+        }
+    });
 }

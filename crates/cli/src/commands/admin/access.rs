@@ -1,4 +1,4 @@
-//! `plait admin credentials`, `revoke` and `quota`.
+//! `plait admin credentials`, `revoke`, `admit` and `quota`.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -7,9 +7,10 @@ use anyhow::{Result, bail, ensure};
 use plait_model::access::{Bearer, KeyId, Policy, QuotaSetting, Right};
 use plait_model::{Container, Time};
 use plait_net::config::{ClientConfig, parse_size};
-use plait_net::deploy::{Deployment, Issued, next_time};
+use plait_net::deploy::{Deployment, Issued, new_revocation, next_time};
 
 use super::Place;
+use super::admit::{self, Log};
 use super::everyone::Everyone;
 use crate::remote::parse_container;
 use crate::show;
@@ -31,6 +32,14 @@ pub enum Command {
         /// Take a name or a key that the directory does not list, as those from 0.1.0 are not
         #[arg(long)]
         unlisted: bool,
+    },
+    /// Let in writes that do not show because their user was revoked. This cannot be undone
+    Admit {
+        #[command(flatten)]
+        place: Place,
+        /// LANE:NUMBER, as `plait status` and `plait lost` show it
+        #[arg(value_name = "LOG", required = true)]
+        logs: Vec<Log>,
     },
     /// Limit what a container may hold, or without a container, list the quotas
     #[command(group = clap::ArgGroup::new("limit").multiple(true))]
@@ -79,6 +88,7 @@ impl Command {
             Self::Revoke { place, which, unlisted } => {
                 revoke(&Everyone::open(&place.dir)?, which, unlisted).await
             }
+            Self::Admit { place, logs } => admit::admit(&place.dir, &logs).await,
             Self::Quota { place, container, bytes, files } => {
                 let everyone = Everyone::open(&place.dir)?;
                 let (heard, silent) = everyone.policy().await?;
@@ -122,7 +132,7 @@ fn list(deployment: &Deployment) -> Result<()> {
     let date = |time: Time| show::time(time as i64);
     for entry in register.issued {
         let is_revoked = bearer(&entry)?.is_revoked(&policy);
-        let Issued { key, name, admin, issued, expires, grants } = entry;
+        let Issued { key, name, admin, issued, expires, grants, .. } = entry;
         let state = match expires {
             _ if is_revoked => "revoked".into(),
             Some(expiry) if expiry <= now => "expired".into(),
@@ -186,9 +196,13 @@ async fn revoke(
     let known = everyone.prompt_policies().await?;
     let is_news =
         |it: &Bearer| !it.is_revoked(&earlier) && !known.iter().any(|known| it.is_revoked_for_good(known));
-    let issued = register.issued.iter().map(bearer).collect::<Result<Vec<_>>>()?;
-    let first = issued.iter().filter(|it| it.is_revoked(&policy) && is_news(it));
-    let spared = first.map(|it| (it.key, Default::default())).collect();
+    let id = new_revocation();
+    for issued in &mut register.issued {
+        let bearer = bearer(issued)?;
+        if bearer.is_revoked(&policy) && is_news(&bearer) {
+            issued.revocation = Some(id);
+        }
+    }
     register.save()?;
-    everyone.revoke(Policy { revoked: unknown, spared, ..Policy::default() }).await
+    everyone.revoke(Policy { revoked: unknown, new_revocation: Some(id), ..Policy::default() }).await
 }

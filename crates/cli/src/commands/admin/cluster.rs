@@ -10,8 +10,9 @@ use anyhow::{Context, Result, bail};
 use futures::TryFutureExt;
 use futures::future::{join_all, select_ok, try_join_all};
 use plait_client::{Direct, Error, Session};
+use plait_model::access::Policy;
 use plait_model::status::{Inventory, Status};
-use plait_model::topology::Site;
+use plait_model::topology::{Member, Site};
 use plait_model::{LaneId, NodeId, Offset, SiteId, Topology};
 use plait_net::config::ClientConfig;
 use plait_net::deploy::{self, Deployment};
@@ -129,6 +130,28 @@ impl Cluster {
             "the change is in {} only: `plait admin apply` sends it again, and `plait admin pull` drops it",
             self.file().display()
         );
+        self.withdraw_removed_nodes().await
+    }
+
+    /// Gives the nodes the list by which clients refuse the keys of those that have left.
+    async fn withdraw_removed_nodes(&self) -> Result<()> {
+        self.deployment.withdraw_removed_nodes()?;
+        let amendment = Policy { former_keys: self.deployment.policy()?.former_keys, ..Policy::default() };
+        if amendment != Policy::default() {
+            let reached = self.recipients(self.written()).next().context("no site answered")?;
+            let identity =
+                deploy::load_as_operator(&self.dir, &deploy::admin_file(&self.dir, &reached.name))?.identity;
+            let members = self.written().site_named(&reached.name).into_iter().flat_map(Site::members);
+            let send = async |(node, member): (NodeId, &Member)| {
+                Direct::connect(&identity, &member.address, node).await?.amend(amendment.clone()).await
+            };
+            if !matches!(timeout(PATIENCE, select_ok(members.map(|it| Box::pin(send(it))))).await, Ok(Ok(_)))
+            {
+                eprintln!(
+                    "plait: clients may accept the keys of removed nodes until `plait admin apply` succeeds"
+                );
+            }
+        }
         Ok(())
     }
 
@@ -263,7 +286,7 @@ pub async fn connect(dir: &Path, site: &Site) -> Result<Session> {
 }
 
 async fn connect_in(dir: &Path, site: &Site, container: &str) -> Result<Session> {
-    let mut config = ClientConfig::load(&deploy::admin_file(dir, &site.name))?;
+    let mut config = deploy::load_as_operator(dir, &deploy::admin_file(dir, &site.name))?;
     // The file lists the nodes that the site began with.
     config.nodes = site.members().map(|(_, member)| member.address.clone()).collect();
     remote::connect(&config, container, PATIENCE).await

@@ -10,7 +10,6 @@ use futures::StreamExt;
 use plait_client::{Direct, Error};
 use plait_model::NodeId;
 use plait_model::access::{KeyId, Policy};
-use plait_net::config::ClientConfig;
 use plait_net::deploy::{self, Deployment};
 use plait_net::tls::Identity;
 
@@ -39,7 +38,7 @@ impl Everyone {
         let deployment = Deployment::open(dir)?;
         let sites = deployment.topology().live_sites();
         let files = sites.map(|site| deploy::admin_file(dir, &site.name));
-        let load = |path: PathBuf| ClientConfig::load(&path).map(|config| (path, config.identity));
+        let load = |path: PathBuf| deploy::load_as_operator(dir, &path).map(|config| (path, config.identity));
         let admins = files.filter(|path| path.exists()).map(load).collect::<Result<_, _>>()?;
         Ok(Self { deployment, admins })
     }
@@ -121,7 +120,7 @@ impl Everyone {
     /// Whether all did. The keys that it revokes may be nodes', which are shut out only once that is for good.
     pub async fn amend(&self, mut amendment: Policy) -> Result<bool> {
         let keys = amendment.revoked.clone();
-        amendment.join(&self.deployment.register()?.policy()?);
+        amendment.join(&self.deployment.policy()?);
         let (mut answers, _) = self.reach(async |node| node.amend(amendment.clone()).await).await?;
         if !keys.is_empty() {
             let shuts_out = async |node: Direct| match node.policy().await?.revoked.is_superset(&keys) {

@@ -75,6 +75,7 @@ impl Command {
                 if finish {
                     let earlier = earlier_keys(&everyone, &nodes)?;
                     uptake.wait(&everyone, Some(&nodes[..]).filter(|_| !names.is_empty())).await?;
+                    withdraw(&everyone, &earlier)?;
                     return match uptake.force {
                         true => everyone.amend(earlier).await.map(drop),
                         false => everyone.revoke(earlier).await,
@@ -125,6 +126,17 @@ fn earlier_keys(everyone: &Everyone, nodes: &[NodeId]) -> Result<Policy> {
         amendment.revoked_before.insert(Subject::Node(node), newest.terms.issued);
     }
     Ok(amendment)
+}
+
+/// Enters the keys that `earlier` revokes in the list for clients.
+fn withdraw(everyone: &Everyone, earlier: &Policy) -> Result<()> {
+    let mut register = everyone.deployment.register()?;
+    for (subject, &time) in &earlier.revoked_before {
+        if let Subject::Node(node) = *subject {
+            register.withdraw(node, Some(time));
+        }
+    }
+    Ok(register.save()?)
 }
 
 impl Uptake {

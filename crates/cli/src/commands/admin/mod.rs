@@ -1,6 +1,7 @@
 //! `plait admin`: changes to a running cluster, made from its deployment directory.
 
 mod access;
+mod admit;
 mod changes;
 mod cluster;
 mod everyone;

@@ -32,12 +32,11 @@ pub fn describe(status: &Status, all: bool) -> String {
             [
                 Escaped(log.principal.as_bytes()).to_string(),
                 log.node.clone(),
-                log.lane.clone(),
-                log.log.to_string(),
+                format!("{}:{}", log.lane, log.log),
             ]
         });
         parts.push(
-            table(["UNSHOWN, AS REVOKED", "HOME", "LANE", "LOG"], rows) + &rest(status.unshown.len(), most),
+            table(["UNSHOWN, AS REVOKED", "HOME", "LOG TO ADMIT"], rows) + &rest(status.unshown.len(), most),
         );
     }
     for (heading, gaps) in
