@@ -65,6 +65,7 @@ pub use plait_protocol::wire::client::Content;
 pub use plait_protocol::wire::locks::{Busy, LockKey, LockKind, MOST_SPANS, Span};
 pub use port::{Port, Signal};
 pub use read::{Download, Listing, Reader};
+pub use rename::{Rename, RenameRules, Renamed};
 pub use session::{Options, Session};
 pub use walk::{Last, Place};
 pub use watch::Watch;

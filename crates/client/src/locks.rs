@@ -1,16 +1,21 @@
-//! Locks and exclusive creation, which hold across all sessions of a site.
+//! Locks and claims of names, which hold across all sessions of a site.
 //!
 //! While a session holds a lock on a file, each of its writes first asks whether it still does, and fails with
 //! [`Error::LockLost`] if not. Callers within one session do not exclude each other from such a lock.
 
-use bytes::Bytes;
+mod claims;
+mod trees;
+
 use futures::future::try_join_all;
-use plait_model::{Attrs, CutName, Path};
-use plait_protocol::Error;
-use plait_protocol::wire::client::{At, Call, Read, Response, Value};
+use plait_model::{CutName, Path};
+use plait_protocol::wire::client::{Call, Response, Value};
 use plait_protocol::wire::locks::{Busy, Grant, LockCall, LockKey, LockKind, Ruling, Span, Tellers, Version};
+use plait_protocol::{Error, Now};
 use tokio::sync::oneshot;
 
+pub use self::claims::Claim;
+pub(crate) use self::claims::Wants;
+pub(crate) use self::trees::Trees;
 use crate::port::{self, Calling, Machine, unexpected};
 use crate::{Result, Session};
 
@@ -18,26 +23,8 @@ fn ruling(response: Response) -> Result<Ruling> {
     if let Value::Lock(ruling) = response.value { Ok(ruling) } else { Err(unexpected()) }
 }
 
-/// The sole right to create a path. Writes to it fail if that right is lost.
-/// Dropping this gives it up, once the writes so far are acknowledged.
-pub struct Claim {
-    session: Session,
-    grant: Grant,
-}
-
-impl Claim {
-    /// Succeeds only if nobody else has had the right in the meantime.
-    pub async fn release(self) -> Result<()> {
-        self.session.unlock(self.grant.key, Vec::new()).await
-    }
-}
-
-impl Drop for Claim {
-    fn drop(&mut self) {
-        if self.session.port().inspect(|machine| machine.holds(self.grant)) {
-            drop(self.session.unlock(self.grant.key, Vec::new()));
-        }
-    }
+fn contended() -> Error {
+    Error::Unavailable("time ran out while another session contended for the lock".into())
 }
 
 fn covers(at: CutName, cut: CutName) -> bool {
@@ -45,9 +32,12 @@ fn covers(at: CutName, cut: CutName) -> bool {
 }
 
 impl Session {
-    fn attempt(&self, key: LockKey, want: Span) -> (Calling, Version) {
+    fn deadline(&self) -> Now {
+        self.port().now().saturating_add(self.0.timeout)
+    }
+
+    fn attempt(&self, key: LockKey, want: Span, deadline: Now) -> (Calling, Version) {
         let (waiter, awaited) = oneshot::channel();
-        let deadline = self.port().now().saturating_add(self.0.timeout);
         let (id, version) =
             self.port().act(|machine, now| machine.lock(now, key, want, deadline, waiter)).unzip();
         (Calling::new(self.port(), id, awaited), version.unwrap_or(0))
@@ -65,7 +55,7 @@ impl Session {
 
     /// Repeats `attempt` until it has an outcome.
     async fn persist<T, F: Future<Output = Result<Option<T>>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
-        let (deadline, mut attempts) = (self.port().now().saturating_add(self.0.timeout), 0);
+        let (deadline, mut attempts) = (self.deadline(), 0);
         while self.port().now() < deadline {
             if let Some(outcome) = attempt().await? {
                 return Ok(outcome);
@@ -73,7 +63,7 @@ impl Session {
             self.back_off(attempts).await?;
             attempts += 1;
         }
-        Err(Error::Unavailable("time ran out while another session contended for the lock".into()))
+        Err(contended())
     }
 
     async fn conflict(&self, ask: impl Fn() -> Calling) -> Result<Option<Busy>> {
@@ -90,7 +80,7 @@ impl Session {
     /// Adds `span` to what the session holds of a lock, or returns what another session has in the way. Later
     /// views have all that earlier holders wrote.
     pub async fn try_lock(&self, key: LockKey, span: Span) -> Result<Option<Busy>> {
-        self.conflict(|| self.attempt(key, span).0).await
+        self.conflict(|| self.attempt(key, span, self.deadline()).0).await
     }
 
     /// What [`Self::try_lock`] would return. It takes nothing.
@@ -102,7 +92,7 @@ impl Session {
     /// even if the result is dropped.
     pub fn unlock(&self, key: LockKey, keep: Vec<Span>) -> impl Future<Output = Result<()>> + use<> {
         let (session, (waiter, awaited)) = (self.clone(), oneshot::channel());
-        let deadline = self.port().now().saturating_add(self.0.timeout);
+        let deadline = self.deadline();
         self.port().act(|machine, now| machine.unlock(now, key, keep, deadline, waiter));
         async move { port::outcome(awaited.await).map(|_| drop(session)) }
     }
@@ -111,35 +101,22 @@ impl Session {
     /// [`Self::end_closing`], and a future for when the panel knows.
     pub fn begin_closing(&self, key: LockKey) -> (Version, impl Future<Output = Result<()>> + use<>) {
         let (waiter, awaited) = oneshot::channel();
-        let deadline = self.port().now().saturating_add(self.0.timeout);
+        let deadline = self.deadline();
         let version = self.port().act(|machine, now| machine.begin_closing(now, key, deadline, waiter));
         (version, async move { port::outcome(awaited.await).map(drop) })
     }
 
     /// The close has given up all that it is going to.
     pub fn end_closing(&self, key: LockKey, version: Version) {
-        let deadline = self.port().now().saturating_add(self.0.timeout);
+        let deadline = self.deadline();
         self.port()
             .act(|machine, now| machine.end_closing(now, key, version, deadline, oneshot::channel().0));
-    }
-
-    /// Like [`Self::claim`], whatever is at the path. Later views have what earlier holders put there, as far as the
-    /// nodes that answer know, so it is for removing and moving and not for creating.
-    pub async fn reserve(&self, path: &Path) -> Result<Claim> {
-        let key = LockKey::new(LockKind::Name, path);
-        self.persist(|| async {
-            let (granting, version) = self.attempt(key, Span::RESERVATION);
-            let claim = Claim { session: self.clone(), grant: Grant { key, version } };
-            Ok(matches!(ruling(granting.await?)?, Ruling::Yes { .. }).then_some(claim))
-        })
-        .await
     }
 
     /// Lets [`Self::await_announced`] find the writes so far under this path. Releasing a [`Claim`] does that too.
     pub fn announce(&self, path: &Path) -> impl Future<Output = Result<()>> + use<> {
         let (session, (waiter, awaited)) = (self.clone(), oneshot::channel());
-        let (key, deadline) =
-            (LockKey::new(LockKind::Name, path), self.port().now().saturating_add(self.0.timeout));
+        let (key, deadline) = (LockKey::new(LockKind::Name, path), self.deadline());
         self.port().act(|machine, now| machine.announce(now, key, deadline, waiter));
         async move { port::outcome(awaited.await).map(|_| drop(session)) }
     }
@@ -176,6 +153,14 @@ impl Session {
         }
     }
 
+    /// Makes later views have the writes at and below `top`. Unlike [`Self::await_site`] it does without a minority of
+    /// nodes that is down, so they may lack a write from before those went.
+    pub(crate) async fn await_tree(&self, top: &Path) -> Result<()> {
+        self.port().drain(self.0.timeout).await?;
+        let key = LockKey::new(LockKind::Tree, top);
+        self.call(Call::Lock(LockCall::Look(key, Tellers::NotEarly))).await.map(drop)
+    }
+
     /// Gives up all locks and claims, so that nobody has to wait for their leases.
     pub async fn unlock_all(&self) {
         let keys = self.port().inspect(Machine::lock_keys);
@@ -201,41 +186,5 @@ impl Session {
     /// Fails if the session has heard that it has lost the lock. It asks nobody.
     pub fn check_lock(&self, key: LockKey) -> Result<()> {
         self.port().inspect(|machine| machine.grant(key)).map(drop)
-    }
-
-    /// Fails with [`Error::Exists`] if there is something at `path`. Waits while another caller has a claim to it.
-    pub async fn claim(&self, path: impl AsRef<[u8]>) -> Result<Claim> {
-        self.check_writable()?;
-        let path = &Path::file(path)?;
-        let key = LockKey::new(LockKind::Name, path);
-        let look = || async {
-            let read = Read::Stat(vec![path.clone()]);
-            match self.call(Call::Read { at: At::Latest, read }).await? {
-                Response { value: Value::Stats(stats), mark, .. } if matches!(stats[..], [None]) => Ok(mark),
-                Response { value: Value::Stats(_), .. } => Err(Error::Exists(path.clone())),
-                _ => Err(unexpected()),
-            }
-        };
-        self.persist(|| async {
-            let (granting, version) = self.attempt(key, Span::whole(true));
-            let claim = Claim { session: self.clone(), grant: Grant { key, version } };
-            // The look does not wait for the grant, since its cut is nearly always late enough.
-            let (looked_at, granted) = futures::join!(look(), granting);
-            let looked_at = looked_at?;
-            let Ruling::Yes { enough } = ruling(granted?)? else { return Ok(None) };
-            let covers = |&cut: &CutName| looked_at.is_some_and(|at| covers(at, cut));
-            if !enough.iter().all(covers) {
-                look().await?;
-            }
-            Ok(Some(claim))
-        })
-        .await
-    }
-
-    /// Like [`Self::put_with`], but of all sessions of the site that create a path at once, only one succeeds.
-    pub async fn create(&self, path: impl AsRef<[u8]>, data: impl Into<Bytes>, attrs: Attrs) -> Result<()> {
-        let claim = self.claim(&path).await?;
-        self.put_with(path, data, attrs).await?;
-        claim.release().await
     }
 }

@@ -12,7 +12,7 @@ use plait_model::{Kind, Path, limits};
 use plait_protocol::Error;
 
 use crate::port::unexpected;
-use crate::rename::Relocation;
+use crate::rename::{Relocation, Rename, RenameRules};
 use crate::walk::{Last, Name, Place};
 use crate::{Result, Session};
 
@@ -179,7 +179,7 @@ impl Session {
     }
 
     /// [`Self::rename`] by the rules of `rename(2)`: a directory replaces only an empty directory, and nothing
-    /// else replaces one. It also takes along what this site's writers have had confirmed through open files.
+    /// else replaces one. It is a [`Rename`] of what the two names lead to.
     pub async fn mv(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
         let (from, to) = (from.as_ref(), to.as_ref());
         // Where a file is, all above it are directories, so a new name beside it needs no look.
@@ -187,21 +187,31 @@ impl Session {
         let is_beside =
             from[..slash(from)] == to[..slash(to)] && slash(from) < from.len() && slash(to) < to.len();
         if is_beside {
+            let (from, to) = (Path::dir(from)?, Path::dir(to)?);
+            let mut rename = Rename::claim(self, from, to, RenameRules::default()).await?;
             // A link may lead to `to`.
             let mut is_link = false;
             let unless_link = |stat: &Stat| {
                 is_link = stat.kind == Kind::Symlink;
                 if is_link { Err(unexpected()) } else { Ok(()) }
             };
-            match self.rename_with_writers([from, to], Relocation::RenameIfFile, false, unless_link).await {
-                Ok(None) => {}
-                Err(_) if is_link => {}
-                outcome => return outcome.map(drop),
+            match rename.write(Relocation::RenameIfFile, unless_link).await {
+                Ok(Some(renamed)) => return rename.complete(renamed).await,
+                Err(error) if !is_link => return Err(error),
+                _ => {}
             }
         }
-        let (from, to) = self.ends(from, to, Last::Keep).await?;
-        let ends = [from.path.as_bytes(), to.path.as_bytes()];
-        self.rename_with_writers(ends, Relocation::Rename, from.is_dir(), |_| Ok(())).await.map(drop)
+        let mut tries_left = 3;
+        loop {
+            let (from, to) = self.ends(from, to, Last::Keep).await?;
+            let rules = RenameRules { is_dir: from.is_dir(), ..RenameRules::default() };
+            let mut rename = Rename::claim(self, from.path, to.path, rules).await?;
+            match rename.commit(|_| Ok(())).await {
+                // The source has become a directory, or is none any more.
+                Err(Error::Stale(_)) if tries_left > 0 => tries_left -= 1,
+                renamed => return rename.complete(renamed?).await,
+            }
+        }
     }
 
     /// [`Self::copy`] by the rules of [`Self::mv`], except that a link at `to` stands for its target unless

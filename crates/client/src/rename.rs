@@ -1,5 +1,6 @@
 //! Renames and copies: they read a view, then write records that name the same stored bytes.
 
+mod claimed;
 mod parts;
 mod writers;
 
@@ -14,8 +15,9 @@ use plait_protocol::Error;
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::{Edit, Read};
 
+pub use self::claimed::{Rename, RenameRules, Renamed};
 use crate::port::unexpected;
-use crate::{Reader, Result, Session, gate};
+use crate::{Pending, Reader, Result, Session, gate};
 
 /// A long change goes out in operations of about this size.
 const DRAFT_BYTES: usize = 256 << 10;
@@ -259,24 +261,10 @@ impl Reader {
 impl Session {
     /// Moves a file or a directory atomically, as the session's view shows it, and replaces a file at
     /// the target. A concurrent write that the view lacks stays at the old path or, if it came through an open file,
-    /// in a [late file](plait_model::late).
+    /// in a [late file](plait_model::late). It takes no claim, so to the site's other sessions it is like another site's
+    /// rename. [`Self::mv`] and [`Rename`] are ordered with their changes of name.
     pub async fn rename(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
-        self.rename_each(from, to, |_| {}).await.map(drop)
-    }
-
-    /// Like [`Self::rename`], and first shows `each` what it is about to move. Gives the key with which
-    /// the files begin at the target, unless the two paths are one.
-    pub async fn rename_each(
-        &self,
-        from: impl AsRef<[u8]>,
-        to: impl AsRef<[u8]>,
-        mut each: impl FnMut(&Stat),
-    ) -> Result<Option<OrderKey>> {
-        let each = |stat: &Stat| {
-            each(stat);
-            Ok(())
-        };
-        self.relocate(from.as_ref(), to.as_ref(), Relocation::Rename, each).await
+        self.relocate(from.as_ref(), to.as_ref(), Relocation::Rename, |_| Ok(())).await.map(drop)
     }
 
     /// Like [`Self::rename`], but keeps the source. No data is copied.
@@ -285,7 +273,7 @@ impl Session {
     }
 
     /// Like [`Self::copy`], but writes nothing if `check` refuses one of the files that it is about to copy.
-    /// Gives the key as [`Self::rename_each`] does.
+    /// Gives the key with which the files begin at the target, unless the two paths are one.
     pub async fn copy_checked(
         &self,
         from: impl AsRef<[u8]>,
@@ -339,21 +327,25 @@ impl Session {
         kind: Relocation,
         each: impl FnMut(&Stat) -> Result<()>,
     ) -> Result<Option<OrderKey>> {
-        self.relocate_after(async { false }, [from, to], kind, each).await
+        let Some(pending) = self.start_relocating(async { Ok(false) }, [from, to], kind, each).await? else {
+            return Ok(None);
+        };
+        let key = pending.key();
+        pending.await.map(|()| Some(key))
     }
 
     /// `news` goes on beside the first read, and says whether that must be repeated.
-    async fn relocate_after(
+    async fn start_relocating(
         &self,
-        news: impl Future<Output = bool>,
+        news: impl Future<Output = Result<bool>>,
         [from, to]: [&[u8]; 2],
         kind: Relocation,
         mut each: impl FnMut(&Stat) -> Result<()>,
-    ) -> Result<Option<OrderKey>> {
+    ) -> Result<Option<Pending>> {
         self.check_writable()?;
         let (from, to) = (Path::file(Path::dir(from)?)?, Path::file(Path::dir(to)?)?);
         let ends = [from.clone(), to.clone()];
-        let hold = self.0.gate.hold(ends.clone()).await;
+        let _hold = self.0.gate.hold(ends.clone()).await;
         // The view must have the session's writes there, or a pipelined one would stay behind.
         if self.port().inspect(|machine| machine.paths_under_way().any(|path| gate::touches(&ends, path))) {
             self.port().drain(self.0.timeout).await?;
@@ -362,7 +354,7 @@ impl Session {
         let mut view = self.latest();
         let read = Read::PlainLayout { from: from.clone(), to: to.clone() };
         let (is_behind, mut layout, ()) =
-            futures::try_join!(async { Ok(news.await) }, view.request_file(read.clone()), self.learn_time())?;
+            futures::try_join!(news, view.request_file(read.clone()), self.learn_time())?;
         if is_behind {
             view = self.latest();
             layout = view.request_file(read).await?;
@@ -387,14 +379,11 @@ impl Session {
         }
         let parts = drafts.iter().filter(|draft| draft.part > 0).count();
         let timeout = self.0.timeout.saturating_mul(1 + (drafts.len() / 256 + parts / 2) as u32);
-        let pending = self.queue_whole(drafts, timeout).await?;
-        drop(hold);
-        let key = pending.key();
-        pending.await.map(|()| Some(key))
+        self.queue_whole(drafts, timeout).await.map(Some)
     }
 
     /// Queues one atomic change.
-    async fn queue_whole(&self, drafts: Vec<Draft>, timeout: std::time::Duration) -> Result<crate::Pending> {
+    async fn queue_whole(&self, drafts: Vec<Draft>, timeout: std::time::Duration) -> Result<Pending> {
         let _shut = self.0.gate.shut().await;
         // A change in several parts may follow nothing that is unacknowledged.
         if drafts.len() > 1 {

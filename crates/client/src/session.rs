@@ -50,6 +50,7 @@ pub(crate) struct Inner {
     pub port: Arc<Port>,
     pub timeout: Duration,
     pub gate: crate::gate::Gate,
+    pub trees: crate::locks::Trees,
     pub container: Container,
     /// The name and the view of the snapshot that it was opened on.
     pub snapshot: OnceLock<(String, View)>,
@@ -125,6 +126,7 @@ impl Session {
                 port: port.clone(),
                 timeout: options.timeout,
                 gate: Default::default(),
+                trees: Default::default(),
                 container,
                 snapshot: OnceLock::new(),
             }),

@@ -86,6 +86,8 @@ struct Dir {
     timed: Option<Asked>,
     /// It had all of the mount's operations here.
     is_timed_whole: bool,
+    /// When the mount last changed a name here other than through the backlog. Earlier questions may have missed that.
+    renamed: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -196,7 +198,7 @@ impl Cache {
         self.make_room(asked.acknowledged);
         self.taken += children.len();
         let dir = self.dir(dir.as_bytes());
-        if asked.acknowledged < dir.settled {
+        if asked.acknowledged < dir.settled || Some(asked.at) < dir.renamed {
             return;
         }
         (dir.listed, dir.questions, dir.settled) = (Some(asked), 0, asked.acknowledged.min(dir.written));
@@ -261,9 +263,10 @@ impl Cache {
     pub fn learn_entry_time(&mut self, stat: &Stat, entries: Entries, asked: Asked) {
         self.make_room(asked.acknowledged);
         let dir = self.dir(stat.path.as_bytes());
-        let is_whole = dir.written <= asked.acknowledged;
+        let is_current = Some(asked.at) > dir.renamed;
+        let is_whole = dir.written <= asked.acknowledged && is_current;
         dir.time.learn(stat, entries, is_whole, clock());
-        (dir.timed, dir.is_timed_whole) = (Some(asked), is_whole);
+        (dir.timed, dir.is_timed_whole) = (is_current.then_some(asked), is_whole);
     }
 
     pub fn follow_entries(&mut self, dir: &mut Stat) {
@@ -278,7 +281,7 @@ impl Cache {
     fn doubt_time_above(&mut self, path: &Path) {
         let dir = self.dir(split(path).0);
         dir.time.doubt();
-        dir.timed = None;
+        (dir.timed, dir.renamed) = (None, Some(Instant::now()));
     }
 
     /// Whether the operation is the last by which the mount has begun a file at the path.

@@ -72,17 +72,22 @@ impl Syscalls {
         self.of(thread).is_some_and(|(number, _)| number == libc::SYS_close)
     }
 
-    /// Whether it is seen to make a name that must be free.
-    pub fn creates(&self, thread: u32) -> bool {
-        const FLAGS: u64 = (libc::O_CREAT | libc::O_EXCL) as u64;
-        self.of(thread).is_some_and(|call| match call {
-            (libc::SYS_openat, [_, _, flags, ..]) => flags & FLAGS == FLAGS,
-            (libc::SYS_renameat2, [.., flags, _]) => flags & u64::from(libc::RENAME_NOREPLACE) != 0,
-            (libc::SYS_mkdirat | libc::SYS_mknodat | libc::SYS_symlinkat | libc::SYS_linkat, _) => true,
+    /// How it is seen to make a name, if it finds that free.
+    pub fn creates(&self, thread: u32) -> Option<Creation> {
+        let has = |flags: u64, flag: i32| flags & flag as u64 != 0;
+        match self.of(thread)? {
+            (libc::SYS_openat, [_, _, flags, ..]) if has(flags, libc::O_CREAT) => {
+                Some(if has(flags, libc::O_EXCL) { Creation::Exclusive } else { Creation::Plain })
+            }
+            (libc::SYS_mkdirat | libc::SYS_mknodat | libc::SYS_symlinkat | libc::SYS_linkat, _) => {
+                Some(Creation::Exclusive)
+            }
             #[cfg(target_arch = "x86_64")]
-            (libc::SYS_mkdir | libc::SYS_mknod | libc::SYS_symlink | libc::SYS_link, _) => true,
-            _ => false,
-        })
+            (libc::SYS_mkdir | libc::SYS_mknod | libc::SYS_symlink | libc::SYS_link, _) => {
+                Some(Creation::Exclusive)
+            }
+            _ => None,
+        }
     }
 
     /// If it is seen to be in `mkdir`, where in its memory the path is.
@@ -157,6 +162,13 @@ impl Memory {
         let path = bytes[..len].split(|&byte| byte == 0).next().unwrap_or_default();
         Ok(path.rsplit(|&byte| byte == b'/').find(|name| !name.is_empty()).unwrap_or_default().to_vec())
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Creation {
+    /// Others may make the name too.
+    Plain,
+    Exclusive,
 }
 
 /// A number and its arguments.

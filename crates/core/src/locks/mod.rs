@@ -135,6 +135,11 @@ impl Locks {
                 self.calls.insert(caller, Stage::Pausing(until));
                 return cx.wake_at(until);
             }
+            LockCall::Look(LockKey { kind: LockKind::Tree, .. }, _) => {
+                let (proof, (legacy, floors)) = (Some(Box::new(Roundup::lenient(cx))), Default::default());
+                let stage = Stage::Granted { basis, ticket: None, legacy, floors, since: cx.now(), proof };
+                return drop(self.calls.insert(caller, stage));
+            }
             LockCall::Tell(_, telling) if telling.held.len() > MOST_SPANS => {
                 let reason = format!("a lock may have {MOST_SPANS} ranges");
                 return cx.finish(caller, Err(Error::Invalid(reason)));
@@ -257,7 +262,7 @@ impl Locks {
             let (grants, (time, last)) = fence.next_questions();
             let time = tame(cx, voter, time);
             // A late write to a new name sorts before the next creator's, which replaces it.
-            let is_on_file = |grant: &Grant| grant.key.kind != LockKind::Name;
+            let is_on_file = |grant: &Grant| grant.key.kind.is_on_file();
             let on_files = grants.iter().filter(|grant| is_on_file(grant));
             let voters: BTreeSet<_> =
                 on_files.flat_map(|grant| panels.of(lock_of(holder, grant.key).0)).copied().collect();

@@ -140,7 +140,7 @@ impl Table {
         let (roundup, number, entry) = (self.next_roundup, self.next_proof, self.entry(lock, session));
         entry.settled_by = roundup;
         // A creator succeeds only with its release, which says where it wrote.
-        if lock.0 != LockKind::Name {
+        if lock.0.is_on_file() {
             entry.need(if entry.hold.is_early { Proof::All } else { Proof::Acknowledged }, number);
         }
         self.needed_roundup = roundup;
@@ -171,7 +171,7 @@ impl Table {
 
     fn conflicts(&self, lock: LockId, session: SessionId, want: Span) -> Vec<Conflict> {
         let conflict = |(session, entry): (SessionId, &Entry)| {
-            let span = *entry.hold.spans.iter().find(|span| span.conflicts(&want))?;
+            let span = *entry.hold.spans.iter().find(|span| lock.0.blocks(span, &want))?;
             let has_expired = self.clock > entry.heard + LEASE;
             Some(Conflict {
                 session,
@@ -226,7 +226,7 @@ impl Table {
             hold.spans.retain(|_| !held.is_empty());
             return verdict;
         }
-        if held.is_empty() && lock.0 == LockKind::Name && hold.expired.is_none() {
+        if held.is_empty() && !lock.0.is_on_file() && hold.expired.is_none() {
             // What it wrote, if anything, is acknowledged, and the next holder waits for that.
             hold.time = 0;
         }
@@ -248,11 +248,11 @@ impl Table {
         if all.clone().any(|entry| entry.is_unsettled(self.last_roundup)) {
             return Verdict::NotYet;
         }
-        let is_reservation = lock.0 == LockKind::Name && want == Span::RESERVATION;
-        let proof = if is_reservation { Proof::None } else { self.proof_for(all) };
+        let tellers = lock.0.tellers(want);
+        let proof = if tellers == Tellers::Proven { self.proof_for(all) } else { Proof::None };
         let mut legacy = Legacy { proof, ..Legacy::default() };
         for (other, Entry { hold, heard, .. }) in self.others(lock, session) {
-            legacy.wrote.extend(hold.wrote);
+            legacy.wrote.extend(hold.wrote.filter(|_| tellers != Tellers::NotEarly || !hold.is_early));
             legacy.time = legacy.time.max(hold.time);
             let expired = hold.expired.filter(|_| self.clock < *heard + ABANDONED);
             legacy.expired.extend(expired.map(|version| (other, version)));

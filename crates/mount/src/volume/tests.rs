@@ -135,7 +135,7 @@ impl Race {
     /// Resolves the name as the kernel does, and forgets the inode afterwards.
     async fn resolve<T>(&self, name: &str, then: impl AsyncFnOnce(u64, Stat) -> T) -> Option<T> {
         let since = self.shown.get();
-        let (node, _) = match self.volume.lookup(ROOT, OsStr::new(name), || false).await {
+        let (node, _) = match self.volume.lookup(ROOT, OsStr::new(name), || None).await {
             Err(Errno::ENOENT) => {
                 self.show(name, since, None);
                 return None;

@@ -92,23 +92,32 @@ impl<W> Locks<W> {
 
     /// Names are counted apart, so that a session with all the locks that it may have can still make and remove files.
     fn is_full(&self, kind: LockKind) -> bool {
-        let is_alike = |key: &&LockKey| (key.kind == LockKind::Name) == (kind == LockKind::Name);
+        let is_alike = |key: &&LockKey| key.kind == kind || (key.kind.is_on_file() && kind.is_on_file());
         self.holdings.len() >= MOST_LOCKS && self.holdings.keys().filter(is_alike).count() >= MOST_LOCKS
     }
 
-    /// What a change has to name: every lock on a file, and that on the name which it makes.
+    /// What a change has to name: every lock on a file, and those on the names that it changes and the trees above.
     pub fn guarding(&self, draft: Option<&Draft>, time: Time) -> Result<Vec<Grant>, Error> {
-        let Some(edit) = draft.and_then(|draft| draft.edits.first()).filter(|_| !self.is_empty()) else {
+        let Some(draft) = draft.filter(|draft| !draft.edits.is_empty() && !self.is_empty()) else {
             return Ok(Vec::new());
         };
-        // The first edit of a directory's rename may be to something in it.
-        let is_rename = draft.and_then(|draft| draft.lease.as_ref()?.cut()).is_some();
-        let above = path::ancestors(edit.path.as_bytes()).filter(|_| is_rename);
-        let names = above.filter_map(|dir| Path::dir(dir).ok()).chain([edit.path.clone()]);
-        let claims =
-            names.filter_map(|name| self.holdings.get_key_value(&LockKey::new(LockKind::Name, &name)));
-        let asks = |(_, claim): &(_, &Holding)| is_rename || claim.is_lost || time > claim.unasked_until;
-        Self::grants(self.on_files().chain(claims.filter(asks)))
+        let is_rename = draft.lease.as_ref().is_some_and(|lease| lease.cut().is_some());
+        let holding = |kind, path: &Path| self.holdings.get_key_value(&LockKey::new(kind, path));
+        let mut claims = BTreeMap::new();
+        // A rename's first three edits are at or below both of its ends.
+        for edit in draft.edits.iter().take(if is_rename { 3 } else { 1 }) {
+            let above = path::ancestors(edit.path.as_bytes()).filter_map(|dir| Path::dir(dir).ok());
+            let upwards: Vec<_> = [edit.path.clone()].into_iter().chain(above).collect();
+            let names = upwards.iter().take(if is_rename { usize::MAX } else { 1 });
+            let asks = |(_, claim): &(_, &Holding)| is_rename || claim.is_lost || time > claim.unasked_until;
+            let names: Vec<_> = names.filter_map(|name| holding(LockKind::Name, name)).filter(asks).collect();
+            if !names.is_empty() {
+                claims.extend(
+                    names.into_iter().chain(upwards.iter().filter_map(|dir| holding(LockKind::Tree, dir))),
+                );
+            }
+        }
+        Self::grants(self.on_files().chain(claims))
     }
 
     fn telling(&self, key: LockKey) -> Telling {
@@ -177,12 +186,16 @@ impl<W> Session<W> {
         let holding = self.locks.holdings.get(&key);
         let held = holding.map_or(Vec::new(), |_| self.locks.telling(key).held);
         let (spans, of_file) = (held.len(), held.iter().filter(|span| span.of == want.of).count());
+        // Another of its own callers has the name or the whole tree, or is giving that up.
+        let is_taken = match key.kind {
+            LockKind::Name => spans > 0,
+            LockKind::Tree => !want.exclusive && held.iter().any(|span| span.exclusive),
+            LockKind::File | LockKind::Bytes => false,
+        };
         let result = match holding {
             _ if self.ended.is_some() => Err(self.ended.clone()?),
             Some(holding) if holding.is_lost && !holding.held.is_empty() => Err(Error::LockLost),
-            Some(holding)
-                if holding.wants || holding.is_lost || (key.kind == LockKind::Name && spans > 0) =>
-            {
+            Some(holding) if holding.wants || holding.is_lost || is_taken => {
                 Ok(Outcome::Response(Box::new(Value::Lock(Ruling::Again).into())))
             }
             _ if spans >= MOST_SPANS => Err(Error::Invalid(format!(
@@ -279,7 +292,7 @@ impl<W> Session<W> {
     /// A write that is on its way keeps the lock from others until the session or its home node says what became of
     /// it. So before it makes one, it leaves a node that would be lost along with it.
     pub(super) fn keep_apart(&mut self, locks: &[Grant]) {
-        let is_guarded = locks.iter().any(|grant| grant.key.kind != LockKind::Name);
+        let is_guarded = locks.iter().any(|grant| grant.key.kind.is_on_file());
         if is_guarded && std::mem::take(&mut self.locks.is_beside_home) && self.link == Link::Up {
             self.leave("moving to a node on another machine");
         }
@@ -309,11 +322,14 @@ impl<W> Session<W> {
 
     pub(super) fn release_locks(&mut self, now: Now) {
         let first_open = self.outbox.first().unwrap_or(Seq::MAX);
-        while let Some(Release { key, closed, deadline, waiter, .. }) =
+        while let Some(Release { key, was, closed, deadline, waiter, .. }) =
             self.locks.releases.pop_front_if(|it| it.after < first_open)
         {
             let holding = self.locks.revise(key);
-            holding.wrote = self.past.last().filter(|_| self.outbox.has_edited);
+            // Those who share a tree would all wait for each other's writes. Whoever moves it asks the whole site.
+            if key.kind != LockKind::Tree || was.contains(&Span::whole(true)) {
+                holding.wrote = self.past.last().filter(|_| self.outbox.has_edited);
+            }
             holding.closing.take_if(|version| Some(*version) == closed);
             let deadline = if waiter.is_some() { deadline } else { Now::MAX };
             self.tell(now, key, self.locks.telling(key), deadline, waiter);
@@ -376,7 +392,7 @@ impl<W> Session<W> {
                 holding.held.extend((!holding.held.contains(&want)).then_some(want));
                 (holding.granted, holding.due) = (Some(holding.version), now + RENEW_EVERY);
                 self.locks.revise(key);
-                if key.kind != LockKind::Name {
+                if key.kind.is_on_file() {
                     self.past.expect_news();
                 }
             }

@@ -117,8 +117,22 @@ impl Outbox {
     /// After [`Self::rewind`]: whether an earlier log may have stored the refused operation, or this one a part of
     /// its change. Skipping it would then leave a gap.
     pub fn is_in_doubt(&self) -> bool {
-        let inside_change = self.sent > 0 && self.queue[self.sent - 1].op.more;
-        inside_change || self.queue.get(self.sent).is_none_or(|refused| refused.attempts > 0)
+        self.is_inside_change() || self.queue.get(self.sent).is_none_or(|refused| refused.attempts > 0)
+    }
+
+    fn is_inside_change(&self) -> bool {
+        self.sent > 0 && self.queue[self.sent - 1].op.more
+    }
+
+    /// After [`Self::rewind`]: whether the refused operation begins a rename that holds locks on names, and no others.
+    pub fn is_at_claimed_rename(&self) -> bool {
+        let is_one = |Queued { op, .. }: &Queued| {
+            op.source.is_some()
+                && !op.locks.is_empty()
+                && op.locks.iter().all(|grant| !grant.key.kind.is_on_file())
+                && op.edits.iter().any(|edit| edit.change.moved().is_some())
+        };
+        !self.is_inside_change() && self.queue.get(self.sent).is_some_and(is_one)
     }
 
     /// After [`Self::rewind`], gives up on the refused operation, on those behind it that `error` would meet too,

@@ -13,14 +13,18 @@ impl<W> Session<W> {
         self.outlasts_refusals = true;
     }
 
-    pub(super) fn refused(&mut self, seq: Seq, error: Error, elsewhere: bool) {
+    pub(super) fn refused(&mut self, seq: Seq, mut error: Error, elsewhere: bool) {
         self.outbox.rewind(seq);
         // An owner that outlasts refusals also outlasts a site that waits.
         if elsewhere || (self.outlasts_refusals && matches!(error, Error::Unavailable(_))) {
             return self.leave(&error.to_string());
         }
         if self.outbox.is_in_doubt() && !(self.is_reader && matches!(error, Error::Denied(_))) {
-            return self.give_up(error);
+            // Its caller claims the names again, and looks whether it took effect. No queued write follows from it.
+            if !(matches!(error, Error::LockLost | Error::Expired(_)) && self.outbox.is_at_claimed_rename()) {
+                return self.give_up(error);
+            }
+            error = Error::LockLost;
         }
         let dropped = self.outbox.drop_refused(&error);
         self.past.restore(dropped.deps);

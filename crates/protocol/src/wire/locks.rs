@@ -13,7 +13,7 @@ use crate::ms;
 
 /// A holder that a voter has not heard from for this long may lose its lock to another.
 pub const LEASE: Duration = ms(10_000);
-/// The most locks that a session may hold on files, and again on names. A mount takes two for a file.
+/// The most locks that a session may hold on files, and again on names and on trees. A mount takes two for a file.
 pub const MOST_LOCKS: usize = 8192;
 /// The most spans that it may hold in one file.
 pub const MOST_SPANS_OF_A_FILE: usize = 4096;
@@ -27,8 +27,32 @@ pub enum LockKind {
     File,
     /// As `fcntl` takes.
     Bytes,
-    /// Held while a path is created exclusively.
+    /// Held while a path is created exclusively, removed or moved.
     Name,
+    /// On all the names below a directory. It is shared by those who change one, and exclusive while the directory is
+    /// moved, replaced or removed.
+    Tree,
+}
+
+impl LockKind {
+    /// Whether programs take it, and not changes of name.
+    pub fn is_on_file(self) -> bool {
+        matches!(self, Self::File | Self::Bytes)
+    }
+
+    /// Whose writes the grant of `want` waits for.
+    pub fn tellers(self, want: Span) -> Tellers {
+        match (self, want) {
+            (Self::Tree, _) | (Self::Name, Span::PROMPT_RESERVATION) => Tellers::NotEarly,
+            (Self::Name, Span::RESERVATION) => Tellers::All,
+            _ => Tellers::Proven,
+        }
+    }
+
+    /// Whether another session's hold is in the way of `want`.
+    pub fn blocks(self, held: &Span, want: &Span) -> bool {
+        held.conflicts(want) && (held.exclusive || (self, *want) != (Self::Tree, Span::INTENT))
+    }
 }
 
 /// A lock within a container.
@@ -57,6 +81,10 @@ pub struct Span {
 impl Span {
     /// Wanted of a name by those who remove or move it. It keeps creators away, and needs no [`Proof`].
     pub const RESERVATION: Self = Self::new(0, 0, true);
+    /// Likewise, but it does not wait for what early sessions have written there.
+    pub const PROMPT_RESERVATION: Self = Self::new(0, 1, true);
+    /// Wanted of a tree by one who waits to have it alone. It is granted beside shared holds, and keeps new ones away.
+    pub const INTENT: Self = Self::new(0, 0, true);
 
     pub const fn new(first: u64, last: u64, exclusive: bool) -> Self {
         Self { first, last, exclusive, of: Descent::ANY }
@@ -93,6 +121,8 @@ pub enum LockCall {
     /// Whether another session holds something that conflicts.
     Test(LockKey, Span),
     /// Answered like a grant, at a cut with all that other sessions have told of their writes. It takes nothing.
+    /// Those who share a tree tell nothing, so its cut has all that the site has acknowledged, as far as the nodes that
+    /// are up know.
     Look(LockKey, Tellers),
     /// Answered after a random while, which grows with the number of attempts so far.
     Pause(u32),

@@ -69,17 +69,21 @@ impl Volume {
         mode: u16,
         flags: OFlags,
     ) -> Result<(Node, OpenFile)> {
-        if flags.contains(OFlags::EXCL) {
-            self.outwait_creators(parent, name).await?;
-        }
         let _pin = self.pin_name(parent, name).await;
         let path = self.vacancy(parent, name).await?;
-        let claim = if flags.contains(OFlags::EXCL) { Some(self.claim(&path).await?) } else { None };
+        let is_exclusive = flags.contains(OFlags::EXCL);
+        let claim = match is_exclusive {
+            true => Some(self.claim(parent, &path).await?),
+            false => self.hold_parent(parent, &path).await?,
+        };
         let (node, file) = self.begin_file(&path, mode, flags)?;
         // Its first operation goes to whatever has the path, so what is put there after this call must sort above it.
+        let written = file.written()?;
         if let Some(claim) = claim {
-            self.keep_claim(claim, path, node.ino, file.written()?);
-            self.stamped(file.written()?).await;
+            self.keep_claim(claim, is_exclusive.then_some((path, node.ino)), written);
+        }
+        if is_exclusive {
+            self.stamped(written).await;
         } else {
             self.announce_file(node.ino)
                 .await
@@ -195,7 +199,7 @@ impl Volume {
             self.catch_up(&path, async {}).await?;
         }
         loop {
-            let (node, _) = self.lookup(parent, name, || false).await?;
+            let (node, _) = self.lookup(parent, name, || None).await?;
             if node.stat.is_dir() {
                 return Ok((node, None));
             }

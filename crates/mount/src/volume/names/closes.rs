@@ -8,7 +8,6 @@
 //! Every other change by name does both: it asks first, and tells afterwards. A directory that moves or goes takes all
 //! names below it along, so that is told under the first component of its path, where everybody below asks too.
 
-use std::ffi::OsStr;
 use std::time::Duration;
 
 use fuser::Errno;
@@ -77,10 +76,14 @@ impl Volume {
         let Some(top) = top_above(path) else { return Ok(false) };
         let is_behind = self.ask_panel(|| self.session.await_announced_promptly(&top)).await?;
         if is_behind {
-            let cache = &mut self.state.lock().cache;
-            dirs_above(path).for_each(|dir| cache.doubt(&dir));
+            self.doubt_above(path);
         }
         Ok(is_behind)
+    }
+
+    pub(super) fn doubt_above(&self, path: &Path) {
+        let cache = &mut self.state.lock().cache;
+        dirs_above(path).for_each(|dir| cache.doubt(&dir));
     }
 
     /// Likewise for the names in `dir`. True if what `meanwhile` has listed may lack one.
@@ -114,48 +117,11 @@ impl Volume {
         Ok(())
     }
 
-    /// Comes after [`Self::catch_up`], before a rename. Without the panel's word only the whole site can tell
+    /// Comes before a file's rename. Without the panel's word only the whole site can tell
     /// what others have closed.
     pub(super) async fn catch_up_unless_told(&self) -> Result<()> {
         if !self.names.is_close_to_open() {
             self.session.await_site().await.map_err(errno)?;
-        }
-        Ok(())
-    }
-
-    /// Comes before a call takes the paths in order to claim this name. A claim waits for what an early session has
-    /// written there, and with the paths held the whole mount would.
-    pub(super) async fn outwait_early(&self, parent: u64, name: &OsStr) -> Result<()> {
-        self.outwait(parent, name, |path| self.session.await_announced(path)).await
-    }
-
-    /// Likewise before an exclusive creation, which can also wait for an absent node.
-    pub(in crate::volume) async fn outwait_creators(&self, parent: u64, name: &OsStr) -> Result<()> {
-        self.outwait(parent, name, |path| self.session.await_creators(path)).await
-    }
-
-    /// Likewise for a look-up that expects one. False if the wait is long, and the name turns out to be taken.
-    pub(super) async fn outwait_creators_if_free(&self, parent: u64, name: &OsStr) -> Result<bool> {
-        const LONG: Duration = Duration::from_millis(100);
-        let is_taken = async {
-            tokio::time::sleep(LONG).await;
-            let found = self.session.latest().stat_many(self.path_in(parent, name)).await;
-            found.is_ok_and(|found| matches!(found[..], [Some(_)]))
-        };
-        tokio::select! {
-            outcome = self.outwait_creators(parent, name) => outcome.map(|()| true),
-            true = is_taken => Ok(false),
-        }
-    }
-
-    async fn outwait<F>(&self, parent: u64, name: &OsStr, ask: impl FnOnce(&Path) -> F + Send) -> Result<()>
-    where
-        F: Future<Output = plait_client::Result<bool>> + Send + 'static,
-    {
-        let Some(path) = self.path_in(parent, name) else { return Ok(()) };
-        let is_claimed = self.names.ahead.lock().contains_key(&path);
-        if !is_claimed && self.ask_panel(|| ask(&path)).await? {
-            self.state.lock().cache.doubt(&path);
         }
         Ok(())
     }

@@ -25,11 +25,10 @@ impl Volume {
 
     /// Makes it explicit for a `mkdir` of it or, with `is_above`, below it. For that it may have emptied just now.
     pub async fn keep_dir(&self, parent: u64, name: &OsStr, is_above: bool) -> Result<()> {
-        self.outwait_early(parent, name).await?;
         let _pin = self.pin_name(parent, name).await;
         let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
         let Some((ino, last)) = self.just_found(&path) else { return Ok(()) };
-        let (claim, found) = self.reserve(&path).await?;
+        let (claim, found) = self.reserve(parent, &path, false).await?;
         let mut dir = match found {
             Some(found) if found.is_dir() => found,
             None if is_above && self.fate_of(ino).await? == Some(Fate::Stays) => last,

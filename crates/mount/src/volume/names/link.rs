@@ -40,12 +40,11 @@ impl Volume {
 
     /// The new name shares the stored bytes.
     pub async fn link(self: Arc<Self>, ino: u64, parent: u64, name: &OsStr) -> Result<Node> {
-        self.outwait_creators(parent, name).await?;
-        let alone = self.names.paths.clone().write_owned().await;
+        let alone = self.pin_alone(&[(parent, name)], Some(ino)).await;
         self.catch_up_inode(ino).await?;
         self.name_of(ino).await?;
         let to = self.vacancy(parent, name).await?;
-        let claim = self.claim(&to).await?;
+        let claim = self.claim(parent, &to).await?;
         self.state.lock().writes.check_open()?;
         self.drain().await;
         self.admit(Intent::Change).await?;

@@ -4,24 +4,26 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use fuser::{AccessFlags, Errno};
+use futures::future::OptionFuture;
 use plait_client::{Path, Stat};
 
+use crate::caller::Creation;
 use crate::errors::Result;
 use crate::inodes::Inodes;
 use crate::volume::{NAME, Node, Volume};
 
 impl Volume {
     /// Also says whether it is a file at rest: not open, and with no write under way. `creates` guesses whether the
-    /// caller will make the name exclusively if it is free.
+    /// caller will make the name if it is free.
     pub async fn lookup(
         self: &Arc<Self>,
         parent: u64,
         name: &OsStr,
-        creates: impl FnOnce() -> bool,
+        creates: impl FnOnce() -> Option<Creation>,
     ) -> Result<(Node, bool)> {
         let may_be_free =
             self.path_in(parent, name).is_some_and(|path| self.cached(&path).flatten().is_none());
-        let creates = may_be_free && creates() && self.outwait_creators_if_free(parent, name).await?;
+        let creates = may_be_free.then(creates).flatten();
         let _pin = self.pin_name(parent, name).await;
         let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
         // The site may yet refuse what is queued.
@@ -33,17 +35,21 @@ impl Volume {
         let look = || self.look(&path, |_, _| ());
         // The kernel answers many calls from this alone, by the kind, the mode or the size. So it always asks. A claim
         // shows that the name is free as surely as its panel's word would, and saves the create that trip.
-        let is_settled = creates && self.cached(&path).flatten().is_none() && {
+        let creates = creates.filter(|_| self.cached(&path).flatten().is_none());
+        let is_settled = creates == Some(Creation::Exclusive) && {
             self.catch_up_above(&path).await?;
-            futures::join!(self.claim_ahead(&path), look()).0
+            futures::join!(self.claim_ahead(&path, Creation::Exclusive), look()).0
         };
         if !is_settled {
-            self.catch_up(&path, look()).await?;
+            let holds = creates == Some(Creation::Plain) && self.names.is_close_to_open();
+            let holding = OptionFuture::from(holds.then(|| self.claim_ahead(&path, Creation::Plain)));
+            self.catch_up(&path, futures::future::join(look(), holding)).await?;
             // That may have shown that the directory has gone.
             self.child(parent, name, AccessFlags::X_OK).await?;
         }
         self.check_first_name(&path).await?;
         let node = self.node_at(&path).await?.ok_or(missing)?;
+        self.names.ahead.lock().remove(&path);
         let noted = self.note_shown(parent, node.ino).await;
         noted.inspect_err(|_| self.state.lock().inodes.forget(node.ino, 1))?;
         let state = &mut *self.state.lock();

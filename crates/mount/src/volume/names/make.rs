@@ -37,10 +37,9 @@ impl Volume {
         mode: u16,
         data: Vec<u8>,
     ) -> Result<Node> {
-        self.outwait_creators(parent, name).await?;
         let _pin = self.pin_name(parent, name).await;
         let path = self.vacancy(parent, name).await?;
-        let claim = self.claim(&path).await?;
+        let claim = self.claim(parent, &path).await?;
         let edit = Edit::Put(Attrs { kind, mode: Some(mode), ..Attrs::default() }, data);
         let (stat, made) = {
             let state = &mut *self.state.lock();

@@ -19,21 +19,22 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use plait_client::{Claim, Path};
-use tokio::sync::{RwLock, watch};
+use tokio::sync::watch;
 
 pub use self::closes::Closes;
 pub use self::listing::OpenDir;
+use self::pins::Pins;
+use crate::caller::Creation;
 
 #[derive(Default)]
 pub struct Names {
-    /// Held shared while an inode's path is in use, and alone while paths change under open files.
-    paths: Arc<RwLock<()>>,
+    pins: Arc<Pins>,
     /// `None` without close-to-open.
     closes: Option<Closes>,
     /// By inode, a channel for each new file that closes when the claim of its name has ended.
     claims: Mutex<BTreeMap<u64, watch::Receiver<()>>>,
     /// The names that look-ups have claimed for the creates that they expect.
-    ahead: Mutex<BTreeMap<Path, (Instant, Claim)>>,
+    ahead: Mutex<BTreeMap<Path, (Instant, Creation, Claim)>>,
 }
 
 impl Names {

@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use fuser::{AccessFlags, Errno};
 use plait_client::{Claim, Path, Stat};
-use tokio::sync::OwnedRwLockWriteGuard;
 
 use super::claims::release_after;
+use super::pins::Pin;
 use crate::backlog::Edit;
 use crate::errors::{Result, ensure};
-use crate::inodes::Link;
 use crate::volume::Volume;
 
 impl Volume {
@@ -27,84 +26,66 @@ impl Volume {
         self.version(ino).await.map(drop).or_else(|errno| ensure(errno == Errno::ESTALE, errno))
     }
 
-    /// Likewise for something that must be there, and be a directory or not.
-    async fn reserve_existing(&self, path: &Path, is_dir: bool) -> Result<Claim> {
-        let (claim, found) = self.reserve(path).await?;
+    /// [`Self::reserve`] for something that must be there, and be a directory or not.
+    async fn reserve_existing(&self, parent: u64, path: &Path, is_dir: bool) -> Result<Claim> {
+        let (claim, found) = self.reserve(parent, path, is_dir).await?;
         let is_same_kind = found.ok_or(Errno::ENOENT)?.is_dir() == is_dir;
         ensure(is_same_kind, if is_dir { Errno::ENOTDIR } else { Errno::EISDIR }).map(|()| claim)
     }
 
     pub async fn unlink(self: &Arc<Self>, parent: u64, name: &OsStr) -> Result<()> {
-        self.outwait_early(parent, name).await?;
-        let shared = self.pin_name(parent, name).await;
+        let pin = self.pin_alone(&[(parent, name)], None).await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
-        let claim = self.reserve_existing(&path, false).await?;
-        self.admit_removal(parent, &path).await?;
-        let (removed, path) = if self.open_at(&path).is_none() {
-            let removed = self.remove(&dir, &path, claim, None);
-            drop(shared);
-            (removed, path)
-        } else {
-            // Whoever has the paths may be waiting for the claim.
-            drop((claim, shared));
-            let alone = self.names.paths.clone().write_owned().await;
-            let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
-            let claim = self.reserve_existing(&path, false).await?;
+        let claim = self.reserve_existing(parent, &path, false).await?;
+        if self.open_at(&path).is_some() {
             self.drain().await;
-            self.admit_removal(parent, &path).await?;
-            self.preserve(&path).await?;
-            (self.remove(&dir, &path, claim, Some(alone)), path)
-        };
-        removed?.await?;
+        }
+        self.admit_removal(parent, &path).await?;
+        self.preserve(&path).await?;
+        self.remove(&dir, &path, claim, pin)?.await?;
         self.free_lost_names().await;
         self.announce_entry(&path).await
     }
 
     pub async fn rmdir(self: &Arc<Self>, parent: u64, name: &OsStr) -> Result<()> {
-        self.outwait_early(parent, name).await?;
-        let _pin = self.pin_name(parent, name).await;
+        let check_empty = async |path: &Path| {
+            self.catch_up_everywhere().await?;
+            ensure(self.list(path).await?.0.is_empty(), Errno::ENOTEMPTY)
+        };
+        {
+            // A directory that is in use is refused without holding up the calls below it.
+            let _pin = self.pin_name(parent, name).await;
+            let (_, path) = self.child(parent, name, AccessFlags::W_OK).await?;
+            if !self.list_up_to(&path, 0).await?.0.is_empty() {
+                check_empty(&path).await?;
+            }
+        }
+        let pin = self.pin_alone(&[(parent, name)], None).await;
         let (dir, path) = self.child(parent, name, AccessFlags::W_OK).await?;
-        let claim = self.reserve_existing(&path, true).await?;
-        self.catch_up_everywhere().await?;
-        ensure(self.list(&path).await?.0.is_empty(), Errno::ENOTEMPTY)?;
+        let claim = self.reserve_existing(parent, &path, true).await?;
+        check_empty(&path).await?;
         self.admit_removal(parent, &path).await?;
         // A file's listing is empty too, and other interfaces put one there without a claim.
         ensure(self.stat(&path).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
-        self.remove(&dir, &path, claim, None)?.await?;
+        self.remove(&dir, &path, claim, pin)?.await?;
         futures::try_join!(self.announce_dir(&path), self.announce_entry(&path)).map(drop)
     }
 
-    /// The release of the claim announces it. With the paths held `alone`, the inode keeps its name until the site has
-    /// taken the delete.
-    pub(in crate::volume) fn remove(
+    /// The release of the claim announces it. The inode keeps its name until the site has taken the delete.
+    fn remove(
         self: &Arc<Self>,
         dir: &Stat,
         path: &Path,
         claim: Claim,
-        alone: Option<OwnedRwLockWriteGuard<()>>,
+        pin: Pin,
     ) -> Result<impl Future<Output = Result<()>> + use<>> {
         let state = &mut *self.state.lock();
         self.make_explicit(state, dir)?;
-        let ino = state.inodes.at(path);
-        if alone.is_none() {
-            state.inodes.unlink(path);
-        }
         let (deleted, volume, path) =
             (self.commit(state, path, None, Edit::Delete), self.clone(), path.clone());
         let removal = async move {
-            let outcome = deleted.await;
-            let inodes = &mut volume.state.lock().inodes;
-            if outcome.is_ok() && alone.is_some() {
-                inodes.unlink(&path);
-            } else if let Err(errno) = outcome
-                && let Some(inode) = ino.and_then(|ino| inodes.get(ino).ok())
-                && matches!(inode.link, Link::Unlinked(_))
-            {
-                // The file lives on, and a program may have opened it meanwhile.
-                inode.link = Link::Stale;
-                inode.writes.refuse(errno);
-            }
-            outcome
+            let _pin = pin;
+            deleted.await.map(|()| volume.state.lock().inodes.unlink(&path))
         };
         Ok(release_after(removal, claim))
     }

@@ -180,17 +180,21 @@ impl Volume {
     }
 
     /// Comes before a rename of `top`, after which the site cannot tell what had become of the directories and the
-    /// open or linked files below it.
-    pub(super) async fn check_dirs_below(&self, top: &Path) -> Result<()> {
-        let in_use = |(path, it): (&Path, &Inode)| {
-            (it.stat.is_dir() || it.open.handles() > 0 || it.has_shared_writes()).then(|| path.clone())
+    /// open or linked files at and below it.
+    pub(super) async fn check_in_use(&self, top: &Path) -> Result<()> {
+        let paths = {
+            let inodes = &mut self.state.lock().inodes;
+            let is_in_use = |it: &Inode| it.stat.is_dir() || it.open.handles() > 0 || it.has_shared_writes();
+            let own = inodes.at(top).and_then(|ino| inodes.get(ino).ok()).is_some_and(|it| is_in_use(it));
+            let below = inodes.below(top).filter(|(_, it)| is_in_use(it)).map(|(path, _)| path);
+            below.chain(own.then_some(top)).cloned().collect()
         };
-        let paths = self.state.lock().inodes.below(top).filter_map(in_use).collect();
-        self.check_paths(paths).await
+        self.check_paths(paths, true).await
     }
 
-    async fn check_paths(&self, paths: Vec<Path>) -> Result<()> {
+    async fn check_paths(&self, paths: Vec<Path>, are_pinned: bool) -> Result<()> {
         let check = async |path: Path| {
+            let _pin = if are_pinned { None } else { Some(self.pin_path(&path).await) };
             self.state.lock().cache.doubt(&path);
             self.look(&path, |_, _| ()).await
         };
@@ -218,8 +222,7 @@ impl Volume {
                 .zip(found)
                 .filter(|((.., born), now)| Some(*born) != now.as_ref().and_then(|now| now.lineage.born));
             let changed = changed.map(|((path, ..), _)| path.clone()).collect();
-            let _pin = self.pin_all().await;
-            self.check_paths(changed).await?;
+            self.check_paths(changed, false).await?;
         }
         Ok(())
     }

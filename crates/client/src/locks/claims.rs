@@ -1,0 +1,225 @@
+//! Claims, which order the changes of name at a site.
+//!
+//! A claim locks the names that change, and shares the [tree](super::trees) of every directory above them. One that moves,
+//! replaces or removes a directory has that directory's tree alone. All of its locks are asked for at once. If one is
+//! busy, it keeps only those that come earlier in the order of paths while it waits, so no two claims wait for each other.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all, try_join_all};
+use plait_model::{Attrs, CutName, Path, path};
+use plait_protocol::wire::client::{At, Call, Read, Response, Value};
+use plait_protocol::wire::locks::{Grant, LockKey, LockKind, Ruling, Span};
+use plait_protocol::{Error, Now};
+
+use super::trees::{Share, Whole};
+use super::{contended, covers, ruling};
+use crate::port::{Machine, unexpected};
+use crate::{Result, Session};
+
+/// The locks that a change of name needs, in the order in which everybody waits for them.
+#[derive(Default)]
+pub(crate) struct Wants(BTreeMap<(Path, LockKind), Span>);
+
+impl Wants {
+    /// Keeps the directories above `path` where they are.
+    fn above(mut self, path: &Path) -> Self {
+        for dir in path::ancestors(path.as_bytes()).filter_map(|dir| Path::file(dir).ok()) {
+            self.0.entry((dir, LockKind::Tree)).or_insert(Span::whole(false));
+        }
+        self
+    }
+
+    pub fn name(mut self, path: &Path, span: Span) -> Self {
+        self.0.insert((path.clone(), LockKind::Name), span);
+        self.above(path)
+    }
+
+    /// Keeps every name below `dir` as it is.
+    pub fn tree(mut self, dir: &Path) -> Self {
+        self.0.insert((dir.clone(), LockKind::Tree), Span::whole(true));
+        self
+    }
+}
+
+/// The cuts that have all that a lock's earlier holders wrote, or `None` if it was not granted.
+pub(super) type Granted = Option<Vec<CutName>>;
+
+/// Another caller of the session may hold the lock, and have lost it. That passes once it has given it up.
+pub(super) fn granted(answer: Result<Response>) -> Result<Granted> {
+    match answer.and_then(ruling) {
+        Ok(Ruling::Yes { enough }) => Ok(Some(enough)),
+        Ok(_) | Err(Error::LockLost) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// The lock on one name.
+struct Name {
+    session: Session,
+    grant: Grant,
+    span: Span,
+}
+
+impl Drop for Name {
+    fn drop(&mut self) {
+        if self.session.port().inspect(|machine| machine.holds(self.grant)) {
+            drop(self.session.unlock(self.grant.key, Vec::new()));
+        }
+    }
+}
+
+/// One lock of a claim. Dropping it gives up whatever it has.
+enum Part {
+    Name(Name),
+    Share(Share),
+    Whole(Whole),
+}
+
+impl Part {
+    fn new(session: &Session, (path, kind): &(Path, LockKind), span: Span) -> Self {
+        let (session, key) = (session.clone(), LockKey::new(*kind, path));
+        match kind {
+            LockKind::Tree if span.exclusive => Self::Whole(Whole::new(session, key)),
+            LockKind::Tree => Self::Share(Share::new(session, key)),
+            _ => Self::Name(Name { session, grant: Grant { key, version: 0 }, span }),
+        }
+    }
+
+    async fn attempt(&mut self, deadline: Now) -> Result<Granted> {
+        match self {
+            Self::Name(name) => {
+                let granting;
+                (granting, name.grant.version) = name.session.attempt(name.grant.key, name.span, deadline);
+                granted(granting.await)
+            }
+            Self::Share(share) => share.attempt(deadline).await,
+            Self::Whole(whole) => whole.attempt(deadline).await,
+        }
+    }
+
+    fn release(self) -> BoxFuture<'static, Result<()>> {
+        match self {
+            Self::Name(name) => name.session.unlock(name.grant.key, Vec::new()).boxed(),
+            Self::Share(share) => share.release(),
+            Self::Whole(whole) => whole.release().boxed(),
+        }
+    }
+}
+
+/// The right to change some names, which no other session of the site has meanwhile. Writes to them fail if it is lost.
+/// Dropping this gives it up, once the writes so far are acknowledged.
+pub struct Claim {
+    parts: Vec<Part>,
+    enough: Vec<CutName>,
+    is_news: bool,
+}
+
+impl Claim {
+    /// Whether answers from before the claim may lack a change to its names, or to a directory above them.
+    pub fn is_news(&self) -> bool {
+        self.is_news
+    }
+
+    /// Succeeds only if nobody else has had the right in the meantime.
+    pub async fn release(self) -> Result<()> {
+        try_join_all(self.parts.into_iter().map(Part::release).collect::<Vec<_>>()).await.map(drop)
+    }
+
+    fn is_covered_by(&self, marks: &[CutName]) -> bool {
+        self.enough.iter().all(|&cut| marks.iter().any(|&at| covers(at, cut)))
+    }
+}
+
+impl Session {
+    /// Later views have what the earlier holders of these locks wrote.
+    pub(crate) async fn acquire(&self, wants: Wants, timeout: Duration) -> Result<Claim> {
+        Ok(self.acquire_beside(wants, timeout, || async { Ok(()) }).await?.0)
+    }
+
+    /// `beside` goes on during each attempt, and can fail the claim. Its last result comes with that.
+    async fn acquire_beside<T, F: Future<Output = Result<T>>>(
+        &self,
+        Wants(wants): Wants,
+        timeout: Duration,
+        beside: impl Fn() -> F,
+    ) -> Result<(Claim, T)> {
+        let (deadline, marks) =
+            (self.port().now().saturating_add(timeout), self.port().inspect(Machine::marks));
+        let mut claim = Claim { parts: Vec::new(), enough: Vec::new(), is_news: false };
+        let (mut busy, mut attempts) = (None, 0);
+        loop {
+            let rest = wants.iter().skip(claim.parts.len()).map(|(lock, &span)| Part::new(self, lock, span));
+            let mut parts: Vec<_> = busy.take().map_or_else(|| rest.collect(), |busy| vec![busy]);
+            let asking = join_all(parts.iter_mut().map(|part| part.attempt(deadline)).collect::<Vec<_>>());
+            let (result, answers) = futures::try_join!(beside(), asking.map(Ok))?;
+            for (part, answer) in parts.into_iter().zip(answers) {
+                let Some(enough) = answer? else {
+                    busy = Some(part);
+                    break;
+                };
+                claim.parts.push(part);
+                claim.enough.extend(enough);
+            }
+            if claim.parts.len() == wants.len() {
+                claim.is_news = !claim.is_covered_by(&marks);
+                return Ok((claim, result));
+            } else if busy.is_some() {
+                self.back_off(attempts).await?;
+                attempts += 1;
+                if self.port().now() >= deadline {
+                    return Err(contended());
+                }
+            }
+        }
+    }
+
+    /// Fails with [`Error::Exists`] if there is something at `path`. Waits while another caller has a claim to it, or is
+    /// moving a directory above it.
+    pub async fn claim(&self, path: impl AsRef<[u8]>) -> Result<Claim> {
+        self.check_writable()?;
+        let path = &Path::file(path)?;
+        let look = || async {
+            let read = Read::Stat(vec![path.clone()]);
+            match self.call(Call::Read { at: At::Latest, read }).await? {
+                Response { value: Value::Stats(stats), mark, .. } if matches!(stats[..], [None]) => Ok(mark),
+                Response { value: Value::Stats(_), .. } => Err(Error::Exists(path.clone())),
+                _ => Err(unexpected()),
+            }
+        };
+        // The look does not wait for the grant, since its cut is nearly always late enough.
+        let wants = Wants::default().name(path, Span::whole(true));
+        let (claim, looked_at) = self.acquire_beside(wants, self.0.timeout, look).await?;
+        if !claim.is_covered_by(looked_at.as_slice()) {
+            look().await?;
+        }
+        Ok(claim)
+    }
+
+    /// Like [`Self::claim`], whatever is at the path. Later views have what earlier holders put there, as far as the
+    /// nodes that answer know, so it is for removing and moving and not for creating.
+    pub async fn reserve(&self, path: &Path) -> Result<Claim> {
+        self.acquire(Wants::default().name(path, Span::RESERVATION), self.0.timeout).await
+    }
+
+    /// Like [`Self::reserve`], and no other claim changes a name below `dir` meanwhile. [`Self::await_site`] shows what
+    /// earlier ones did.
+    pub async fn reserve_dir(&self, dir: &Path) -> Result<Claim> {
+        self.acquire(Wants::default().name(dir, Span::RESERVATION).tree(dir), self.0.timeout).await
+    }
+
+    /// Keeps the directories above `path` where they are, for a write that need not be alone at that name.
+    pub async fn hold_dirs_above(&self, path: &Path) -> Result<Claim> {
+        self.acquire(Wants::default().above(path), self.0.timeout).await
+    }
+
+    /// Like [`Self::put_with`], but of all sessions of the site that create a path at once, only one succeeds.
+    pub async fn create(&self, path: impl AsRef<[u8]>, data: impl Into<Bytes>, attrs: Attrs) -> Result<()> {
+        let claim = self.claim(&path).await?;
+        self.put_with(path, data, attrs).await?;
+        claim.release().await
+    }
+}

@@ -1,0 +1,264 @@
+//! The rename that mounts, Python and the command share. It is ordered with every claimed change of name at the site.
+//!
+//! Its caller takes turns with it: after [`Rename::claim`] or [`Rename::recover`] the caller checks whatever else
+//! must hold, and then calls [`Rename::commit`].
+
+use futures::future::try_join_all;
+use plait_model::query::Stat;
+use plait_model::{OrderKey, Path};
+use plait_protocol::Error;
+use plait_protocol::wire::locks::Span;
+use tokio::runtime::Handle;
+
+use super::Relocation;
+use super::writers::{PATIENCE, if_prompt, outermost};
+use crate::locks::Wants;
+use crate::port::unexpected;
+use crate::{Claim, Result, Session};
+
+#[derive(Clone, Copy, Default)]
+pub struct RenameRules {
+    /// What the caller has found at the source. If the other kind is there by now, it fails with [`Error::Stale`].
+    pub is_dir: bool,
+    /// It fails with [`Error::Exists`] rather than replace anything.
+    pub is_exclusive: bool,
+    /// It waits for all that the site has acknowledged at its names, also if only an absent node can tell, or an early
+    /// session's inputs have yet to arrive. Otherwise it takes those writes for another site's, except
+    /// an early session's change to either name of a directory.
+    pub is_patient: bool,
+}
+
+pub enum Renamed {
+    /// With the key by which the files begin at the target, unless the two paths are one.
+    Done(Option<OrderKey>),
+    /// The claim was lost, as in a restart of the site. [`Rename::recover`] goes on from here.
+    Interrupted,
+}
+
+/// What tells whether a rename that was sent has taken effect.
+struct Sent {
+    key: OrderKey,
+    /// The first thing that it moves.
+    first: Stat,
+}
+
+/// A rename under way. It holds its claim until it is done or dropped.
+pub struct Rename {
+    session: Session,
+    from: Path,
+    to: Path,
+    rules: RenameRules,
+    claim: Option<Claim>,
+    sent: Vec<Sent>,
+}
+
+impl Rename {
+    /// Waits until no other claim can change either name, a directory above one or, for a directory, a name below.
+    /// Later views have all such changes so far.
+    pub async fn claim(session: &Session, from: Path, to: Path, rules: RenameRules) -> Result<Self> {
+        session.check_writable()?;
+        let (from, to) = (Path::file(from)?, Path::file(to)?);
+        let mut rename = Self { session: session.clone(), from, to, rules, claim: None, sent: Vec::new() };
+        rename.acquire().await.map(|()| rename)
+    }
+
+    /// See [`Claim::is_news`].
+    pub fn is_news(&self) -> bool {
+        self.claim.as_ref().is_none_or(Claim::is_news)
+    }
+
+    async fn acquire(&mut self) -> Result<()> {
+        let Self { session, from, to, rules, .. } = &*self;
+        // Two directories that went to one name would mix.
+        let (timeout, is_patient) = (session.0.timeout, rules.is_patient || rules.is_dir);
+        let target = match rules.is_exclusive {
+            true => Span::whole(true),
+            false if is_patient => Span::RESERVATION,
+            false => Span::PROMPT_RESERVATION,
+        };
+        let wants = |source| {
+            let names = Wants::default().name(from, source).name(to, target);
+            if rules.is_dir { names.tree(from).tree(to) } else { names }
+        };
+        let patience = if is_patient { timeout } else { PATIENCE.min(timeout / 2) };
+        self.claim = Some(match session.acquire(wants(Span::RESERVATION), patience).await {
+            Err(Error::Unavailable(_)) if !is_patient => {
+                session.acquire(wants(Span::PROMPT_RESERVATION), timeout - patience).await?
+            }
+            claim => claim?,
+        });
+        // No panel knows the names in a directory.
+        match self.rules {
+            RenameRules { is_dir: false, .. } => Ok(()),
+            RenameRules { is_patient: true, .. } => self.session.await_site().await,
+            _ => self.session.await_tree(&self.from).await,
+        }
+    }
+
+    /// By the rules of `rename(2)`.
+    async fn check_ends(&self) -> Result<()> {
+        let found = self.session.latest().stat_many([&self.from, &self.to]).await?;
+        let [source, target] = <[_; 2]>::try_from(found).map_err(|_| unexpected())?;
+        let (is_dir, to) = (source.ok_or(Error::NotFound(self.from.clone()))?.is_dir(), self.to.clone());
+        match target {
+            _ if is_dir != self.rules.is_dir => Err(Error::Stale(self.from.clone())),
+            Some(_) if self.rules.is_exclusive => Err(Error::Exists(to)),
+            Some(target) if is_dir && !target.is_dir() => Err(Error::NotDirectory(to)),
+            Some(target) if !is_dir && target.is_dir() => Err(Error::IsDirectory(to)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Shows `each` what it is about to move, and moves it, with all that the site's writers have had confirmed through
+    /// open files. Once it is done, the claim has ended.
+    pub async fn commit(&mut self, mut each: impl FnMut(&Stat) -> Result<()>) -> Result<Renamed> {
+        let is_plain = !self.rules.is_dir && !self.rules.is_exclusive;
+        // Most files need no check but their own read.
+        if is_plain && let Some(renamed) = self.write(Relocation::RenameIfFile, &mut each).await? {
+            return Ok(renamed);
+        }
+        match self.write(Relocation::Rename, &mut each).await? {
+            Some(renamed) => Ok(renamed),
+            None => self.finish(None).await,
+        }
+    }
+
+    /// `None` if it has found nothing to do.
+    pub(crate) async fn write(
+        &mut self,
+        kind: Relocation,
+        mut each: impl FnMut(&Stat) -> Result<()>,
+    ) -> Result<Option<Renamed>> {
+        let (session, mut first) = (&self.session, None);
+        // It is made here, so that it speaks of a read that begins here.
+        let look = (!self.rules.is_dir).then(|| session.await_announced_promptly(&self.from));
+        let news = async {
+            let look = async { futures::future::OptionFuture::from(look).await.unwrap_or(Ok(false)) };
+            let check = async || if kind == Relocation::Rename { self.check_ends().await } else { Ok(()) };
+            match futures::join!(look, check()) {
+                (Ok(true), _) => check().await.map(|()| true),
+                (is_behind, checked) => checked.and(is_behind),
+            }
+        };
+        let note = |stat: &Stat| {
+            first.get_or_insert_with(|| stat.clone());
+            each(stat)
+        };
+        let ends = [self.from.as_bytes(), self.to.as_bytes()];
+        let outcome = match session.start_relocating(news, ends, kind, note).await {
+            Ok(None) => return Ok(None),
+            Ok(Some(pending)) => {
+                let key = pending.key();
+                self.sent.extend(first.map(|first| Sent { key, first }));
+                pending.await.map(|()| key)
+            }
+            Err(error) => Err(error),
+        };
+        match outcome {
+            Ok(key) => self.finish(Some(key)).await.map(Some),
+            // A lost lock on a file refuses every write until its holder gives it up.
+            Err(Error::LockLost) if self.session.confirm_locks().await.is_ok() => {
+                Ok(Some(Renamed::Interrupted))
+            }
+            Err(error) => Err(self.failure(error)),
+        }
+    }
+
+    /// Claims the names again, and finds out what became of the rename. It is done if it took effect, and otherwise still
+    /// [`Renamed::Interrupted`], for the caller to check and commit again.
+    pub async fn recover(&mut self) -> Result<Renamed> {
+        self.claim = None;
+        self.acquire().await?;
+        self.session.await_tree(&self.from).await?;
+        for number in 0..self.sent.len() {
+            let Sent { key, first } = &self.sent[number];
+            let target =
+                first.path.below(&self.from).map_or(Ok(self.to.clone()), |rest| self.to.join(rest))?;
+            let found = self.session.latest().stat_many([&first.path, &target]).await?;
+            let born = |end: usize| found.get(end)?.as_ref()?.lineage.born;
+            if born(1) == Some(*key) {
+                return self.finish(Some(*key)).await;
+            } else if born(0) != first.lineage.born {
+                return Err(self.in_doubt());
+            }
+        }
+        // If the first one shows after all, both move the same files to the same paths.
+        Ok(Renamed::Interrupted)
+    }
+
+    /// Commits it, for a caller that has nothing to check.
+    pub(crate) async fn complete(&mut self, mut last: Renamed) -> Result<()> {
+        let deadline = self.session.port().now().saturating_add(self.session.0.timeout);
+        while let Renamed::Interrupted = last {
+            if self.session.port().now() >= deadline {
+                return Err(self.in_doubt());
+            }
+            last = match self.recover().await? {
+                Renamed::Interrupted => self.commit(|_| Ok(())).await?,
+                done => done,
+            };
+        }
+        Ok(())
+    }
+
+    fn in_doubt(&self) -> Error {
+        Error::Unavailable(format!(
+            "the rename of {:?} was interrupted, and may have taken effect",
+            self.from
+        ))
+    }
+
+    /// A refusal may be the effect of an earlier attempt.
+    fn failure(&self, error: Error) -> Error {
+        let may_follow = matches!(error, Error::NotFound(_) | Error::Exists(_) | Error::NotEmpty(_));
+        if may_follow && !self.sent.is_empty() { self.in_doubt() } else { error }
+    }
+
+    /// Where those ask who wait for a directory's claim, or look below it.
+    fn tops(&self) -> Vec<Path> {
+        let mut tops = vec![outermost(&self.from), outermost(&self.to)];
+        tops.dedup();
+        tops.retain(|_| self.rules.is_dir && !self.sent.is_empty());
+        tops
+    }
+
+    async fn finish(&mut self, key: Option<OrderKey>) -> Result<Renamed> {
+        let session = self.session.clone();
+        let announce = |names: Vec<Path>| {
+            try_join_all(names.iter().map(|name| session.announce(name)).collect::<Vec<_>>())
+        };
+        // Appenders below would wait for an early session's backlog. To them, its rename is then another site's.
+        if self.rules.is_dir && (self.rules.is_patient || session.await_arrival(PATIENCE).await.is_ok()) {
+            announce(self.tops()).await.map(drop).or_else(unless_lost)?;
+        }
+        // The panels let the write through while the claim stood, so its later loss undoes nothing.
+        if let Some(claim) = self.claim.take()
+            && let Err(error) = claim.release().await
+        {
+            unless_lost(error)?;
+            announce(vec![self.from.clone(), self.to.clone()]).await.map(drop).or_else(unless_lost)?;
+        }
+        Ok(Renamed::Done(key))
+    }
+}
+
+fn unless_lost(error: Error) -> Result<()> {
+    if error == Error::LockLost { Ok(()) } else { Err(error) }
+}
+
+/// A directory's claim ends after its announcement, even if the caller has given up.
+impl Drop for Rename {
+    fn drop(&mut self) {
+        let (session, tops, claim) = (self.session.clone(), self.tops(), self.claim.take());
+        if let Ok(runtime) = Handle::try_current()
+            && claim.is_some()
+            && !tops.is_empty()
+            && !session.is_early()
+        {
+            runtime.spawn(async move {
+                if_prompt(try_join_all(tops.iter().map(|top| session.announce(top)))).await;
+                drop(claim);
+            });
+        }
+    }
+}
