@@ -4,10 +4,8 @@
 //! After a large value may come a second such record, which stands for a later value: it gives that one's
 //! cuts as their differences from the first cut before it, so that a save need not repeat all finished lanes.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::{os::unix::fs::FileExt, sync::Arc};
 
@@ -15,11 +13,10 @@ use parking_lot::Mutex;
 use plait_model::access::{Counts, Policy};
 use plait_model::cut::Elsewhere;
 use plait_model::disk::{Outcome, Recovered};
-use plait_model::patched::{HasCuts, Patched, Visit};
-use plait_model::retained::{Pledge, Pledged};
-use plait_model::topology::{Lost, Site};
-use plait_model::{Cut, LaneId, Offset, Ranges, Topology, codec};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use plait_model::patched::{HasCuts, Patched};
+use plait_model::retained::Pledged;
+use plait_model::{Cut, Topology, codec};
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::directory::{self, settle};
 use crate::error::{Error, Fault, is_shortage};
@@ -51,30 +48,8 @@ impl Stored for Pledged {
     const VERSION: u8 = 3;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
-        let second = parse::<SecondPledged>(slot).map(|(sequence, it)| (sequence, it.pledge));
-        let (sequence, pledge) = second.or_else(|| codec::unwrap(1, split_record(slot)?.0, "slot").ok())?;
-        Some((sequence, Self { pledge, ..Self::default() }))
+        compat::pledge::read(slot)
     }
-}
-
-/// Only its pledge still counts. The batches that it disowned are on the disk, and are held like any others.
-#[derive(Clone, Serialize, Deserialize)]
-struct SecondPledged {
-    pledge: Pledge,
-    roll: (u64, u64),
-    disowned: BTreeMap<LaneId, Ranges>,
-    evidence: Vec<(u64, Arc<Cut>, BTreeMap<LaneId, Ranges>)>,
-}
-
-impl HasCuts for SecondPledged {
-    fn each_cut(&mut self, visit: &mut Visit<'_>) {
-        self.pledge.each_cut(visit);
-        self.evidence.iter_mut().for_each(|(_, bar, _)| bar.each_cut(visit))
-    }
-}
-
-impl Stored for SecondPledged {
-    const VERSION: u8 = 2;
 }
 
 impl Stored for Elsewhere {
@@ -97,17 +72,7 @@ impl Stored for Topology {
     const VERSION: u8 = 5;
 
     fn from_older(slot: &[u8]) -> Option<(u64, Self)> {
-        type First = (u64, u64, Vec<Site>, Vec<(LaneId, Range<Offset>)>);
-        let record = split_record(slot)?.0;
-        if let Ok((sequence, version, sites, lost, wan, closed)) = codec::unwrap(4, record, "slot") {
-            return Some((sequence, Self { version, sites, lost, wan, closed, ..Self::default() }));
-        }
-        let first = || Some((codec::unwrap::<First>(1, record, "slot").ok()?, Default::default()));
-        let second = || Some((codec::unwrap(2, record, "slot").ok().or_else(first)?, Default::default()));
-        let (((sequence, version, sites, lost), wan), closed) =
-            codec::unwrap(3, record, "slot").ok().or_else(second)?;
-        let lost = lost.into_iter().map(|(lane, range)| Lost { lane, range, time: 0 }).collect();
-        Some((sequence, Self { version, sites, lost, wan, closed, ..Self::default() }))
+        compat::topology::read(split_record(slot)?.0)
     }
 }
 
@@ -190,13 +155,13 @@ fn record<T: Stored>(contents: &impl Serialize) -> Vec<u8> {
 }
 
 /// The body of the record at the front of `bytes`, and what follows it.
-fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+pub fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (len, rest) = bytes.split_first_chunk()?;
     rest.split_at_checked(u32::from_le_bytes(*len) as usize)
 }
 
 /// A slot's newest value, with its sequence number.
-fn parse<T: Stored>(bytes: &[u8]) -> Option<(u64, T)> {
+pub fn parse<T: Stored>(bytes: &[u8]) -> Option<(u64, T)> {
     let (first, rest) = split_record(bytes)?;
     let Ok((sequence, value)) = codec::unwrap::<(u64, T)>(T::VERSION, first, "slot") else {
         return T::from_older(bytes);

@@ -1,3 +1,5 @@
 //! Reads what earlier releases have stored.
 
+pub mod pledge;
 pub mod policy;
+pub mod topology;
