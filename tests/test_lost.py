@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 
+import plait
 import pytest
 from conftest import running
 from harness import eventually, noise, run
@@ -137,3 +138,36 @@ def test_only_a_reader_lists_and_only_a_writer_dismisses(cluster, container, tmp
     assert not (tmp_path / "none").exists()
     writer(container, "--dismiss-all")
     assert listed(cluster, "arden", container) == []
+
+
+def test_a_write_behind_a_lost_site_is_listed_with_its_user(new_cluster, tmp_path):
+    cluster = new_cluster("--sites=arden,brisk", "--mbit=2")
+    source = cluster.connect("arden")
+    source.put("bulk", noise(32 << 20))
+    source.put("input", b"1")
+    run("credential", cluster.dir, "brisk", "kim", "--write", "test")
+    early = plait.connect(cluster.config("brisk.kim"), "test", source.token(), early=True)
+    assert early.get("input") == b"1"
+    data, path = noise(9 << 20, 2), "out/caf\udcff"
+    with early.writer(path) as file:
+        file.write(data)
+    early.append("log", b"done")
+    with pytest.raises(plait.InvalidError, match="ordinary session"):
+        early.lost()
+    early.abort()
+    cluster.destroy(*cluster.nodes("arden"))
+    session = cluster.connect("brisk")
+    eventually(lambda: len(session.lost()) == 2)
+    log, output = session.lost()
+    assert [(it.path, it.user, it.form, it.size) for it in (log, output)] == [
+        ("log", "kim", "appends", 4),
+        (path, "kim", "file", len(data)),
+    ]
+    assert output.why.startswith("held back") and not session.exists(path)
+    assert bytes(listed(cluster, "brisk", "test")[1]["path_bytes"]) == b"out/caf\xff"
+    session.download_lost(output, tmp_path / "copy")
+    assert (tmp_path / "copy").read_bytes() == data and session.get_lost(log.id) == b"done"
+    session.dismiss_lost(output.id)
+    assert session.lost() == [log]
+    with pytest.raises(plait.InvalidError, match="no lost write"):
+        session.get_lost(output.id)

@@ -10,7 +10,7 @@ Calls block, release the GIL, can be interrupted, and are safe from several thre
 from ._native import VERSION as __version__
 from ._native import Follower
 from ._reading import View
-from ._records import Event, Snapshot, Stat
+from ._records import Event, LostWrite, Snapshot, Stat
 from ._session import Session, connect
 from ._streams import Writer
 from .errors import (
@@ -56,6 +56,7 @@ __all__ = [
     "LinkError",
     "LocalError",
     "LostError",
+    "LostWrite",
     "NoSnapshotError",
     "NoSpaceError",
     "NotDirectoryError",

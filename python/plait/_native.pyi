@@ -1,8 +1,9 @@
+import builtins
 from collections.abc import Callable, Iterator
 from typing import TypeAlias, TypeVar, final
 
 from ._args import Attrs
-from ._records import Event, Occupant, Purpose, Stat
+from ._records import Event, Form, Occupant, Purpose, Stat
 
 _T = TypeVar("_T")
 _How: TypeAlias = Attrs | int | None
@@ -92,6 +93,19 @@ class Reader:
     def chunks(self, path: bytes, offset: int, length: int | None) -> Items[bytes]: ...
     def download_tree(self, path: bytes, local: str) -> str | None: ...
     def list(self, prefix: bytes, recursive: bool) -> Items[Stat] | None: ...
+
+@final
+class Lost:
+    @staticmethod
+    def list(
+        connection: Connection,
+    ) -> builtins.list[tuple[str, bytes, str | None, int, str, Form, int, Lost]]: ...
+    @staticmethod
+    def chunks(connection: Connection, which: Lost | str) -> Items[bytes]: ...
+    @staticmethod
+    def download(connection: Connection, which: Lost | str, local: str) -> None: ...
+    @staticmethod
+    def dismiss(connection: Connection, all: builtins.list[Lost | str]) -> None: ...
 
 @final
 class Connection:

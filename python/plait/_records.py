@@ -1,9 +1,13 @@
 """What reads return. The native module fills in each field of `Stat` and `Event` by name."""
 
-from dataclasses import dataclass
-from typing import Literal, NamedTuple, TypeAlias
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Literal, NamedTuple, TypeAlias
+
+if TYPE_CHECKING:
+    from ._native import Lost
 
 Kind: TypeAlias = Literal["file", "directory", "symlink", "fifo"]
+Form: TypeAlias = Literal["file", "appends", "writes", "symlink", "directory", "delete", "attributes"]
 Purpose: TypeAlias = Literal["file", "link", "directory", "removal"]
 Occupant: TypeAlias = Literal["replace", "narrow", "refuse"]
 
@@ -66,6 +70,29 @@ class Snapshot:
     full_name: str
     """NAME~ID, which never means another snapshot."""
     created_ns: int
+
+
+@dataclass(slots=True)
+class LostWrite:
+    """One session's writes to one path that are stored and do not show."""
+
+    id: str
+    """The same at every site."""
+    path: str
+    user: str | None
+    time_ns: int
+    """Of the last write."""
+    why: str
+    form: Form
+    """What its copy is."""
+    size: int
+    """Of its copy."""
+    _found: "Lost" = field(repr=False, compare=False)
+
+    @property
+    def time(self) -> float:
+        """Seconds since the Unix epoch."""
+        return self.time_ns / 1e9
 
 
 def decode(path: bytes) -> str:

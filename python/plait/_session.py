@@ -14,7 +14,7 @@ from ._intent import Intent
 from ._link import Link
 from ._native import Follower
 from ._reading import Reading, View
-from ._records import Event, Occupant, Place, Purpose, Snapshot, decode
+from ._records import Event, LostWrite, Occupant, Place, Purpose, Snapshot, decode
 from ._saving import check_metadata
 from ._streams import Writer
 from .errors import ConfigError, Error, InvalidError, IsDirectoryError, _from_errno
@@ -45,6 +45,10 @@ def load_config(config: Path | None) -> _native.Config:
     if config is None:
         raise ConfigError("name a client file, or set PLAIT_CONFIG")
     return _native.Config(_args.local_path(config))
+
+
+def _which(write: LostWrite | str) -> _native.Lost | str:
+    return write._found if isinstance(write, LostWrite) else _args.text("id", write)
 
 
 class Session(Reading):
@@ -249,6 +253,23 @@ class Session(Reading):
     def delete_snapshot(self, name: str) -> None:
         """Raises FileNotFoundError if there is no such snapshot."""
         self._link.connection().delete_snapshot(_args.text("name", name))
+
+    def lost(self) -> builtins.list[LostWrite]:
+        """The container's writes that are stored and do not show, and the files that were not saved."""
+        listed = _native.Lost.list(self._link.connection())
+        return [LostWrite(it[0], decode(it[1]), *it[2:]) for it in listed]
+
+    def get_lost(self, write: LostWrite | str) -> bytes:
+        """The copy of one of those, or of the one with this id."""
+        return b"".join(_native.Lost.chunks(self._link.connection(), _which(write)))
+
+    def download_lost(self, write: LostWrite | str, local: Path) -> None:
+        """Like `get_lost`, into a local file of any size."""
+        _native.Lost.download(self._link.connection(), _which(write), _args.local_path(local))
+
+    def dismiss_lost(self, *writes: LostWrite | str) -> None:
+        """Takes them off the list at every site, and gives up their bytes."""
+        _native.Lost.dismiss(self._link.connection(), [_which(write) for write in writes])
 
     def watch(
         self, prefix: Path = "", timeout: float | None = None, *, since: str | None = None

@@ -28,15 +28,17 @@ impl Session {
         }
     }
 
-    /// The status with the void writes, which only the index knows. It does not wait for a site that is in trouble.
+    /// The status with the void writes and unsaved files, which only the index knows. It does not wait for a site that is in trouble.
     pub async fn full_status(&self) -> Result<Status> {
         const PATIENCE: Duration = Duration::from_secs(1);
         let mut status = self.status().await?;
         if status.publishing && status.waiting.is_none() {
             let answer = self.port().call(Call::Read { at: At::Latest, read: Read::Voided }, PATIENCE).await;
-            if let Ok(Value::Voided(mut files)) = answer.map(|response| response.value) {
-                files.retain(|file| !file.container.starts_with(UNSAVED));
-                status.voided = Some(files);
+            if let Ok(Value::Voided(files)) = answer.map(|response| response.value) {
+                let (mut unsaved, voided): (Vec<_>, _) =
+                    files.into_iter().partition(|file| file.container.starts_with(UNSAVED));
+                unsaved.iter_mut().for_each(|file| file.container.replace_range(..UNSAVED.len(), ""));
+                (status.voided, status.unsaved) = (Some(voided), Some(unsaved));
             }
         }
         Ok(status)

@@ -88,6 +88,12 @@ async fn start(session: &Session, path: &[u8], write: Write, data: &[u8]) -> Res
 #[pyclass(frozen, module = "plait._native")]
 pub struct Connection(Owned<Session>);
 
+impl Connection {
+    pub fn session(&self, py: Python<'_>) -> PyResult<&Session> {
+        self.0.get(py)
+    }
+}
+
 #[pymethods]
 impl Connection {
     #[new]

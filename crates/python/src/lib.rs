@@ -7,6 +7,7 @@ mod contents;
 mod errors;
 mod holding;
 mod items;
+mod lost;
 mod mapped;
 mod output;
 mod reader;
@@ -48,6 +49,8 @@ mod _native {
     use super::holding::{Hold, hold};
     #[pymodule_export]
     use super::items::{Follower, Items};
+    #[pymodule_export]
+    use super::lost::Lost;
     #[pymodule_export]
     use super::output::{Output, keep_open_files};
     #[pymodule_export]

@@ -10,4 +10,6 @@
 cleared was built and undone: it [let in renames that had been dropped](../stalls/a_dropped_rename_stays_dropped_when_its_site_is_retired.md), which is worse than losing a
 write that was never flushed. Left to try: store that a rename is given up, so that a retirement can tell the two apart.
 
-**Test.** The test of this name in the simulator. `a_lost_sites_rename_shows_though_no_survivor_knows_that_it_was_published` shows what is left, and is expected to fail.
+**Kept.** A rename that is given up is in the status as dropped, and [`plait lost`](../../lost-writes.md) lists its target. The file stays at its old path.
+
+**Test.** The test of this name in the simulator, and `a_lost_sites_rename_is_listed_though_no_survivor_knows_that_it_was_published`.

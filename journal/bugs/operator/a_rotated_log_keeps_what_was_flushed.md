@@ -28,5 +28,6 @@ No rule of the index can end it. If the rename's own record is among the lost, t
 replace the flushed file. Only dropping the logs that wait for the range would, and the guarantees promise to show those. It takes several
 sessions, or one that moves to the bulk lane, since each log arrives in order.
 
-**Test.** `a_survivors_append_keeps_the_flushed_log` with `rm` and with `put`, which accept a snapshot that the command has named. With `by-path` it accepts none, and is expected to fail. The test of this name in
-`crates/sim/tests/sim/known_issues.rs` has a full survivor, and is expected to fail.
+**Kept.** The rename's put is void, and keeps its other bytes as if it had applied. [`plait lost`](../../lost-writes.md) lists it, and its copy is the flushed part.
+
+**Test.** `a_survivors_append_keeps_the_flushed_log`. The test of this name in `crates/sim/tests/sim/lost.rs` has a full survivor.

@@ -19,4 +19,6 @@ acknowledged write stayed hidden, as it does until an operator declares the data
 Storing the bytes that the session read would not do, since a cut needs their lane from its start, and their causes. Plait takes the last. The session's `flush`, `publish` and `close` fail, the
 status lists the log and the range that it waits for, and is not "caught up".
 
-**Test.** `an_early_sessions_write_outlasts_a_site_that_it_read_from` in `crates/sim/tests/sim/known_issues.rs`, expected to fail.
+**Kept.** [`plait lost`](../../lost-writes.md) lists the write at every site, and copies it out.
+
+**Test.** The test of this name in `crates/sim/tests/sim/lost.rs`.

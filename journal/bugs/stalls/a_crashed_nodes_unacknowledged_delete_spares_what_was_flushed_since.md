@@ -12,7 +12,7 @@ the batches stay. Being a [witness](../../witnesses.md) would not do as proof: a
 
 **Cost.** Such a start takes a round trip more, or 1.5 s if a node is silent and no other says so. Each start costs two messages for each node of the site, and a change of the topology two for each pair. No write costs more.
 
-**Still open.** The delete shows as before in these cases:
+**What is left.** The delete shows as before in these cases. The appends are then void, and [`plait lost`](../../lost-writes.md) gives them.
 
 - Another node of the site has restarted since the delete, or is silent when the node returns.
 - The topology has [changed](../copies/a_moved_node_keeps_the_last_copy.md) since the delete, in any way.
@@ -23,4 +23,4 @@ the batches stay. Being a [witness](../../witnesses.md) would not do as proof: a
 **Rejected.** Keeping such appends in a [late file](../../late-files.md) is unsafe, since they may have been freed before the delete comes. Clearing every put and delete, as is done for
 [renames](../renames/a_hung_machines_rename_brings_back_no_freed_write.md), would double their syncs.
 
-**Test.** `old_disks::tails` in the simulator. What is open has `known_issues::an_unacknowledged_delete_spares_what_was_flushed_after_a_second_restart`. The tests of late records now restart a second node, or drop these messages, so that their record stays.
+**Test.** `old_disks::tails` in the simulator. What is left has `an_unacknowledged_delete_spares_what_was_flushed_after_a_second_restart`. The tests of late records now restart a second node, or drop these messages, so that their record stays.

@@ -4,18 +4,18 @@ use std::collections::BTreeMap;
 
 use plait_model::LogId;
 use plait_model::lost::{Group, Hidden};
-use plait_model::status::{HeldBack, Status};
+use plait_model::status::{HeldBack, MOST_LISTED, Status};
 
 use crate::{Result, Session};
 
 /// A log that has stood still for less than this many seconds is on its way.
 const STUCK_S: f64 = 2.0;
-/// In each of the lists of a status.
-const MOST_LISTED: usize = 1000;
 
 const VOID: &str = "its file was replaced, rewritten, deleted or renamed while it was open";
 const PARTIAL: &str = "some of its bytes were declared lost, and the copy has the rest";
 const REVOKED: &str = "withheld, because its credentials were revoked: it may be the work of an intruder";
+const STRANDED: &str = "held back, because it follows writes that were lost with their site";
+const DROPPED: &str = "dropped with a rename or a copy that came late, and may never have been acknowledged";
 const HELD: &str = "held back";
 
 #[derive(Default)]
@@ -42,13 +42,19 @@ fn awaited(log: &HeldBack) -> String {
 }
 
 impl From<Status> for Logs {
-    fn from(Status { held_back, unshown, .. }: Status) -> Self {
-        let is_partial = [held_back.len(), unshown.len()].contains(&MOST_LISTED);
-        let held = held_back
-            .iter()
-            .map(|it| ((it.lane.clone(), it.log), (it.held_s >= STUCK_S).then(|| awaited(it))));
-        let revoked = unshown.into_iter().map(|it| ((it.lane, it.log), Some(REVOKED.into())));
-        Self { listed: held.chain(revoked).collect(), is_partial }
+    fn from(Status { held_back, stranded, dropped, unshown, .. }: Status) -> Self {
+        let is_partial =
+            [held_back.len(), stranded.len(), dropped.len(), unshown.len()].contains(&MOST_LISTED);
+        let mut listed = BTreeMap::new();
+        for log in held_back {
+            let why = (log.held_s >= STUCK_S).then(|| awaited(&log));
+            listed.insert((log.lane, log.log), why);
+        }
+        for (logs, why) in [(stranded, STRANDED), (dropped, DROPPED)] {
+            listed.extend(logs.into_iter().map(|it| ((it.lane, it.log), Some(why.into()))));
+        }
+        listed.extend(unshown.into_iter().map(|it| ((it.lane, it.log), Some(REVOKED.into()))));
+        Self { listed, is_partial }
     }
 }
 

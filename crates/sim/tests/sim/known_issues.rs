@@ -4,7 +4,7 @@ use plait_client::{LockKey, LockKind, Path, Span};
 use plait_model::SiteId;
 use plait_protocol::wire::locks::LEASE;
 use plait_protocol::wire::peer::Message;
-use plait_sim::{Crash, Fullness, node, users};
+use plait_sim::{Crash, node, users};
 
 use crate::access::revocation;
 use crate::freeing::{SIZE, freed, frees, put_all};
@@ -14,47 +14,6 @@ use crate::*;
 const HERE: SiteId = SiteId(0);
 const THERE: SiteId = SiteId(1);
 const HOME: NodeId = node(0, 0);
-
-#[test]
-#[should_panic(expected = "no path shows the flushed bytes")]
-fn a_rotated_log_keeps_what_was_flushed() {
-    unsettled_case(&[BRIEF, BRIEF], async |sim| {
-        let client = open(sim, HOME).await;
-        client.put("log.old", "replaced").await.unwrap();
-        client.put("log", "flushed").await.unwrap();
-        client.flush(SOON).await.unwrap();
-        fill(sim, THERE.0, Fullness::Small);
-        sim.sleep(SOON).await;
-        client.write("log", append(" and lost")).await.unwrap();
-        client.rename("log", "log.old").await.unwrap();
-        client.put("log", "").await.unwrap();
-        sim.sleep(AGES * 2).await;
-        client.kill();
-        sim.world().destroy_site(HERE);
-        sim.retire(HERE).await;
-        sim.sleep(AGES).await;
-        sim.declare_lost(&sim.status_of(THERE).await.unwrap()).await;
-        sim.sleep(AGES).await;
-        let shown = [read(sim, node(1, 0), "log").await, read(sim, node(1, 0), "log.old").await];
-        assert!(shown.contains(&Some("flushed".into())), "no path shows the flushed bytes: {shown:?}");
-    });
-}
-
-#[test]
-#[should_panic(expected = "an acknowledged write does not show")]
-fn an_early_sessions_write_outlasts_a_site_that_it_read_from() {
-    unsettled_case(&[THREE, THREE, THREE], async |sim| {
-        stop_shipping(sim, |lane| lane.author().site == HERE);
-        publish(sim, HOME, "input", "1").await;
-        let client = sim.open_early(node(1, 0)).await.unwrap();
-        sees(sim, &client, "input", "1").await;
-        client.put("output", "2").await.unwrap();
-        sim.world().destroy_site(HERE);
-        sim.retire(HERE).await;
-        sim.sleep(AGES * 3).await;
-        assert!(read(sim, node(1, 1), "output").await.is_some(), "an acknowledged write does not show");
-    });
-}
 
 #[test]
 #[should_panic(expected = "a dead holder keeps its lock")]
@@ -103,13 +62,6 @@ fn bytes_that_a_withheld_record_names_are_freed() {
         sim.sleep(AGES * 10).await;
         assert!(freed(sim, HERE.0).await >= 4 * SIZE as u64, "bytes that no file has are kept");
     });
-}
-
-/// Its file is a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since.
-#[test]
-#[should_panic(expected = "a flushed append is in no file")]
-fn an_unacknowledged_delete_spares_what_was_flushed_after_a_second_restart() {
-    crate::old_disks::tails::a_crashed_node_returns_with_a_delete(true);
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod hollow;
 mod known_issues;
 mod last_copies;
 mod locks;
+mod lost;
 mod old_disks;
 mod operations;
 mod promises;

@@ -27,6 +27,11 @@ pub fn describe(status: &Status, all: bool) -> String {
     if !status.held_back.is_empty() {
         parts.push(held_back(status.held_back.iter().take(most)) + &rest(status.held_back.len(), most));
     }
+    for (heading, logs) in [("STRANDED: HOME", &status.stranded), ("DROPPED: HOME", &status.dropped)] {
+        if !logs.is_empty() {
+            parts.push(logs_under(heading, logs.iter().take(most)) + &rest(logs.len(), most));
+        }
+    }
     if !status.unshown.is_empty() {
         let rows = status.unshown.iter().take(most).map(|log| {
             [
@@ -50,9 +55,16 @@ pub fn describe(status: &Status, all: bool) -> String {
             parts.push(table([heading, "START", "END"], rows) + &rest(gaps.len(), most));
         }
     }
-    if let Some(files) = status.voided.as_ref().filter(|files| !files.is_empty()) {
-        let heading = ["GONE WHILE OPEN", "VOID WRITES", "LAST"];
-        parts.push(table(heading, files.iter().take(most).map(voided)) + &rest(files.len(), most));
+    let [void, unsaved] = [&status.voided, &status.unsaved].map(|it| it.as_deref().unwrap_or_default());
+    for (heading, files) in
+        [(["GONE WHILE OPEN", "VOID WRITES", "LAST"], void), (["NOT SAVED", "FILES", "WHEN"], unsaved)]
+    {
+        if !files.is_empty() {
+            parts.push(table(heading, files.iter().take(most).map(voided)) + &rest(files.len(), most));
+        }
+    }
+    if void.len() + unsaved.len() + status.stranded.len() + status.dropped.len() + status.unshown.len() > 0 {
+        parts.push("`plait lost CONTAINER` lists the writes that do not show, and copies them out.".into());
     }
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     if nodes.len() > most {
@@ -147,6 +159,10 @@ fn link(link: &LinkStatus) -> [String; 5] {
 }
 
 pub fn held_back<'a>(logs: impl Iterator<Item = &'a HeldBack>) -> String {
+    logs_under("HELD BACK: HOME", logs)
+}
+
+fn logs_under<'a>(heading: &str, logs: impl Iterator<Item = &'a HeldBack>) -> String {
     let row = |log: &HeldBack| {
         let awaited =
             log.waits_for.iter().map(|on| format!("{} (lane {} at {})", on.node, on.lane, on.offset));
@@ -159,7 +175,7 @@ pub fn held_back<'a>(logs: impl Iterator<Item = &'a HeldBack>) -> String {
         let (number, at, time) = (log.log.to_string(), log.at.to_string(), format!("{:.0} s", log.held_s));
         [log.node.clone(), log.lane.clone(), number, at, time, awaited]
     };
-    table(["HELD BACK: HOME", "LANE", "LOG", "POSITION", "FOR", "WAITS FOR"], logs.map(row))
+    table([heading, "LANE", "LOG", "POSITION", "FOR", "WAITS FOR"], logs.map(row))
 }
 
 #[cfg(test)]

@@ -163,7 +163,7 @@ fn a_dropped_rename_stays_dropped_when_the_batch_that_did_not_clear_it_is_declar
 
 /// One survivor has the rename without the batch that clears it, and the other its cause. They meet after the floor has passed.
 fn a_lost_sites_rename_shows(is_its_cut_heard: bool) {
-    case(&[BRIEF, BRIEF, BRIEF], async move |sim| {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async move |sim| {
         let (home, survivor) = (node(0, 0), node(1, 0));
         let clears =
             |run: &Run| run.verify().iter().any(|it| !it.outline().decode().unwrap().cleared.is_empty());
@@ -191,7 +191,15 @@ fn a_lost_sites_rename_shows(is_its_cut_heard: bool) {
         publish(sim, survivor, "later", "data").await;
         sim.sleep(AGES).await;
         sim.world().heal([apart]);
-        sees(sim, &open(sim, survivor).await, "g", "bytes").await;
+        if is_its_cut_heard {
+            sees(sim, &open(sim, survivor).await, "g", "bytes").await;
+            return sim.settle().await;
+        }
+        sim.sleep(AGES * 3).await;
+        for home in [survivor, node(2, 0)] {
+            assert_eq!(read(sim, home, "f").await.as_deref(), Some("bytes"));
+            assert!(crate::lost::lists_only(sim, home, "g", b"bytes").await.why.starts_with("dropped"));
+        }
     });
 }
 
@@ -201,7 +209,6 @@ fn a_lost_sites_acknowledged_rename_shows_without_the_batch_that_cleared_it() {
 }
 
 #[test]
-#[should_panic(expected = "progress: g did not become")]
-fn a_lost_sites_rename_shows_though_no_survivor_knows_that_it_was_published() {
+fn a_lost_sites_rename_is_listed_though_no_survivor_knows_that_it_was_published() {
     a_lost_sites_rename_shows(false);
 }

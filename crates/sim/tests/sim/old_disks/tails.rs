@@ -3,7 +3,7 @@
 use super::*;
 
 /// Only the disk of a crashed node has the delete, which was never acknowledged.
-pub fn a_crashed_node_returns_with_a_delete(another_restarts: bool) {
+fn a_crashed_node_returns_with_a_delete(another_restarts: bool) {
     unsettled_case(&[BRIEF, BRIEF], async move |sim| {
         publish(sim, node(0, 1), "log", "first").await;
         let deleter = open(sim, HOME).await;
@@ -21,6 +21,14 @@ pub fn a_crashed_node_returns_with_a_delete(another_restarts: bool) {
         }
         restart_with(sim, HOME, Some(disk));
         sim.sleep(AGES).await;
+        if another_restarts {
+            // Nothing rules the delete out, so it shows.
+            sim.sleep(AGES * 2).await;
+            for home in [HOME, node(1, 0)] {
+                crate::lost::lists_only(sim, home, "log", b" flushed").await;
+            }
+            return;
+        }
         let log = read(sim, node(1, 0), "log").await;
         assert!(
             log.as_ref().is_some_and(|it| it.ends_with("flushed")),
@@ -32,6 +40,11 @@ pub fn a_crashed_node_returns_with_a_delete(another_restarts: bool) {
 #[test]
 fn a_crashed_nodes_unacknowledged_delete_spares_what_was_flushed_since() {
     a_crashed_node_returns_with_a_delete(false);
+}
+
+#[test]
+fn an_unacknowledged_delete_spares_what_was_flushed_after_a_second_restart() {
+    a_crashed_node_returns_with_a_delete(true);
 }
 
 #[test]
