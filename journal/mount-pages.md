@@ -15,8 +15,7 @@ page erased five bytes that another session had put in it. `pwritev2` with `RWF_
 | The same for all files that are open for reading, in one question | Chosen. It costs one round trip for each cut that brings news, and only while such files are open. |
 
 This is also what keeping pages for `read` would need. Dropping pages waits for the file's reads of pages, write-backs and
-truncations, so those answers never wait for it. A read of pages does wait for other files, but only for those with no read under way, so that no two
-wait for each other. Those files, and its own older pages, can stay old for a moment. No notice sets a size, so the mount stores the file's last byte, which raises it. It first trusted the sizes
+truncations, so those answers never wait for it. A read of pages does, and [leaves the waiting reads out](bugs/posix/pages_never_go_behind_another_page.md). No notice sets a size, so the mount stores the file's last byte, which raises it. It first trusted the sizes
 that its own writes and `stat`s had given the kernel; with six racing programs, `sendfile` then came up short 6 times in 5,700 calls of all
 kinds, and never once it went by the least size that the kernel can have.
 
@@ -61,6 +60,8 @@ write of a program that a standing mount without root did not start.
 | Keep the kernel's size at a value at which nobody writes | `lseek` to the end, `sendfile` and mappings use that size. Not built. |
 | A record that becomes an append if the file has grown | Two programs that write the same bytes to one file would double it, silently. Not built. |
 | A record that is void if the file has grown | It loses the write instead of the other's, after `close` has succeeded. Not built. |
+| Raise the kernel's size by a byte and fail with `EINTR`: an append comes back a byte further on | It tells the two apart, but every unseen write that lengthens a file would fail once, and `io_uring` hands that to the program. Not built. |
+| Tell by the kernel's lock, which is shared with `FOPEN_PARALLEL_DIRECT_WRITES` unless the write appends | `fuse_dio_wr_exclusive_lock` also takes it alone for any write past the end. No difference. |
 | Tell the kernel the size, and fail the write with `EINTR` if it would cover bytes | Chosen. The repeated call is right for both kinds of caller, and most runtimes repeat it unasked. |
 
 A write into a hole goes through, since that is the first rank's share. The mount asks the site at most every 5 ms for each handle, and not at all in a quiet

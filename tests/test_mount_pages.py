@@ -8,6 +8,7 @@ import os
 import struct
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import eventually, noise
@@ -237,14 +238,11 @@ def test_pages_do_not_outlast_a_change_that_keeps_size_and_mtime(resting, arden,
             os.getxattr(resting, f"user.plait.after.{arden.token()}")
 
 
-IN_A_RACE = pytest.mark.xfail(raises=AssertionError, reason="a known issue, in a race")
-
-
 def plainly_read(file, offset, size):
     return os.pread(file, size, offset)
 
 
-@pytest.mark.parametrize("take", [plainly_read, pytest.param(sent, marks=IN_A_RACE)])
+@pytest.mark.parametrize("take", [plainly_read, sent])
 @pytest.mark.parametrize("evicts", [False, True])
 def test_pages_never_go_behind_another_file_or_another_page(resting, arden, evicts, take):
     def read(name, offset):
@@ -279,6 +277,9 @@ def test_pages_never_go_behind_another_file_or_another_page(resting, arden, evic
         eventually(has_ended)
 
 
+IN_A_RACE = pytest.mark.xfail(raises=AssertionError, reason="a known issue, in a race")
+
+
 @pytest.mark.parametrize(
     "is_own, take",
     [(True, plainly_read), (False, plainly_read), pytest.param(True, sent, marks=IN_A_RACE), (False, sent)],
@@ -303,6 +304,47 @@ def test_the_pages_of_a_file_that_grows_show_no_zeros(resting, arden, is_own, ta
             has_ended()
         eventually(has_ended)
         assert lines == b"line\n" * 1000
+
+
+def test_pages_never_go_back_for_any_of_several_readers(resting, arden):
+    def read(_):
+        with opened(resting / "data", os.O_RDONLY) as data, opened(resting / "marker", os.O_RDONLY) as marker:
+            seen = []
+            while time.monotonic() < end:
+                os.posix_fadvise(marker, 0, 0, os.POSIX_FADV_DONTNEED)
+                seen += [(sent(marker, 0, 1), sent(data, LARGE - 1, 1), sent(data, 0, 1))]
+            assert all(list(it) == sorted(it) for it in seen) and seen == sorted(seen)
+            return len(set(seen))
+
+    end = time.monotonic() + 2
+    with ThreadPoolExecutor() as pool:
+        readers = pool.map(read, range(6))
+        for number in range(1, 256):
+            for name, offset in ("data", 0), ("data", LARGE - 1), ("marker", 0):
+                arden.write_at(name, offset, bytes([number]))
+        assert max(readers) > 1
+
+
+@pytest.mark.parametrize("threads", [32, 100])
+def test_many_readers_of_changing_pages_never_hang(resting, arden, threads):
+    """With 100, the kernel holds some of their reads back."""
+
+    def read(number):
+        with opened(resting / names[number % 2], os.O_RDONLY) as file:
+            while time.monotonic() < end:
+                offset = number * 9000 % LARGE
+                os.posix_fadvise(file, offset, 8192, os.POSIX_FADV_DONTNEED)
+                assert len(sent(file, offset, 100)) == 100
+
+    names, end = ["data", "marker"], time.monotonic() + 2
+    with ThreadPoolExecutor(threads) as pool, open(resting / "data", "ab", buffering=0) as log:
+        readers = [pool.submit(read, number) for number in range(threads)]
+        while time.monotonic() < end:
+            log.write(b"line\n")
+            for name in names:
+                arden.write_at(name, 0, b"x")
+        for reader in readers:
+            reader.result()
 
 
 def test_a_read_has_one_view(resting, arden):

@@ -20,7 +20,7 @@ use crate::lease::Lease;
 use crate::owners;
 use crate::replies::{self, Answer, Attributes};
 use crate::retries::Retries;
-use crate::volume::{Changes, Node, OpenDir, OpenFile, Target, Volume, awaited_by};
+use crate::volume::{Changes, IN_BACKGROUND, Node, OpenDir, OpenFile, Target, Volume, awaited_by};
 use crate::writes::{self, Meaning, Place};
 
 pub struct Kernel {
@@ -182,6 +182,7 @@ impl Filesystem for Kernel {
             !self.volume.session.is_snapshot(),
         );
         let wanted = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP | InitFlags::FUSE_HANDLE_KILLPRIV_V2;
+        _ = config.set_max_background(IN_BACKGROUND);
         // Kernels with this (5.11) also drop attributes that are on their way when a lease is revoked.
         self.can_revoke = config.capabilities().contains(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
         (config.add_capabilities(needed | (wanted & config.capabilities())))
@@ -544,6 +545,7 @@ impl Filesystem for Kernel {
                     .await
                     .inspect_err(|&errno| file.note_if_stale(errno))?;
             }
+            file.drop_written(offset..end).await;
             if is_synchronous {
                 file.telling(file.sync().await)?;
             }

@@ -1,14 +1,20 @@
-# One page of a file can be older than another that was read before it
+# One page of a file could be older than another that was read before it
 
-**Open.** **Found by** moving a test of `read` to `sendfile`, once `read` no longer used the kernel's pages.
+**Found by** moving a test of `read` to `sendfile`, once `read` no longer used the kernel's pages.
 
-**How it shows.** Another session overwrites a file while a program reads it with `sendfile`. A page that the kernel lacked shows a new write, and then one that it had kept lacks an earlier write.
-With an eviction before each read, that happened in four runs of four. Without one it happened in 3 runs of 55, and in 6 of 150 with 0.7.0.
-A mapping uses the same pages; `read` does not.
+**How it showed.** Another session overwrote a file while a program read it with `sendfile`. A page that the kernel lacked showed a new write, and then one that it had kept lacked an earlier write.
+With an eviction before each read, that happened in every run. A mapping uses the same pages; `read` does not.
 
-**Cause.** The mount drops a file's older pages only just after it has answered a read of that file's pages, since dropping waits for those reads.
+**Cause.** The mount dropped a file's older pages only just after it had answered a read of that file's pages, since dropping waits for those reads.
 
-**Failed attempt.** Each such read first dropped all of its file's pages but those of the reads under way. The test then passed three times of three. But with 32 threads that
-sent from one growing file, the mount hung for good, where the longest call had taken 0.7 s. The likely cause: the kernel holds further reads back with their pages locked, and dropping waits for those.
+**Failed attempt.** Each such read first dropped all of its file's pages but those of the reads under way. With 32 threads that
+sent from one growing file, the mount hung for good. From that we concluded that no fix exists, since the switch cannot be atomic. It need not be: only no new page may come before the old ones are gone.
 
-**Test.** `test_pages_never_go_behind_another_file_or_another_page` in `tests/test_mount_pages.py`, marked as expected to fail with and without evictions.
+**Fix.** Reads that would show a new state take turns. Each first drops the older pages of all files, around the reads that wait. A read that arrives meanwhile may have locked a page that
+the dropping has yet to pass, so the dropping starts over without it. None is answered meanwhile, so that ends. A read of the state that the file's pages already have takes no turn.
+
+**What is left.** The kernel sends only so many reads at a time, and holds the others back with their pages locked. The mount cannot know those pages, so it gives up once that many wait. The limit is now 64 in place
+of 16; it also bounds the write-backs that the mount must hold. And another file's size is raised only if no read of that file waits.
+
+**Test.** `test_pages_never_go_behind_another_file_or_another_page` in `tests/test_mount_pages.py`: with `sendfile`, 0.8.0 failed 6 of 12 runs, and this none. `test_pages_never_go_back_for_any_of_several_readers`
+failed 4 of 9, and now none. `test_many_readers_of_changing_pages_never_hang` has 32 and 100 threads.

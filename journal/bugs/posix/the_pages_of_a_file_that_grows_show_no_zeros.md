@@ -10,7 +10,10 @@ in 3 of 20 runs of 1,000 appends. 0.7.0 has it too (1 of 60 runs of a release bu
 
 **Failed attempt.** A short read of pages fetched again if the mount had lengthened the file meanwhile. Zeros came in 3 of 2,009 calls that gave bytes, against 3 of 1,983 without the change.
 
-**Not tried.** With `--cache-reads`, 0.7.0 dropped the written pages before it answered a write, and it passes 70 runs of 70 that way. That drop went with the option's effect.
-It makes a thread that cannot be killed wait for reads under way, and [such a wait has hung a mount](pages_never_go_behind_another_page.md). Nor can it take back a page that `sendfile` already holds.
+**Narrowed.** Before it answers a write, the mount now drops the written pages if the kernel has read any since the last. So no old page is in the cache when the size rises.
+That is reasoned too: this time no zeros showed with or without it. 0.8.0 passed 180 runs, and a build without the drop 130. Nor did stopping the mount between the write and the read show any, in 800 tries.
+
+**Why no fix is complete.** A `sendfile` may take the last page, lose its processor, and read the size after a whole append. The kernel takes that page out of the cache before it tells the mount of the write, so the mount
+can neither fill it nor learn who holds it. It could refuse to give a partly filled page, but a mapping's fault is the same request, and would get `SIGBUS`.
 
 **Test.** `test_the_pages_of_a_file_that_grows_show_no_zeros[True-sent]` in `tests/test_mount_pages.py`, marked as expected to fail.

@@ -27,7 +27,7 @@ use plait_model::Time;
 use tokio::sync::Notify;
 
 pub use self::attrs::Changes;
-pub use self::files::{Caching, OpenFile};
+pub use self::files::{Caching, IN_BACKGROUND, OpenFile};
 use self::files::{FileState, Files};
 use self::locks::Locks;
 pub use self::locks::{Obstacle, Target};

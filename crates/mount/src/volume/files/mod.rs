@@ -4,6 +4,7 @@ mod appends;
 mod ends;
 mod mappings;
 mod open;
+mod page_reads;
 mod pages;
 mod read;
 mod shifts;
@@ -17,6 +18,8 @@ use plait_model::OrderKey;
 use rustc_hash::FxHashMap;
 
 use self::appends::HeldAppend;
+pub use self::page_reads::IN_BACKGROUND;
+use self::page_reads::PageReads;
 pub use self::pages::Caching;
 use self::pages::Pages;
 use self::shifts::Bookmark;
@@ -37,6 +40,7 @@ pub struct Files {
     /// Held shared while a mapping's changes are being queued.
     writing_back: tokio::sync::RwLock<()>,
     held: HeldAppend,
+    page_reads: PageReads,
     streams: Arc<Streams>,
 }
 
@@ -47,6 +51,7 @@ impl Files {
             pages_checked: Default::default(),
             writing_back: Default::default(),
             held: HeldAppend::default(),
+            page_reads: PageReads::default(),
             streams: Arc::new(streams),
         }
     }

@@ -1,8 +1,8 @@
 //! The kernel's pages of open files. `mmap` and `sendfile` use them, and so does `read` of a large file in a snapshot.
 //!
 //! Pages that are out of date are dropped before the mount gives an answer that shows something newer.
-//! Dropping waits for the file's reads of pages, write-backs and truncations, so those never wait for their own
-//! file's. A read of pages waits only for files with no earlier read under way, so no two wait for each other.
+//! Dropping waits for the file's reads of pages, write-backs and truncations, so the last two never wait for their own
+//! file's, and [reads](super::page_reads) take care.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,6 +27,9 @@ const ORIGINALS: usize = 512 << 20;
 /// More changes than this in a block's worth of pages go as one patch.
 const CHANGES: usize = 64;
 
+/// One state of a file's bytes: its lineage and its size.
+pub type FileVersion = (Lineage, u64);
+
 /// Whether a handle's `read` goes through the kernel's pages.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Caching {
@@ -44,12 +47,12 @@ pub struct Pages {
     /// A write-back that is yet to begin its sync.
     gathering: Option<RequestId>,
     /// The states of the file that it has read pages from.
-    from: Vec<(Lineage, u64)>,
+    from: Vec<FileVersion>,
     reading: u32,
     /// While they are being dropped, it may still have pages from states that are no longer listed.
     dropping: u32,
-    /// The session's news when a read of them last checked the other files.
-    news: u64,
+    /// It has read some since the last write was answered.
+    are_new: bool,
     originals: Originals,
     is_shrinking: bool,
     /// A size that it surely has. It may not have taken in a write that was just answered, or may drop a `stat`'s.
@@ -73,7 +76,7 @@ impl Pages {
     }
 
     /// The state of the file that they are from, if there is just one.
-    pub fn only_state(&self) -> Option<(Lineage, u64)> {
+    pub fn only_state(&self) -> Option<FileVersion> {
         if let [state] = self.from[..] {
             Some(state).filter(|_| !self.is_changed && self.dropping == 0)
         } else {
@@ -81,13 +84,46 @@ impl Pages {
         }
     }
 
-    fn are_of(&self, file: Option<(Lineage, u64)>) -> bool {
-        self.reading + self.dropping == 0 && self.from.iter().all(|from| Some(*from) == file)
+    fn are_of(&self, file: Option<FileVersion>) -> bool {
+        self.reading == 0 && self.are_from(file)
+    }
+
+    /// Like [`Self::are_of`], without the reads that have no version yet.
+    pub(super) fn are_from(&self, file: Option<FileVersion>) -> bool {
+        self.dropping == 0 && self.from.iter().all(|from| Some(*from) == file)
+    }
+
+    pub(super) fn has_only(&self, state: FileVersion) -> bool {
+        self.dropping == 0 && self.from == [state]
+    }
+
+    /// True if they have just become mixed.
+    pub(super) fn add_state(&mut self, state: FileVersion) -> bool {
+        let is_new = self.from.len() < 2 && !self.from.contains(&state);
+        self.from.extend(is_new.then_some(state));
+        is_new && self.from.len() > 1
+    }
+
+    /// Gives how many originals have been noted.
+    pub(super) fn begin_dropping(&mut self) -> u64 {
+        self.dropping += 1;
+        self.originals.noted
+    }
+
+    /// All are gone that it had when so many originals were `noted`, and it has got none since.
+    pub(super) fn note_dropped(&mut self, noted: u64) {
+        self.from.clear();
+        self.originals.forget_up_to(noted);
+    }
+
+    pub(super) fn end_dropping(&mut self) {
+        // The file may have been closed and opened again meanwhile.
+        self.dropping = self.dropping.saturating_sub(1);
     }
 }
 
 /// Counts a read of pages that is under way.
-struct Reading<'a>(&'a OpenFile);
+pub(super) struct Reading<'a>(&'a OpenFile);
 
 impl Drop for Reading<'_> {
     fn drop(&mut self) {
@@ -105,7 +141,7 @@ impl Drop for Gathering<'_> {
 }
 
 impl Volume {
-    fn with_pages<T>(&self, ino: u64, change: impl FnOnce(&mut Pages) -> T) -> Option<T> {
+    pub(super) fn with_pages<T>(&self, ino: u64, change: impl FnOnce(&mut Pages) -> T) -> Option<T> {
         self.state.lock().files.pages.get_mut(&ino).map(change)
     }
 
@@ -161,19 +197,8 @@ impl Volume {
         Ok(())
     }
 
-    /// Like [`Self::showing`], for a read of the pages of `reader`.
-    async fn check_other_pages(self: &Arc<Self>, reader: u64) {
-        let news = self.session.horizon().news;
-        let is_new = self.with_pages(reader, |pages| std::mem::replace(&mut pages.news, news) < news);
-        if is_new == Some(true) && self.state.lock().files.pages.len() > 1 {
-            let mut behind = self.maybe_behind().await;
-            behind.retain(|&ino| self.with_pages(ino, |pages| pages.reading) == Some(0));
-            join_all(behind.into_iter().map(|ino| self.check_pages(ino))).await;
-        }
-    }
-
     /// The open files that may have changed, found with one question for all.
-    async fn maybe_behind(&self) -> Vec<u64> {
+    pub(super) async fn maybe_behind(&self) -> Vec<u64> {
         let open: Vec<_> = self.state.lock().files.pages.keys().copied().collect();
         let (mut found, mut unknown) = (Vec::new(), Vec::new());
         for (ino, path) in open.into_iter().filter_map(|ino| Some((ino, self.path_of(ino).ok()??))) {
@@ -201,16 +226,17 @@ impl Volume {
             .collect()
     }
 
-    async fn check_pages(self: &Arc<Self>, ino: u64) {
-        let found = {
-            let _pin = self.pin(ino).await;
-            self.node_or_last(ino).await
-        };
-        let now = match found {
-            // Nobody else can change it any more.
-            Ok(node) if node.links == 0 && self.with_pages(ino, |pages| pages.from.len()) < Some(2) => return,
-            found => found.ok().map(|node| (node.stat.lineage, node.stat.size)),
-        };
+    /// The state that the file's pages should be from, if the site gives one. `None` if nobody else can change it any more.
+    pub(super) async fn pages_due(&self, ino: u64) -> Option<Option<FileVersion>> {
+        let _pin = self.pin(ino).await;
+        match self.node_or_last(ino).await {
+            Ok(node) if node.links == 0 && self.with_pages(ino, |pages| pages.from.len()) < Some(2) => None,
+            found => Some(found.ok().map(|node| (node.stat.lineage, node.stat.size))),
+        }
+    }
+
+    pub(super) async fn check_pages(self: &Arc<Self>, ino: u64) {
+        let Some(now) = self.pages_due(ino).await else { return };
         if self.with_pages(ino, |pages| pages.are_of(now)) == Some(false) {
             self.drop_pages(ino).await;
         }
@@ -239,14 +265,13 @@ impl Volume {
         let dropping = move |volume: &Volume, kernel: &Notifier| {
             let noted = volume.with_pages(ino, |pages| {
                 pages.from.clear();
-                pages.dropping += 1;
-                pages.originals.noted
+                pages.begin_dropping()
             });
             let _ = kernel.inval_inode(INodeNo(ino), 0, 0);
             volume.with_pages(ino, |pages| {
                 pages.originals.forget_up_to(noted.unwrap_or(0));
-                // The file may have been closed and opened again meanwhile.
-                (pages.is_shrinking, pages.dropping) = (false, pages.dropping.saturating_sub(1));
+                pages.is_shrinking = false;
+                pages.end_dropping();
             });
         };
         self.notify(dropping).await;
@@ -289,7 +314,7 @@ impl Volume {
     }
 
     /// The kernel may keep such a call waiting. It fails only for an inode that is gone, with its pages.
-    async fn notify(self: &Arc<Self>, call: impl FnOnce(&Volume, &Notifier) + Send + 'static) {
+    pub(super) async fn notify(self: &Arc<Self>, call: impl FnOnce(&Volume, &Notifier) + Send + 'static) {
         if let Some(kernel) = self.kernel.get().cloned() {
             let volume = self.clone();
             let _ = tokio::task::spawn_blocking(move || call(&volume, &kernel)).await;
@@ -331,40 +356,41 @@ impl OpenFile {
         Ok(())
     }
 
-    pub async fn read_pages(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
-        let (volume, ino) = (&self.volume, self.ino);
-        volume.state.lock().files.pages.entry(ino).or_default().reading += 1;
-        let _reading = Reading(self);
-        // A write to the file waits for this, with its lock held.
-        if volume.end_append_if(|held| held == ino) {
-            volume.await_append(0).await;
-        }
-        let (parts, from) = self.fetch(range.clone(), false).await?;
-        volume.check_other_pages(ino).await;
+    pub(super) fn begin_reading(&self) -> Reading<'_> {
+        self.volume.state.lock().files.pages.entry(self.ino).or_default().reading += 1;
+        Reading(self)
+    }
+
+    /// Comes before the kernel gets `parts` for these pages.
+    pub(super) fn note_given(&self, range: Range<u64>, parts: &[Bytes]) -> Result<()> {
+        let State { inodes, files: FileState { pages }, .. } = &mut *self.volume.state.lock();
+        let (open, pages) = (&mut inodes.get(self.ino)?.open, pages.entry(self.ino).or_default());
         let end = range.start + parts.iter().map(|part| part.len() as u64).sum::<u64>();
         if end < range.end {
             // The kernel takes that for the file's end.
-            volume.note_size(ino, end);
+            open.sizes.tell(end);
         }
-
-        let state = &mut *volume.state.lock();
-        let pages = state.files.pages.entry(ino).or_default();
-        if let Some(from) = from.filter(|from| pages.from.len() < 2 && !pages.from.contains(from)) {
-            pages.from.push(from);
-            if pages.from.len() > 1 {
-                let volume = volume.clone();
-                tokio::spawn(async move { volume.check_pages(ino).await });
-            }
-        }
+        pages.are_new = true;
         // Opening a file drops its pages, so a writer can change none that were read before.
-        if state.inodes.get(ino)?.open.writers() > 0 {
+        if open.writers() > 0 {
             pages.originals.note(range.start, &parts.concat());
             if pages.originals.bytes() > ORIGINALS && !std::mem::replace(&mut pages.is_shrinking, true) {
-                let volume = volume.clone();
+                let (volume, ino) = (self.volume.clone(), self.ino);
                 tokio::spawn(async move { volume.drop_pages(ino).await });
             }
         }
-        Ok(parts)
+        Ok(())
+    }
+
+    /// Comes before the answer to a write. The kernel dropped its pages when the call began, but may have read them
+    /// again since. They would show the old bytes, or the zeros after the old end once it has raised the size.
+    pub async fn drop_written(&self, written: Range<u64>) {
+        let ino = self.ino;
+        let may_have = |pages: &mut Pages| std::mem::take(&mut pages.are_new) || pages.reading > 0;
+        if self.volume.with_pages(ino, may_have) == Some(true) {
+            let (start, len) = (written.start as i64, (written.end - written.start) as i64);
+            self.volume.notify(move |_, kernel| _ = kernel.inval_inode(INodeNo(ino), start, len)).await;
+        }
     }
 
     /// Writes what a mapping has changed in these pages.

@@ -78,7 +78,7 @@ impl Volume {
 
 impl OpenFile {
     pub async fn read(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
-        let (parts, from) = self.fetch(range, true).await?;
+        let (parts, from) = self.fetch(range, self.volume.version_now(self.ino), true).await?;
         if let Some((_, size)) = from {
             self.volume.tell_size(self.ino, size).await;
         }
@@ -90,6 +90,7 @@ impl OpenFile {
     pub(super) async fn fetch(
         &self,
         range: Range<u64>,
+        version: impl Future<Output = Result<Arc<Version>>>,
         is_direct: bool,
     ) -> Result<(Vec<Bytes>, Option<(Lineage, u64)>)> {
         let volume = &self.volume;
@@ -99,7 +100,7 @@ impl OpenFile {
         };
         let (mut parts, mut from) = (Vec::new(), None);
         if kept != Some(0) {
-            let version = volume.version_now(self.ino).await?;
+            let version = version.await?;
             volume.confirm_read(self.ino, &version.stat).await?;
             from = Some((version.stat.lineage, version.stat.size));
             let reading = self.ahead.lock().read(&volume.files.streams, version.clone(), range.clone());
