@@ -83,7 +83,10 @@ fn bare_departure() -> Change {
 impl Plan {
     fn push(&mut self, path: Path, change: Change) -> Result<()> {
         change.check().map_err(Error::Invalid)?;
-        let meta = if let Change::Put { attrs, .. } = &change { meta_bytes(&attrs.meta) } else { 0 };
+        let meta = match &change {
+            Change::Put { attrs, .. } | Change::PutInParts { attrs, .. } => meta_bytes(&attrs.meta),
+            _ => 0,
+        };
         let sessions = change.moved().map_or(0, |moved| moved.seen.len());
         let ranges = change.freight().map_or(0, |freight| freight.ranges.len());
         let size = path.as_bytes().len() + meta + 32 * (1 + change.pieces().len() + sessions + ranges);
@@ -101,27 +104,32 @@ impl Plan {
         let File { stat, pieces, moved, vouchers } = view.whole_layout(file).await?;
         let departures = (!kind.keeps_source())
             .then(|| parts::departures(&stat, moved, &Freight::of(&pieces, self.losses)));
-        let mut departures = departures.into_iter().flatten();
-        let mut arrivals = parts::arrivals(kind.attrs_of(&stat, &to), pieces, vouchers).into_iter();
+        let mut departures = departures.unwrap_or_default();
+        let mut arrivals = parts::arrivals(kind.attrs_of(&stat, &to), pieces, vouchers);
+        let too_long = |_| Error::Invalid(format!("{:?} has too many pieces to rename or copy", stat.path));
+        let last = u8::try_from(arrivals.len().max(departures.len()) - 1).map_err(too_long)?;
+        if last > 0 && stat.kind == Kind::File {
+            parts::tie(&mut arrivals, &mut departures, last);
+        }
+        let (mut arrivals, mut departures) = (arrivals.into_iter(), departures.into_iter());
         let (put, vouchers) = arrivals.next().expect("a file begins with a put");
         self.push(to.clone(), put)?;
         let number = self.drafts.len() - 1;
         self.drafts[number].vouchers.extend(vouchers);
         self.dirs.extend(stat.is_dir().then(|| (stat.clone(), number, self.drafts[number].edits.len() - 1)));
         departures.next().map_or(Ok(()), |change| self.push(stat.path.clone(), change))?;
-        for part in 1usize.. {
+        for part in 1..=last {
             let ((arrival, vouchers), departure) = (arrivals.next().unzip(), departures.next());
             let changes = [(&to, arrival), (&stat.path, departure)].into_iter();
-            let edits: Vec<_> = changes
+            let edits = changes
                 .filter_map(|(path, change)| Some(Edit { path: path.clone(), change: change? }))
                 .collect();
-            if edits.is_empty() {
-                break;
-            }
-            let too_long =
-                |_| Error::Invalid(format!("{:?} has too many pieces to rename or copy", stat.path));
-            let (part, vouchers) = (part.try_into().map_err(too_long)?, vouchers.unwrap_or_default());
-            self.drafts.push(Draft { edits, vouchers, part, ..Draft::default() });
+            self.drafts.push(Draft {
+                edits,
+                vouchers: vouchers.unwrap_or_default(),
+                part,
+                ..Draft::default()
+            });
             self.room = 0;
         }
         Ok(())

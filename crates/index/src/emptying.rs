@@ -1,11 +1,10 @@
 //! A truncation through an open file lets the appends under it be freed, so they must not show again if it turns void.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use plait_model::{Change, OrderKey, Position};
 
-use crate::fold::Shape;
+use crate::compat::truncations::{Starts, is_overtaken};
 use crate::record::Record;
 use crate::version::Version;
 
@@ -25,17 +24,11 @@ impl Emptying {
     }
 }
 
-/// Whether the record starts over a file that has been rewritten meanwhile.
-pub fn is_overtaken(record: &Record, shape: &Shape) -> bool {
-    record.starts_over && record.to_file.is_some_and(|born| shape.file.is_rewritten_since(born))
-}
-
 /// Gathers them on the way down a path's records.
 #[derive(Default)]
 pub struct Truncations {
     all: Vec<Emptying>,
-    /// The places of those that start a file over, by where that began, until a rewrite turns up below them.
-    starts: BTreeMap<OrderKey, Vec<usize>>,
+    starts: Starts,
 }
 
 impl Truncations {
@@ -43,15 +36,12 @@ impl Truncations {
     /// `below` may not stand.
     pub fn pass(&mut self, record: &Record, below: Option<&Version>) -> bool {
         if matches!(record.change, Change::Rewrite) {
-            let overtaken = self.starts.extract_if(..record.key, |_, _| true).flat_map(|(_, places)| places);
-            let places: Vec<_> = overtaken.collect();
+            let places = self.starts.overtaken_by(record.key);
             places.iter().for_each(|&place| self.all[place].is_overtaken = true);
             return !places.is_empty();
         }
         let Some((born, seen)) = record.to_file.zip(record.seen.clone()) else { return false };
-        if record.starts_over {
-            self.starts.entry(born).or_default().push(self.all.len());
-        }
+        self.starts.add(record, self.all.len());
         self.all.push(Emptying { key: record.key, born, seen, is_overtaken: false });
         below.is_some_and(|below| below.has_ended(born) || is_overtaken(record, &below.state.shape))
     }

@@ -124,6 +124,7 @@ impl Shape {
             Change::SetAttrs { .. } | Change::MovedAway(_) => return None,
             Change::ToFile { .. } | Change::RewriteAs { .. } => return None,
             Change::Unsaved(_) | Change::Dismiss(_) => return None,
+            Change::PutInParts { .. } | Change::DepartedInParts { .. } => return None,
             Change::Departed(_) | Change::DepartedWith { .. } => return None,
         };
         let written = at.min(LONGEST)..at.saturating_add(len).min(LONGEST);

@@ -8,13 +8,13 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use plait_model::{Change, OrderKey, Position, Ranges, View};
 
+use crate::compat::repairs::{self, Repairs};
 use crate::emptying::Truncations;
 use crate::error::{Error, Result};
 use crate::fold::{self, Edit, Mask, Shape};
 use crate::key;
 use crate::reclaim::Pruned;
 use crate::record::{Record, Records, Sight};
-use crate::repairs::{self, Repairs};
 use crate::summaries::{HotPath, Summaries, Summary, Unfolded};
 use crate::table::{Cursor, Table};
 use crate::tuning::Tuning;

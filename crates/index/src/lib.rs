@@ -1,12 +1,14 @@
 //! One replica of one index shard. It stores every record that hashes to the shard, in any order of
 //! arrival, and answers queries at any view that its frontier covers.
 //!
-//! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `folders`, `late`, `voided`, `history`, `summaries`, `repairs`,
-//! `version`, `undoing`, `record`, and then `absent`, `fold`, `key` and `table`. docs/index.md has the stored format.
+//! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `folders`, `late`, `voided`, `ends`, `history`, `summaries`,
+//! `version`, `undoing`, `record`, and then `absent`, `fold`, `key` and `table`.
+//! `compat` has the rules for what earlier releases stored. docs/index.md has the stored format.
 
 mod absent;
 mod activity;
 mod authors;
+mod compat;
 mod content;
 mod dismissals;
 mod emptying;
@@ -24,7 +26,6 @@ mod query;
 mod recent;
 mod reclaim;
 mod record;
-mod repairs;
 mod replica;
 mod summaries;
 mod table;
@@ -37,6 +38,7 @@ mod verdict;
 mod version;
 mod voided;
 
+pub use compat::upgrade::{Affected, Effect, affected_files};
 pub use error::Error;
 pub use priority::give_way;
 pub use replica::Replica;

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use plait_model::change::{Amendment, Freight, Verb};
+use plait_model::change::{Freight, Verb};
 use plait_model::codec::{self, Damaged};
 use plait_model::cut::{EVERY_LOG, keep_highest};
 use plait_model::ranges::LaneRanges;
@@ -17,6 +17,7 @@ use plait_model::{Block, Change, Cut, Offset, OrderKey, Piece, Position, SiteId,
 use rustc_hash::FxHashMap;
 
 use crate::absent::Absent;
+use crate::compat::truncations::OldTruncation;
 use crate::error::Result;
 use crate::key;
 use crate::table::{Cursor, Rows, Table};
@@ -80,17 +81,16 @@ pub struct Record {
     pub stencil: Option<Box<Stencil>>,
     /// What a truncation through an open file takes even if it is void: in order, the highest of each log.
     pub seen: Option<Arc<Vec<Position>>>,
-    /// It is an [`Amendment::TruncateToZero`].
+    /// It is an [`plait_model::change::Amendment::TruncateToZero`].
     pub truncates_to_zero: bool,
-    /// It is an [`Amendment::Clear`].
-    pub clears: bool,
-    /// It is an [`Amendment::StartOver`].
-    pub starts_over: bool,
+    pub old_truncation: Option<OldTruncation>,
     /// The mode of the file, if this begins one and is no put.
     pub mode: Option<u16>,
     /// What a rename names at the new path.
     freight: Option<Box<Freight>>,
-    /// When some of that was declared lost, or else the parts that the site lacks. Both are known after a look.
+    /// See [`Change::parts`].
+    parts: Option<(u8, u8)>,
+    /// When some of that or another of its parts was declared lost, or else what the site lacks of the freight. Both are known after a look.
     pub freight_lost: Option<Time>,
     pub freight_lacked: LaneRanges,
     position: Position,
@@ -100,7 +100,7 @@ pub struct Record {
     pub in_parts: bool,
     /// It names bytes that are not to be had, so it takes no other version's place. See [`Self::look_for`].
     pub is_hollow: bool,
-    /// The site that wrote those bytes, if their loss is [undated](crate::repairs).
+    /// The site that wrote those bytes, if their loss is [undated](crate::compat::repairs).
     pub undated_loss: Option<SiteId>,
     /// What began its file is lost, or is a hollow put. So it belongs to no file that began earlier.
     pub is_orphan: bool,
@@ -122,10 +122,9 @@ impl Record {
             keep_highest(&mut seen);
             Arc::new(seen)
         });
-        let clears = matches!(change, Change::ToFile { amendment: Amendment::Clear, .. });
-        let (truncates_to_zero, starts_over) = (change.truncates_to_zero(), change.starts_over());
+        let (truncates_to_zero, old_truncation) = (change.truncates_to_zero(), OldTruncation::of(&change));
         let mode = if let Change::RewriteAs { mode } = change { Some(mode) } else { None };
-        let freight = change.freight().cloned().map(Box::new);
+        let (freight, parts) = (change.freight().cloned().map(Box::new), change.parts());
         let (change, to_file) = change.split_file();
         let record = Self {
             key,
@@ -135,10 +134,10 @@ impl Record {
             stencil,
             seen,
             truncates_to_zero,
-            clears,
-            starts_over,
+            old_truncation,
             mode,
             freight,
+            parts,
             freight_lost: None,
             freight_lacked: LaneRanges::default(),
             position,
@@ -210,7 +209,12 @@ impl Record {
         if absent.is_empty() {
             return Ok(0);
         } else if let Some(freight) = &self.freight {
-            self.freight_lost = absent.loss_of(freight);
+            let broken = self.loss_of_a_part(
+                table,
+                name,
+                absent.lost.get(freight.losses as usize..).unwrap_or_default(),
+            )?;
+            self.freight_lost = absent.loss_of(freight).or(broken);
             if self.freight_lost.is_none() {
                 self.freight_lacked = absent.lacked_of(freight);
             }
@@ -233,7 +237,34 @@ impl Record {
         if pieces >= limits::PIECES && matches!(self.change, Change::Put { .. }) {
             pieces += self.look_at_later_parts(table, name, absent)?;
         }
+        self.is_hollow |= self.loss_of_a_part(table, name, absent.lost)?.is_some();
         Ok(pieces)
+    }
+
+    /// If its change is in parts and one of their records is `lost`, when the first loss in its lane was declared.
+    /// A cut takes all parts of a log or none, so one that is not stored is lost too. Each copy goes by its own log.
+    fn loss_of_a_part(&self, table: &dyn Table, name: &[u8], lost: &[Lost]) -> Result<Option<Time>> {
+        let first_loss = || lost.iter().find(|lost| lost.lane == self.position.lane);
+        let Some(((own, last), loss)) = self.parts.and_then(|parts| Some((parts, first_loss()?))) else {
+            return Ok(None);
+        };
+        'parts: for part in 0..=last {
+            let session = self.key.session.wrapping_sub(own.into()).wrapping_add(part.into());
+            let (order, mut from) = (OrderKey { session, ..self.key }, name.to_vec());
+            key::push_order(&mut from, order);
+            let mut cursor = Cursor::name_from(table, name, &from)?;
+            while let Some((key, position)) =
+                cursor.row().map(|(row, _)| key::parse_record(row)).transpose()?
+                && key == order
+            {
+                if position.same_log(&self.position) && !is_lost(lost, position) {
+                    continue 'parts;
+                }
+                cursor.advance()?;
+            }
+            return Ok(Some(loss.time));
+        }
+        Ok(None)
     }
 
     /// The put that begins a rename in several parts is hollow if any of them is. Gives the number of their pieces.
@@ -482,7 +513,9 @@ impl<'a, 'b> Records<'a, 'b> {
         // A summary remembers what a look at many pieces has found.
         let is_hollow = |put: &Record| {
             let mut blocks = put.change.pieces().iter().filter_map(Piece::block);
-            put.in_parts || blocks.any(|block| Absent::declared(self.sight.lost).has_some_of(block))
+            put.in_parts
+                || put.parts.is_some()
+                || blocks.any(|block| Absent::declared(self.sight.lost).has_some_of(block))
         };
         Ok(put.filter(|put| self.sight.lost.is_empty() || !is_hollow(put)))
     }

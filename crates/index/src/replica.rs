@@ -367,7 +367,7 @@ impl Replica {
         if dir.is_some() { priority::in_background("index-survey", answer)? } else { answer() }
     }
 
-    fn reader<'a>(&'a self, view: &'a View, lost: &'a [Lost]) -> Reader<'a> {
+    pub(crate) fn reader<'a>(&'a self, view: &'a View, lost: &'a [Lost]) -> Reader<'a> {
         let (table, sight) = (&*self.table, Sight { view, lost });
         Reader {
             table,

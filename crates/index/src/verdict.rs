@@ -14,8 +14,9 @@ use plait_model::{Block, Change, Cut, Kind, LaneId, Offset, OrderKey, Position, 
 use rustc_hash::FxHashMap;
 
 use crate::absent::Absent;
+use crate::compat::truncations::OldTruncation;
 use crate::dismissals::{Dismissed, group_of};
-use crate::ends::{End, Ends};
+use crate::ends::End;
 use crate::error::Result;
 use crate::fold::{self, Mask};
 use crate::key;
@@ -43,7 +44,7 @@ struct Descent {
     emptied: BTreeSet<OrderKey>,
     /// What those have seen, which they cover even if they are void.
     seen: Vec<Position>,
-    /// Where the file of the lowest [clearing](Record::clears) so far began and its key, until it has been checked.
+    /// Where the file of the lowest [clearing](OldTruncation::Clear) so far began and its key, until it has been checked.
     clearing: Option<(OrderKey, OrderKey)>,
     /// No stored record makes one of those void, so it covers all appends.
     is_cleared: bool,
@@ -122,9 +123,9 @@ impl Descent {
         }
         let begins = matches!(change, Change::Put { attrs, .. } if attrs.kind == Kind::File);
         let (born, is_seen) = (record.to_file.or(begins.then_some(*key)), record.is_among(&self.seen));
-        let starts_over = record.starts_over;
+        let starts_over = record.old_truncation == Some(OldTruncation::StartOver);
         self.last = Some(Last { key: *key, applies, counts, decides, born, is_seen, starts_over });
-        if record.clears && counts {
+        if record.old_truncation == Some(OldTruncation::Clear) && counts {
             self.clearing = record.to_file.map(|born| (born, *key));
         }
         self.take_seen(record, counts);
@@ -233,10 +234,9 @@ pub struct Judge<'a> {
     may_uncover: bool,
     /// Those of the path, once a write through an open file has needed them.
     ends: Option<Vec<(End, Position)>>,
-    /// Likewise what the floor has of these, and its ends for the file that was last asked about.
+    /// Likewise what the floor has of these.
     dismissed: Option<Dismissed>,
     renames: Option<Vec<Rename>>,
-    emptyings: Option<(OrderKey, Ends)>,
 }
 
 impl<'a> Judge<'a> {
@@ -261,7 +261,6 @@ impl<'a> Judge<'a> {
             ends: None,
             dismissed: None,
             renames: None,
-            emptyings: None,
         }
     }
 
@@ -270,7 +269,7 @@ impl<'a> Judge<'a> {
         if self.name != name {
             name.clone_into(&mut self.name);
             (self.at_floor, self.at_kept, self.open_renames, self.ends) = Default::default();
-            (self.dismissed, self.renames, self.emptyings) = Default::default();
+            (self.dismissed, self.renames) = Default::default();
             self.put_off.clear();
         }
         let needed = || record.partners.iter().copied().chain([position]);
@@ -358,8 +357,8 @@ impl<'a> Judge<'a> {
         born: OrderKey,
         has_ended: bool,
     ) -> Result<bool> {
-        let has_offset = record.change.has_offset();
-        if !(has_ended || has_offset) || (has_ended && !record.is_kept_if_void) {
+        // One that has only lost to a rewrite can be admitted again, by a truncation that arrives late.
+        if !has_ended || !record.is_kept_if_void {
             return Ok(has_ended);
         }
         let sight = Sight { view: &self.retained.floor.clone().into(), lost: self.absent.lost };
@@ -367,24 +366,14 @@ impl<'a> Judge<'a> {
             Some(dismissed) => dismissed,
             None => self.dismissed.insert(Dismissed::at(table, &self.name, |at| sight.has(at))?),
         };
-        let is_dismissed = dismissed.has(group_of(record), record.key.time);
-        if has_ended && !is_dismissed {
-            let renames = match &self.renames {
-                Some(renames) => renames,
-                None => self.renames.insert(late::renames_in(table, sight, &self.name, OrderKey::default())?),
-            };
-            Ok(renames.iter().any(|rename| rename.leaves(born, has_offset, record.key)))
-        } else if is_dismissed && !has_ended {
-            let (_, ends) = match self.emptyings.take().filter(|(of, _)| *of == born) {
-                Some(known) => self.emptyings.insert(known),
-                None => {
-                    self.emptyings.insert((born, Ends::read(table, &self.name, born, |at| sight.has(at))?))
-                }
-            };
-            Ok(ends.emptyings(born, record.key).next().is_some())
-        } else {
-            Ok(is_dismissed)
+        if dismissed.has(group_of(record), record.key.time) {
+            return Ok(true);
         }
+        let renames = match &self.renames {
+            Some(renames) => renames,
+            None => self.renames.insert(late::renames_in(table, sight, &self.name, OrderKey::default())?),
+        };
+        Ok(renames.iter().any(|rename| rename.leaves(born, record.change.has_offset(), record.key)))
     }
 
     /// What makes a clearing void may lie below the appends, and above the floor.

@@ -7,7 +7,8 @@ use plait_model::change::meta_bytes;
 use plait_model::cut::condense;
 use plait_model::{Change, Cut, OrderKey, Position, Ranges, Time};
 
-use crate::emptying::{Emptying, is_overtaken};
+use crate::compat::truncations::is_overtaken;
+use crate::emptying::Emptying;
 use crate::fold::{Mask, Shape, State};
 use crate::record::Record;
 use crate::tuning::Tuning;
@@ -86,7 +87,7 @@ pub struct Version {
     pub floor: Option<OrderKey>,
     /// The last put above that whose bytes are lost. A rename takes it along, whether or not it applies.
     pub hollow_put: Option<OrderKey>,
-    /// The last of those whose loss is [undated](crate::repairs). Even void records above it decide whether it applies.
+    /// The last of those whose loss is [undated](crate::compat::repairs). Even void records above it decide whether it applies.
     pub undated_put: Option<OrderKey>,
     /// The last rename above that which is [undone](crate::undoing), and the time of the declaration that undid it.
     pub undone: Option<(OrderKey, Time)>,

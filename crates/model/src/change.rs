@@ -189,6 +189,20 @@ pub enum Change {
     /// This and the next change no file, and the index stores them apart from their path's records.
     Unsaved(Box<Unsaved>),
     Dismiss(Box<Dismissal>),
+    /// The [`Self::Put`] of a file that arrives in the parts from 0 to `last`. Each has a record at every path that the
+    /// change touches, so each shard can tell alone if one is lost. The put then yields to the file before it.
+    PutInParts {
+        attrs: Attrs,
+        pieces: Vec<Piece>,
+        last: u8,
+    },
+    /// Likewise a [`Self::DepartedWith`] in one of those parts, which then takes nothing.
+    DepartedInParts {
+        departure: Box<Departure>,
+        freight: Box<Freight>,
+        part: u8,
+        last: u8,
+    },
 }
 
 /// The changes that an open file can take.
@@ -214,16 +228,12 @@ pub enum Amendment {
         pieces: Vec<Piece>,
         stencil: Box<Stencil>,
     },
-    /// Truncates to nothing. The appends up to these positions, which were seen in the file, lose their bytes even
-    /// if it turns out void. A node stores it as a copy of a plain truncation, once the floor has that.
+    /// This and the next two are truncations to nothing that only earlier releases stored. The index's `compat` module
+    /// says what each means.
     Empty {
         seen: Vec<Position>,
     },
-    /// Truncates to nothing, and asks the home node to follow that with an [`Self::Empty`]. Releases 0.5.0 to 0.7.0
-    /// stored it as it is, which lets appends by path be freed unless a record is known that makes it void.
     Clear,
-    /// Truncates to nothing for a writer at offsets, so a later rewrite makes it void along with that one's writes.
-    /// It frees no append until a node follows it with a copy that has `seen`, as in [`Self::Empty`].
     StartOver {
         seen: Option<Vec<Position>>,
     },
@@ -263,17 +273,52 @@ impl Change {
         }
     }
 
+    pub fn is_put(&self) -> bool {
+        matches!(self, Change::Put { .. } | Change::PutInParts { .. })
+    }
+
+    pub fn departure(&self) -> Option<&Departure> {
+        match self {
+            Change::Departed(departure)
+            | Change::DepartedWith { departure, .. }
+            | Change::DepartedInParts { departure, .. } => Some(departure),
+            _ => None,
+        }
+    }
+
     /// What it carries away, if it is a rename's.
     pub fn moved(&self) -> Option<&Moved> {
+        if let Change::MovedAway(moved) = self { Some(moved) } else { self.departure().map(|it| &it.moved) }
+    }
+
+    /// The same put or departure, as the `part` of a change that counts only with all its parts up to `last`.
+    pub fn in_parts(self, part: u8, last: u8) -> Self {
         match self {
-            Change::MovedAway(moved) => Some(moved),
-            Change::Departed(departure) | Change::DepartedWith { departure, .. } => Some(&departure.moved),
+            Change::Put { attrs, pieces } => Change::PutInParts { attrs, pieces, last },
+            Change::Departed(departure) => {
+                Change::DepartedInParts { departure, freight: Box::default(), part, last }
+            }
+            Change::DepartedWith { departure, freight } => {
+                Change::DepartedInParts { departure, freight, part, last }
+            }
+            change => change,
+        }
+    }
+
+    /// The two numbers that [`Self::in_parts`] gave it.
+    pub fn parts(&self) -> Option<(u8, u8)> {
+        match *self {
+            Change::PutInParts { last, .. } => Some((0, last)),
+            Change::DepartedInParts { part, last, .. } => Some((part, last)),
             _ => None,
         }
     }
 
     pub fn freight(&self) -> Option<&Freight> {
-        if let Change::DepartedWith { freight, .. } = self { Some(freight) } else { None }
+        match self {
+            Change::DepartedWith { freight, .. } | Change::DepartedInParts { freight, .. } => Some(freight),
+            _ => None,
+        }
     }
 
     /// See [`Amendment::TruncateToZero`].
@@ -290,10 +335,6 @@ impl Change {
 
     pub fn truncates_to_zero(&self) -> bool {
         matches!(self, Change::ToFile { amendment: Amendment::TruncateToZero { .. }, .. })
-    }
-
-    pub fn starts_over(&self) -> bool {
-        matches!(self, Change::ToFile { amendment: Amendment::StartOver { .. }, .. })
     }
 
     /// The same change, for only the file that began at `born`. One that only a path can take stays as it is.
@@ -314,9 +355,10 @@ impl Change {
     pub fn split_file(self) -> (Self, Option<OrderKey>) {
         match self {
             Change::ToFile { born, amendment } => (amendment.into(), Some(born)),
-            Change::Departed(departure) | Change::DepartedWith { departure, .. } => {
-                (Change::MovedAway(departure.moved), None)
-            }
+            Change::PutInParts { attrs, pieces, .. } => (Change::Put { attrs, pieces }, None),
+            Change::Departed(departure)
+            | Change::DepartedWith { departure, .. }
+            | Change::DepartedInParts { departure, .. } => (Change::MovedAway(departure.moved), None),
             Change::RewriteAs { .. } => (Change::Rewrite, None),
             change => (change, None),
         }
@@ -337,6 +379,7 @@ impl Change {
                     | Amendment::Patch { pieces, .. },
                 ..
             } => pieces,
+            Change::PutInParts { pieces, .. } => pieces,
             Change::Unsaved(file) => &file.pieces,
             _ => &[],
         }
@@ -354,6 +397,7 @@ impl Change {
                     | Amendment::Patch { pieces, .. },
                 ..
             } => Some(pieces),
+            Change::PutInParts { pieces, .. } => Some(pieces),
             Change::Unsaved(file) => Some(&mut file.pieces),
             _ => None,
         }
@@ -362,7 +406,9 @@ impl Change {
     /// Holds the change to the stated limits. Sessions check it before they send, and nodes again.
     pub fn check(&self) -> Result<(), String> {
         let (offset, pieces, meta): (u64, &[Piece], usize) = match self {
-            Change::Put { attrs, pieces } => (0, pieces, meta_bytes(&attrs.meta)),
+            Change::Put { attrs, pieces } | Change::PutInParts { attrs, pieces, .. } => {
+                (0, pieces, meta_bytes(&attrs.meta))
+            }
             Change::Append { pieces } => (0, pieces, 0),
             Change::WriteAt { offset, pieces } => (*offset, pieces, 0),
             Change::Truncate { size } => (*size, &[], 0),
@@ -373,7 +419,13 @@ impl Change {
                 return Ok(());
             }
             Change::Rewrite | Change::RewriteAs { .. } | Change::EnsureDir { .. } => return Ok(()),
-            Change::Dismiss(_) => return Ok(()),
+            Change::Dismiss(_) | Change::DepartedInParts { .. } => return Ok(()),
+            Change::ToFile {
+                amendment: Amendment::Empty { .. } | Amendment::Clear | Amendment::StartOver { .. },
+                ..
+            } => {
+                return Err("only earlier releases store that kind of truncation".into());
+            }
             Change::Unsaved(file) => file.check().map(|()| (0, &file.pieces[..], 0))?,
             _ if self.stencil().is_some_and(|stencil| !stencil.is_within_limits()) => {
                 return Err("a patch may cover one block".into());

@@ -93,6 +93,11 @@ pub(crate) fn parse(name: &str, value: &str) -> Option<Option<Identity>> {
     Some(Some(Identity { root, descent, is_link: renames >> u32::BITS != 0 }))
 }
 
+/// What directories of version 6 have in the place of an identity.
+pub fn number_of_version_6(meta: &Meta) -> Option<u64> {
+    u64::from_str_radix(meta.get(KEY).filter(|value| compat::is_identity_of_version_6(value))?, 16).ok()
+}
+
 pub fn take(meta: &mut Meta) -> Option<Identity> {
     let identity = parse(KEY, meta.get(KEY)?)?;
     meta.remove(KEY).and(identity)

@@ -26,6 +26,9 @@ pub enum Verb {
     DepartedWith,
     Unsaved,
     Dismiss,
+    /// These come out as a put, and as moved away.
+    PutInParts,
+    DepartedInParts,
 }
 
 /// The start of an [`Amendment`](crate::change::Amendment).
@@ -45,7 +48,8 @@ pub enum Amends {
 impl Verb {
     pub fn of(stored: &[u8]) -> Option<Self> {
         Some(match postcard::take_from_bytes(crate::stored::split(stored).1).ok()?.0 {
-            Verb::Departed | Verb::DepartedWith => Verb::MovedAway,
+            Verb::Departed | Verb::DepartedWith | Verb::DepartedInParts => Verb::MovedAway,
+            Verb::PutInParts => Verb::Put,
             Verb::RewriteAs => Verb::Rewrite,
             verb => verb,
         })

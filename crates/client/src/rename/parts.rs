@@ -39,6 +39,21 @@ pub fn arrivals(attrs: Attrs, pieces: Vec<Piece>, vouchers: Vec<Voucher>) -> Vec
     changes
 }
 
+/// Makes a file's rename or copy count only with all its parts up to `last`. So each gets a record at both paths.
+pub fn tie(arrivals: &mut Vec<(Change, Vec<Voucher>)>, departures: &mut Vec<Change>, last: u8) {
+    let count = usize::from(last) + 1;
+    arrivals
+        .resize(count, (Change::SetAttrs { mode: None, mtime: None, meta: Default::default() }, Vec::new()));
+    if !departures.is_empty() {
+        departures.resize(count, Change::MovedAway(Moved::default()));
+    }
+    let changes =
+        (0..=last).zip(arrivals.iter_mut().map(|(change, _)| change)).chain((0..=last).zip(departures));
+    for (part, change) in changes {
+        *change = std::mem::replace(change, Change::Delete).in_parts(part, last);
+    }
+}
+
 /// Deals the metadata into as much as one operation carries.
 fn shares(meta: Meta) -> Vec<Meta> {
     let (mut shares, mut bytes) = (vec![Meta::new()], 0);

@@ -15,6 +15,7 @@ use super::Inquiry;
 use super::ledger::{Ledger, Word};
 use super::scratch::Scratch;
 use super::suspects::{self, Suspects, Trail};
+use crate::compat::truncations::OldTruncation;
 use crate::error::Result;
 use crate::record::Record;
 use crate::table::{self, Cursor, Frontier};
@@ -219,7 +220,8 @@ impl Census {
                 } else if supersedes || is_covered {
                     awaited.push(position);
                 }
-                is_renamed |= matches!(record.change, Change::MovedAway(_)) || record.clears;
+                is_renamed |= matches!(record.change, Change::MovedAway(_))
+                    || record.old_truncation == Some(OldTruncation::Clear);
             }
             cursor.advance()?;
         }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::{RwLock, RwLockReadGuard, RwLockUpgradableReadGuard, RwLockWriteGuard};
 use plait_model::{LaneId, Offset};
 
 use super::{Rows, Scan, Sieve, Table};
@@ -141,9 +141,13 @@ impl Table for MemoryTable {
     fn prune(&self, sieve: Sieve) -> Result<()> {
         let mut arena = self.0.write();
         arena.sort();
+        // The sieve may read the table.
+        let arena = RwLockWriteGuard::downgrade_to_upgradable(arena);
         let all =
             MemoryScan { rows: arena.copy(|_| false, super::END, arena.order.len()), at: 0, rest: None };
-        *arena = Arena { rows: collect(&mut sieve.over(all))?, ..Arena::default() };
+        let rows = collect(&mut sieve.over(all))?;
+        let mut arena = RwLockUpgradableReadGuard::upgrade(arena);
+        *arena = Arena { rows, ..Arena::default() };
         arena.sort();
         Ok(())
     }

@@ -7,7 +7,7 @@ use plait_model::late::Departure;
 use plait_model::query::Detail;
 use plait_model::topology::Lost;
 use plait_model::usage::Region;
-use plait_model::{Change, LaneId, OrderKey, Piece, limits};
+use plait_model::{Change, LaneId, Moved, OrderKey, Piece, limits};
 
 use super::reclaim::retained;
 use super::rig::*;
@@ -155,12 +155,43 @@ fn long_rename(has_target: bool, to_file: fn(Change, OrderKey) -> Change) -> Scr
     s
 }
 
+/// Writes a rename of "f" to "g" in three parts to this lane. Each part is a batch, with a record at both paths.
+fn rename_in_parts(s: &mut Script, lane: u64, departure: &Change) -> [Lost; 3] {
+    let born = key(5, 7);
+    [0, 1, 2].map(|part| {
+        let (arrival, departure) = match part {
+            0 => (put(vec![data(200, 4), Piece::Zeros(8)]), departure.clone()),
+            _ => (write_at(4 * part, 200 + 100 * part).to_file(born), Change::MovedAway(Moved::default())),
+        };
+        let ends = [("g", arrival), ("f", departure)].map(|(path, change)| {
+            s.try_write(lane, key(5, 7 + part), path, &change.in_parts(part as u8, 2)).unwrap().end
+        });
+        Lost { lane: LaneId(lane), range: ends[0] - 1..ends[1], time: 6 }
+    })
+}
+
 #[test]
-#[should_panic(expected = "the target is replaced")]
 fn a_long_rename_with_a_lost_record_spares_its_target() {
-    let (s, lost) = (long_rename(true, Change::to_file), [Lost { lane: LaneId(0), range: 2..3, time: 3 }]);
-    let file = Asker { lost: &lost, ..s.now() }.file("f", Detail::Stat).0.unwrap();
-    assert_eq!(file.stat.size, 4, "the target is replaced");
+    let mut s = script();
+    s.write(0, 1, "g", put(vec![data(100, 4)]));
+    (2..5).for_each(|time| _ = s.write(0, time, "f", append(100 * time, 4)));
+    let departure = departure(&s, &[]).0;
+    let files = |s: &Script, lost: &[Lost]| ["f", "g"].map(|path| Asker { lost, ..s.now() }.blocks(path));
+    let (before, after) = (files(&s, &[]), [None, Some(vec![200, 300, 400])]);
+    let parts = rename_in_parts(&mut s, 2, &departure);
+    assert_eq!(files(&s, &[Lost { lane: LaneId(2), range: 90..99, time: 6 }]), after);
+    for lost in &parts {
+        assert_eq!(files(&s, std::slice::from_ref(lost)), before, "{lost:?}");
+    }
+
+    // It stands if it was sent again, and one copy is whole.
+    let again = rename_in_parts(&mut s, 0, &departure);
+    for lost in parts.iter().chain(&again) {
+        assert_eq!(files(&s, std::slice::from_ref(lost)), after, "{lost:?}");
+    }
+    let lost = [parts[1].clone(), again[2].clone()];
+    assert_eq!(kept(&s, &[], &lost), [100, 200, 300, 400]);
+    assert_eq!(files(&s, &lost), before);
 }
 
 #[test]

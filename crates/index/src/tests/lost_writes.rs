@@ -122,7 +122,7 @@ fn a_void_write_from_before_the_mark_is_neither_listed_nor_sought() {
 }
 
 #[test]
-fn a_write_that_lost_to_a_rewrite_is_kept_until_it_is_dismissed() {
+fn a_write_that_lost_to_a_rewrite_is_listed_until_it_is_dismissed_and_kept_while_it_can_come_back() {
     let mut script = script();
     script.write(0, 2, "f", Change::Rewrite);
     store(&mut script, 1, 3, write_at(0, vec![data(200, 4)]).to_file(BORN));
@@ -133,7 +133,7 @@ fn a_write_that_lost_to_a_rewrite_is_kept_until_it_is_dismissed() {
     );
     let void = listed(&script.now()).remove(0);
     dismiss(&mut script, 5, &void);
-    assert_eq!((copies(&script.now()), kept(&script)), (vec![], vec![300]));
+    assert_eq!((copies(&script.now()), kept(&script)), (vec![], vec![200, 300]));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use plait_model::change::Amendment;
 use plait_model::cut::EVERY_LOG;
 use plait_model::query::{Lineage, Stat};
 use plait_model::{Change, Kind, Moved, OrderKey, Position};
@@ -40,7 +41,8 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
         let Change::ToFile { born, .. } = *changes[&by] else { return false };
         let mut below = changes.range(..by).rev().filter(|(key, _)| !is_moved(**key));
         let last = below.find(|(_, change)| resets(change) || ***change == Change::Rewrite);
-        changes[&by].starts_over() && last.is_some_and(|(&key, change)| key > born && !resets(change))
+        matches!(changes[&by], Change::ToFile { amendment: Amendment::StartOver { .. }, .. })
+            && last.is_some_and(|(&key, change)| key > born && !resets(change))
     };
     let is_emptied = |key| {
         let copies = || records.iter().filter(|record| record.key == key).map(|record| record.position);
@@ -105,6 +107,8 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             | Change::ToFile { .. }
             | Change::Departed(_)
             | Change::DepartedWith { .. }
+            | Change::DepartedInParts { .. }
+            | Change::PutInParts { .. }
             | Change::RewriteAs { .. }
             | Change::Unsaved(_)
             | Change::Dismiss(_)

@@ -1,13 +1,15 @@
 //! Files that were repaired in place after a loss that an early release declared.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use plait_model::retained::Kept;
 use plait_model::topology::Lost;
 use plait_model::{Change, Cut, LaneCut, LaneId, NodeId, OrderKey, Position, SiteId, codec};
 
 use super::open_files::key;
 use super::rig::*;
-use crate::Replica;
+use crate::{Effect, Replica, affected_files};
 
 const OLD: OrderKey = OrderKey { time: 1, session: 0 };
 const HOLLOW: OrderKey = OrderKey { time: 2, session: 0 };
@@ -99,29 +101,50 @@ fn a_repaired_file_reads_the_same_whatever_was_read_before() {
     }
 }
 
+/// What becomes of "f" in an upgrade from each of the versions 1 to 8.
+fn effects(replica: &Replica, lost: &[Lost], snapshots: &[Kept]) -> [Option<Effect>; 8] {
+    std::array::from_fn(|at| {
+        let found =
+            affected_files(at as u8 + 1, lost, snapshots, || vec![replica.checkpoint_copy()]).unwrap();
+        assert!(found.iter().all(|it| (&*it.container, &it.path[..]) == (CONTAINER, b"f")), "{found:?}");
+        found.first().map(|it| it.effect)
+    })
+}
+
+fn only_from(versions: RangeInclusive<usize>, effect: Effect) -> [Option<Effect>; 8] {
+    std::array::from_fn(|at| versions.contains(&(at + 1)).then_some(effect))
+}
+
 #[test]
-#[should_panic(expected = "the repair has overwritten a later append")]
-fn a_lost_append_that_was_filled_in_outlasts_the_upgrade() {
+fn an_upgrade_names_a_lost_append_that_was_filled_in() {
     let (mut s, fill) = (Script::new(Replica::in_memory()), vec![data(400, 4)]);
     (1..=3).for_each(|time| _ = s.write(0, time, "f", append(time * 100, 4)));
+    assert_eq!(effects(&s.replica, &lost(0), &[]), [None; 8]);
     s.write(0, 4, "f", Change::WriteAt { offset: 4, pieces: fill });
-    let blocks = Asker { lost: &lost(0), ..s.now() }.blocks("f").unwrap();
-    assert_eq!(blocks, [100, 400, 300], "the repair has overwritten a later append");
+    assert_eq!(Asker { lost: &lost(0), ..s.now() }.blocks("f").unwrap(), [100, 400]);
+    assert_eq!(effects(&s.replica, &lost(0), &[]), only_from(1..=4, Effect::Contents));
+    assert_eq!(effects(&s.replica, &lost(9), &[]), [None; 8]);
+
+    let snapshot = [Kept { container: CONTAINER.try_into().unwrap(), cut: s.cut.clone().into() }];
+    s.write(0, 5, "f", put(vec![data(500, 4)]));
+    assert_eq!(effects(&s.replica, &lost(0), &[]), [None; 8]);
+    assert_eq!(effects(&s.replica, &lost(0), &snapshot), only_from(1..=4, Effect::ContentsInSnapshot));
 }
 
-/// What an append by path makes of a repaired file. Every release writes these same records.
-fn repaired_and_appended() -> Vec<u64> {
+#[test]
+fn an_upgrade_names_a_lost_put_only_if_a_repair_of_it_changes() {
+    let effects_after =
+        |changes: &[(u8, Change)]| effects(&history(Replica::in_memory(), changes).0, &lost(0), &[]);
+    assert_eq!(effects_after(&[]), [None; 8]);
+    assert_eq!(effects_after(&[(SURVIVOR, Change::Rewrite), (SURVIVOR, append(300, 4))]), [None; 8]);
+    assert_eq!(effects_after(&[(LOSER, overwrite(300).to_file(HOLLOW))]), only_from(1..=4, Effect::Contents));
+}
+
+/// Every release writes these same records. 0.7.0 showed the blocks 100 and 400.
+#[test]
+fn an_append_by_path_keeps_a_repair_and_an_upgrade_from_0_7_0_names_it() {
     let changes = [emptying().to_file(HOLLOW), append(300, 4).to_file(HOLLOW), append(400, 4)];
-    after(&changes.map(|change| (SURVIVOR, change)), &lost(0))
-}
-
-#[test]
-fn an_append_by_path_keeps_a_repair() {
-    assert_eq!(repaired_and_appended(), [300, 400]);
-}
-
-#[test]
-#[should_panic(expected = "the bytes under the append have changed")]
-fn an_upgrade_keeps_what_0_7_0_showed_after_an_early_loss() {
-    assert_eq!(repaired_and_appended(), [100, 400], "the bytes under the append have changed");
+    let (replica, lanes) = history(Replica::in_memory(), &changes.map(|change| (SURVIVOR, change)));
+    assert_eq!(read(&replica, lanes, &lost(0)).unwrap(), [300, 400]);
+    assert_eq!(effects(&replica, &lost(0), &[]), only_from(5..=7, Effect::Contents));
 }

@@ -75,7 +75,7 @@ impl<W> Session<W> {
             let Draft { vouchers, lease, snapshot, edits, payload, part, staged_before, .. } = draft;
             // A loss can take the put that a later part belongs to.
             let tie = |Edit { path, change }| match change {
-                Change::WriteAt { .. } => {
+                Change::WriteAt { .. } | Change::SetAttrs { .. } => {
                     Edit { path, change: change.to_file(OrderKey { time, session: self.id }) }
                 }
                 change => Edit { path, change },

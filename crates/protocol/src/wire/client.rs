@@ -111,7 +111,13 @@ impl Op {
             use Change::*;
             matches!(
                 edit.change,
-                Put { .. } | Append { .. } | WriteAt { .. } | Truncate { .. } | EnsureDir { .. } | Unsaved(_)
+                Put { .. }
+                    | PutInParts { .. }
+                    | Append { .. }
+                    | WriteAt { .. }
+                    | Truncate { .. }
+                    | EnsureDir { .. }
+                    | Unsaved(_)
             )
         };
         self.payload.is_some() || (!moves && !self.only_keeps_dir() && self.edits.iter().any(adds))

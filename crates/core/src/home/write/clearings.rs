@@ -49,7 +49,7 @@ pub struct Clearings {
 }
 
 /// The truncations of `op` that are to get a copy, each with its path.
-pub fn make_plain(log: &Log, op: &mut Op) -> Vec<(Path, Truncation)> {
+pub fn truncations_in(log: &Log, op: &Op) -> Vec<(Path, Truncation)> {
     let key = OrderKey { time: op.time, session: log.session.wrapping_add(op.part.into()) };
     let truncation = |edit: &Edit| match edit.change {
         Change::ToFile { born, amendment: Amendment::TruncateToZero { seen: None } } => {

@@ -169,7 +169,7 @@ impl Writes {
         }
     }
 
-    pub fn write(&mut self, cx: &mut Context, conn: ConnId, mut op: Op) {
+    pub fn write(&mut self, cx: &mut Context, conn: ConnId, op: Op) {
         let (own_lanes, seq, has_waited) = (self.lanes(), op.seq, self.has_waited(cx.now()));
         let is_fresh = |claim: &Claim| self.uploads.are_fresh(claim, &own_lanes);
         let is_open = |writer: &&mut Writer| !writer.discarding && !writer.is_dismissed;
@@ -189,12 +189,11 @@ impl Writes {
         if barred.is_none() {
             bear_witness(cx, author, &writer.log, op.time, std::mem::take(&mut writer.shown));
         }
-        let mut cleared = Vec::new();
+        let cleared = clearings::truncations_in(&writer.log, &op);
         let appended = barred
             .map_or(Ok(()), |(_, refusal)| Err(refusal))
             .and_then(|()| check_room(cx, self.full_since, &writer.log, &op))
             .and_then(|()| writer.thrift.admit(cx, &op, writer.log.mid_change))
-            .map(|()| cleared = clearings::make_plain(&writer.log, &mut op))
             .and_then(|()| append(cx, is_fresh, author, borrowers, &mut writer.log, op));
         match appended {
             Ok(()) => {
