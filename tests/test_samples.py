@@ -1,13 +1,15 @@
 """What earlier releases stored opens whole: data, indexes, configuration, keys, tokens and cut strings."""
 
+import itertools
 import json
+import os
 import re
 import shutil
 import tarfile
 
 import pytest
 from deployments import Deployment, loopback_network
-from harness import noise
+from harness import eventually, noise
 from recording import FOLDER, NETWORK, SITES, describe
 
 
@@ -95,15 +97,54 @@ def test_a_file_that_was_repaired_after_a_loss_outlasts_the_upgrade(index, tmp_p
         assert deployment.text("arden", "ls", "sample").split() == ["moved"]
 
 
-@pytest.mark.xfail(
-    raises=pytest.RaisesExc(AssertionError, match="two holders"), strict=True, reason="a known issue"
-)
-def test_hard_links_of_0_6_0_keep_their_shared_lock(tmp_path):
+def refusal(deployment, node, *options):
+    """The files that a node names as it refuses its upgrade. Its directory must keep its version."""
+    identity = deployment.dir / node / "data/identity"
+    before = identity.read_text()
+    said = deployment.plait("node", "--config", deployment.dir / node / "node.toml", *options, code=1).stderr
+    assert b"--confirm-upgrade" in said and identity.read_text() == before
+    return re.findall(r'(?m)^ +"(.*)": (.*)', said.decode())
+
+
+def test_an_upgrade_names_the_hard_links_of_0_6_0_and_waits_for_a_confirmation(tmp_path):
     unpack("0.6.0-linked", tmp_path)
     (top := tmp_path / "mount").mkdir()
     with Deployment(tmp_path) as deployment:
+        why = "it will no longer share a lock with its hard links"
+        for node, options in zip(deployment.nodes(), itertools.cycle([[], ["--check-upgrade"]])):
+            assert refusal(deployment, node, *options) == [("sample/first", why), ("sample/second", why)]
+        deployment.start(*deployment.nodes(), env={**os.environ, "PLAIT_CONFIRM_UPGRADE": "1"})
+        deployment.settle(*SITES)
+        deployment.stop(*deployment.nodes())
         deployment.start(*deployment.nodes())
         deployment.settle(*SITES)
-        script = "cd $0 && cmp first second && flock first flock -n -E 0 second echo granted"
+        script = "cd $0 && cmp first second && ln -f first third && mv third second"
+        script += " && flock first flock -n -E 0 second echo granted"
         second = deployment.text("arden", "run", "sample", top, "--", "sh", "-c", script, top)
         assert not second, "two holders"
+
+
+def test_an_upgrade_from_0_7_0_names_the_repairs_that_it_brings_back(tmp_path):
+    """0.7.0 would have changed nothing in this sample but its version."""
+    unpack("0.3.0-repaired", tmp_path)
+    with Deployment(tmp_path) as deployment:
+        node = deployment.nodes("arden")[0]
+        identity = tmp_path / node / "data/identity"
+        deployment.plait("node", "--config", tmp_path / node / "node.toml", "--check-upgrade")
+        assert "format 4" in identity.read_text()
+        deployment.start(node)
+        eventually(lambda: "serving" in deployment.log(node), "the node to start")
+        deployment.stop(node)
+        text = re.sub(r"format \d+", "format 7", identity.read_text().rpartition("checksum")[0])
+        identity.write_text(f"{text}checksum {crc32c(text.encode()):08x}\n")
+        named = [name for name, _ in refusal(deployment, node)]
+        assert named == ["sample/patched", "sample/truncated"]
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF

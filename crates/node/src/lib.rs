@@ -24,6 +24,7 @@ mod standstill;
 mod systemd;
 mod threads;
 mod timer;
+pub mod upgrade;
 mod version;
 mod vigil;
 
@@ -35,7 +36,7 @@ use futures::StreamExt;
 use plait_core::{Input, Setup};
 use plait_net::config::NodeConfig;
 use plait_net::tls;
-use plait_store::{Options, Owner, Store};
+use plait_store::{Options, Store};
 use rustix::process::Signal;
 use signal_hook_tokio::Signals;
 
@@ -80,9 +81,7 @@ async fn serve(config: NodeConfig, threads: Threads, lookups: tokio::runtime::Ha
             node.handle([Input::Disk(outcome)]);
         }
     };
-    let (cluster, aliases) = config.identity.cluster();
-    let (store, disk) =
-        Store::open(&config.data, &Owner { node: config.id, cluster, aliases }, options, report)?;
+    let (store, disk) = Store::open(&config.data, &upgrade::owner(&config), options, report)?;
     let index_dir = config.data.join("index");
     let setup = Setup {
         me: config.id,

@@ -20,15 +20,21 @@ pub struct Directory {
     lock: File,
 }
 
+/// Keeps other processes out of the directory until the file is closed.
+pub fn lock(path: &Path) -> Result<File, Error> {
+    let lock = File::open(path).map_err(Error::at(path))?;
+    lock.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => Error::Locked(path.into()),
+        TryLockError::Error(error) => Error::at(path)(error),
+    })?;
+    Ok(lock)
+}
+
 impl Directory {
     pub fn open(path: &Path, owner: &Owner) -> Result<Self, Error> {
         let failed = Error::at(path);
         create(path).map_err(failed)?;
-        let lock = File::open(path).map_err(failed)?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => Error::Locked(path.into()),
-            TryLockError::Error(error) => failed(error),
-        })?;
+        let lock = lock(path)?;
         let is_in_memory = rustix::fs::fstatfs(&lock).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
         let directory = Self { path: path.into(), is_in_memory, lock };
         identity::establish(path, owner)?;

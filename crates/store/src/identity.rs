@@ -67,6 +67,13 @@ fn with_checksum(body: &str) -> String {
     format!("{body}checksum {:08x}\n", codec::checksum(body.as_bytes()))
 }
 
+/// The version of a directory that an earlier release has marked as `owner`'s.
+pub fn earlier_version(dir: &Path, owner: &Owner) -> Option<u8> {
+    let found = [IDENTITY, COPY].iter().find_map(|name| Identity::parse(&read(&dir.join(name)).ok()?))?;
+    let version = found.format.parse().ok().filter(|_| found.format != FORMAT);
+    found.check(dir, owner).ok().and(version)
+}
+
 /// Refuses a directory that is not `owner`'s, or marks it as that.
 pub fn establish(dir: &Path, owner: &Owner) -> Result<(), Error> {
     let failed = Error::at(dir);

@@ -42,7 +42,7 @@ use plait_model::disk::{Job, Outcome, Recovered};
 use plait_model::{LaneId, Offset};
 
 use crate::{ballast::Ballast, directory::Directory, disk::Disk, register::Registers};
-pub use crate::{error::Error, identity::Owner, options::Options};
+pub use crate::{compat::earlier::Earlier, error::Error, identity::Owner, options::Options};
 
 /// Dropping a store finishes its queued jobs and waits for its threads, so do not drop it while
 /// holding a lock that `report` takes.

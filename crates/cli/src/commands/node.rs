@@ -13,6 +13,12 @@ pub struct Command {
     /// The form of the log, which goes to standard error
     #[arg(long, value_enum, env = "PLAIT_LOG_FORMAT", default_value_t = Format::Text)]
     log_format: Format,
+    /// Only name the files that an upgrade of the stopped node would change, and fail if there are any
+    #[arg(long)]
+    check_upgrade: bool,
+    /// Upgrade the data directory even if that changes files
+    #[arg(long, env = "PLAIT_CONFIRM_UPGRADE", value_parser = clap::builder::FalseyValueParser::new())]
+    confirm_upgrade: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -45,7 +51,7 @@ impl Command {
             }
             std::process::abort();
         }));
-        match serve(context) {
+        match self.serve(context) {
             Err(error) if is_json => {
                 tracing::error!("{error:#}");
                 Ok(1)
@@ -53,8 +59,13 @@ impl Command {
             outcome => outcome.map(|()| 0),
         }
     }
-}
 
-fn serve(context: &Context) -> anyhow::Result<()> {
-    plait_node::run(NodeConfig::load(context.config.as_ref().context("name the node's file with --config")?)?)
+    fn serve(&self, context: &Context) -> anyhow::Result<()> {
+        let config =
+            NodeConfig::load(context.config.as_ref().context("name the node's file with --config")?)?;
+        if self.check_upgrade || !self.confirm_upgrade {
+            plait_node::upgrade::check(&config)?;
+        }
+        if self.check_upgrade { Ok(()) } else { plait_node::run(config) }
+    }
 }
