@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use plait_model::query::File;
 use plait_model::stencil::Stencil;
 use plait_model::{Path, Piece};
 use plait_protocol::wire::client::Read;
@@ -11,8 +12,14 @@ use crate::{Reader, Result};
 impl Reader {
     /// Whether any byte in `range` has been written, as opposed to lying in a hole or past the end.
     pub async fn has_data(&self, path: &Path, range: Range<u64>) -> Result<bool> {
-        let read = Read::Pieces { path: path.clone(), offset: range.start, len: range.end - range.start };
-        Ok(self.file(read).await?.is_some_and(|file| file.pieces.iter().any(|piece| piece.block().is_some())))
+        let file = self.pieces(path, range).await?;
+        Ok(file.is_some_and(|file| file.pieces.iter().any(|piece| piece.block().is_some())))
+    }
+
+    /// The file with the first pieces of `range`, which may end early.
+    pub async fn pieces(&self, path: &Path, range: Range<u64>) -> Result<Option<File>> {
+        self.file(Read::Pieces { path: path.clone(), offset: range.start, len: range.end - range.start })
+            .await
     }
 
     /// The stencil and the bytes for a [`Write::Patch`](crate::Write::Patch) that changes the file only at `changed`,

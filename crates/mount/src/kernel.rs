@@ -299,7 +299,12 @@ impl Filesystem for Kernel {
             request,
             async move {
                 volume.await_append(thread).await;
-                volume.showing(volume.attributes(ino.0)).await
+                let describe = async {
+                    let node = volume.attributes(ino.0).await?;
+                    volume.count_holes(&node).await;
+                    Ok(node)
+                };
+                volume.showing(describe).await
             },
             move |found| {
                 if matches!(found, Err(Errno::ESTALE)) {
@@ -571,6 +576,19 @@ impl Filesystem for Kernel {
             ensure(mode.is_empty() || keeps_size, Errno::EOPNOTSUPP)?;
             file?.allocate(offset.saturating_add(length), keeps_size).await
         });
+    }
+
+    fn lseek(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        self.volume.end_append(ino.0);
+        show!(self, request, reply, |volume| volume.seek(ino.0, offset, whence).await);
     }
 
     fn flush(&self, request: &Request, ino: INodeNo, fh: FileHandle, owner: LockOwner, reply: ReplyEmpty) {

@@ -48,7 +48,7 @@ impl Attributes {
         FileAttr {
             ino: INodeNo(*ino),
             size: stat.size,
-            blocks: stat.size.div_ceil(512),
+            blocks: (stat.size - self.volume.holes_in(*ino, stat)).div_ceil(512),
             atime: mtime,
             mtime,
             ctime: stat
@@ -107,6 +107,7 @@ macro_rules! answers {
 
 answers! {
     reply: ReplyEmpty, () => (), _ => reply.ok();
+    reply: ReplyLseek, offset => u64, _ => reply.offset(offset);
     reply: ReplyWrite, len => u32, _ => reply.written(len);
     reply: ReplyAttr, node => Node, attrs => reply.attr(&Duration::ZERO, &attrs.of(&node));
     reply: ReplyAttr, (node, lease) => (Node, Duration), attrs => reply.attr(&lease, &attrs.of(&node));

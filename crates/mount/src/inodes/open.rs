@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use plait_model::query::Lineage;
+use plait_model::query::{Lineage, Stat};
 
 use crate::sizes::Sizes;
 use crate::version::Version;
@@ -19,6 +19,8 @@ pub struct Open {
     /// While it is closed, the state of the file that all the kernel's pages are from.
     pub paged: Option<(Lineage, u64)>,
     pub version: Option<Arc<Version>>,
+    /// A state of the file, and how many bytes its known holes have.
+    holes: Option<((Lineage, u64), u64)>,
 }
 
 impl Open {
@@ -36,6 +38,14 @@ impl Open {
 
     pub fn takeovers(&self) -> u64 {
         self.takeovers
+    }
+
+    pub fn holes_of(&self, stat: &Stat) -> Option<u64> {
+        self.holes.filter(|(state, _)| *state == (stat.lineage, stat.size)).map(|(_, holes)| holes)
+    }
+
+    pub fn note_holes(&mut self, stat: &Stat, holes: u64) {
+        self.holes = Some(((stat.lineage, stat.size), holes));
     }
 
     pub fn add_handle(&mut self, writes: bool) {

@@ -2,6 +2,7 @@
 
 mod appends;
 mod ends;
+mod holes;
 mod mappings;
 mod open;
 mod page_reads;
