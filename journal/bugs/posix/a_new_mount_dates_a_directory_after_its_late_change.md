@@ -17,4 +17,8 @@ A mount's own start was built as the least mtime that a directory's entries give
 directory in each of three `plait run`s. That is a wrong mtime in every mount, in place of one after a partition.
 `test_a_new_mount_gives_make_nothing_to_do` now shows it.
 
+**A second look** tried to refute that, by reasoning. A needless rebuild is no wrong result, so only the second target's bound must hold, and dating by arrival meets it. To spare finished workflows, a change could get that date
+only if the directory was listed at this site between its time and its arrival. But listings leave no record, so each would have to write one, also from a read-only credential. Taking any local write in that time for a listing
+dates nearly every remote change by its arrival in a busy container, later than the targets that its own site built from it. The claim stands for reads that write nothing.
+
 **Test.** The test of this name in `tests/test_known_issues.py`, expected to fail.

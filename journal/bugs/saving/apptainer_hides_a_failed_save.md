@@ -12,4 +12,7 @@ done: an exit [waits for its files](a_file_that_exit_closes_is_saved_before_the_
 fence](../refusals/a_marker_never_shows_without_the_data_before_it.md) fails the job's later changes. A job gets a sure answer from
 `--token-file`, or from `plait run` around Apptainer.
 
+**A second look** tried to refute that, by reasoning. The mount could kill the process that started it, which would change the exit code. That also skips Apptainer's clean-up, and the mount cannot know
+that its parent is Apptainer. It could fail the command's last call instead, but an exit drops the errors of its closes. The claim stands.
+
 **Test.** None: the behaviour is Apptainer's.

@@ -18,4 +18,8 @@ error and there is room.
 A program that waits for room and writes a new file, as the manual allows, sends the same calls as one that ignores the error and writes its marker.
 So a rule for each process fails too. On a local disk such a marker shows beside its partial file as well.
 
+**A second look** tried to refute that, by reasoning. The mount could remove or empty the partial file when the fence falls, so that no marker stands beside half of it. That destroys the confirmed part
+of a log or a database, and the marker would still stand beside no data. It could keep the fence for only the process that had the error, but a shell script's marker comes from another process, and a service's next file from
+the same. The claim stands: the program has had the error, and only it knows what its next file means.
+
 **Test.** The test of this name in `tests/test_known_issues.py`, expected to fail.
