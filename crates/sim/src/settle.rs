@@ -134,7 +134,11 @@ impl Sim {
     /// can take 10 s to be listed.
     pub(crate) async fn tend(&self, site: SiteId) -> Result<Status, String> {
         let status = self.status_of(site).await?;
-        self.declare_lost(&status).await;
+        // The site must catch up beside lanes that have ended. Then they are let in, so that no last check excuses them.
+        let of_ended: usize = status.ended.iter().map(|lane| lane.missing.len()).sum();
+        if !self.end_lanes(&status).await && (status.caught_up || status.absent().count() > of_ended) {
+            self.declare_lost(&status).await;
+        }
         Ok(status)
     }
 
@@ -145,6 +149,7 @@ impl Sim {
             && status.index_complete
             && status.missing.is_empty()
             && status.gaps.is_empty()
+            && status.ended.is_empty()
             && status.nodes.iter().all(|node| node.has_room);
         if sound && status.short_of_copies_bytes == 0 && short.is_none() {
             Ok(())

@@ -52,7 +52,7 @@ def read(seconds):
 time.sleep(8)
 print("before the declaration:", read(10)[1])
 for lane in {it["lane"] for it in at("brisk").status()["missing"]}:
-    print(run("plait", "admin", "declare-lost", "--yes", CLUSTER, lane).stdout.splitlines()[-2:])
+    print(run("plait", "admin", "declare-lost", "--let-in", "--yes", CLUSTER, lane).stdout.splitlines()[-2:])
 time.sleep(4)
 check("the flushed file at Brisk", *read(20))
 verdict("the flushed file, or its successor")

@@ -1,22 +1,24 @@
 # also: rm
 # also: put
-# also: rm by-path; xfail
+# also: rm let-in
 """Arden flushes `log`, appends to it, renames it, and is lost before a slow link has carried the append.
 The operator retires Arden. At Brisk the rename is held back, and `log` shows its flushed part. The job is
 run again there, appends a line, reads both parts back, and flushes. Then the operator declares lost what
 the status lists. Nobody has made a new file at `log`, so its flushed part must be readable. With `rm`,
 there is no append at Brisk, but Arden's job ends with `plait rm c/log`, which is missing by then, and with
-`put` it finds no log and begins one. The declaration lets that write in, so the flushed part may instead
-be in a snapshot that it has named, except with `by-path`. Control: none of those."""
+`put` it finds no log and begins one. That write must stay hidden, and `plait lost` must list it. With
+`let-in` it shows, so the flushed part may instead be in a snapshot that the command has named. Control: none of those."""
 
+import json
 import os
 import re
 import sys
 import time
 
-from rig import CLUSTER, A, at, attempt, check, kill, pid_of, refused, run, up, verdict
+from rig import CLUSTER, A, at, attempt, check, config, kill, pid_of, refused, run, up, verdict
 
 CONTROL, RM, PUT = "control" in sys.argv, "rm" in sys.argv, "put" in sys.argv
+FLAGS = ["--let-in"] if "let-in" in sys.argv else []
 up("--rtt", "20", "--threads", "1", "--mbit", "4", sites="arden,brisk,corvel")
 with at() as s:
     s.put("log", b"flushed\n")
@@ -45,14 +47,22 @@ while not (missing := at("brisk").status()["missing"]):
     time.sleep(1)
 said = ""
 for lane in {it["lane"] for it in missing}:
-    said += run("plait", "admin", "declare-lost", "--yes", CLUSTER, lane, check=True).stdout
+    said += run("plait", "admin", "declare-lost", "--yes", *FLAGS, CLUSTER, lane, check=True).stdout
 time.sleep(4)
 for site in "brisk", "corvel":
     s = at(site)
     files = {it.path: attempt(lambda: s.get(it.path)) for it in s.list("", recursive=True)}
-    for name in (
-        re.findall(r"^c@(\S+)", said, re.MULTILINE) if (RM or PUT) and "by-path" not in sys.argv else []
-    ):
+    for name in re.findall(r"^c@(\S+)", said, re.MULTILINE) if FLAGS else []:
         files[f"@{name}/log"] = attempt(lambda: s.snapshot(name).get("log"))
     check(site, any(not refused(it) and it.startswith(b"flushed\n") for it in files.values()), files)
+    if not FLAGS:
+        check(f"{site} is caught up", (status := s.status())["caught_up"], status["held_back"])
+        lines = run("plait", "--config", config(site), "lost", "c", "--json", check=True).stdout.splitlines()
+        paths = sorted(json.loads(line)["path"] for line in lines)
+        check(
+            f"the hidden writes at {site}",
+            paths == ["log"] * ((RM or PUT) and not CONTROL) + ["log.done"],
+            paths,
+        )
+print(said)
 verdict("the flushed part in some readable file")

@@ -31,7 +31,7 @@ print(
     "flushed and whole before the declaration:", attempt(lambda: at("brisk", timeout=10).get("result")) == old
 )
 for lane in {it["lane"] for it in at("brisk").status()["missing"]}:
-    run("plait", "admin", "declare-lost", "--yes", CLUSTER, lane, check=True)
+    run("plait", "admin", "declare-lost", "--let-in", "--yes", CLUSTER, lane, check=True)
 time.sleep(4)
 got = attempt(lambda: at("brisk", timeout=10).get("result"))
 allowed = old, new, b"NEW HEADER" + new[10:], new[:1000]

@@ -1,7 +1,6 @@
-# xfail
 """Arden flushes `log`, appends to it, renames it, and is lost with the append. At Brisk, which never
-showed the rename, a job does `echo more >> log` in a mount. The operator declares the range lost, which
-undoes the rename. The line must then be in one file. In the control it is appended by path."""
+showed the rename, a job does `echo more >> log` in a mount. The operator declares the range lost, so
+the rename never shows. The line must then be in one file. In the control it is appended by path."""
 
 import os
 import sys

@@ -1,7 +1,7 @@
 # also: quiet backlog
 """At Arden a step reads a large new file and writes `summary`. Then 1,100 tasks read that, and each writes a result.
 Arden is lost before a slow link has carried the large file, and is retired. Each survivor's nodes are restarted, one at a
-time. The status must list the lost range, and `declare-lost` must let the results in.
+time. The status must list the lost range, and `declare-lost --let-in` must let the results in.
 Control: 900 tasks. With `quiet` no survivor restarts. With `backlog` the results cross before `summary` does."""
 
 import os
@@ -78,7 +78,7 @@ health = run("plait", "--config", config("brisk"), "health", "--strict")
 said = f"{status['missing']}; {len(status['held_back'])} held back; health --strict exits {health.returncode}"
 check("missing", status["missing"], said)
 for lane in sorted(lanes()):
-    done = run("plait", "admin", "declare-lost", "--yes", CLUSTER, lane)
+    done = run("plait", "admin", "declare-lost", "--let-in", "--yes", CLUSTER, lane)
     print((done.stderr or done.stdout).splitlines()[-1])
 time.sleep(8)
 shown = attempt(lambda: len(list(at("brisk").list("results"))))

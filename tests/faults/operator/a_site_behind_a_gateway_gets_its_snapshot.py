@@ -48,7 +48,7 @@ while not (missing := at("corvel").status()["missing"]):
 got = at("brisk").get("log")[:8]
 check("Brisk before the declaration (control)", got == b"flushed\n", got)
 for lane in {it["lane"] for it in missing}:
-    done = admin("declare-lost", lane, "--yes")
+    done = admin("declare-lost", "--let-in", lane, "--yes")
     print(done.stderr, done.stdout, "exit code", done.returncode)
 time.sleep(8)
 s = at("brisk")

@@ -47,7 +47,7 @@ time.sleep(3)
 got = at("brisk").get("log")[:8]
 check("Brisk before the declaration (control)", got == b"flushed\n", got)
 for lane in {it["lane"] for it in at("corvel").status()["missing"]}:
-    done = run("plait", "admin", "declare-lost", "--yes", CLUSTER, lane)
+    done = run("plait", "admin", "declare-lost", "--let-in", "--yes", CLUSTER, lane)
     print(done.stdout, done.stderr, "exit code", done.returncode)
 cap("brisk", "corvel", "0")
 time.sleep(15)

@@ -84,6 +84,13 @@ async fn list(session: &Session, mut lost: LostWrites, json: bool) -> Result<()>
     if is_empty && !session.was_written().await? {
         eprintln!("plait: this site has seen no write to that container");
     }
+    for lane in session.status().await?.ended.iter().filter(|lane| lane.unindexed_bytes > 0) {
+        eprintln!(
+            "plait: {} of lane {} lie behind a lost range, and may have more. Only `plait admin declare-lost --let-in` reads them",
+            ByteSize(lane.unindexed_bytes),
+            lane.lane
+        );
+    }
     if rows.is_empty() {
         Ok(())
     } else {

@@ -181,7 +181,7 @@ impl Client {
 
     /// A status may name other clients, and their containers.
     pub fn redact(&self, status: &mut Status) {
-        for log in &mut status.held_back {
+        for log in status.logs_mut() {
             log.container.take_if(|container| !self.may_read(container));
         }
         for log in status.unshown.iter_mut().filter(|log| self.is_limited() && log.principal != self.who.name)

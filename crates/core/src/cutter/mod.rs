@@ -535,7 +535,10 @@ impl Cutter {
         let Some(quorum) = Quorum::of(cx, &self.roster, round) else { return };
         let is_vouched = self.roster.reports_to(round).any(|(_, report)| report.is_vouched);
         let unrecovered = self.forsaken.unrecovered(&self.roster, &self.base);
-        let is_sure = self.catch_up.is_sure(cx, &quorum, is_vouched, &self.base, unrecovered);
+        // A retired site may have shown this one's stranded logs, which are no reason to wait for ever.
+        let reached = self.catch_up.waiting.map(|_| stranded::released(&self.base, &self.stranded));
+        let reached = reached.as_ref().unwrap_or(&self.base);
+        let is_sure = self.catch_up.is_sure(cx, &quorum, is_vouched, reached, unrecovered);
         (self.quorate, self.has_had_quorum) = (true, true);
         for attendee in self.roster.attendees.values_mut() {
             let late = attendee.report.as_ref().is_some_and(|it| it.round.round + 1 == round.round);

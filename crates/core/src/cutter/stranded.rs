@@ -3,6 +3,7 @@
 //! They stay in every cut as they are, with their bytes. But nothing waits for them any longer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use plait_model::{Cut, LaneId, LogId, Offset, Position};
 use plait_protocol::wire::round::{Need, NeedKind};
@@ -48,4 +49,14 @@ pub fn find(cx: &Context, roster: &Roster, sites: &Sites, cut: &Cut) -> Logs {
         found.extend(readers.remove(&log).into_iter().flatten());
     }
     stranded
+}
+
+/// `cut` as if it held none of the `logs` back. That is not closed.
+pub fn released(cut: &Arc<Cut>, logs: &Logs) -> Arc<Cut> {
+    let mut cut = cut.clone();
+    for &(lane, log) in logs {
+        let lane = Arc::make_mut(&mut cut).lanes.entry(lane).or_default();
+        lane.raise(log, lane.upto);
+    }
+    cut
 }

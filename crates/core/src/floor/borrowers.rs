@@ -27,7 +27,12 @@ pub struct Borrowers {
 
 impl Borrowers {
     /// A record with this claim goes into the batch that starts at `batch`.
-    pub fn note(&mut self, cx: &Context, claim: Claim, batch: Offset) {
+    pub fn note(&mut self, cx: &Context, mut claim: Claim, batch: Offset) {
+        // An early view shows more than the cut that it claims, such as the late file of a rename that only this site
+        // has indexed. Should that rename's site be retired, only this record tells the others to keep the bytes.
+        if cx.lookout().outlook.is_some() && claim.cut.is_some() {
+            claim.cut = Some(Default::default());
+        }
         let span = cx.survey_period().max(cx.floor().retention / 64);
         match self.groups.back_mut().filter(|group| cx.now() < group.since + span) {
             Some(group) => {

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 
 use plait_model::{Container, LaneId, NodeId, Offset, SessionId};
 use plait_protocol::Error;
+use plait_protocol::early::EarlyCut;
 use plait_protocol::wire::client::{Basis, Call, Hello, Op, Reply, Request};
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::round::Ticket;
@@ -41,6 +42,7 @@ use crate::locks::{Locks, Turn};
 use crate::round::voter::Voter;
 use crate::state::caller::{self, Caller};
 use crate::state::context::Context;
+use crate::state::cuts::is_stranded;
 use crate::state::io::{ConnId, Principal};
 use crate::state::refusal::Refusal;
 
@@ -214,7 +216,7 @@ impl Home {
                 let ticket = basis.fresh.then(|| *ticket.get_or_insert_with(|| voter.draw_ticket(cx)));
                 let mut reading = Reading::new(caller, container.clone(), basis, ticket, at, read, cx.now());
                 if let Some(early) = early {
-                    cx.want_outlook();
+                    cx.want_outlook(caller.0, &early.cut);
                     reading.make_early(early);
                 }
                 self.reads.begin(cx, voter, reading.into());
@@ -316,6 +318,21 @@ impl Home {
         }
     }
 
+    fn end_stranded_sessions(&mut self, cx: &mut Context) {
+        let is_over =
+            |(conn, seen): &(&ConnId, &EarlyCut)| !self.clients.contains_key(conn) || is_stranded(cx, seen);
+        let over: Vec<_> = cx.lookout().seen.iter().filter(is_over).map(|(&conn, _)| conn).collect();
+        for conn in over {
+            cx.forget_early_views(conn);
+            if self.clients.contains_key(&conn) {
+                let reason =
+                    "its early view has writes of a retired site that no other site has; open a new session";
+                cx.reply(conn, Reply::Rejected(Error::Ended(reason.into())));
+                self.disconnected(conn);
+            }
+        }
+    }
+
     pub fn tick(&mut self, cx: &mut Context, voter: &mut Voter) {
         for (conn, turns) in self.bereaved.release(cx, voter) {
             turns.into_iter().for_each(|turn| self.submit(cx, conn, turn));
@@ -325,6 +342,7 @@ impl Home {
         for conn in self.bereaved.review(cx, voter, calls) {
             self.disconnected(conn);
         }
+        self.end_stranded_sessions(cx);
         self.openings.clock.tick(cx, voter);
         self.writes.tick(cx, voter);
         self.locks.tick(cx, voter);

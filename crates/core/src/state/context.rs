@@ -298,7 +298,12 @@ impl Context {
                 self.wake_now();
             }
             caller::OWN => self.io.own_reads[Purpose::Snapshots as usize].finish(id, result),
-            _ => self.reply(conn, Reply::Done { id, result }),
+            _ => {
+                if let Ok(Response { early: Some(cut), .. }) = &result {
+                    self.lookout.note_seen(conn, cut);
+                }
+                self.reply(conn, Reply::Done { id, result })
+            }
         }
     }
 

@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use plait_model::cut::Elsewhere;
-use plait_model::{Cut, CutName};
+use plait_model::{Cut, CutName, LaneCut, LaneId};
+use plait_protocol::early::EarlyCut;
 use plait_protocol::wire::client::{Basis, Response, Value};
 use plait_protocol::wire::peer::CutRef;
+
+use super::context::Context;
 
 const RECENT: usize = 128;
 
@@ -32,6 +35,22 @@ pub fn descends(cut: &Cut, from: &Cut) -> bool {
 /// The disk then comes from before a restore, and what only its cut takes may name freed bytes.
 pub fn is_forsaken(stored: &Cut, later: &Cut, bar: &Cut) -> bool {
     !stored.covers(bar) && later.covers(bar) && !later.covers(stored)
+}
+
+/// Whether `cut` has more of a retired site's writes than any site that is left has published. Those may never come,
+/// and the floor no longer waits for them. So their reader must end: what it wrote would stay hidden, and what it
+/// reads may be freed.
+pub fn is_stranded(cx: &Context, cut: &EarlyCut) -> bool {
+    let known = &cx.cuts().known;
+    let is_beyond = |(&lane, seen): (&LaneId, &LaneCut)| {
+        let mut others = cx.other_sites().filter_map(|site| cx.cuts().elsewhere.0.get(&site.id));
+        cx.topology().is_retired(lane.author().site)
+            && known.upto(lane) < seen.upto
+            && others.all(|theirs| theirs.upto(lane) < seen.upto)
+    };
+    cx.is_caught_up()
+        && cx.topology().sites.iter().any(|site| site.retired)
+        && cut.assume_arrived().lanes.differing(&known.lanes).any(is_beyond)
 }
 
 impl Cuts {

@@ -1,11 +1,15 @@
 //! A node's side of early views: whether it asks the cutter for an outlook, and the last that it was given.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::{LaneId, Offset};
+use plait_protocol::early::EarlyCut;
 use plait_protocol::wire::round::Outlook;
 use plait_protocol::{Now, ms};
+
+use super::io::ConnId;
 
 /// A node goes on asking for an outlook for this long after an early read.
 const WANTED_FOR: Duration = ms(30_000);
@@ -16,11 +20,17 @@ pub struct Lookout {
     pub outlook: Option<Arc<Outlook>>,
     /// Rises when waiting early reads should look again.
     pub revision: u64,
+    /// The join of the early cuts that each connection has named or been given.
+    pub seen: BTreeMap<ConnId, EarlyCut>,
 }
 
 impl Lookout {
     pub fn want(&mut self, now: Now) {
         self.wanted_until = now + WANTED_FOR;
+    }
+
+    pub fn note_seen(&mut self, conn: ConnId, cut: &EarlyCut) {
+        self.seen.entry(conn).and_modify(|seen| seen.join(cut)).or_insert_with(|| cut.clone());
     }
 
     pub fn is_wanted(&self, now: Now) -> bool {

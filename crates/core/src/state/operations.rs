@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use plait_model::{Container, LaneId, NodeId, Offset, SiteId};
+use plait_protocol::early::EarlyCut;
 use plait_protocol::wire::client::{At, CallId, Read, Response};
 use plait_protocol::wire::peer::RequestId;
 use plait_protocol::wire::wan::{Class, Demands};
@@ -11,7 +12,7 @@ use plait_protocol::{Error, Now};
 
 use super::caller::Purpose;
 use super::context::Context;
-use super::io::Output;
+use super::io::{ConnId, Output};
 
 /// Clocks and outputs.
 impl Context {
@@ -51,9 +52,14 @@ impl Context {
         self.cluster.directory.doubts_will_end(roundup);
     }
 
-    /// An early read has come.
-    pub fn want_outlook(&mut self) {
+    /// An early read has come, from a session that has `seen` this much.
+    pub fn want_outlook(&mut self, conn: ConnId, seen: &EarlyCut) {
         self.lookout.want(self.io.now);
+        self.lookout.note_seen(conn, seen);
+    }
+
+    pub fn forget_early_views(&mut self, conn: ConnId) {
+        self.lookout.seen.remove(&conn);
     }
 }
 

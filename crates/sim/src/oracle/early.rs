@@ -31,7 +31,8 @@ impl Oracle {
     }
 
     pub(super) fn check_early_answer(&mut self, session: SessionNumber, sight: &Sight) {
-        if sight.early.is_some() {
+        if let Some(cut) = &sight.early {
+            self.sessions[session].early_cut.join(cut);
             assert!(self.sessions[session].early, "early: session {session} did not ask for {sight:?}");
             let ordinary = |position| sight.view.contains(position);
             let mut places = self.history.ops.iter().flat_map(|op| &op.attempts).map(|attempt| attempt.last);
@@ -96,7 +97,18 @@ impl Oracle {
     pub(super) fn may_be_stranded(&self, op: OpId) -> bool {
         self.sessions[self.history.ops[op].session].early
             && !self.destroyed.is_empty()
-            && self.lost.is_empty()
+            && (self.lost.is_empty() || self.has_ended_lanes)
+    }
+
+    /// Whether the session has had an early view with more of a retired site's lanes than its own site shows.
+    pub(super) fn has_outrun_a_retired_site(&self, session: SessionNumber) -> bool {
+        let Session { site, early_cut, .. } = &self.sessions[session];
+        let (shown, ops) = (self.newest_cut(*site), &self.history.ops);
+        ops.iter().flat_map(|op| &op.attempts).any(|it| {
+            self.retired.contains(&it.last.lane.author().site)
+                && early_cut.contains(it.last)
+                && !shown.contains(it.last)
+        })
     }
 
     /// Whether a destroyed site has shown such a write, and its own site has not but may since have forgotten that.

@@ -73,6 +73,8 @@ pub struct Oracle {
     is_alone: bool,
     destroyed: BTreeSet<SiteId>,
     lost: Vec<Lost>,
+    retired: BTreeSet<SiteId>,
+    has_ended_lanes: bool,
     /// The paths at which someone has dismissed a lost write.
     dismissed: BTreeSet<Path>,
 }
@@ -83,6 +85,8 @@ impl Oracle {
         let live = topology.live_sites().filter(|site| !self.destroyed.contains(&site.id));
         self.sites = live.map(|site| site.id).collect();
         self.note_sites(topology.live_sites().map(|site| site.id));
+        self.retired = topology.sites.iter().filter(|site| site.retired).map(|site| site.id).collect();
+        self.has_ended_lanes = !topology.ended.is_empty();
         self.is_alone = topology.live_sites().count() == 1;
         // One whose disk is still empty may be about to acknowledge a write.
         for &node in self.members.values().flatten().filter(|&&node| topology.is_removed(node)) {

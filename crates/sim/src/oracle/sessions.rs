@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use plait_model::status::Status;
 use plait_model::{Attrs, Change, OrderKey, Path, Piece, Position, SessionId, SiteId, Time, View};
+use plait_protocol::early::EarlyCut;
 use plait_protocol::wire::client::{self as wire, Call, CallId, Reply, Request};
 use plait_protocol::{Error, Now};
 
@@ -31,6 +32,8 @@ pub struct Session {
     pub site: SiteId,
     pub opened: Now,
     pub early: bool,
+    /// The join of its early views, and its ancestors'.
+    pub early_cut: EarlyCut,
     /// When its site last could not know its own past, under it or an ancestor, unless it has had a view since.
     pub restored_at: Option<Now>,
     /// Its last operation, and what it has seen since.
@@ -94,6 +97,7 @@ impl Oracle {
             user: user.into(),
             answers: Vec::new(),
             early: false,
+            early_cut: parent.map(|parent| self.sessions[parent].early_cut.clone()).unwrap_or_default(),
             restored_at: parent.and_then(|parent| self.sessions[parent].restored_at),
             causes,
             fresh,
@@ -265,7 +269,10 @@ impl Oracle {
             Reply::Rejected(error @ Error::Ended(_)) => {
                 self.checks.count("sessions ended by a loss");
                 let lost = self.disks.has_lost_one(self.sessions[session].site);
-                assert!(lost, "available: its site has all its disks, yet {error}");
+                assert!(
+                    lost || self.has_outrun_a_retired_site(session),
+                    "available: its site has all its disks, yet {error}"
+                );
             }
             _ => {}
         }

@@ -88,9 +88,9 @@ fn one_declaration_of_loss_releases_all_of_an_early_sessions_writes() {
         sim.world().destroy_site(ARDEN);
         sim.retire(ARDEN).await;
         sim.sleep(SOON).await;
-        sim.declare_lost(&sim.status_of(BRISK).await.unwrap()).await;
         assert!(matches!(client.flush(SOON).await, Err(Error::Flush(_))));
         assert!(client.get("input").await.unwrap_err().is_ended());
+        sim.declare_lost(&sim.status_of(BRISK).await.unwrap()).await;
         sees(sim, &open(sim, node(1, 0)).await, "output", "4").await;
     });
 }

@@ -12,7 +12,6 @@ use crate::restarts::restart_site;
 use crate::*;
 
 const HERE: SiteId = SiteId(0);
-const THERE: SiteId = SiteId(1);
 const HOME: NodeId = node(0, 0);
 
 #[test]
@@ -61,29 +60,5 @@ fn bytes_that_a_withheld_record_names_are_freed() {
         frees(sim, HERE.0, 1).await;
         sim.sleep(AGES * 10).await;
         assert!(freed(sim, HERE.0).await >= 4 * SIZE as u64, "bytes that no file has are kept");
-    });
-}
-
-#[test]
-#[should_panic(expected = "two files are mixed")]
-fn an_early_sessions_new_file_does_not_mix_with_a_restored_one() {
-    unsettled_case(&[THREE, THREE], async |sim| {
-        let renamer = open(sim, HOME).await;
-        renamer.put("f", "flushed").await.unwrap();
-        renamer.flush(SOON).await.unwrap();
-        stop_shipping(sim, |lane| lane.author().site == HERE);
-        renamer.rename("f", "g").await.unwrap();
-        let client = sim.open_early(node(1, 0)).await.unwrap();
-        sees(sim, &client, "g", "flushed").await;
-        client.write("f", Effect::WriteAt(0, "NEW".into())).await.unwrap();
-        renamer.kill();
-        client.kill();
-        sim.world().destroy_site(HERE);
-        sim.retire(HERE).await;
-        sim.sleep(AGES * 3).await;
-        sim.declare_lost(&sim.status_of(THERE).await.unwrap()).await;
-        sim.sleep(AGES).await;
-        let shown = read(sim, node(1, 1), "f").await.unwrap();
-        assert!(shown == "flushed" || shown == "NEW", "two files are mixed: {shown}");
     });
 }

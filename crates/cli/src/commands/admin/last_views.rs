@@ -44,7 +44,8 @@ pub async fn keep(cluster: &Cluster, lost: &[Lost], force: bool) -> Result<()> {
             insist(survey(cluster, inventory, stop, &mut containers).await)?;
         }
         insist(cluster.status(&site.name).await.map(|status| {
-            containers.extend(status.held_back.iter().filter_map(|log| log.container.clone()));
+            let logs = status.held_back.iter().chain(&status.stranded);
+            containers.extend(logs.filter_map(|log| log.container.clone()));
             match gives_views(site, &status) {
                 true if cluster.session(&site.name).is_ok() => takers.push(site),
                 false if has_published_a_loss(inventory, &status) => {}

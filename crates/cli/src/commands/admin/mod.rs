@@ -7,6 +7,7 @@ mod cluster;
 mod everyone;
 mod keys;
 mod last_views;
+mod losses;
 mod nodes;
 mod proof;
 mod sites;
@@ -17,7 +18,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use plait_model::LaneId;
 use plait_model::topology::MemberState;
 
 use self::cluster::Cluster;
@@ -117,20 +117,7 @@ pub enum Command {
         site: String,
     },
     /// Give up the ranges of a lane that `plait status` shows as missing
-    DeclareLost {
-        #[command(flatten)]
-        place: Place,
-        /// The lane, as `plait status` shows it
-        lane: LaneId,
-        /// Only the missing range that starts here
-        #[arg(long, value_name = "OFFSET")]
-        start: Option<u64>,
-        /// Give them up even if a node that may hold a copy does not answer, or no snapshot can be taken first
-        #[arg(long)]
-        force: bool,
-        #[command(flatten)]
-        confirm: Confirm,
-    },
+    DeclareLost(losses::DeclareLost),
     #[command(flatten)]
     Access(access::Command),
     #[command(flatten)]
@@ -220,9 +207,7 @@ impl Command {
                 sites::retire(Cluster::open(&place.dir).await?, &site, force, &confirm).await
             }
             Self::Vouch { place, site } => sites::vouch(&place.dir, &site).await,
-            Self::DeclareLost { place, lane, start, force, confirm } => {
-                sites::declare_lost(Cluster::open(&place.dir).await?, lane, start, force, &confirm).await
-            }
+            Self::DeclareLost(command) => command.run().await,
         }
     }
 }

@@ -1,19 +1,16 @@
-//! Changes to whole sites, and giving up data.
+//! Changes to whole sites.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use bytesize::ByteSize;
-use plait_model::ranges::LaneRanges;
-use plait_model::status::{HeldBack, Status, Testimony};
+use anyhow::{Context, Result};
+use plait_model::status::{Status, Testimony};
 use plait_model::topology::Site;
-use plait_model::{LaneId, NodeId, Ranges, SiteId, Topology};
+use plait_model::{NodeId, SiteId, Topology};
 use plait_net::deploy::Deployment;
 
 use super::cluster::{self, Cluster};
-use super::{Confirm, last_views, proof};
-use crate::commands::status::held_back;
+use super::{Confirm, proof};
 use crate::interrupt::unless_interrupted;
 use crate::show;
 
@@ -111,62 +108,4 @@ async fn close_for_good(cluster: &mut Cluster, site: SiteId, name: &str) -> Resu
         eprintln!("plait: {name} may take no writes until `plait admin apply` succeeds: {error:#}");
     }
     proven
-}
-
-/// What the sites list of the lane as missing, as gaps or as freed.
-fn listed(statuses: &[Status], lane: LaneId, start: Option<u64>) -> Result<Ranges> {
-    let freed = statuses.iter().flat_map(|status| &status.held_back).flat_map(|log| &log.lacks);
-    let missing = statuses.iter().flat_map(|status| status.missing.iter().chain(&status.gaps)).chain(freed);
-    let missing =
-        missing.filter(|gap| gap.lane == lane.to_string() && start.is_none_or(|start| start == gap.from));
-    let ranges: Ranges = missing.map(|gap| gap.from..gap.to).collect();
-    ensure!(!ranges.is_empty(), "no site reports such a range of lane {lane} as missing; see `plait status`");
-    Ok(ranges)
-}
-
-pub async fn declare_lost(
-    mut cluster: Cluster,
-    lane: LaneId,
-    start: Option<u64>,
-    force: bool,
-    confirm: &Confirm,
-) -> Result<()> {
-    let (mut topology, statuses, name) = (cluster.agreed()?, cluster.statuses().await?, lane.to_string());
-    let ranges = listed(&statuses, lane, start)?;
-    let author = topology.node_name(lane.author());
-    for range in ranges.iter() {
-        show::line(format_args!("a site finds no copy of {range:?} of lane {lane}, which {author} wrote"))?;
-    }
-    for status in &statuses {
-        let down = status.nodes.iter().filter(|node| !node.up).map(|node| &node.name);
-        for absent in down.chain(status.links.iter().filter(|link| !link.reachable).map(|link| &link.site)) {
-            show::line(format_args!("{} does not hear {absent}, which may still hold a copy", status.site))?;
-        }
-        let waits = |log: &&HeldBack| log.awaits(&name);
-        match status.held_back.iter().filter(waits).count() {
-            0 => show::line(format_args!("no log at {} waits for this lane", status.site))?,
-            count => show::line(format_args!(
-                "{count} logs at {} wait for this lane, and would appear without what they read from it:\n{}",
-                status.site,
-                held_back(status.held_back.iter().filter(waits))
-            ))?,
-        }
-    }
-    confirm.ask(&format!(
-        "Declare {} lost? Reads, flushes and sessions that need it will fail.",
-        ByteSize(ranges.bytes())
-    ))?;
-    if !confirm.yes {
-        cluster.reach().await?;
-        cluster.agreed()?;
-    }
-    let lost = proof::loss(&cluster, ranges.iter().map(|range| (lane, range)).collect(), force).await?;
-    last_views::keep(&cluster, &lost, force).await?;
-    topology.lost.extend(lost.iter().cloned());
-    let lost: LaneRanges = lost.into_iter().map(|lost| (lane, lost.range)).collect();
-    cluster.change(topology).await?;
-    if lost.of(lane).bytes() < ranges.bytes() {
-        show::line("some node has a copy of a part of that, which stays")?;
-    }
-    show::line(format_args!("declared {} of lane {lane} lost", proof::size(&lost)))
 }

@@ -142,10 +142,13 @@ fn an_early_sessions_new_file_does_not_mix_with_a_restored_one() {
         client.write("f", Effect::WriteAt(0, "NEW".into())).await.unwrap();
         renamer.kill();
         retire(sim).await;
+        assert!(client.put("more", "").await.unwrap_err().is_ended());
 
         let status = end_lanes(sim).await;
         assert!(status.caught_up && status.stranded.len() == 1, "{status:?}");
         assert_eq!(read(sim, node(1, 1), "f").await.unwrap(), "flushed");
+        let kept = open(sim, node(1, 1)).await.lost().await.unwrap();
+        assert!(kept.len() == 1 && kept[0].1 == Some("NEW".into()), "{kept:?}");
         open(sim, node(1, 1)).await.flush_site(SOON).await.unwrap();
     });
 }

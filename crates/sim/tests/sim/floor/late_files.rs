@@ -45,8 +45,8 @@ fn two_renames_with_one_stamp_leave_a_missed_append_once() {
     });
 }
 
-/// Gives the name of a late file that only early sessions see. The rename that made it went with its site, and the
-/// floor has passed the delete of the old path.
+/// Gives the name of a late file that only early sessions see. The rename that made it went with its site, which is
+/// not yet retired, and the old path is deleted.
 async fn late_file_of_a_lost_rename(
     sim: &Sim,
     early: &Client,
@@ -63,7 +63,8 @@ async fn late_file_of_a_lost_rename(
     }
     sees(sim, early, "g", "").await;
     early.put("awaits the rename", "").await.unwrap();
-    lose_second_site(sim).await;
+    sim.sleep(ms(500)).await;
+    sim.world().destroy_site(FAR.site);
     fill(sim, early.beside.site.0, its_site);
     sim.sleep(SOON).await;
     writer.write("f", missed).await.unwrap();
@@ -86,6 +87,8 @@ fn rename_before_the_declaration(reads_early_at_home: bool) {
         sim.sleep(SOON).await;
         early.rename(&late, "saved").await.unwrap();
         early.kill();
+        sim.retire(FAR.site).await;
+        sim.sleep(AGES * 2).await;
         sim.declare_lost(&sim.status_of(third.site).await.unwrap()).await;
         assert!(!sim.world().topology.lost.is_empty());
         crate::restarts::restart_site(sim, HOME.site);
@@ -103,9 +106,21 @@ fn a_late_file_that_is_renamed_before_its_cause_is_declared_lost_keeps_its_bytes
 }
 
 #[test]
-#[should_panic(expected = "the file has bytes in lane")]
 fn a_late_file_that_only_one_sites_early_view_shows_keeps_its_bytes() {
     rename_before_the_declaration(false);
+}
+
+#[test]
+fn no_early_view_shows_such_a_file_once_its_bytes_can_be_freed() {
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
+        let early = sim.open_early(node(2, 0)).await.unwrap();
+        let late = late_file_of_a_lost_rename(sim, &early, Fullness::Small, false).await;
+        sim.retire(FAR.site).await;
+        sim.sleep(AGES * 2).await;
+        fill(sim, 2, Fullness::Roomy);
+        assert!(early.rename(&late, "saved").await.unwrap_err().is_ended());
+        assert_eq!(text(&sim.open_early(node(2, 0)).await.unwrap(), &late).await, None);
+    });
 }
 
 #[test]
@@ -115,6 +130,8 @@ fn bytes_of_a_late_file_whose_rename_is_lost_are_freed() {
         let early = sim.open_early(HOME).await.unwrap();
         late_file_of_a_lost_rename(sim, &early, Fullness::Roomy, true).await;
         early.kill();
+        sim.retire(FAR.site).await;
+        sim.sleep(AGES * 2).await;
         sim.settle().await;
         publish(sim, HOME, "moves the floor", "").await;
         space_is_freed(sim, HOME).await;

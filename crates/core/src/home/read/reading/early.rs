@@ -13,6 +13,7 @@ use plait_protocol::wire::peer::CutRef;
 use super::Reading;
 use crate::round::voter::Voter;
 use crate::state::context::Context;
+use crate::state::cuts::is_stranded;
 
 /// How long a session's first early view waits for the index to catch up with the other sites.
 const FIRST_VIEW_WAIT: Duration = ms(3000);
@@ -48,6 +49,9 @@ impl Reading {
 
     /// Like [`Self::choose_view`]. It waits for published cuts as that does, but never for data.
     pub(super) fn choose_early_view(&mut self, cx: &Context, voter: &Voter, least: &EarlyCut) -> bool {
+        if is_stranded(cx, least) {
+            return false;
+        }
         let mut cut = Cut::clone(least.assume_arrived());
         if let At::Pinned(beneath) = &self.at {
             cut.join(&beneath.cut);
@@ -67,7 +71,7 @@ impl Reading {
             return false;
         }
         cut.join(published);
-        if let Some(outlook) = &cx.lookout().outlook {
+        if let Some(outlook) = cx.lookout().outlook.as_ref().filter(|it| !is_stranded(cx, &it.ready)) {
             cut.join(outlook.ready.assume_arrived());
         }
         let unpublished: Vec<_> =

@@ -1,0 +1,157 @@
+//! `plait admin declare-lost`.
+//!
+//! The rest of a retired site's lane, which no other site has published, is only no longer waited for. That changes no
+//! view and can be taken back, so it needs no proof. Any other range vanishes from all views, and what waited for it shows.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use plait_model::ranges::LaneRanges;
+use plait_model::status::{HeldBack, Missing, Status};
+use plait_model::topology::Lost;
+use plait_model::{LaneId, Ranges};
+
+use super::cluster::Cluster;
+use super::{Confirm, Place, last_views, proof};
+use crate::commands::status::held_back;
+use crate::show;
+
+#[derive(clap::Args)]
+pub struct DeclareLost {
+    #[command(flatten)]
+    place: Place,
+    /// The lane, as `plait status` shows it
+    lane: LaneId,
+    /// Only the missing range that starts here
+    #[arg(long, value_name = "OFFSET")]
+    start: Option<u64>,
+    /// Also show the writes that follow from a retired site's lost ones. They can replace or delete flushed files
+    #[arg(long)]
+    let_in: bool,
+    /// Give them up even if a node that may hold a copy does not answer, or no snapshot can be taken first
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    confirm: Confirm,
+}
+
+impl DeclareLost {
+    pub async fn run(self) -> Result<()> {
+        let (mut cluster, lane) = (Cluster::open(&self.place.dir).await?, self.lane);
+        let (mut topology, statuses) = (cluster.agreed()?, cluster.statuses().await?);
+        let listed = self.listed(&statuses, |_| true);
+        ensure!(
+            !listed.is_empty(),
+            "no site reports such a range of lane {lane} as missing; see `plait status`"
+        );
+        let author = topology.node_name(lane.author());
+        for range in listed.iter() {
+            show::line(format_args!(
+                "a site finds no copy of {range:?} of lane {lane}, which {author} wrote"
+            ))?;
+        }
+        describe_silence(&statuses)?;
+        let (vanishing, mut lost) =
+            (self.listed(&statuses, |gap| self.let_in || !gap.unpublished), Vec::new());
+        if !vanishing.is_empty() {
+            lost = self.prove(&mut cluster, &statuses, &vanishing).await?;
+        }
+        let ends = vanishing != listed;
+        topology.lost.extend(lost.iter().cloned());
+        topology.ended.retain(|&it| it != lane || !self.let_in);
+        topology.ended.extend(ends.then_some(lane));
+        cluster.change(topology).await?;
+
+        let lost: LaneRanges = lost.into_iter().map(|lost| (lane, lost.range)).collect();
+        if lost.of(lane).bytes() < vanishing.bytes() {
+            show::line("some node has a copy of a part of that, which stays")?;
+        }
+        if !lost.is_empty() {
+            show::line(format_args!("declared {} of lane {lane} lost", proof::size(&lost)))?;
+        }
+        if ends { self.describe_end(&statuses) } else { Ok(()) }
+    }
+
+    /// What the sites list of the lane, of the kind that `is_meant`.
+    fn listed(&self, statuses: &[Status], is_meant: impl Fn(&Missing) -> bool) -> Ranges {
+        let lane = self.lane.to_string();
+        let gaps = statuses.iter().flat_map(Status::absent).filter(|gap| gap.lane == lane && is_meant(gap));
+        gaps.filter(|gap| self.start.is_none_or(|start| start == gap.from))
+            .map(|gap| gap.from..gap.to)
+            .collect()
+    }
+
+    fn waiting<'a>(&self, status: &'a Status) -> Vec<&'a HeldBack> {
+        let lane = self.lane.to_string();
+        status.held_back.iter().chain(&status.stranded).filter(|log| log.awaits(&lane)).collect()
+    }
+
+    /// Asks the operator, and then every node. Gives the parts of `ranges` that none has.
+    async fn prove(&self, cluster: &mut Cluster, statuses: &[Status], ranges: &Ranges) -> Result<Vec<Lost>> {
+        for status in statuses {
+            match self.waiting(status) {
+                logs if logs.is_empty() => {
+                    show::line(format_args!("no log at {} waits for this lane", status.site))?
+                }
+                logs => show::line(format_args!(
+                    "{} logs at {} wait for this lane, and would appear without what they read from it:\n{}",
+                    logs.len(),
+                    status.site,
+                    held_back(logs.into_iter())
+                ))?,
+            }
+        }
+        self.confirm.ask(&format!(
+            "Declare {} lost? Reads, flushes and sessions that need it will fail.",
+            ByteSize(ranges.bytes())
+        ))?;
+        if !self.confirm.yes {
+            cluster.reach().await?;
+            cluster.agreed()?;
+        }
+        let lost =
+            proof::loss(cluster, ranges.iter().map(|range| (self.lane, range)).collect(), self.force).await?;
+        last_views::keep(cluster, &lost, self.force).await?;
+        Ok(lost)
+    }
+
+    fn describe_end(&self, statuses: &[Status]) -> Result<()> {
+        let (lane, dir) = (self.lane, self.place.dir.display());
+        show::line(format_args!(
+            "lane {lane} has ended: no site waits for its rest, which none has published, and no file has changed"
+        ))?;
+        for status in statuses {
+            let logs = self.waiting(status);
+            if !logs.is_empty() {
+                show::line(format_args!(
+                    "{} logs at {} stay hidden, with all that follows from them:\n{}",
+                    logs.len(),
+                    status.site,
+                    held_back(logs.into_iter())
+                ))?;
+            }
+        }
+        let logs = statuses.iter().flat_map(|status| status.held_back.iter().chain(&status.stranded));
+        let containers: BTreeSet<_> = logs.filter_map(|log| log.container.as_deref()).collect();
+        let containers = match Vec::from_iter(containers).join(", ") {
+            none if none.is_empty() => none,
+            names => format!(" (here: {names})"),
+        };
+        show::line(format_args!(
+            "What follows from that rest is kept. There are two ways on:\n  \
+             copy out what you need: `plait lost CONTAINER` lists it{containers}\n  \
+             or show it all, though it can replace or delete flushed files: `plait admin declare-lost {dir} {lane} --let-in`"
+        ))
+    }
+}
+
+fn describe_silence(statuses: &[Status]) -> Result<()> {
+    for status in statuses {
+        let down = status.nodes.iter().filter(|node| !node.up).map(|node| &node.name);
+        for absent in down.chain(status.links.iter().filter(|link| !link.reachable).map(|link| &link.site)) {
+            show::line(format_args!("{} does not hear {absent}, which may still hold a copy", status.site))?;
+        }
+    }
+    Ok(())
+}
