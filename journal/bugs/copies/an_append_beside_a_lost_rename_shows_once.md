@@ -8,8 +8,10 @@ undid the rename. The line was then in the log, and also in a late file.
 **Cause.** The rows of a late file are made from the departure as it arrives, and count in every view that has it. Whether it is
 undone depends on the records at another path.
 
-**Fix.** None. Three rules were built in the index, and each was probed with what may happen to the log next. Each shows the line once right after the
-declaration, and each then does harm. No byte is lost today, and the log itself is right, so none was merged.
+**Fix.** `declare-lost` now [only ends the lane](../../ended-lanes.md), so the rename never shows. With `--let-in` the line still shows twice.
+
+Three rules had been built in the index, and each was probed with what may happen to the log next. Each shows the line once right after the
+declaration, and each then does harm. No byte was lost, and the log itself was right, so none was merged.
 
 | Rule | What broke |
 | --- | --- |
@@ -19,4 +21,4 @@ declaration, and each then does harm. No byte is lost today, and the log itself 
 
 An exact rule must know whether the first put or delete after the rename had seen it. Records do not say that, and pruning keeps only the last of them.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.

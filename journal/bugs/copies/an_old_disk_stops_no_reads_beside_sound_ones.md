@@ -16,4 +16,8 @@ On real processes the case then passed with two sites, and still failed at a lon
 The half that worked is not merged. By reading, a cut that was published, and that the site lacks after a vouch, looks the same. Dropping it would hide its missing ranges, and sessions that had read at it would never be served.
 Reads that fail until an operator acts are the lesser harm.
 
+**A second look,** on paper, after forsaken cuts came to be [remembered](../operator/a_vouched_cut_outlasts_a_disk_from_before_the_restore.md). That could keep the alarm, but only until the cutter changes, so the objection stands.
+At a lone site the node would have to forget its bar, its floor and its pruned replicas. Rolling those back is safe in itself. But a node that starts copies batches at once, and its bar travels with them
+before any cutter has judged it, so it would have to acknowledge nothing until then. That breaks the rule that writes go on.
+
 **Test.** The case of this name, which is marked in both forms.

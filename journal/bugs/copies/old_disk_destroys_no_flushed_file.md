@@ -23,9 +23,13 @@ only the forsaken cut knew of is no longer listed as missing, unless something w
 | Only delete the stored cut | On real processes the case still failed, since the readers let the renames in. |
 | Also let no reader do that | It held back a retired site's writes, which `a_write_that_depends_on_a_rename_whose_bytes_went_with_its_site_shows_all_the_same` forbids. |
 
-**Open.** If no disk that answers has a later cut, as when the others are emptied at the same time, the site shows all of the old one.
-The replaced file is then unreadable until the bytes are declared lost, which [brings it back](../../hollow-copies.md).
-The rule also [misses two cases](an_old_disk_stops_no_reads_beside_sound_ones.md) beside sound disks.
+**Beside empty disks** no later cut was at hand, so the site showed all of the old one, and the replaced file was unreadable. But another site knows what this one has published, and that serves as the later cut.
+The trouble was that rounds ran before its answer, and every node stored the old cut. Now a waiting site proposes nothing while it lacks a copy of part of its disks' cut, until it has the answer and the bar. The cutter then tells
+its nodes which cuts it has left out. A site with all of its cut, as after most power cuts, runs its rounds as before.
+
+I first thought of judging by names alone, without the bar. That would also drop a recent cut whose ranges are really missing, and with it the alarm.
+
+**Open.** A vouch skips that judgement. The rule also [misses two cases](an_old_disk_stops_no_reads_beside_sound_ones.md) beside sound disks.
 
 **Test.** The case of this name. In the simulator, `one_old_disk_brings_no_rename_over_a_file_without_its_bytes`, and
-`nor_does_an_old_disk_beside_empty_ones`, which is marked.
+`nor_does_an_old_disk_beside_empty_ones`.

@@ -7,7 +7,7 @@ declared lost. No path showed the flushed part. If the new name was free, that p
 
 **Cause.** The old path has the new file, so the rename cannot be undone. Its put does not say which pieces were appends, so it cannot leave out the lost one.
 
-**Fix.** In part. `declare-lost` first takes a snapshot of each container in which logs are held back, and prints its name (`admin/last_views.rs`).
+**Fix.** Where no survivor has published the lost range, `declare-lost` now [only ends the lane](../../ended-lanes.md), and the log stays. Otherwise, and with `--let-in`, it first takes a snapshot of each container in which logs are held back, and prints its name (`admin/last_views.rs`).
 The flushed version is there, also if the rename's own record is lost, or the file was copied and then deleted. For that, a need and the status name a held-back log's container,
 which changes the wire. The snapshot keeps the whole container's data until someone deletes it. If it cannot be taken, as at a full site, the command takes `--force`.
 
@@ -25,7 +25,7 @@ Three files want two paths: the flushed log, the flushed file that it was rename
 | Show the stranded version under a name of its own | Each replica would have to be rebuilt at every declaration, to make its rows. |
 
 No rule of the index can end it. If the rename's own record is among the lost, the later put or delete looks like any other that was meant to
-replace the flushed file. Only dropping the logs that wait for the range would, and the guarantees promise to show those. It takes several
+replace the flushed file. Only keeping the logs that wait for the range hidden does. It takes several
 sessions, or one that moves to the bulk lane, since each log arrives in order.
 
 **Kept.** The rename's put is void, and keeps its other bytes as if it had applied. [`plait lost`](../../lost-writes.md) lists it, and its copy is the flushed part.

@@ -1,11 +1,14 @@
-# A disk from before a restore can undo a vouched site's cut
+# A disk from before a restore could undo a vouched site's cut
 
-**Open.** **Found by** the simulator, at seed 5019781.
+**Found by** the simulator, at seed 5019781.
 
-**How it shows.** Two of three nodes are restored, vouched for, and publish. After a power cut the third returns with its old disk. One acknowledged and published put, apparently a revoked user's, stays hidden.
+**How it showed.** Two of three nodes were restored, vouched for, and published a put of a user whose revocation they had forgotten. After a power cut the third returned with its old disk, and the put stayed hidden.
 
-**Cause.** From the trace: that disk has the higher bar, so the majority's cut is [taken for forsaken](../copies/old_disk_destroys_no_flushed_file.md), and its writes are judged anew. That rule is new in 0.8.0.
+**Cause.** That disk had the higher bar, so the majority's cut was [taken for forsaken](../copies/old_disk_destroys_no_flushed_file.md). Its writes were judged anew, now with the revocation.
 
-**Fix.** None was tried. The rule stays, since one old disk made flushed files unreadable without it.
+**Fix.** Nothing tells which of two such histories is the newer, so the forsaken one is no longer forgotten. The cutter keeps it in memory. What it had shown passes the revocations, and a site that
+waits gives no view until it has taken its lanes again, as far as the disks have them. Only its late records are judged anew, and those show once a sweep has found their bytes.
 
-**Test.** The test of this name in the simulator, expected to fail. It replays the seed.
+**Left.** If the cutter fails in the few rounds between the nodes' dropping that cut and the next that has its writes, a revoked user's write is withheld again. `plait admin admit` lets it in.
+
+**Test.** The test of this name in `crates/sim/tests/sim/old_disks/vouched.rs`.

@@ -1,4 +1,4 @@
-# An early view can show a late file whose bytes are freed
+# An early view could show a late file whose bytes were freed
 
 **Found by** a script in the simulator.
 
@@ -9,7 +9,9 @@ the new file could not be read.
 **Cause.** The floor does not wait for a retired site's records of which no batch is left. The third site's index never had the rename,
 so it freed the append with its path. The full site had taken no copy.
 
-**Fix.** None yet. The third site cannot know of the rename, unless the floor waits for all that an early view has shown. That would
-stop all freeing after such a loss, until it is declared.
+**Fix.** [Retiring the site ends such a session](../../ended-lanes.md#early-sessions). A rename from before that claimed only the ordinary cut beneath its view, which the floor did not pass,
+so no site had to index it first. While a site has early readers, its promises now count every rename, copy and snapshot at once.
 
-**Test.** The test of this name in the simulator, expected to fail.
+**Left.** The full site's index still has the lost rename, and names the freed append. After `--let-in`, its status lists those bytes as missing though no file has them, and they cannot be declared lost.
+
+**Test.** The test of this name in the simulator, and `no_early_view_shows_such_a_file_once_its_bytes_can_be_freed`.
