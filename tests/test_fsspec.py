@@ -15,6 +15,7 @@ import pytest
 import zarr
 from fsspec.tests import abstract
 from harness import PATIENCE, noise
+from test_fsspec_safety import needs_pandas
 
 
 @pytest.fixture
@@ -78,6 +79,7 @@ def by_position(frame):
     return frame.astype({"chrom": str}).sort_values("pos", ignore_index=True)[["chrom", "pos"]]
 
 
+@needs_pandas
 def test_pandas(container, frame, here, there):
     frame[:900].to_csv(f"plait://{container}/t.csv", index=False, storage_options=here)
     frame[900:].to_csv(

@@ -24,6 +24,10 @@ from harness import PATIENCE, eventually, noise, paths
 OLD = b"the old contents"
 DROPPED = "dropped without close"
 
+needs_pandas = pytest.mark.skipif(
+    tuple(map(int, fsspec.__version__.split(".")[:2])) < (2025, 7), reason="pandas refuses this fsspec"
+)
+
 
 @pytest.fixture
 def fs(cluster, monkeypatch):
@@ -275,6 +279,7 @@ def test_a_dropped_append_that_is_refused_says_so(cluster, fs, container):
 
 
 @pytest.mark.filterwarnings(f"ignore:.*{DROPPED}")
+@needs_pandas
 def test_a_failure_in_pandas_leaves_the_old_file(fs, name):
     class Unprintable:
         def __str__(self):
@@ -426,6 +431,7 @@ def test_a_container_is_not_emptied_by_accident(fs, container, name):
     zarr.create_array(f"plait://{container}-new", data=np.arange(3), overwrite=True)
 
 
+@needs_pandas
 def test_a_url_that_ends_in_a_slash_is_no_file(fs, container, name):
     frame = pd.DataFrame({"part": ["x", "y"], "a": [1, 2]})
     for call in frame.to_csv, pd.read_csv:
@@ -582,6 +588,7 @@ def test_a_mapper_from_a_url_hides_no_refusal(fs, container):
     assert type(fsspec.get_mapper("memory://d")) is fsspec.FSMap
 
 
+@needs_pandas
 def test_pyarrow_takes_a_final_slash_for_a_directory(fs, container):
     fs.pipe(f"{container}/file", OLD)
     table = pd.DataFrame({"value": [1, 2], "part": ["a", "b"]})
@@ -661,6 +668,29 @@ def test_a_worker_that_closes_its_descriptors_keeps_what_it_inherits_and_no_more
     assert worker.exitcode == 0
 
 
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_a_worker_that_closes_a_view_unread_holds_nothing_back(new_cluster):
+    cluster = new_cluster("--sites=arden", "--retention=1s")
+    session, forks = cluster.connect("arden", "c"), multiprocessing.get_context("fork")
+    session.put("f", b"1")
+    session.publish()
+
+    def work(delay):
+        time.sleep(delay)
+        view.close()
+        time.sleep(3 * PATIENCE)
+
+    with session.view() as view:
+        # One closes it before its lease is taken, and one after.
+        workers = [forks.Process(target=work, args=[delay], daemon=True) for delay in (0, 2)]
+        for worker in workers:
+            worker.start()
+    wait_until_expired(session, view.cut)
+    for worker in workers:
+        assert worker.is_alive()
+        worker.kill()
+
+
 def test_a_large_file_that_an_error_keeps_open_holds_back_no_freeing_and_keeps_its_version(new_cluster):
     cluster = new_cluster("--sites=arden", "--retention=2s")
     fs = fsspec.filesystem("plait", config=cluster.config("arden"))
@@ -690,3 +720,20 @@ def test_a_large_file_that_an_error_keeps_open_holds_back_no_freeing_and_keeps_i
 
     for changed in pickles[1:]:
         eventually(lambda changed=changed: has_expired(changed), "the pickled file to expire")
+
+
+def test_expand_path_can_leave_out_directories(fs, container):
+    fill(fs, container, "tree/d/f", "tree/g")
+    files = [f"{container}/tree/d/f", f"{container}/tree/g"]
+    for name in "tree", "tree/*":
+        assert fs.expand_path(f"{container}/{name}", recursive=True, withdirs=False) == files
+    assert fs.expand_path(f"{container}/tree/*", withdirs=False) == files[1:]
+    assert fs.expand_path(f"{container}/tree/*", assume_literal=True) == [f"{container}/tree/*"]
+
+
+@pytest.mark.parametrize("path", ["", "/z"])
+def test_zarr_writes_to_a_new_container(fs, container, path):
+    with pytest.raises(FileNotFoundError):
+        zarr.open_group(url := f"plait://{container}{path}", mode="r")
+    zarr.open_group(url, mode="w-")["x"] = np.arange(3)
+    assert zarr.open_group(url, mode="r")["x"][:].tolist() == [0, 1, 2]

@@ -1,6 +1,5 @@
 """Bugs that are open. Each test asserts what should hold, and has a file of its name in journal/bugs."""
 
-import asyncio
 import contextlib
 import errno
 import os
@@ -10,7 +9,6 @@ import sys
 import threading
 import time
 
-import plait
 import pyarrow as pa
 import pytest
 from conftest import running
@@ -174,18 +172,3 @@ def test_a_close_at_exit_after_sys_exit_1_saves_nothing(cluster, container, arde
     assert done.stderr.startswith("bad input"), done.stderr
     with cluster.connect("arden", container) as later:
         assert later.get("f") == b"old", PROMISE
-
-
-def test_a_clean_up_saves_a_report_that_a_task_has_opened(arden):
-    async def main():
-        try:
-            raise KeyError
-        finally:
-            file = await asyncio.shield(asyncio.to_thread(lambda: arden.writer("f")))
-            file.write(b"whole")
-            await asyncio.shield(asyncio.to_thread(lambda: file.close()))
-
-    arden.put("f", b"old")
-    with contextlib.suppress(KeyError, plait.Error):
-        asyncio.run(main())
-    assert arden.get("f") == b"whole", PROMISE

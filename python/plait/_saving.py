@@ -43,8 +43,8 @@ def keep_and_tell(keep: Callable[[str], bool | None], why: str) -> str:
     """Calls `keep`, and adds to `why` what became of the bytes."""
     try:
         is_kept = keep(why)
-    except (Error, OSError) as error:
-        return f"{why}. Its bytes could not be kept: {error}"
+    except Exception as error:  # The program must hear of the file whatever happens.
+        return f"{why}. Not all of its bytes could be kept: {error}"
     if is_kept is None:
         return f"{why}. Its bytes are on their way to `plait lost`"
     return f"{why}. `plait lost` has its bytes" if is_kept else why
@@ -123,6 +123,10 @@ class SavedOnClose:
                         self._save()
                 elif intent and (self._cut or self._is_changed()):
                     self._act_on(failure or intent.judge(self._was_dropped))
+            except BaseException:
+                if self._was_dropped:  # Nobody sees what a finaliser raises, so the debt stays.
+                    intent = None
+                raise
             finally:
                 if intent:
                     _native.settle(self._debt)

@@ -4,13 +4,19 @@ use std::io;
 
 use plait_client::Error;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 
 pub trait Raise: Send {
     fn raise(self, py: Python<'_>) -> PyErr;
 }
 
+pub fn module(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {
+    static ERRORS: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
+    ERRORS.get_or_try_init(py, || py.import("plait.errors").map(Bound::unbind)).map(|it| it.bind(py))
+}
+
 fn exception<'py>(py: Python<'py>, maker: &str, args: impl pyo3::call::PyCallArgs<'py>) -> PyErr {
-    let made = py.import("plait.errors").and_then(|errors| errors.call_method1(maker, args));
+    let made = module(py).and_then(|errors| errors.call_method1(maker, args));
     made.map_or_else(|error| error, PyErr::from_value)
 }
 

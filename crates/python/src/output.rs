@@ -54,8 +54,8 @@ impl File {
         // After a failure the upload still has the bytes up to some point.
         let assembled = contents.assemble().await;
         let upload = contents.upload.take().ok_or(Error::Ended("the site did not take them".into()))?;
-        let _ = (upload, why);
-        assembled.and(Err(Error::Invalid("the client has no call for that".into())))
+        upload.keep(&self.target.path, why).await?.await?;
+        assembled.map(|()| true)
     }
 
     fn report(&self, error: &Error) {

@@ -20,11 +20,18 @@ use pyo3::types::{PyDict, PyTuple, PyType};
 #[pyclass(frozen, module = "plait._native")]
 pub struct Watched(Py<PyAny>);
 
+fn method_type(py: Python<'_>) -> PyResult<&Bound<'_, PyType>> {
+    static METHOD: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+    METHOD.import(py, "types", "MethodType")
+}
+
 #[pymethods]
 impl Watched {
     #[new]
-    fn new(method: Py<PyAny>) -> Self {
-        Self(method)
+    fn new(py: Python<'_>, method: Py<PyAny>) -> PyResult<Self> {
+        // The first call may come at the interpreter's end, when nothing can be imported.
+        crate::errors::module(py)?;
+        method_type(py).map(|_| Self(method))
     }
 
     fn __get__<'py>(
@@ -32,9 +39,8 @@ impl Watched {
         object: Option<Bound<'py, PyAny>>,
         _class: Option<Bound<'py, PyAny>>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        static METHOD: PyOnceLock<Py<PyType>> = PyOnceLock::new();
         match object {
-            Some(object) => METHOD.import(this.py(), "types", "MethodType")?.call1((this, object)),
+            Some(object) => method_type(this.py())?.call1((this, object)),
             None => Ok(this.into_any()),
         }
     }

@@ -17,4 +17,6 @@ The cost: a program that catches a failure, drops the file and goes on also exit
 Saving the dropped file was weighed again. The writer's frame would tell whether it returned or raised, but holding the frame
 holds the file, which is then saved only when the collector runs.
 
+Since then, a dropped file is [saved where it replaces nothing, and otherwise kept](../../fsspec-saves-only-on-purpose.md#no-bytes-vanish).
+
 **Test.** The case of this name, and `test_a_process_that_leaves_a_file_unsaved_fails`.

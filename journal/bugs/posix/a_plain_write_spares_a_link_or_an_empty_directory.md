@@ -28,4 +28,9 @@ A session cannot decide from what it knows either: a token names positions, and 
 The median put of 4 KiB took 4.46 ms instead of 2.25 (1,500 of each, in turns, on 32 cores with a load average near 25). And the manual has said since 0.3.0
 that a put replaces a link: with the look, a program that relies on that overwrites the link's target instead. Neither was kept.
 
+**A second try.** `plait lost` adds a fifth choice: the index could hide the put, and list it. That fails as the second does, since the writer's next read lacks its
+acknowledged write, and it turns a put that works today into one that a person must recover. Looking only when the site is known not to wait, as `delete` does, avoids
+the 3 s, but a restart still decides whether the link or its target changes. The look took the median put from 1.8 to 3.0 ms (500 of each in turns, debug builds, load average 44).
+The put loses no file's bytes: the link's target is untouched, as after `rename`. The claim stands, and the manual states it beside the plain calls.
+
 **Test.** `test_a_plain_write_spares_a_link_or_an_empty_directory` in `tests/test_known_issues.py`, expected to fail.

@@ -9,4 +9,6 @@
 **Fix.** None. [The fix for pools](a_close_that_an_async_stack_hands_to_a_thread_saves_nothing.md) wraps the call that hands the
 work on. AnyIO, Trio and a program's own queues each have another.
 
+What is left has no fix: see [the proof and the attempts to refute it](../../fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart).
+
 **Test.** The test of this name in `tests/test_known_issues.py`, expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** None.
 
+What is left has no fix: see [the proof and the attempts to refute it](../../fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart).
+
 **Test.** The test of this name in `tests/test_known_issues.py`, which is expected to fail.

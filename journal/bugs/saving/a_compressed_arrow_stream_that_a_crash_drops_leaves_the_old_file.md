@@ -13,5 +13,7 @@ collector makes, except through `weakref.finalize`.
 Still open: a destructor under an ordinary call looks like a wanted `close` by compiled code, and saves. Counting it as a drop
 when a Python function returns was built and undone: it [lost whole files](a_with_block_saves_what_a_helper_wrote_through_arrow.md).
 
+What is left has no fix: see [the proof and the attempts to refute it](../../fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart).
+
 **Test.** The case of this name, and `test_a_compiled_wrapper_that_is_dropped_saves_nothing`. The case with `pool`, and
 `test_a_compiled_wrapper_that_compiled_code_drops_saves_nothing`, are expected to fail.

@@ -13,4 +13,6 @@
 **Still open.** The footer and the sibling. Each does just what a task does that is given a file to finish while its opener handles something else, and that file is whole.
 Asking the opener too was built. It mended the sibling, and refused those whole files, so it was undone. Nor is anybody asked if the opening and the writes all had tasks that have ended.
 
+What is left has no fix: see [the proof and the attempts to refute it](../../fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart).
+
 **Test.** The case of this name. With `footer`, `sibling` or `all-in-tasks` it is expected to fail.

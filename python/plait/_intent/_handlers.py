@@ -118,19 +118,20 @@ class Failure(NamedTuple):
 
 
 class Running(NamedTuple):
-    """A handler that another thread was running."""
+    """An exception that another thread was handling, and the handlers that its last frame was in."""
 
     error: BaseException
     trace: TracebackType | None
-    block: Block | None
+    blocks: list[Block]
 
     def is_still(self, failure: Failure) -> bool:
-        is_same = failure.error is self.error and self.error.__traceback__ is self.trace
-        return is_same and self.block is not None and self.block == (failure.handler or _block_at(self.trace))
+        if failure.error is not self.error or self.error.__traceback__ is not self.trace:
+            return False
+        return (failure.handler or next(iter(_blocks_at(self.trace)), None)) in self.blocks
 
 
-def _block_at(trace: TracebackType | None) -> Block | None:
-    return next(iter(_blocks(trace.tb_frame if trace else None)), None)
+def _blocks_at(trace: TracebackType | None) -> list[Block]:
+    return _blocks(trace.tb_frame if trace else None)
 
 
 def running_elsewhere() -> list[Running]:
@@ -138,7 +139,7 @@ def running_elsewhere() -> list[Running]:
     handled.pop(threading.get_ident(), None)
     latest = (it[1] if isinstance(it, tuple) else it for it in handled.values())  # 3.11 gives an `exc_info`.
     errors = (error for it in latest if it is not None for error in contexts(it))
-    return [Running(it, it.__traceback__, _block_at(it.__traceback__)) for it in errors]
+    return [Running(it, it.__traceback__, _blocks_at(it.__traceback__)) for it in errors]
 
 
 Routines = dict[tuple[int, CodeType], int]

@@ -144,8 +144,6 @@ class Intent:
         if not (senders := _tasks.senders()).items() <= self._senders.items() and writes(caller, error):
             self._senders.update(senders)
         if error is None:
-            if self._opened_in and task is self._opening_task and not handed_on() and writes(caller, None):
-                self._opened_in = {}  # It has left that handler, and may enter it for another exception.
             if (user := (id(caller), caller.f_code)) != self._last_user:
                 self._last_user = user
                 self._users.update(_handlers.routines())
@@ -216,7 +214,10 @@ class Intent:
             task = self._opening_task
         if not task or task is _tasks.current() or not _handlers.IS_KNOWN:
             return None
-        return _tasks.cleans_up_for(task, [self._openers | self._users, self._senders], self._opened_in)
+        older = [error for it, _ in self._older for error in contexts(it.error)]
+        return _tasks.cleans_up_for(
+            task, [self._openers | self._users, self._senders], self._opened_in, older
+        )
 
     def _may_have_cut(self, failure: Failure) -> bool:
         error = failure.error

@@ -76,7 +76,9 @@ def _handled_by(routine: Any) -> BaseException:
     return cast(BaseException, gc.get_referents(routine)[-1])
 
 
-def cleans_up_for(task: Task, users: list[Routines], openers: Routines) -> BaseException | None:
+def cleans_up_for(
+    task: Task, users: list[Routines], openers: Routines, older: list[BaseException]
+) -> BaseException | None:
     """The exception for which one of a file's `users` waits in a handler of that task.
 
     A handler that opened the file does not count, nor an `except` block that wrote or caught a stream's end.
@@ -87,11 +89,14 @@ def cleans_up_for(task: Task, users: list[Routines], openers: Routines) -> BaseE
     for routine, frame in chain:
         code, key = frame.f_code, (id(frame), frame.f_code)
         before = [handlers_at(code, it[key]) for it in users if key in it]
+        if not (now := handlers_at(code, frame.f_lasti)):
+            continue
+        error = _handled_by(routine)
         opened_in = handlers_at(code, openers[key]) if key in openers else {}
-        now = handlers_at(code, frame.f_lasti)
+        if not any(error is it for it in older):  # It may have entered the same handler again.
+            opened_in = {it: kind for it, kind in opened_in.items() if it != next(iter(now))}
         new = [it for it in now if it not in opened_in and not any(then.get(it) for then in before)]
         if before and new:
-            error = _handled_by(routine)
             has_run_out = isinstance(error, StopIteration | StopAsyncIteration) and not always_raises(frame)
             if not (has_run_out and len(new) == 1 and now[new[0]]):
                 return error

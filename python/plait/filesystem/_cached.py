@@ -3,7 +3,7 @@
 import contextlib
 import os
 import shutil
-from typing import Any, cast
+from typing import Any
 
 from fsspec.implementations import cached
 
@@ -11,7 +11,7 @@ from .. import _args, _native
 from .._forks import Lock
 from .._saving import SavedOnClose, watched
 from ..errors import LinkError
-from ._base import is_ours
+from ._base import Base, is_ours
 from ._compression import wrap_compressors
 from ._listings import MISSING
 from ._transaction import complete, give_up
@@ -78,10 +78,14 @@ class CachedFile(SavedOnClose, _Plain):
             below = below.fs
         local = self.fn if self._reading is None else os.dup(self._reading)
         with open(local, "rb") as source, contextlib.ExitStack() as ending:
-            target = below.open(self.path, "wb")
+            if isinstance(below, Base):  # fsspec's `open` imports, which fails at the program's end.
+                session, path = below._locate(self.path)
+                target = session.writer(path)
+            else:
+                target = below.open(self.path, "wb")
             ending.callback(target.discard)
             shutil.copyfileobj(source, target)
-            return cast(SavedOnClose, target)._keep(why)
+            return target._keep(why)
 
     def _dealloc_warn(self, wrapper: object) -> None:
         if self._intent and self._is_handed_over:

@@ -28,6 +28,7 @@ def write_text_through() -> None:
             options["write_through"] = True
         with closed_on_failure(buffer):
             begin(self, buffer, *args, **options)
+        self.discard = buffer.discard
 
     PickleableTextIOWrapper.__init__ = __init__
 

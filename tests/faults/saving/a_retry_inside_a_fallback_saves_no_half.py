@@ -1,4 +1,3 @@
-# xfail
 """A retry loop's `except` block closes the half-written file under `gather`, and opens it anew for the next try. Both tries fail.
 The loop is a fallback, which an `except` block has called. The old file must stay. In the control it is called after that block."""
 
