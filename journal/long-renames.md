@@ -20,4 +20,4 @@ The parts belong to one atomic change, so a cut takes all or none. The put has t
 copy. A part's number is one byte: that allows 250 million pieces, and makes it only 256 times easier to find a key that collides with
 another session's. The layout now comes in pages, both its pieces and the sessions whose writes a rename carries away.
 
-If a batch with a later part is declared lost, that part of the file [fails as lost](bugs/copies/lost_part_is_no_zeros.md).
+If a batch with a later part is declared lost, the rename [is undone](bugs/operator/a_long_rename_with_a_lost_record_spares_its_target.md). Before 0.9.0 that part of the file [failed as lost](bugs/copies/lost_part_is_no_zeros.md).

@@ -33,6 +33,8 @@ existing file then read `shorterger of the two`, and that is how most retries wr
 Programs that wait for a lock file open it with `O_TRUNC`, which would fail the holder's write. So a handle that was opened that
 way and has a lock looks the file up before each write, and goes on.
 
+`ftruncate(0)` has [a rule of its own](last-truncation.md).
+
 ## Reclaiming
 Verdicts go from the newest record down, so they meet a write before the record that voids it. A void truncation that counted as
 covering older bytes would free live data. So a write through an open file covers only records that name the same beginning, which

@@ -10,4 +10,6 @@ that began there. The source stores nothing, and does not know that it has a lin
 **Fix.** None, and neither design was built. To take the number for an identity joins only names that both store it, and parts them from the links that 0.7.0 has
 made since. To reach the source too, every file would need a third lock under its old hash, and every rename would have to carry that. Linking the names again mends it.
 
-**Test.** The test of this name in `tests/test_samples.py`, expected to fail.
+**Outcome.** A node [names such files and asks](../../upgrade-confirmation.md) before it upgrades.
+
+**Test.** `test_an_upgrade_names_the_hard_links_of_0_6_0_and_waits_for_a_confirmation` in `tests/test_samples.py`.

@@ -17,4 +17,6 @@ The other rules for lost bytes change no bytes that could be read and flushed. A
 mean that the user overwrote the third append. Only the version of a data directory tells the two apart, and only until its first upgrade. A new or emptied node has none, so replicas
 would differ. Left to try: have the operator state the release in the topology.
 
-**Test.** The test of this name in the index, which is expected to fail.
+**Outcome.** A node [names such files and asks](../../upgrade-confirmation.md) before it upgrades.
+
+**Test.** `an_upgrade_names_a_lost_append_that_was_filled_in` in the index.

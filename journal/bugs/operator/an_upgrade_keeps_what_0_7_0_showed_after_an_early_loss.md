@@ -1,6 +1,6 @@
 # An upgrade from 0.6.0 or 0.7.0 brings an early repair back under later writes, and in snapshots
 
-**Open.** **Found by** an independent test of [the fix that keeps such repairs](a_file_that_was_repaired_after_a_loss_outlasts_the_upgrade.md), which causes it.
+**Found by** an independent test of [the fix that keeps such repairs](a_file_that_was_repaired_after_a_loss_outlasts_the_upgrade.md), which causes it.
 
 **How it shows.** A release before 0.6.0 declared a file's bytes lost, and a user repaired it in place through a mount. 0.7.0 hides that repair, and shows the file before it. A user takes a snapshot, and appends by path.
 After the upgrade the snapshot has the repair, and the file has the repair with that append.
@@ -20,4 +20,6 @@ Undoing the other fix would hide a flushed repair from every cluster that comes 
 
 **What to do.** Before the upgrade, write each such file anew from a local copy, and copy its versions out of the snapshots. The file, and snapshots taken after that, then read the same.
 
-**Test.** The test of this name in the index, which is expected to fail. `an_append_by_path_keeps_a_repair` requires the other answer of the same records.
+**Outcome.** A node [names such files and asks](../../upgrade-confirmation.md) before it upgrades.
+
+**Test.** `an_append_by_path_keeps_a_repair_and_an_upgrade_from_0_7_0_names_it` in the index, and `tests/test_samples.py`.

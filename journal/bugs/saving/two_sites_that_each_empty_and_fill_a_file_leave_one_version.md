@@ -6,6 +6,6 @@
 
 **Cause.** `truncate` opens without `O_APPEND`, so the unseen rewrite [voids it](two_sites_that_each_save_a_file_leave_one_version.md), and the status lists that. The appends stay.
 
-**Open.** No fix was tried. When it truncates, the mount cannot tell `truncate` from `sort -o`, whose truncation must be void with its writes. The earlier rule lost both saves, which is worse.
+**Fix.** When it truncates, the mount cannot tell `truncate` from `sort -o`, whose writes must go with its truncation. [The last truncation wins](../../last-truncation.md), which suits both.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.

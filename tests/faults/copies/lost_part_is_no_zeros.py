@@ -1,7 +1,6 @@
 """A log of over a million appends is renamed, which takes more than one batch. Both copies of the later batch
-are then cut off, and the operator declares the range that `plait status` lists lost. The file may be whole at
-either path, absent or fail to read, but must not read as other bytes than were written. The control damages
-nothing."""
+are then cut off, and the operator declares the range that `plait status` lists lost. The file must be whole at
+one path, and must not read as other bytes at the other. The control damages nothing."""
 
 import os
 import sys
@@ -45,11 +44,11 @@ for node in A[:2] if "control" not in sys.argv else []:
     check(
         f"a segment to cut at {node} (control)", batches, f"batches of {[size for *_, size in batches]} bytes"
     )
-    # The rename's last part, with the last 30,000 appends; or its largest batch, if it has no such parts.
-    segment, place, _ = ([it for it in batches if it[2] > 100_000] or sorted(batches, key=lambda it: it[2]))[
-        -1
-    ]
-    os.truncate(segment, place)
+    # The part with the last 30,000 appends, in each lane that a slow rename was sent to.
+    parts = [it for it in batches if 100_000 < it[2] < 5_000_000]
+    check(f"a later part at {node} (control)", parts, len(parts))
+    for segment, place, _ in parts:
+        os.truncate(segment, place)
 dev("start", A[0])
 dev("start", A[1])
 time.sleep(8)
@@ -58,9 +57,10 @@ for lane in {it["lane"] for it in at().status()["missing"]}:
 run("plait", "health", "--strict", "--wait", "60s")
 
 s, whole = at(timeout=40), b"x" * (PROCESSES * THREADS * EACH)
-for path in ("log", "log.1"):
-    got = attempt(lambda: s.get(path))
+files = {path: attempt(lambda: s.get(path)) for path in ("log", "log.1")}
+for path, got in files.items():
     said = got if refused(got) else f"{len(got)} bytes, {got.count(0)} of them zeros"
     check(path, refused(got) or got == whole, said)
+check("the file", whole in files.values(), f"whole at {[path for path in files if files[path] == whole]}")
 
-verdict("the file's bytes, or an error")
+verdict("the file's bytes at one path")
