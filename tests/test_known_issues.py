@@ -106,16 +106,6 @@ def test_a_new_mount_dates_a_directory_after_its_late_change(own_cluster, contai
         assert (top / "d").stat().st_mtime_ns > (top / "target").stat().st_mtime_ns, PROMISE
 
 
-def test_an_untraced_mkdir_p_works_beside_a_delete(blind_mount, arden):
-    arden.put("d/file", b"")
-    catch_up(blind_mount, arden.token())
-    with pytest.raises(FileExistsError):
-        (blind_mount / "d").mkdir()
-    arden.delete("d/file")
-    catch_up(blind_mount, arden.token())
-    assert (blind_mount / "d").is_dir(), PROMISE
-
-
 def test_ctrl_c_ends_a_programs_wait_for_a_silent_site(own_cluster, container, tmp_path):
     script = "import os, sys; print(flush=True); sys.stdin.read(); os.listdir()"
     pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)

@@ -207,21 +207,30 @@ def test_a_removed_tree_is_not_the_implicit_one_that_follows(mount, arden, is_ex
 
 
 @pytest.mark.parametrize("successor", ["implicit", "explicit", "seen missing"])
-def test_an_implicit_directory_that_has_gone_is_not_its_successor(mount, arden, successor):
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_an_implicit_directory_that_has_emptied_is_its_successor_unless_it_was_removed(
+    mount, arden, successor, is_removed
+):
     arden.put("run/result", b"old")
     top = mount("arden", "--after", arden.token())
     with opened(top / "run", os.O_PATH) as folder:
         arden.delete("run/result")
         assert list(arden.list()) == []
+        if is_removed:
+            arden.delete("run")
         if successor == "explicit":
             arden.mkdir("run")
         elif successor == "seen missing":
-            eventually(lambda: not (top / "run").exists())
+            os.getxattr(top, f"user.plait.after.{arden.token()}")
+            assert (top / "run").exists() != is_removed
         arden.put("run/result", b"the next job's")
         os.getxattr(top, f"user.plait.after.{arden.token()}")
-        with pytest.raises(OSError) as raised:
-            os.open("result", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, dir_fd=folder)
-        assert raised.value.errno == errno.ESTALE
+        if is_removed:
+            with pytest.raises(OSError) as raised:
+                os.open("result", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, dir_fd=folder)
+            assert raised.value.errno == errno.ESTALE
+        else:
+            assert os.stat("result", dir_fd=folder) == os.stat(top / "run/result")
         assert (top / "run/result").read_bytes() == b"the next job's"
 
 
@@ -268,6 +277,7 @@ def test_a_copy_that_replaces_all_files_keeps_an_implicit_directory(
     (tmp_path / "sub/new").write_bytes(b"x")
     top = mount("arden", "--after", arden.token())
     with opened(top / "to", os.O_PATH) as outer, opened(top / "to/sub", os.O_PATH) as inner:
+        assert (top / "to/gone").is_dir()
         start = tmp_path if source == "local" else f"plait://{container}/from"
         cluster.run("arden", "cp", "-r", "--delete", start, f"plait://{container}/to")
         eventually((top / "to/sub/new").exists)

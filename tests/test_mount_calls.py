@@ -109,21 +109,42 @@ def test_sendfile_copies_all_of_a_file_that_is_opened_without_a_look_up(mount, t
             assert os.sendfile(copy, file, 0, 100) == 11
 
 
-def test_a_directory_that_a_program_has_found_takes_a_new_one_after_it_has_emptied(mount, arden):
-    arden.put_many({f"{name}/file": b"" for name in ("found", "made", "free", "moved")})
+def test_a_directory_that_a_program_has_found_stays_until_it_is_renamed_or_removed(mount, arden):
+    names = ["found", "listed", "made", "moved", "removed", "renamed here", "removed here", "above/inner"]
+    arden.put_many({f"{name}/file": b"" for name in [*names, "unseen", "above"]})
     top = mount("arden", "--after", arden.token())
     with pytest.raises(FileExistsError):
         (top / "made").mkdir()
-    assert all((top / name).is_dir() for name in ("found", "free", "moved"))
-    arden.delete_many([f"{name}/file" for name in ("found", "made", "free")])
+    assert all((top / name).is_dir() for name in names)
+    arden.delete_many([f"{name}/file" for name in [*names, "unseen"] if name != "moved"])
     arden.rename("moved", "elsewhere")
+    arden.delete("removed", recursive=True)
     show(top, arden)
     (top / "found/sub").mkdir()
     assert (top / "made").is_dir()
-    assert not (top / "free").exists()
-    (top / "free").mkdir()
-    with pytest.raises(FileNotFoundError):
-        (top / "moved/sub").mkdir()
+    assert (os.listdir(top / "listed"), sorted(os.listdir(top / "above"))) == ([], ["file", "inner"])
+    with pytest.raises(FileExistsError):
+        (top / "listed").mkdir()
+    for name in "moved", "removed", "unseen":
+        with pytest.raises(FileNotFoundError):
+            (top / name / "sub").mkdir()
+    (top / "renamed here").rename(top / "new name")
+    (top / "removed here").rmdir()
+    arden.rename("above", "away")
+    arden.put("above/file", b"")
+    show(top, arden)
+    assert os.listdir(top / "above") == ["file"]
+    assert sorted(os.listdir(top)) == ["above", "away", "elsewhere", "found", "listed", "made", "new name"]
+
+
+def test_an_untraced_mkdir_p_works_beside_a_delete(blind_mount, arden):
+    arden.put("d/file", b"")
+    show(blind_mount, arden)
+    with pytest.raises(FileExistsError):
+        (blind_mount / "d").mkdir()
+    arden.delete("d/file")
+    show(blind_mount, arden)
+    assert (blind_mount / "d").is_dir()
 
 
 def test_a_name_that_the_kernel_cannot_list_fails_the_listing_after_the_others(mount, arden):
@@ -156,9 +177,30 @@ def test_a_hard_link_is_one_file_in_another_mount(mount):
     assert (two / "b").read_text() == "new"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_a_file_that_has_a_directorys_path_shows(mount, arden):
     arden.put("a", b"saved")
     arden.put("a/b", b"")
     top = mount("arden", "--after", arden.token())
     assert b"saved" in [path.read_bytes() for path in top.rglob("*") if path.is_file()]
+
+
+def test_a_hidden_files_alias_avoids_real_names_and_takes_no_change(mount, arden):
+    large = os.urandom(300_000)
+    arden.put_many({"a": large, "a/b": b"", "a%file": b"real"})
+    top = mount("arden", "--after", arden.token())
+    alias = top / "a%file2"
+    assert (alias.read_bytes(), (top / "a%file").read_bytes()) == (large, b"real")
+    assert sorted(os.listdir(top)) == ["a", "a%file", "a%file2"]
+    assert not any((top / name).exists() for name in ("a%file1", "a%file3", "a%file%file"))
+    for change in (
+        lambda: alias.write_bytes(b""),
+        lambda: os.truncate(alias, 0),
+        lambda: alias.chmod(0o600),
+        lambda: alias.rename(top / "other"),
+        lambda: os.link(alias, top / "other"),
+        alias.unlink,
+    ):
+        with pytest.raises(PermissionError):
+            change()
+    (top / "a/b").unlink()
+    assert (sorted(os.listdir(top)), (top / "a").read_bytes()) == (["a", "a%file"], large)

@@ -90,16 +90,6 @@ impl Syscalls {
         }
     }
 
-    /// If it is seen to be in `mkdir`, where in its memory the path is.
-    pub fn makes_dir(&self, thread: u32) -> Option<u64> {
-        match self.of(thread)? {
-            (libc::SYS_mkdirat, [_, path, ..]) => Some(path),
-            #[cfg(target_arch = "x86_64")]
-            (libc::SYS_mkdir, [path, ..]) => Some(path),
-            _ => None,
-        }
-    }
-
     pub fn of(&self, thread: u32) -> Option<Syscall> {
         /// The call shows only once the thread sleeps, which it does as soon as it gets a processor.
         const FALLS_ASLEEP: Duration = Duration::from_secs(5);
@@ -153,14 +143,6 @@ impl Memory {
 
     pub fn words(&self, address: u64, count: u64) -> io::Result<Vec<u64>> {
         Ok(self.read(address, 8 * count)?.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect())
-    }
-
-    /// The last component of the path at this address.
-    pub fn last_name(&self, address: u64) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; libc::PATH_MAX as usize];
-        let len = self.0.read_at(&mut bytes, address)?;
-        let path = bytes[..len].split(|&byte| byte == 0).next().unwrap_or_default();
-        Ok(path.rsplit(|&byte| byte == b'/').find(|name| !name.is_empty()).unwrap_or_default().to_vec())
     }
 }
 

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use plait_client::{Kind, LockKind, Span};
 use rustix::fs::OFlags;
 
-use crate::caller::{Memory, Syscalls};
+use crate::caller::Syscalls;
 use crate::calls::Calls;
 use crate::errors::ensure;
 use crate::handles::Handles;
@@ -31,7 +31,6 @@ pub struct Kernel {
     retries: Arc<Retries>,
     syscalls: Arc<Syscalls>,
     can_revoke: bool,
-    read_only: bool,
     attrs: Attributes,
     files: Arc<Handles<OpenFile>>,
     dirs: Arc<Handles<tokio::sync::Mutex<OpenDir>>>,
@@ -91,13 +90,7 @@ fn lock_owner(owner: LockOwner, pid: u32, fh: FileHandle) -> owners::Owner {
 }
 
 impl Kernel {
-    pub fn new(
-        volume: Arc<Volume>,
-        lease: Arc<Lease>,
-        syscalls: Syscalls,
-        timeout: Duration,
-        read_only: bool,
-    ) -> Self {
+    pub fn new(volume: Arc<Volume>, lease: Arc<Lease>, syscalls: Syscalls, timeout: Duration) -> Self {
         let (calls, attrs) = (Calls::new(volume.session.clone(), timeout), Attributes::new(volume.clone()));
         Self {
             volume,
@@ -107,7 +100,6 @@ impl Kernel {
             retries: Arc::default(),
             syscalls: syscalls.into(),
             can_revoke: false,
-            read_only,
             attrs,
             files: Arc::default(),
             dirs: Arc::default(),
@@ -249,26 +241,14 @@ impl Filesystem for Kernel {
         let (name, since, can_revoke) = (name.to_owned(), lease.answers(), self.can_revoke);
         let (retry, syscalls, thread) =
             (self.retries.of(request.pid()), self.syscalls.clone(), request.pid());
-        let may_write = !self.read_only;
         let find = async move {
             volume.await_append(thread).await;
             let Some(retry) = retry else {
-                let look = || volume.showing(volume.lookup(parent.0, &name, || syscalls.creates(thread)));
-                let found = look().await;
+                let found = volume.showing(volume.lookup(parent.0, &name, || syscalls.creates(thread))).await;
                 if matches!(found, Err(Errno::ENOENT)) {
                     volume.note_missing(parent.0, &name, || syscalls.unlinks(thread));
                 }
-                let may_go = may_write && volume.was_implicit(parent.0, &name);
-                let Some(path) = may_go.then(|| syscalls.makes_dir(thread)).flatten() else { return found };
-                // Whoever may not write still hears that it exists.
-                if let Ok(last) = Memory::with(thread, move |memory| memory.last_name(path)).await {
-                    _ = volume.keep_dir(parent.0, &name, last != name.as_bytes()).await;
-                }
-                let kept = look().await;
-                if let Ok((node, _)) = found {
-                    volume.state.lock().inodes.forget(node.ino, 1);
-                }
-                return kept;
+                return found;
             };
             let (node, kept) = volume.showing(volume.lookup_and_keep(parent.0, &name)).await?;
             *retry.lock() = kept;
@@ -641,9 +621,10 @@ impl Filesystem for Kernel {
     }
 
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let (dirs, is_last_try) = (self.dirs.clone(), self.retries.end(request.pid()).is_some());
+        self.retries.end(request.pid());
+        let dirs = self.dirs.clone();
         serve!(self, request, reply, |volume| {
-            Ok((FopenFlags::empty(), dirs.add(volume.opendir(ino.0, is_last_try).await?.into())))
+            Ok((FopenFlags::empty(), dirs.add(volume.opendir(ino.0).await?.into())))
         });
     }
 

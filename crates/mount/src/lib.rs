@@ -4,6 +4,7 @@
 //! attributes, until the next answer; and pages, until an answer shows something newer. Writes go through one queue, in the order in which they were made;
 //! reads go through a cache that follows the session's horizon. docs/mount.md has the semantics.
 
+mod aliases;
 mod backlog;
 mod cache;
 mod caller;
@@ -133,10 +134,8 @@ impl Mount {
 
         let lease = Arc::new(Lease::new(volume.session.clone()));
         let syscalls = Syscalls::new(matches!(place, Place::Descriptor(_)));
-        let (kernel, config) = (
-            Kernel::new(volume.clone(), lease.clone(), syscalls, timeout, options.read_only),
-            fuse_config(container, &options),
-        );
+        let (kernel, config) =
+            (Kernel::new(volume.clone(), lease.clone(), syscalls, timeout), fuse_config(container, &options));
         let (fuse, root) = match place {
             Place::Directory(dir, _reserved) => (fuser::Session::new(kernel, &dir, &config), Some(dir)),
             Place::Descriptor(device) => (fuser::Session::from_fd(kernel, device, config.acl, config), None),

@@ -11,8 +11,8 @@ use plait_client::{Result, Session};
 use crate::volume::Volume;
 
 const PERIOD: Duration = Duration::from_secs(3);
-/// Half a minute by default, and less with a short retention window.
-const RENEWALS_PER_LOOK: u32 = 6;
+/// 15 s by default. It is always less than the retention window, which lasts four renewals or more.
+const RENEWALS_PER_LOOK: u32 = 3;
 
 /// `session` shows nothing to any program, so no write comes to depend on what it sees.
 pub async fn keep(volume: Arc<Volume>, session: Session) {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use plait_client::{Error, Path, Reader, Session, Stat};
 
+use crate::aliases;
 use crate::errors::{Result, errno};
 
 /// A file up to this long is fetched whole.
@@ -36,6 +37,11 @@ impl Version {
             Ok(Self { stat: view.stat(path).await?, source: Source::Pinned(view.into()) })
         };
         match take.await {
+            Err(Error::NotFound(_)) if aliases::original(path).is_some() => {
+                let view = session.view().await.map_err(errno)?;
+                let stat = aliases::find(&view, path).await.map_err(errno)?;
+                Ok(stat.map(|stat| Self { stat, source: Source::Pinned(view.into()) }))
+            }
             Err(Error::NotFound(_) | Error::IsDirectory(_)) => Ok(None),
             taken => taken.map(Some).map_err(errno),
         }
@@ -65,7 +71,12 @@ impl Version {
             Source::Pinned(view) => {
                 let view =
                     through.map_or_else(|| view.lock().clone(), |session| view.lock().through(session));
-                Ok(view.read(&self.stat.path, start, Some(end - start)).await.map_err(errno)?.data)
+                let hidden = aliases::original(&self.stat.path).filter(|_| aliases::is_alias(&self.stat));
+                Ok(view
+                    .read(hidden.as_ref().unwrap_or(&self.stat.path), start, Some(end - start))
+                    .await
+                    .map_err(errno)?
+                    .data)
             }
         }
     }

@@ -97,14 +97,18 @@ pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -
             }
         }
     }
-    // An implicit directory would end with its last file, and programs inside would lose it.
+    // The site would no longer show an implicit directory that loses its last file.
     let emptied: Vec<_> = losing.difference(&lasting).filter(|&dir| dir != top).cloned().collect();
     let has_dirs = source.has_dirs(emptied.iter().map(name).collect()).await?;
-    let mut kept: Vec<_> = emptied
-        .into_iter()
-        .zip(has_dirs)
-        .filter_map(|(dir, has)| (has == Some(true)).then_some(dir))
-        .collect();
+    let (mut kept, mut gone) = (Vec::new(), Vec::new());
+    for (dir, has) in emptied.into_iter().zip(has_dirs) {
+        match has {
+            Some(true) => kept.push(dir),
+            // By its record a mount knows that the directory has gone, and has not only emptied.
+            None => gone.push(dir),
+            Some(false) => {}
+        }
+    }
     if losing.contains(top) && !lasting.contains(top) && session.latest().stat(top).await?.last.is_none() {
         kept.push(top.clone());
     }
@@ -118,7 +122,7 @@ pub async fn delete_remote(session: &Session, top: &Path, source: &Source<'_>) -
         };
         changes.push((dir, Change::Put { attrs, pieces: Vec::new() }));
     }
-    changes.extend(extras.into_iter().map(|path| (path, Change::Delete)));
+    changes.extend(extras.into_iter().chain(gone).map(|path| (path, Change::Delete)));
     for changes in changes.chunks(limits::PAGE) {
         let mut queued = Vec::new();
         for (path, change) in changes {

@@ -1,15 +1,12 @@
 //! What the mount knows of a directory beyond its record.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use plait_client::Path;
 use plait_model::OrderKey;
 
 use crate::cache::Asked;
-
-/// A program that has found a directory may take this long to list it, or to make another in it.
-const RELIED_ON_FOR: Duration = Duration::from_secs(5);
 
 /// What tells an implicit directory from a later one with its path.
 #[derive(Clone)]
@@ -20,8 +17,8 @@ pub struct Anchor {
     pub checked: Option<Asked>,
     /// Something that was in it then, and where that began. While that stays, the directory has never been empty.
     pub tenant: Option<(Path, OrderKey)>,
-    /// Where the youngest thing began that a program has found in it. Deletes below that which arrive late end nothing.
-    pub shown: Option<OrderKey>,
+    /// When it was last known to be there, also by a check that showed no program anything.
+    pub seen: Instant,
 }
 
 #[derive(Default)]
@@ -31,8 +28,8 @@ pub struct Directory {
     pub anchor: Option<Anchor>,
     /// It was missing at the last look.
     pub was_missing: bool,
-    /// It is an implicit directory that has ended with its last file.
-    pub was_emptied: bool,
+    /// It is an implicit directory that the site no longer shows, only because its last file has gone.
+    pub is_emptied: bool,
     /// When a look-up last found it.
     found_at: Option<Instant>,
 }
@@ -47,17 +44,11 @@ impl Directory {
         Arc::strong_count(&self.listers) > 1
     }
 
-    /// Whether a program that came by its path may be listing it, and it has been emptied since. The kernel tries no
-    /// listing again, so that goes on by the path.
-    pub fn is_listed_by_path(&self) -> bool {
-        self.was_emptied && self.is_just_found() && self.is_listed()
+    pub fn found_at(&self) -> Option<Instant> {
+        self.found_at
     }
 
     pub fn note_found(&mut self) {
         self.found_at = Some(Instant::now());
-    }
-
-    pub fn is_just_found(&self) -> bool {
-        self.found_at.is_some_and(|at| Instant::now() < at + RELIED_ON_FOR)
     }
 }

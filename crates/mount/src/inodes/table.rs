@@ -1,7 +1,9 @@
 //! Finds inodes by number and by path, and moves them along with their names.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
+use std::time::Instant;
 
 use fuser::Errno;
 use plait_client::{Path, Stat};
@@ -150,6 +152,24 @@ impl Inodes {
         below.filter_map(|(path, ino)| Some((path, self.by_number.get(ino)?)))
     }
 
+    /// Like [`Self::below`], one level down. It skips over the deeper ones.
+    pub fn children<'a>(&'a self, dir: &'a Path) -> impl Iterator<Item = (&'a Path, &'a Inode)> {
+        let next = move |from: Bound<Path>| {
+            let (path, ino) = self.by_path.range((from, Bound::Unbounded)).next()?;
+            let rest = path.as_bytes().strip_prefix(dir.as_bytes())?;
+            // Past the next slash lies what is not a child, unless that slash ends `dir` itself.
+            let skipped = usize::from(!dir.is_root() && rest.starts_with(b"/"));
+            let slash = rest.iter().skip(skipped).position(|&byte| byte == b'/');
+            let end = slash.map(|at| &path.as_bytes()[..dir.as_bytes().len() + skipped + at]);
+            let beyond = end.and_then(|end| Path::file([end, b"0"].concat()).ok());
+            let is_child = slash.is_none() && path.below(dir).is_some();
+            Some((beyond.map_or_else(|| Bound::Excluded(path.clone()), Bound::Included), is_child, path, ino))
+        };
+        std::iter::successors(next(Bound::Excluded(dir.clone())), move |(from, ..)| next(from.clone()))
+            .filter(|&(_, is_child, ..)| is_child)
+            .filter_map(|(.., path, ino)| Some((path, self.by_number.get(ino)?)))
+    }
+
     /// The inodes at and below `top`, other than directories.
     pub fn files_from(&self, top: &Path) -> BTreeMap<Path, u64> {
         let is_file = |ino: &u64| self.by_number.get(ino).is_some_and(|inode| !inode.stat.is_dir());
@@ -285,8 +305,12 @@ impl Inodes {
                 inode.writes.note_carried();
             }
             let tenant = inode.dir.anchor.take().and_then(|anchor| Some((target(&anchor.tenant?.0)?, key)));
-            inode.dir.anchor =
-                inode.stat.is_dir().then_some(Anchor { since: key, checked: None, tenant, shown: None });
+            inode.dir.anchor = inode.stat.is_dir().then_some(Anchor {
+                since: key,
+                checked: None,
+                tenant,
+                seen: Instant::now(),
+            });
             let Some(name) = inode.name_mut(&old) else { continue };
             self.by_path.remove(&old);
             self.by_path.insert(path.clone(), ino);
@@ -319,6 +343,21 @@ mod tests {
                 inodes.observe(ino, &found.path, Some(&found));
             }
             assert!(!inodes.get(ino).unwrap().is_named());
+        }
+    }
+
+    #[test]
+    fn the_children_of_a_directory_are_those_one_level_down() {
+        let mut inodes = Inodes::new(1);
+        for name in
+            ["a", "a.x", "a.x/y", "a/b", "a/b.c", "a/b/c", "a/b/c/d", "a/b0", "a/c/d", "a0", "ab/c", "b"]
+        {
+            inodes.remember(&Stat::implicit_dir(Path::file(name).unwrap()));
+        }
+        for (dir, names) in [("", "a a.x a0 b"), ("a", "a/b a/b.c a/b0"), ("a/b", "a/b/c"), ("b", "")] {
+            let dir = Path::dir(dir).unwrap();
+            let found: Vec<_> = inodes.children(&dir).map(|(path, _)| path.as_bytes()).collect();
+            assert_eq!(found.join(&b' '), names.as_bytes());
         }
     }
 

@@ -76,14 +76,7 @@ impl Volume {
 
     /// Like [`Self::getattr`], for the kernel to keep.
     pub async fn attributes(&self, ino: u64) -> Result<Node> {
-        let is_listed = self.state.lock().inodes.get(ino)?.dir.is_listed();
-        let mut node = match self.getattr(ino).await {
-            // libc's `opendir` ends with an `fstat`, which the kernel does not try again.
-            Err(Errno::ESTALE) if is_listed && self.has_just_emptied(ino).await? => {
-                Node { links: 0, ..Node::of(ino, self.state.lock().inodes.get(ino)?) }
-            }
-            found => found?,
-        };
+        let mut node = self.getattr(ino).await?;
         self.state.lock().inodes.get(ino)?.open.kernel_size = node.stat.size;
         if node.stat.is_dir() && node.links > 0 {
             let _pin = self.pin(ino).await;
@@ -145,7 +138,7 @@ impl Volume {
         self.admit_to(node.ino, |path| if empties { Intent::Discard(path) } else { Intent::Change }).await?;
         self.room().await;
         let (mut stat, mut outcomes, mut changed) = (node.stat.clone(), Vec::new(), BTreeSet::new());
-        // The record at the path is the hidden file's.
+        // The record at a directory's path may be a hidden file's, and that file's alias has none.
         ensure(!stat.hides_file(), Errno::EPERM)?;
         if stat.is_dir() && (stat.last.is_none() || node.ino == ROOT) {
             self.follow_entries(&mut stat).await?;

@@ -8,6 +8,7 @@ use fuser::{AccessFlags, Errno};
 use plait_client::{Path, Stat};
 
 use super::{Node, Volume};
+use crate::aliases;
 use crate::cache::{Asked, parent_of};
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::{Inodes, ROOT};
@@ -51,7 +52,10 @@ impl Volume {
         }
         let written = self.state.lock().cache.written(path);
         let asked = self.ask_after(written).await;
-        let stat = self.session.latest().stat_many([path]).await.map_err(errno)?.pop().flatten();
+        let stat = match self.session.latest().stat_many([path]).await.map_err(errno)?.pop().flatten() {
+            None => aliases::find(&self.session.latest(), path).await.map_err(errno)?,
+            found => found,
+        };
         self.state.lock().cache.learn(path, stat.clone(), asked);
         Ok(stat)
     }
@@ -75,6 +79,8 @@ impl Volume {
     ) -> Result<T> {
         if let Some(found) = self.cached(path) {
             let state = &mut *self.state.lock();
+            let inode = state.inodes.at(path).and_then(|ino| state.inodes.get(ino).ok());
+            let found = found.or_else(|| inode.filter(|it| it.dir.is_emptied).map(|it| it.stat.clone()));
             if state.inodes.stat_at(path) == found.as_ref() && !self.may_have_double(state, path) {
                 return Ok(then(&mut state.inodes, found));
             }
@@ -84,11 +90,13 @@ impl Volume {
             return Ok(then(&mut self.state.lock().inodes, found));
         }
         let (asked, known) = (Instant::now(), self.state.lock().inodes.at(path));
-        let found = self.stat(path).await?;
+        let mut found = self.stat(path).await?;
         let mut is_touched = false;
         if let Some((ino, found)) = known.zip(found.as_ref()) {
             self.yield_to_successor(ino, found).await?;
             is_touched = self.is_touched(ino, Some(found)).await?;
+        } else if let Some(ino) = known {
+            found = self.emptied_dir(ino, path).await?;
         }
         turn.share(asked, found.clone());
         let inodes = &mut self.state.lock().inodes;
@@ -106,11 +114,8 @@ impl Volume {
                 // That name has gone, and it has another.
                 return Ok(None);
             }
-            let is_missing = if inode.is_named() {
-                !is_found
-            } else {
-                inode.is_gone() && inode.stat.is_dir() && !inode.dir.is_listed_by_path()
-            };
+            let is_missing =
+                if inode.is_named() { !is_found } else { inode.is_gone() && inode.stat.is_dir() };
             ensure(!is_missing, Errno::ESTALE)?;
             Ok(Some(Node::of(ino, inode)))
         };

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use plait_client::{Attrs, Kind, Path};
 use rustix::fs::OFlags;
 
+use crate::aliases;
 use crate::backlog::{Edit, Witness};
 use crate::errors::{Result, ensure};
 use crate::inodes::{Inode, Link};
@@ -140,6 +141,7 @@ impl Volume {
         let node = self.node(ino).await?;
         self.permit(&node.stat, if truncates { access | AccessFlags::W_OK } else { access })?;
         if access.contains(AccessFlags::W_OK) || truncates {
+            aliases::refuse(&node.stat)?;
             self.check_twins(ino).await?;
         }
         if truncates && node.links > 0 {

@@ -1,70 +1,81 @@
-//! An implicit directory goes with its last file. One that `mkdir` relies on must stay, as on a local disk.
+//! The site shows an implicit directory only while it has a file. One that a program has found through this mount
+//! stays until it is renamed or removed, as on a local disk.
 
-use std::ffi::OsStr;
+use std::collections::BTreeSet;
+use std::time::Instant;
 
-use fuser::{AccessFlags, Errno};
+use fuser::Errno;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use plait_client::{Path, Stat};
 use plait_model::late::Fate;
+use plait_model::path::ancestors;
 
-use super::successors::is_implicit;
+use super::successors::{CHECKS_AT_ONCE, is_implicit};
 use crate::errors::{Result, errno};
+use crate::inodes::Anchor;
 use crate::volume::Volume;
 
+/// The retention window lasts at least this many renewals of a lease. Until then the site remembers a removal.
+const RENEWALS_REMEMBERED: u32 = 4;
+
 impl Volume {
-    /// Whether `name` is an implicit directory, or was one a moment ago.
-    pub fn was_implicit(&self, parent: u64, name: &OsStr) -> bool {
-        self.path_in(parent, name).is_some_and(|path| self.just_found(&path).is_some())
+    /// Whether it is certain that neither `dir` nor a directory above it has been renamed or removed since `anchor`.
+    pub(super) async fn has_stayed_in_place(&self, dir: &Path, anchor: &Anchor) -> Result<bool> {
+        // A removal that arrives late can be older than the anchor, but not older than what it removed.
+        let since = anchor.tenant.as_ref().map_or(anchor.since, |&(_, born)| born.min(anchor.since));
+        let above = ancestors(dir.as_bytes()).filter_map(|dir| Path::file(dir).ok());
+        let fate = async |dir: Path| self.session.fate_of_dir(&dir, since).await.map_err(errno);
+        let fates = try_join_all(above.chain([dir.clone()]).map(fate).collect::<Vec<_>>()).await?;
+        let is_remembered = anchor.seen.elapsed() < self.session.lease_renewal() * RENEWALS_REMEMBERED;
+        Ok(is_remembered && fates.iter().all(|&fate| fate == Fate::Stays))
     }
 
-    fn just_found(&self, path: &Path) -> Option<(u64, Stat)> {
-        let inodes = &mut self.state.lock().inodes;
-        let ino = inodes.at(path)?;
-        let inode = inodes.get(ino).ok()?;
-        (is_implicit(inode) && inode.dir.is_just_found()).then(|| (ino, inode.stat.clone()))
-    }
-
-    /// Makes it explicit for a `mkdir` of it or, with `is_above`, below it. For that it may have emptied just now.
-    pub async fn keep_dir(&self, parent: u64, name: &OsStr, is_above: bool) -> Result<()> {
-        let _pin = self.pin_name(parent, name).await;
-        let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
-        let Some((ino, last)) = self.just_found(&path) else { return Ok(()) };
-        let (claim, found) = self.reserve(parent, &path, false).await?;
-        let mut dir = match found {
-            Some(found) if found.is_dir() => found,
-            None if is_above && self.fate_of(ino).await? == Some(Fate::Stays) => last,
-            _ => return Ok(()),
-        };
-        self.follow_entries(&mut dir).await?;
-        self.make_explicit(&mut self.state.lock(), &dir)?;
-        self.drain().await;
-        claim.release().await.map_err(errno)
-    }
-
-    /// What became of a directory that is missing, unless something else has its name.
-    async fn fate_of(&self, ino: u64) -> Result<Option<Fate>> {
-        let (path, since) = {
+    /// The directory that `ino` still is, though the site shows nothing at its path.
+    pub(in crate::volume) async fn emptied_dir(&self, ino: u64, path: &Path) -> Result<Option<Stat>> {
+        let anchor = {
             let inodes = &mut self.state.lock().inodes;
-            let inode = inodes.get(ino)?;
-            let since = inode.stat.lineage.born.or(inode.dir.anchor.as_ref().map(|anchor| anchor.since));
-            let Some(since) = since.filter(|_| inode.is_named()) else { return Ok(None) };
-            (inode.stat.path.clone(), since)
+            let inode = inodes.get(ino).ok().filter(|inode| is_implicit(inode) && !inode.dir.was_missing);
+            inode.and_then(|inode| inode.dir.anchor.clone())
         };
-        self.session.fate_of_dir(&path, since).await.map(Some).map_err(errno)
+        let Some(anchor) = anchor else { return Ok(None) };
+        let asked = self.now();
+        let stays = self.has_stayed_in_place(path, &anchor).await?;
+        if let Ok(inode) = self.state.lock().inodes.get(ino) {
+            inode.dir.is_emptied = stays;
+            inode.dir.anchor.iter_mut().filter(|_| stays).for_each(|anchor| {
+                (anchor.checked, anchor.seen) = (Some(asked), Instant::now());
+            });
+        }
+        Ok(stays.then(|| Stat::implicit_dir(path.clone())))
     }
 
-    /// Whether it is an implicit directory that has ended with its last file, just after a look-up had found it.
-    pub(in crate::volume) async fn has_just_emptied(&self, ino: u64) -> Result<bool> {
-        if !self.state.lock().inodes.get(ino).map(|it| is_implicit(it) && it.dir.is_just_found())? {
-            return Ok(false);
+    /// The directories in `dir` that have emptied, and so are not among the names that the site has `listed`.
+    pub(super) async fn emptied_in(&self, dir: &Path, listed: &[&[u8]]) -> Result<Vec<Stat>> {
+        let mut missing: BTreeSet<_> = {
+            let inodes = &self.state.lock().inodes;
+            let known = inodes.children(dir).filter(|(_, it)| is_implicit(it) && !it.dir.was_missing);
+            known.filter_map(|(path, _)| Some(path.below(dir)?.to_vec())).collect()
+        };
+        if !missing.is_empty() {
+            listed.iter().for_each(|&name| _ = missing.remove(name));
         }
-        let stays = self.fate_of(ino).await? == Some(Fate::Stays);
-        self.state.lock().inodes.get(ino).map(|it| if it.is_named() { stays } else { it.dir.was_emptied })
+        let look = async |path: Path| self.look(&path, |_, found| found).await;
+        let looks: Vec<_> = missing.into_iter().filter_map(|name| dir.join(name).ok()).map(look).collect();
+        let found: Vec<_> = stream::iter(looks).buffered(CHECKS_AT_ONCE).try_collect().await?;
+        Ok(found.into_iter().flatten().filter(Stat::is_dir).collect())
     }
 
     /// The error for a name in a directory that is missing. If that has only moved, the name may well exist.
     pub(in crate::volume) async fn missing_from(&self, ino: u64) -> Errno {
-        match self.fate_of(ino).await {
-            Ok(Some(Fate::Stays | Fate::Deleted)) => Errno::ENOENT,
+        let known =
+            self.state.lock().inodes.get(ino).ok().filter(|inode| inode.is_named()).and_then(|inode| {
+                let since = inode.stat.lineage.born.or(inode.dir.anchor.as_ref().map(|anchor| anchor.since));
+                Some((inode.stat.path.clone(), since?))
+            });
+        let Some((path, since)) = known else { return Errno::ESTALE };
+        match self.session.fate_of_dir(&path, since).await {
+            Ok(Fate::Stays | Fate::Deleted) => Errno::ENOENT,
             _ => Errno::ESTALE,
         }
     }

@@ -7,6 +7,7 @@ use fuser::Errno;
 use plait_client::{Error, Path, Stat};
 use plait_model::OrderKey;
 
+use crate::aliases;
 use crate::errors::{Result, ensure, errno};
 use crate::inodes::Link;
 use crate::volume::writes::Intent;
@@ -16,6 +17,7 @@ impl Volume {
     /// A name that the inode still has.
     async fn name_of(&self, ino: u64) -> Result<Path> {
         let node = self.node_or_last(ino).await?;
+        aliases::refuse(&node.stat)?;
         ensure(node.links > 0, Errno::ENOENT).map(|()| node.stat.path)
     }
 

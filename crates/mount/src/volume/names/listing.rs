@@ -8,8 +8,9 @@ use fuser::{AccessFlags, Errno};
 use futures::future::{join, join_all};
 use plait_client::{Kind, Listing, Path, Stat};
 
+use crate::aliases;
 use crate::cache::{parent_of, split};
-use crate::errors::{Result, ensure, errno, warn};
+use crate::errors::{Result, errno, warn};
 use crate::inodes::Link;
 use crate::volume::Volume;
 
@@ -27,6 +28,8 @@ pub struct OpenDir {
     rest: Option<Listing>,
     /// A path whose name the kernel cannot take. The pass ends with an error.
     omitted: Option<Path>,
+    /// The directory, until the pass has those in it that have emptied.
+    unfinished: Option<Path>,
     _lister: Arc<()>,
 }
 
@@ -38,20 +41,23 @@ impl OpenDir {
     }
 }
 
-/// Where a file and a directory have one path, the directory comes second and hides the file.
-async fn next_page(listing: &mut Listing) -> Result<Vec<Stat>> {
-    let mut page = listing.next_page().await.map_err(errno)?;
-    page.dedup_by(|dir, file| {
-        let hides = dir.path == file.path;
-        if hides {
-            *file = file.clone().hidden_by_dir();
-        }
-        hides
-    });
-    Ok(page)
-}
-
 impl Volume {
+    /// Where a file and a directory have one path, the directory comes second. It gets the name, and the file an alias.
+    async fn next_page(&self, listing: &mut Listing) -> Result<Vec<Stat>> {
+        let (mut page, mut hidden) = (listing.next_page().await.map_err(errno)?, Vec::new());
+        page.dedup_by(|dir, file| {
+            let hides = dir.path == file.path;
+            if hides {
+                hidden.push(std::mem::replace(file, file.clone().hidden_by_dir()));
+            }
+            hides
+        });
+        for file in hidden {
+            page.extend(aliases::of(&self.session.latest(), file).await.map_err(errno)?);
+        }
+        Ok(page)
+    }
+
     /// The first children of `dir`, and the listing that has the rest if there may be more.
     pub(super) async fn list(&self, dir: &Path) -> Result<(Vec<Stat>, Option<Listing>)> {
         self.list_up_to(dir, CACHED).await
@@ -89,7 +95,7 @@ impl Volume {
         let (mut listing, mut children) =
             (self.session.latest().list(dir, false).map_err(errno)?, Vec::new());
         while children.len() <= most {
-            let page = next_page(&mut listing).await?;
+            let page = self.next_page(&mut listing).await?;
             if page.is_empty() {
                 self.state.lock().cache.learn_children(dir, &children, asked);
                 return Ok((children, None));
@@ -99,14 +105,8 @@ impl Volume {
         Ok((children, Some(listing)))
     }
 
-    /// On the kernel's last try, a directory that has emptied since its look-up counts as missing.
-    pub async fn opendir(&self, ino: u64, is_last_try: bool) -> Result<OpenDir> {
-        match self.access(ino, AccessFlags::R_OK).await {
-            Err(Errno::ESTALE) if is_last_try && self.has_just_emptied(ino).await? => {
-                return Err(Errno::ENOENT);
-            }
-            outcome => outcome?,
-        }
+    pub async fn opendir(&self, ino: u64) -> Result<OpenDir> {
+        self.access(ino, AccessFlags::R_OK).await?;
         Ok(OpenDir { _lister: self.state.lock().inodes.get(ino)?.dir.lister(), ..OpenDir::default() })
     }
 
@@ -126,14 +126,21 @@ impl Volume {
             let dots =
                 [(ino, "."), (above, "..")].map(|(ino, name)| (ino, Kind::Directory, name.as_bytes().into()));
             (dir.entries, dir.rest, dir.omitted) = (dots.into(), rest, None);
+            dir.unfinished = Some(path);
             self.add_entries(dir, children);
         }
         while dir.entries.len() as u64 <= offset
             && let Some(rest) = &mut dir.rest
         {
-            let page = next_page(rest).await?;
+            let page = self.next_page(rest).await?;
             dir.rest.take_if(|_| page.is_empty());
             self.add_entries(dir, page);
+        }
+        if let Some(path) = dir.unfinished.as_ref().filter(|_| dir.rest.is_none()) {
+            let names: Vec<_> = dir.entries.iter().map(|(.., name)| &name[..]).collect();
+            let emptied = self.emptied_in(path, &names).await?;
+            dir.unfinished = None;
+            self.add_entries(dir, emptied);
         }
         if let Some(path) = dir.omitted.as_ref().filter(|_| dir.entries.len() as u64 <= offset) {
             warn(format!("a listing cannot show a name of over {KERNEL_NAME} bytes: {path:?}"));
@@ -147,19 +154,16 @@ impl Volume {
         let inodes = &mut self.state.lock().inodes;
         let inode = inodes.get(ino)?;
         match inode.link {
-            Link::Stale if !inode.dir.is_listed_by_path() => Err(Errno::ESTALE),
+            Link::Stale => Err(Errno::ESTALE),
             Link::Unlinked(_) => Err(Errno::ENOENT),
-            _ => Ok(inode.stat.path.clone()),
+            Link::Named => Ok(inode.stat.path.clone()),
         }
     }
 
     /// Follows a listing by path, which may have been of the directory's successor or of nothing.
     async fn check_in_place(&self, ino: u64) -> Result<()> {
         match self.node(ino).await {
-            Err(Errno::ESTALE) => {
-                let missing = self.missing_from(ino).await;
-                ensure(self.state.lock().inodes.get(ino)?.dir.is_listed_by_path(), missing)
-            }
+            Err(Errno::ESTALE) => Err(self.missing_from(ino).await),
             found => found.map(drop),
         }
     }

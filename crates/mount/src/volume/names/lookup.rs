@@ -50,8 +50,6 @@ impl Volume {
         self.check_first_name(&path).await?;
         let node = self.node_at(&path).await?.ok_or(missing)?;
         self.names.ahead.lock().remove(&path);
-        let noted = self.note_shown(parent, node.ino).await;
-        noted.inspect_err(|_| self.state.lock().inodes.forget(node.ino, 1))?;
         let state = &mut *self.state.lock();
         let inode = state.inodes.get(node.ino)?;
         inode.open.kernel_size = node.stat.size;

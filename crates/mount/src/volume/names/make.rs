@@ -53,8 +53,8 @@ impl Volume {
     /// A directory that exists only through its children must outlast them, as in POSIX.
     pub(in crate::volume) fn make_explicit(&self, state: &mut State, dir: &Stat) -> Result<()> {
         if dir.hides_file() {
-            // The file shows again once the directory is empty.
-            state.cache.doubt(&dir.path);
+            // The file has its name again, and no alias, once the directory is empty.
+            state.cache.clear(self.writes.progress().acknowledged);
         } else if dir.last.is_none() && !dir.path.is_root() {
             let attrs = Attrs { kind: Kind::Directory, mtime: Some(dir.mtime), ..Attrs::default() };
             self.queue(state, &dir.path, None, Witness::Nobody, Edit::Put(attrs, Vec::new()))?;

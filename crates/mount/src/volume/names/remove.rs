@@ -8,6 +8,7 @@ use plait_client::{Claim, Path, Stat};
 
 use super::claims::release_after;
 use super::pins::Pin;
+use crate::aliases;
 use crate::backlog::Edit;
 use crate::errors::{Result, ensure};
 use crate::volume::Volume;
@@ -29,7 +30,9 @@ impl Volume {
     /// [`Self::reserve`] for something that must be there, and be a directory or not.
     async fn reserve_existing(&self, parent: u64, path: &Path, is_dir: bool) -> Result<Claim> {
         let (claim, found) = self.reserve(parent, path, is_dir).await?;
-        let is_same_kind = found.ok_or(Errno::ENOENT)?.is_dir() == is_dir;
+        let found = found.ok_or(Errno::ENOENT)?;
+        aliases::refuse(&found)?;
+        let is_same_kind = found.is_dir() == is_dir;
         ensure(is_same_kind, if is_dir { Errno::ENOTDIR } else { Errno::EISDIR }).map(|()| claim)
     }
 
@@ -50,7 +53,8 @@ impl Volume {
     pub async fn rmdir(self: &Arc<Self>, parent: u64, name: &OsStr) -> Result<()> {
         let check_empty = async |path: &Path| {
             self.catch_up_everywhere().await?;
-            ensure(self.list(path).await?.0.is_empty(), Errno::ENOTEMPTY)
+            ensure(self.list(path).await?.0.is_empty(), Errno::ENOTEMPTY)?;
+            ensure(self.emptied_in(path, &[]).await?.is_empty(), Errno::ENOTEMPTY)
         };
         {
             // A directory that is in use is refused without holding up the calls below it.
@@ -66,7 +70,7 @@ impl Volume {
         check_empty(&path).await?;
         self.admit_removal(parent, &path).await?;
         // A file's listing is empty too, and other interfaces put one there without a claim.
-        ensure(self.stat(&path).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
+        ensure(self.look(&path, |_, found| found).await?.ok_or(Errno::ENOENT)?.is_dir(), Errno::ENOTDIR)?;
         self.remove(&dir, &path, claim, pin)?.await?;
         futures::try_join!(self.announce_dir(&path), self.announce_entry(&path)).map(drop)
     }

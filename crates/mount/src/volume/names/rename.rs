@@ -9,6 +9,7 @@ use plait_client::{Error, Path, Rename, RenameRules, Renamed, Stat};
 use plait_model::OrderKey;
 use tokio::sync::oneshot;
 
+use crate::aliases;
 use crate::errors::{Result, ensure, errno};
 use crate::volume::writes::Intent;
 use crate::volume::{NAME, Volume};
@@ -41,7 +42,8 @@ impl Volume {
         let pin = self.pin_alone(&[from, to], None).await;
         let from = (from.0, self.child(from.0, from.1, AccessFlags::W_OK).await?.1);
         let to = (to.0, self.child(to.0, to.1, AccessFlags::W_OK).await?.1);
-        let is_dir = self.stat(&from.1).await?.ok_or(Errno::ENOENT)?.is_dir();
+        let source = self.look(&from.1, |_, found| found).await?.ok_or(Errno::ENOENT)?;
+        let is_dir = aliases::refuse(&source).map(|()| source.is_dir())?;
         let ends = Ends { from, to, is_dir };
         let (from, to) = (ends.from.1.clone(), ends.to.1.clone());
 
@@ -94,6 +96,11 @@ impl Volume {
         self.preserve(to).await?;
         self.state.lock().writes.check_open()?;
         self.make_explicit(&mut self.state.lock(), &dir)?;
+        if *is_dir && self.stat(from).await?.is_none() {
+            // It has emptied, so the site has nothing to move yet.
+            let emptied = self.look(from, |_, found| found).await?.ok_or(Errno::ENOENT)?;
+            self.make_explicit(&mut self.state.lock(), &emptied)?;
+        }
         self.drain().await;
         self.admit(Intent::Change).await
     }

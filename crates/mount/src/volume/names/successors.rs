@@ -3,6 +3,9 @@
 //! Where a directory began does not tell: two sites can make one side by side, and an implicit one has no beginning.
 //! So the mount asks for renames and removals, and for records which show that the directory was there throughout.
 
+use std::cmp::Reverse;
+use std::time::Instant;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use plait_client::{Path, Session, Stat};
 use plait_model::OrderKey;
@@ -14,8 +17,10 @@ use crate::inodes::{Anchor, Inode, Link};
 use crate::predict::UNSTAMPED;
 use crate::volume::{State, Volume};
 
-const CHECKS_AT_ONCE: usize = 64;
+pub(super) const CHECKS_AT_ONCE: usize = 64;
 const STATS_AT_ONCE: usize = 1000;
+/// Each emptied directory costs questions at every check, so only those that were found last are kept for good.
+const MOST_EMPTIED: usize = 1000;
 
 pub(in crate::volume) fn is_implicit(inode: &Inode) -> bool {
     inode.stat.is_dir() && inode.stat.last.is_none() && !inode.stat.path.is_root()
@@ -31,7 +36,7 @@ impl Volume {
                 since: self.session.highest_key(),
                 checked: Some(self.now()),
                 tenant: None,
-                shown: None,
+                seen: Instant::now(),
             });
         }
         is_new
@@ -42,30 +47,6 @@ impl Volume {
         let tenant = self.session.tenant_of(dir).await.map_err(errno)?;
         if let Some(anchor) = &mut self.state.lock().inodes.get(ino)?.dir.anchor {
             anchor.tenant = anchor.tenant.take().or(tenant);
-        }
-        Ok(())
-    }
-
-    /// Follows a look-up that has found `child` in `dir`.
-    pub(super) async fn note_shown(&self, dir: u64, child: u64) -> Result<()> {
-        let born = {
-            let inodes = &mut self.state.lock().inodes;
-            let child = inodes.get(child)?;
-            let born =
-                child.stat.lineage.born.or_else(|| Some(child.dir.anchor.as_ref()?.tenant.as_ref()?.1));
-            let dir = inodes.get(dir)?;
-            let is_news =
-                |anchor: &Anchor| born > anchor.shown && born > anchor.tenant.as_ref().map(|it| it.1);
-            born.filter(|_| {
-                born != UNSTAMPED && is_implicit(dir) && dir.dir.anchor.as_ref().is_some_and(is_news)
-            })
-        };
-        // It may have been found in a successor.
-        if born.is_some() {
-            self.node(dir).await?;
-            if let Some(anchor) = &mut self.state.lock().inodes.get(dir)?.dir.anchor {
-                anchor.shown = anchor.shown.max(born);
-            }
         }
         Ok(())
     }
@@ -110,16 +91,14 @@ impl Volume {
         };
         let inodes = &mut self.state.lock().inodes;
         if has_gone && inodes.at(&found.path) == Some(ino) {
-            inodes.detach(&found.path, |inode| {
-                inode.dir.was_emptied = anchor.is_some() && fate == Fate::Stays;
-                Link::Stale
-            });
+            inodes.detach(&found.path, |_| Link::Stale);
         } else if let Ok(inode) = inodes.get(ino) {
             // What it has outlasted must not end it later.
             let since = if anchor.is_some() && stays { since } else { self.session.highest_key() };
-            let shown = inode.dir.anchor.as_ref().and_then(|anchor| anchor.shown);
+            let seen = Instant::now();
+            inode.dir.is_emptied = false;
             inode.dir.anchor =
-                found.last.is_none().then_some(Anchor { since, checked: Some(asked), tenant, shown });
+                found.last.is_none().then_some(Anchor { since, checked: Some(asked), tenant, seen });
         }
         Ok(())
     }
@@ -130,7 +109,8 @@ impl Volume {
         Ok(self.session.occupied_until(dir, born).await.map_err(errno)? == NEVER)
     }
 
-    /// Whether an implicit directory has never been empty on its way to `found`, and its tenant from now on.
+    /// Whether an implicit directory has not been removed on its way to `found`, and its tenant from now on. Where the
+    /// site may have forgotten a removal, that takes proof that it has never been empty.
     async fn has_stayed_in_use(
         &self,
         found: &Stat,
@@ -144,13 +124,16 @@ impl Volume {
             }
         }
         self.drain().await;
+        let tenant = async { session.tenant_of(dir).await.map_err(errno) };
+        let (has_stayed, tenant) = futures::try_join!(self.has_stayed_in_place(dir, anchor), tenant)?;
+        if has_stayed {
+            return Ok((true, tenant.or(anchor.tenant.clone())));
+        }
         let trace = async {
-            let tenant = session.tenant_of(dir).await?;
             let since = match &anchor.tenant {
                 Some((path, born)) => session.occupied_until(path, *born).await?,
                 None => anchor.since,
             };
-            let since = since.max(anchor.shown.unwrap_or(since));
             // A record of its own keeps it as well.
             let record = match found.last {
                 Some(_) => session.latest().stat_many([dir]).await?.pop().flatten(),
@@ -206,22 +189,36 @@ impl Volume {
     /// `session` shows nothing to any program.
     pub async fn notice_ends(&self, session: &Session) -> Result<()> {
         // Each with the record by which it is known.
-        let known = |(path, dir): (&Path, &Inode)| {
+        let (mut dirs, mut emptied) = (Vec::new(), Vec::new());
+        for (path, dir) in self.state.lock().inodes.below(&Path::default()) {
             let record = match is_implicit(dir) {
-                true => dir.dir.anchor.as_ref()?.tenant.clone(),
-                false => dir.stat.lineage.born.filter(|_| dir.stat.is_dir()).map(|born| (path.clone(), born)),
+                _ if dir.dir.was_missing || !dir.stat.is_dir() => continue,
+                true => {
+                    dir.dir.anchor.as_ref().and_then(|it| it.tenant.clone()).filter(|_| !dir.dir.is_emptied)
+                }
+                false => dir.stat.lineage.born.map(|born| (path.clone(), born)),
             };
-            record.filter(|_| !dir.dir.was_missing).map(|(record, born)| (path.clone(), record, born))
-        };
-        let dirs: Vec<_> = self.state.lock().inodes.below(&Path::default()).filter_map(known).collect();
+            match record {
+                Some((record, born)) => dirs.push((path.clone(), record, born)),
+                None if dir.dir.anchor.is_some() => emptied.push((Reverse(dir.dir.found_at()), path.clone())),
+                None => {}
+            }
+        }
+        emptied.sort_unstable();
+        self.check_paths(emptied.into_iter().take(MOST_EMPTIED).map(|(_, path)| path).collect(), false)
+            .await?;
         for dirs in dirs.chunks(STATS_AT_ONCE) {
             let found =
                 session.latest().stat_many(dirs.iter().map(|(_, record, _)| record)).await.map_err(errno)?;
-            let changed = dirs
-                .iter()
-                .zip(found)
-                .filter(|((.., born), now)| Some(*born) != now.as_ref().and_then(|now| now.lineage.born));
-            let changed = changed.map(|((path, ..), _)| path.clone()).collect();
+            let mut changed = Vec::new();
+            for ((path, _, born), now) in dirs.iter().zip(found) {
+                let inodes = &mut self.state.lock().inodes;
+                if now.and_then(|now| now.lineage.born) != Some(*born) {
+                    changed.push(path.clone());
+                } else if let Some(inode) = inodes.at(path).and_then(|ino| inodes.get(ino).ok()) {
+                    inode.dir.anchor.iter_mut().for_each(|anchor| anchor.seen = Instant::now());
+                }
+            }
             self.check_paths(changed, false).await?;
         }
         Ok(())
