@@ -7,7 +7,7 @@ import os
 import plait
 import pytest
 from conftest import running
-from harness import eventually, noise, run
+from harness import PATIENCE, eventually, noise, paths, run
 from mounts import mounted
 from test_open_files import assert_stale, pass_time, replace
 
@@ -66,12 +66,16 @@ def write_in_vain(cluster, container, folder, end, data, flags=os.O_APPEND):
             assert_stale(os.close, file)
 
 
+def rewrite(path):
+    path.write_bytes(b"finished")
+
+
 @pytest.mark.parametrize(
     "end, flags, form, before",
     [
         (os.unlink, os.O_APPEND, "appends", b""),
         (replace, os.O_TRUNC, "writes", bytes(5)),
-        (lambda path: path.write_bytes(b"finished"), os.O_TRUNC, "writes", bytes(5)),
+        (rewrite, os.O_TRUNC, "writes", bytes(5)),
     ],
     ids=["deleted", "replaced", "rewritten"],
 )
@@ -97,6 +101,9 @@ def test_a_void_write_outlasts_the_window_until_it_is_dismissed(
     cluster.run("arden", "lost", container, "--dismiss", entry["id"])
     assert listed(cluster, "arden", container) == []
     assert container.encode() not in cluster.run("arden", "status", "--all").stdout
+    if end is rewrite:
+        # A late truncation could admit the write again, so its bytes stay with the file.
+        cluster.run("arden", "rm", f"{container}/d/out")
     eventually(lambda: freed(cluster, "brisk") >= was + 2 * len(data), "freeing")
     assert listed(cluster, "brisk", container) == []
 
@@ -171,3 +178,82 @@ def test_a_write_behind_a_lost_site_is_listed_with_its_user(new_cluster, tmp_pat
     assert session.lost() == [log]
     with pytest.raises(plait.InvalidError, match="no lost write"):
         session.get_lost(output.id)
+
+
+def abandon(session, path, data):
+    with (
+        pytest.warns(RuntimeWarning, match="not saved"),
+        pytest.raises(KeyError),
+        session.writer(path) as file,
+    ):
+        file.write(data)
+        raise KeyError
+
+
+def test_an_unsaved_file_reaches_every_site_and_shows_as_no_file(cluster, container, tmp_path):
+    session, data = cluster.connect("arden", container), noise(5 << 20)
+    session.put("d/f", b"old")
+    watch = cluster.connect("brisk", container, session.token()).watch("", PATIENCE)
+    assert next(watch).path == "d/f"
+    abandon(session, "d/f", data)
+    abandon(session, "new/g", b"small")
+    session.create_snapshot("s")
+    session.put("last", b"")
+    session.flush()
+    assert next(watch).path == "last"
+    watch.close()
+    await_a_sweep(cluster, container)
+    there = cluster.connect("brisk", container)
+    assert [(it.path, there.get_lost(it)) for it in there.lost()] == [("new/g", b"small"), ("d/f", data)]
+    assert paths(there.list()) == ["d", "last"] and there.get("d/f") == b"old"
+    with there.snapshot("s") as view:
+        assert paths(view.list(recursive=True)) == ["d/f"]
+    with mounted(cluster, "brisk", container, tmp_path / "mount") as top:
+        assert sorted(str(it.relative_to(top)) for it in top.rglob("*")) == ["d", "d/f", "last"]
+    assert b"NOT SAVED" in cluster.run("brisk", "status").stdout
+    for granted, expected in [(container, ["new/g", "d/f"]), ("other", [])]:
+        run(
+            "credential",
+            cluster.dir,
+            "brisk",
+            f"r{granted}",
+            "--output",
+            tmp_path / granted,
+            "--read",
+            granted,
+        )
+        with plait.connect(tmp_path / granted, granted) as reader:
+            assert [it["path"] for it in reader.status()["unsaved"]] == expected
+    there.dismiss_lost(*there.lost())
+    assert not [it for it in there.status()["unsaved"] if it["container"] == container]
+
+
+def test_unsaved_files_count_against_a_quota_once_they_exceed_it(cluster, container):
+    def used():
+        return cluster.run("arden", "quota", container).stdout
+
+    cluster.admin("quota", container, "--bytes", "1000")
+    session = cluster.connect("arden", container)
+    for _ in range(3):
+        abandon(session, "f", bytes(600))
+    session.publish()
+    eventually(lambda: b"800" in used())
+    with pytest.raises(plait.QuotaError):
+        session.put("f", bytes(600))
+    session.dismiss_lost(session.lost()[0])
+    session.put("f", bytes(600))
+
+
+def test_a_site_that_unsaved_files_have_filled_recovers_by_dismissing_them(new_cluster):
+    cluster = new_cluster("--sites=arden", "--nodes=2", "--space-limit=32MiB", "--retention=1s")
+    session = cluster.connect("arden")
+    abandon(session, "f", noise(16 << 20))
+    with pytest.raises(plait.NoSpaceError):
+        for number in range(1000):
+            session.put(f"{number}", noise(200_000, number))
+    eventually(lambda: not any(node["has_room"] for node in cluster.status("arden")["nodes"]), "no room")
+    cluster.run("arden", "lost", "test", "--dismiss-all")
+    eventually(
+        lambda: all(it["has_room"] and it["free_bytes"] > 16 << 20 for it in cluster.status("arden")["nodes"])
+    )
+    session.put("f", noise(4 << 20))

@@ -44,6 +44,7 @@ fn a_rotated_log_keeps_what_was_flushed() {
             sim.sleep(AGES * 3).await;
             assert_eq!(read(sim, node(1, 0), "log.old").await.as_deref(), Some("replaced"));
             lists_only(sim, node(1, 0), "log.old", b"flushed").await;
+            assert!(sim.status_of(THERE).await.unwrap().declared_bytes > 0);
         });
     }
 }
