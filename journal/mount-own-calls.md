@@ -24,7 +24,7 @@ The first build missed one: `fallocate` asks for `security.capability` with the 
 A mount holds one append at a time, since two callers that each waited for the other's lock would never end. The parts go as they are in these cases:
 
 - The file has `O_SYNC`, so each part must be saved before it is answered.
-- The kernel reads that file's pages or writes any back in mid-call, since the call may be waiting for that.
+- In mid-call, the kernel reads that file's pages, writes any back or resizes a mapped file, since the call may be waiting for that. The last was missed at first, and a load of mixed calls stalled for 3 s.
 - The mount is behind `/dev/fd/N`, and has no path. That is why it still reads the rest of a split append from a caller that it can trace.
 
 ## Mappings

@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import mmap
 import os
 import threading
 import time
@@ -83,6 +84,26 @@ def test_no_call_stalls_behind_an_untraced_append_or_misses_it(blind_mount):
             follow(folder / "log", log)
             assert os.pread(log, 2000, 0) == RECORD, name
             assert time.monotonic() - began < 2.5, name
+
+
+def test_resizing_a_mapped_file_stalls_no_untraced_append(blind_mount):
+    """The append waits for the mapping's pages, which the kernel holds until the truncation is answered."""
+
+    def longest(call):
+        times, end = [], time.monotonic() + 1.5
+        while (began := time.monotonic()) < end:
+            call(len(times))
+            times.append(time.monotonic() - began)
+        return max(times)
+
+    def resize(number):
+        mapping[0] = number % 256
+        os.truncate(file, 4096 + number)
+
+    with opened(blind_mount / "log", APPEND) as log, opened(blind_mount / "mapped") as file:
+        os.truncate(file, 4096)
+        with mmap.mmap(file, 0) as mapping, ThreadPoolExecutor() as pool:
+            assert max(pool.map(longest, [resize, lambda _: os.write(log, RECORD)])) < 2.5
 
 
 def test_an_untraced_append_that_is_void_fails_its_close(cluster, container, arden, tmp_path):

@@ -310,6 +310,9 @@ impl Filesystem for Kernel {
         let mut changes = Changes { size: set.size, mode, mtime: set.mtime, ..Changes::default() };
         let truncated = fh.filter(|_| set.size.is_some()).map(|fh| self.files.get(fh));
         self.volume.end_append(ino.0);
+        if set.size.is_some() {
+            self.volume.begin_resizing(ino.0);
+        }
         serve!(self, request, reply, |volume| {
             ensure(allowed, Errno::EPERM)?;
             volume.write_back_mappings(changes.size.map(|_| ino.0)).await;

@@ -14,6 +14,14 @@ use crate::volume::{State, Volume};
 const AT_ONCE: usize = 8;
 
 impl Volume {
+    /// Comes first in a request that sets a file's size. The kernel holds the file's write-backs until the answer,
+    /// and an append's call may be waiting for those.
+    pub fn begin_resizing(&self, ino: u64) {
+        if self.with_pages(ino, |pages| pages.may_be_changed()) == Some(true) {
+            self.end_append_if(|_| true);
+        }
+    }
+
     /// Comes before a change, with no pin held. `resized` is the file whose size that sets, if any.
     pub async fn write_back_mappings(self: &Arc<Self>, resized: Option<u64>) {
         let mapped: Vec<_> = {
