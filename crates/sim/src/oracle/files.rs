@@ -16,11 +16,23 @@ pub enum Effect {
     Append(Bytes),
     WriteAt(usize, Bytes),
     Truncate(usize),
+    /// Opening with `O_TRUNC`.
+    Rewrite,
+    /// The truncation that beats a rewrite. It goes only through an open file.
+    TruncateToZero,
     Delete,
     /// A mode, a time, and a value or none for one key of the metadata.
     SetAttrs(Option<u16>, Option<i64>, (String, Option<String>)),
     /// The same through an open file, which began with this key.
     ToFile(OrderKey, Box<Effect>),
+}
+
+impl Effect {
+    /// What it names, if it goes through an open file and counts on the bytes before some offset.
+    fn places_in(&self) -> Option<OrderKey> {
+        let Effect::ToFile(born, effect) = self else { return None };
+        matches!(**effect, Effect::WriteAt(..) | Effect::Truncate(1..)).then_some(*born)
+    }
 }
 
 enum Entry {
@@ -62,6 +74,8 @@ pub struct State<'a> {
     delete: Option<OpId>,
     /// Changes of attributes since then that found no file, and renames that were undone.
     idle: Vec<OrderKey>,
+    /// The file's last rewrite, and what the last writer names who has emptied the file since then, or by that.
+    rewritten: Option<(OrderKey, OrderKey)>,
 }
 
 impl State<'_> {
@@ -107,7 +121,9 @@ impl State<'_> {
                     file.meta.extend(value.clone().map(|value| (name.clone(), value)));
                     (size, mtime.unwrap_or(file.mtime))
                 }
-                Effect::Delete | Effect::ToFile(..) => unreachable!("the fold keeps neither"),
+                Effect::Delete | Effect::ToFile(..) | Effect::Rewrite | Effect::TruncateToZero => {
+                    unreachable!("the fold keeps none of these")
+                }
             };
             (file.size, file.mtime) = (size as u64, mtime);
         }
@@ -177,6 +193,8 @@ struct Departure {
     renamed: OrderKey,
     /// Where its file began.
     began: OrderKey,
+    /// Writes at offsets that name something earlier had lost to a rewrite.
+    opening: OrderKey,
     /// The renames from there that its view had.
     earlier: Vec<OrderKey>,
 }
@@ -223,13 +241,13 @@ impl Files {
     }
 
     fn keep_if_late(&mut self, old: &Path, key: OrderKey, departure: &Departure) {
-        let Departure { renamed, began, ref earlier } = *departure;
+        let Departure { renamed, began, opening, ref earlier } = *departure;
         let (&(write, ref entry), &(rename, ref moved)) =
             (&self.entries[old][&key], &self.entries[old][&renamed]);
         let Entry::Effect(Effect::ToFile(born, effect), _) = entry else { return };
         let writes = match **effect {
             Effect::Append(_) => Writes::Appended,
-            Effect::WriteAt(..) => Writes::Placed,
+            Effect::WriteAt(..) if *born >= opening => Writes::Placed,
             _ => return,
         };
         let had_left = earlier.iter().any(|rename| self.entries[old][rename].1.passes(*born));
@@ -264,8 +282,13 @@ impl Files {
         placed.extend(self.state_at(path, view).writers());
         let is_taken = |key| shown.iter().any(|(.., entry)| entry.passes(key));
         let is_late = |op| self.renames_that_missed(op).any(|rename| view.has_at(rename, path));
-        placed
-            .extend(shown.iter().filter(|&&(key, op, _)| is_taken(key) || is_late(op)).map(|&(_, op, _)| op));
+        // A rename takes no write along that had lost to a rewrite.
+        let is_rewritten = shown.iter().any(|(.., entry)| matches!(entry, Entry::Effect(Effect::Rewrite, _)));
+        let may_have_lost =
+            |entry: &Entry| is_rewritten && matches!(entry, Entry::Effect(it, _) if it.places_in().is_some());
+        let is_placed =
+            |&&(key, op, entry): &&(_, _, &Entry)| (is_taken(key) && !may_have_lost(entry)) || is_late(op);
+        placed.extend(shown.iter().filter(is_placed).map(|&(_, op, _)| op));
         placed
     }
 
@@ -289,6 +312,7 @@ impl Files {
         for path in self.at_or_below(from).cloned().collect::<Vec<_>>() {
             let state = self.state_at(&path, view);
             let Some(Summary { mode, mtime, meta, born, .. }) = state.summary() else { continue };
+            let opening = state.rewritten.map(|(_, last)| last).or(born).expect("it exists");
             // The last put counts even if an earlier rename took it, which shows if that one is declared lost.
             let shown: Vec<_> = self.shown(&path, |op, at| view.has_at(op, at));
             let through = shown.iter().filter_map(|&(key, _, entry)| match entry {
@@ -316,7 +340,7 @@ impl Files {
                 );
             }
             if !keeps_source {
-                let departure = Departure { renamed: key, began: born.expect("it exists"), earlier };
+                let departure = Departure { renamed: key, began: born.expect("it exists"), opening, earlier };
                 let entries = self.entries.entry(path.clone()).or_default();
                 entries.insert(key, (op, moved));
                 for write in entries.keys().copied().collect::<Vec<_>>() {
@@ -360,9 +384,10 @@ impl Files {
         let Some(&declared) = self.lost_freight.get(&(op, path.clone())) else { return false };
         !later.iter().any(|&(key, op, entry)| match entry {
             Entry::MovedAway(..) => true,
-            Entry::Effect(Effect::Append(_) | Effect::WriteAt(..) | Effect::Truncate(_), _) => {
-                key.time <= declared && !self.hollow.contains_key(&op)
-            }
+            Entry::Effect(
+                Effect::Append(_) | Effect::WriteAt(..) | Effect::Truncate(_) | Effect::Rewrite,
+                _,
+            ) => key.time <= declared && !self.hollow.contains_key(&op),
             _ => false,
         })
     }
@@ -396,6 +421,12 @@ impl Files {
             {
                 continue;
             }
+            if let Some((born, (rewritten, last))) = effect.places_in().zip(state.rewritten)
+                && born <= rewritten
+                && born != last
+            {
+                continue;
+            }
             let effect = match self.hollow.get(&op) {
                 Some(paths) if paths.contains(path) || !matches!(effect, Effect::Put(_)) => {
                     let is_sparse = |op| self.sparse.get(&op).is_some_and(|paths| paths.contains(path));
@@ -411,6 +442,15 @@ impl Files {
                 }
                 Effect::Put(_) => {
                     state = State { writes: vec![(key, op, effect)], attrs: Some(attrs), ..State::default() };
+                }
+                Effect::Rewrite => {
+                    state.attrs = state.attrs.or(began.is_none().then_some(attrs));
+                    state.rewritten = Some((key, key));
+                    state.writes.push((key, op, &Effect::Truncate(0)));
+                }
+                Effect::ToFile(born, effect) if matches!(**effect, Effect::TruncateToZero) => {
+                    state.rewritten = state.rewritten.map(|(rewritten, _)| (rewritten, rewritten.min(*born)));
+                    state.writes.push((key, op, &Effect::Truncate(0)));
                 }
                 Effect::ToFile(_, effect) => state.writes.push((key, op, effect)),
                 Effect::SetAttrs(..) if began.is_none() => state.idle.push(key),

@@ -20,6 +20,8 @@ pub struct Emphasis {
     /// Once the cluster has started, faults strike only one node of each site. So hardly any call may fail. A fifth
     /// of all seeds have this.
     pub lone: bool,
+    /// One call in four empties a file and fills it again, as through a mount. A fifth of all seeds have this.
+    pub saves: bool,
 }
 
 impl Emphasis {
@@ -28,6 +30,7 @@ impl Emphasis {
         let [large_renames, losses, retention, early, long] =
             [0.5, 0.7, 0.5, 0.3, 0.25].map(|share| seed >= EMPHATIC && rng.random_bool(share));
         let eras = rng.random_ratio(1, 5);
-        Self { large_renames, losses, retention, early, long, eras, lone: !eras && rng.random_ratio(1, 4) }
+        let lone = !eras && rng.random_ratio(1, 4);
+        Self { large_renames, losses, retention, early, long, eras, lone, saves: rng.random_ratio(1, 5) }
     }
 }

@@ -167,7 +167,7 @@ impl Actor {
         let (Self { stage, client }, name) = (self, self.file());
         let (sim, stats) =
             (&stage.sim, client.stat_many(&client.session.latest(), std::slice::from_ref(&name)).await?);
-        let Some(born) = stats[0].as_ref().and_then(|stat| stat.lineage.born) else {
+        let Some(born) = stats[0].as_ref().and_then(|stat| stat.lineage.opening()) else {
             return Ok(());
         };
         sim.sleep(sim.a_while(ms(1000))).await;
@@ -179,6 +179,28 @@ impl Actor {
             Effect::WriteAt(at, data),
         ]);
         client.write(&name, Effect::ToFile(born, effect.into())).await
+    }
+
+    /// Empties a file with `O_TRUNC` or `ftruncate`, and then writes to it. Others do so to the same file meanwhile.
+    async fn save(&self) -> Result<()> {
+        let (Self { stage, client }, name) = (self, "d0/f0".to_string());
+        let (sim, stats) =
+            (&stage.sim, client.stat_many(&client.session.latest(), std::slice::from_ref(&name)).await?);
+        let opening = stats[0].as_ref().and_then(|stat| stat.lineage.opening()).filter(|_| sim.one_in(2));
+        sim.sleep(sim.a_while(ms(1000))).await;
+        let emptying =
+            opening.map_or(Effect::Rewrite, |born| Effect::ToFile(born, Effect::TruncateToZero.into()));
+        let queued = client.start(&name, emptying).await?;
+        let born = opening.unwrap_or(queued.key());
+        queued.acknowledged().await?;
+        for _ in 0..sim.random(1..4) {
+            let (data, at) = (stage.data(sim.random(1..6)), sim.random(0..30));
+            let effect = if sim.one_in(4) { Effect::Append(data) } else { Effect::WriteAt(at, data) };
+            client.write(&name, Effect::ToFile(born, effect.into())).await?;
+            client.get_in_reach(&client.session.latest(), &[&name]).await?;
+            sim.sleep(sim.a_while(ms(300))).await;
+        }
+        Ok(())
     }
 
     async fn relocate(&self) -> Result<()> {
@@ -253,6 +275,8 @@ impl Actor {
         let patience = sim.a_while(ms(3000));
         if stage.emphasis.large_renames && sim.one_in(8) {
             return self.large_rename().await;
+        } else if stage.emphasis.saves && sim.one_in(4) {
+            return self.save().await;
         } else if stage.emphasis.eras && sim.one_in(4) {
             return self.relocate().await;
         } else if sim.one_in(10) || (stage.emphasis.retention && sim.one_in(3)) {
