@@ -26,8 +26,10 @@ pub struct Rivalry {
     precedence: Precedence,
     /// When one of them was first and last found not to hear another.
     seen: Option<(Now, Now)>,
-    /// How many there have been, and when the last was.
+    /// How often it has missed a node as the cutter, and when it last did.
     attempts: (u32, Now),
+    /// That counts only once it misses a node. It may just have given way to one that stepped in at the same moment.
+    has_stepped_in: bool,
 }
 
 impl Rivalry {
@@ -37,6 +39,11 @@ impl Rivalry {
         // Another node may just have stepped in.
         self.seen.take_if(|&mut (_, last)| !is_recent(last) || poll.precedence > self.precedence);
         self.precedence = poll.precedence.max(if self.cutters.is_empty() { 0 } else { self.precedence });
+        // As a cutter this node misses some other, so those that have not tried go first.
+        if from == cx.me() && poll.quorate && !poll.unheard.is_empty() {
+            let attempts = self.attempts(cx.now()) + u32::from(std::mem::take(&mut self.has_stepped_in));
+            self.attempts = (attempts.max(1), cx.now());
+        }
         if from == cx.me() || poll.unheard.contains(&cx.me()) {
             return;
         }
@@ -46,16 +53,20 @@ impl Rivalry {
         }
     }
 
+    fn attempts(&self, now: Now) -> u32 {
+        if now < self.attempts.1 + FORGET_ATTEMPTS { self.attempts.0 } else { 0 }
+    }
+
     pub fn is_seen(&self) -> bool {
         self.seen.is_some()
     }
 
     /// The precedence with which to take over, if the rivalry has outlasted this node's patience by `delay`.
     pub fn step_in(&mut self, now: Now, delay: Duration) -> Option<Precedence> {
-        let attempts = if now < self.attempts.1 + FORGET_ATTEMPTS { self.attempts.0 } else { 0 };
+        let attempts = self.attempts(now);
         let patience = PATIENCE * (1 << attempts.min(MOST_DOUBLINGS)) + delay;
         self.seen.take_if(|&mut (first, last)| last > first + patience)?;
-        self.attempts = (attempts + 1, now);
+        self.has_stepped_in = true;
         Some(self.precedence + 1)
     }
 }
