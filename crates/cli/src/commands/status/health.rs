@@ -23,7 +23,7 @@ pub struct Health {
     /// Fail on warnings too: a node or a link that is down, or data that is short of copies
     #[arg(long)]
     strict: bool,
-    /// Fail unless this node is up
+    /// Fail unless this node is up, and only warn of what the other nodes' absence stops
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
     /// Fail if another site's writes may take longer than this to show here
@@ -74,6 +74,9 @@ impl Health {
     fn judge(&self, status: &Status, topology: &Topology) -> Result<Findings> {
         let mut findings =
             Findings { failures: failures(status, topology), warnings: warnings(status, topology) };
+        // Whoever starts nodes one by one waits for each while others are still absent.
+        let list = if self.node.is_some() { &mut findings.warnings } else { &mut findings.failures };
+        list.extend(hidden_writes(status, topology));
         if let Some(name) = &self.node {
             match status.nodes.iter().find(|node| node.name == *name) {
                 Some(node) if node.up => {}
@@ -127,6 +130,18 @@ fn failures(status: &Status, topology: &Topology) -> Vec<String> {
     checks.into_iter().filter(|check| check.0).map(|check| check.1.into()).collect()
 }
 
+/// What fails while silent nodes may hide a write, and how to end that.
+fn hidden_writes(status: &Status, topology: &Topology) -> Option<String> {
+    let nodes = listed("may hold the only copy of a write", status.hiding.iter().collect())?;
+    let member = |name: &String| topology.member(topology.node_named(name)?);
+    let machines: BTreeSet<_> = status.hiding.iter().filter_map(member).map(|it| &it.machine).collect();
+    let cure = match machines.len() {
+        0 | 1 => format!("or if the other disks are current, run `plait admin vouch DIR {}`", status.site),
+        _ => format!("or give up such writes with `plait admin remove DIR {} --force`", status.hiding[0]),
+    };
+    Some(format!("locks, new names and `plait flush` fail while a silent node {nodes} (start it, {cure})"))
+}
+
 fn warnings(status: &Status, topology: &Topology) -> Vec<String> {
     let draining = status.nodes.iter().filter(|node| node.state == MemberState::Draining);
     let has_none_to_spare = writable_machines(status, topology) < 3;
@@ -137,7 +152,7 @@ fn warnings(status: &Status, topology: &Topology) -> Vec<String> {
         (status.short_of_copies_bytes, status.gone_bytes.saturating_sub(status.declared_bytes));
     let warnings = [
         listed("down", down.collect()),
-        listed("may hold the only copy of a write", status.hiding.iter().collect()),
+        listed("silent since another site restarted or was retired", status.unheard.iter().collect()),
         listed(
             "just started",
             status.nodes.iter().filter(|it| it.up && it.in_doubt).map(|it| &it.name).collect(),
@@ -145,6 +160,8 @@ fn warnings(status: &Status, topology: &Topology) -> Vec<String> {
         listed("full", full.collect()),
         listed("draining", draining.map(|node| &node.name).collect()).filter(|_| has_none_to_spare),
         listed("not heard", silent.collect()),
+        (!status.links.is_empty() && status.links.iter().all(|link| !link.reachable))
+            .then(|| "flushes fail until it hears another site".into()),
         (short > 0).then(|| format!("{} short of copies", ByteSize(short))),
         (!status.index_complete).then(|| "the index is short of replicas".into()),
         (!status.missing.is_empty()).then(|| "no node in reach holds some of the data".into()),
@@ -191,6 +208,15 @@ mod tests {
             failures(&status, &on_machines(["a", "a", "c"])),
             ["fewer than two machines can take writes"]
         );
+    }
+
+    #[test]
+    fn one_silent_machine_takes_a_vouch_and_two_a_removal() {
+        let status = Status { hiding: vec!["arden-1".into(), "arden-2".into()], ..healthy(3) };
+        let said = |machines| hidden_writes(&status, &on_machines(machines)).unwrap();
+        assert!(said(["a", "b", "b"]).contains("`plait admin vouch DIR arden`"));
+        assert!(said(["a", "b", "c"]).contains("`plait admin remove DIR arden-1 --force`"));
+        assert_eq!(hidden_writes(&healthy(3), &on_machines(["a", "b", "c"])), None);
     }
 
     #[test]
