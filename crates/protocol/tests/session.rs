@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use plait_model::access::SessionKey;
+use plait_model::access::{SessionKey, Voucher};
 use plait_model::change::Payload;
 use plait_model::{Change, Cut, CutName, LaneId, Path, Position, View};
 use plait_protocol::session::{Draft, Event, Past, Series, Session};
-use plait_protocol::wire::client::{At, Call, Edit, Read, Reply, Request, Response, Seq, Value, Welcome};
+use plait_protocol::wire::client::{
+    At, Call, Edit, MOST_SHOWN, Read, Reply, Request, Response, Seq, Value, Welcome,
+};
 use plait_protocol::wire::locks::{LockCall, LockKey, LockKind, MOST_SPANS, Ruling, Span};
 use plait_protocol::{Error, Now};
 
@@ -127,6 +129,23 @@ fn what_only_an_unacknowledged_write_names_is_not_named_yet() {
         .receive(Now::ZERO, Reply::Done { id, result: Ok(Response { decided_by, ..Value::Nothing.into() }) });
     rig.append("may-be-refused");
     assert!(rig.0.has_unnamed_reads());
+}
+
+#[test]
+fn the_next_node_gets_a_proof_of_every_wait() {
+    let (mut rig, waits) = (Rig::open(), 2 * MOST_SHOWN as u64 + 1);
+    for log in 0..waits {
+        let id = rig.0.call(Now::ZERO, Call::Read { at: At::Latest, read: Read::Nothing }, DEADLINE, "wait");
+        let (decided_by, proof) = (vec![Position { lane: LaneId(1), log, end: 1 }], Some(Voucher(log)));
+        let result = Ok(Response { decided_by, proof, ..Value::Nothing.into() });
+        rig.0.receive(Now::ZERO, Reply::Done { id, result });
+    }
+    rig.0.disconnected("reset");
+    rig.connect();
+    let shown = |request| if let Request::Shown(shown) = request { Some(shown) } else { None };
+    let parts: Vec<_> = std::iter::from_fn(|| rig.0.next_request()).filter_map(shown).collect();
+    assert!(parts.iter().all(|part| part.len() <= MOST_SHOWN));
+    assert!(parts.concat().iter().map(|it| it.proof.0).eq(0..waits));
 }
 
 #[test]

@@ -16,10 +16,14 @@ The session's own chunk cannot, since it is marked as a whole, and may also depe
 **Cost.** A change of the wire format: one request, and a field in each response. Stored formats stay. A hash for each such answer, and a small read
 that depends on whole lanes now passes through the node's lock. None of this was timed.
 
-**Not covered.** A session keeps its last 1,024 proofs. Nothing is signed of an early view beyond the node's cut, nor of plain reads by a Rust program that then
-hands its past to a session in another container. Those writes wait as before, and the status lists them.
+**Not covered.** Nothing is signed of an early view beyond the node's cut, nor of plain reads by a Rust program that then hands its past to a session in
+another container. An early cut has the client's own word in it, so a node cannot sign it. But a site stores what the others have published, and lets that in, so such a write waits only if
+that word is lost too. The status then lists both logs, and `plait admin admit` lets both in.
+
+A session at first kept only its last 1,024 proofs. It now keeps all until a whole cut replaces them, and sends them in parts.
 
 **Failed on paper.** Dropping the dependency would show an effect without its cause. Refusing the write at a node that lacks the cut would stop writes in a partition.
 
 **Test.** In `crates/sim/tests/sim/unshown.rs`, the test of this name and `nor_does_one_that_depends_on_a_whole_cut`. `but_not_what_it_only_claims_to_have_read` and
-`a_proof_holds_only_for_what_was_shown` keep forgers out.
+`a_proof_holds_only_for_what_was_shown` keep forgers out. `a_reader_without_a_proof_waits_only_until_what_it_read_is_admitted` has the rest, and
+`the_next_node_gets_a_proof_of_every_wait` in `crates/protocol/tests/session.rs` the bound.

@@ -209,8 +209,9 @@ impl<W> Session<W> {
         self.outbox.restart();
         self.requests = [Request::Hello(self.hello.clone())].into();
         self.requests.extend(self.past.allowance.map(Request::Allowance));
-        let shown: Vec<_> = self.past.shown.iter().map(|(_, shown)| shown.clone()).collect();
-        self.requests.extend((!shown.is_empty()).then_some(Request::Shown(shown)));
+        let shown = self.past.shown.chunks(MOST_SHOWN);
+        self.requests
+            .extend(shown.map(|part| Request::Shown(part.iter().map(|(_, it)| it.clone()).collect())));
     }
 
     pub fn disconnected(&mut self, reason: &str) {

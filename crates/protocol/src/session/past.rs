@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::losses::Losses;
 use crate::early::EarlyCut;
-use crate::wire::client::{Basis, MOST_SHOWN, Response, Seq};
+use crate::wire::client::{Basis, Response, Seq};
 
 /// Past this many logs, the pending dependencies give way to a whole cut.
 const COLLAPSE_AT: usize = 1024;
@@ -105,6 +105,7 @@ impl Past {
         self.allowance = self.allowance.filter(|old| old.until > new.until).or(Some(new));
     }
 
+    /// They grow as the pending dependencies do, and give way to the proof of the same whole cut.
     pub(super) fn keep_shown(&mut self, after: Seq, new: Shown) {
         let Deps { positions, whole } = &new.deps;
         // A view that is only read at is no dependency.
@@ -120,7 +121,6 @@ impl Past {
             !(old.deps.positions.iter().all(has) && old.deps.whole.as_deref().is_none_or(has_all))
         });
         self.shown.push((after, new));
-        self.shown.drain(..self.shown.len().saturating_sub(MOST_SHOWN));
     }
 
     /// A time above all that the session has seen or used, and no earlier than `clock`.

@@ -138,7 +138,6 @@ impl Writes {
     /// Keeps what a session has proved that it was shown, for its next write.
     pub fn was_shown(&mut self, conn: ConnId, shown: Vec<Shown>) {
         let Some(writer) = self.writers.get_mut(&conn) else { return };
-        writer.shown = Deps::default();
         shown.into_iter().for_each(|it| writer.shown.merge(it.deps));
     }
 
