@@ -39,6 +39,7 @@ pub use self::input::Input;
 use self::lane::holder::Holder;
 use self::lane::keeper::Keepers;
 use self::lane::tails::{Copies, Inquest};
+use self::lane::unheard::Unheard;
 use self::round::relay::Relay;
 use self::round::topologies::Topologies;
 use self::round::voter::Voter;
@@ -71,6 +72,7 @@ pub struct Node {
     cutter: Option<Cutter>,
     next_tick: Now,
     topologies: Topologies,
+    unheard: Unheard,
 }
 
 impl Node {
@@ -99,6 +101,7 @@ impl Node {
             cutter: None,
             next_tick: clocks.now,
             topologies: Topologies::default(),
+            unheard: Unheard::new(&cx),
             cx,
         };
         node.topologies = Topologies::new(&mut node.cx, node.voter.has_data());
@@ -270,6 +273,7 @@ impl Node {
         self.shards.tick(cx, quorate);
         self.reclaimer.tick(cx, &self.shards.advertised());
         self.guard.tick(cx, &self.voter);
+        self.unheard.tick(cx);
         self.home.tick(cx, &mut self.voter);
         let (leases, writes) = (&mut self.home.leases, &mut self.home.writes);
         self.member.tick(cx, leases, |bar| writes.borrowed(bar));

@@ -18,6 +18,7 @@ impl Node {
             room: cx.disk().room(),
             retention: Some(cx.floor().retention),
             doubt: cx.doubt(),
+            unheard: if self.cutter.is_some() { self.unheard.nodes() } else { Vec::new() },
             has_votes: self.home.locks.has_votes(cx),
             has_data: self.voter.has_data(),
             topology: cx.saved_topology(),

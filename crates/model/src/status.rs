@@ -30,6 +30,9 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// The silent nodes that may have the only copy of an acknowledged write.
     pub hiding: Vec<String>,
+    /// The nodes, at any site, that have been silent since another site restarted or was retired. They may have the last
+    /// copy of one of its writes.
+    pub unheard: Vec<String>,
     pub links: Vec<LinkStatus>,
     /// Those that have stood still longest come first.
     pub held_back: Vec<HeldBack>,

@@ -7,11 +7,11 @@ it had acknowledged. A token for the whole site then lacked that write, which sh
 
 **Cause.** `Tracker::exempt` took a withheld log for one that never shows, also while the revocation was unchecked.
 
-**Fix.** Such an exemption is marked as provisional, and a token or a site's flush waits until the revocation is for good or undone.
-Locks still go by it, or an intruder's hidden write would stop them all until the heal. So a lock's next holder there can
-miss a write that shows later.
+**Fix.** Only a log that is withheld for good is exempt. Tokens, a site's flush and locks wait for any other, until the revocation is checked or undone.
 
-**Cost.** At a vouched site with a withheld write, `plait token` for that container fails until the site hears another, or the others
-are retired, also if the revocation is valid. One more byte in a roundup's answer, which changes the wire format.
+At first locks did not wait, or an intruder's hidden write would have stopped them all until the heal, and so a lock's next holder could miss a write. Now the revocations of
+whoever shows `authority.key` count as firm, and every `vouch` brings the directory's that way. They can still be undone, but nothing waits for that.
 
-**Test.** The test of this name in `crates/sim/tests/sim/access.rs`.
+**Cost.** At a vouched site, tokens and locks in a container wait if its withheld write rests only on the word of an administrator without that key.
+
+**Test.** The test of this name in `crates/sim/tests/sim/access.rs`, and the two after it.

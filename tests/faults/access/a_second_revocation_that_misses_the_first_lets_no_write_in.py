@@ -1,4 +1,3 @@
-# xfail
 # also: control
 """Kim is revoked while Arden is down. Arden starts cut off, and there she overwrites a file. A second
 operator then revokes her too, from a copy of the directory that is older than her revocation, while Brisk is

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use plait_model::access::{Bearer, Policy, Unchecked};
+use plait_model::access::{Bearer, Policy};
 use plait_model::status::Waiting;
 use plait_model::{Cut, LaneCut, LaneId, NodeId, Offset, Position, SiteId};
 use plait_protocol::wire::access::Notice;
@@ -159,14 +159,14 @@ impl CatchUp {
         }
     }
 
-    pub fn told(&mut self, cx: &mut Context, from: SiteId, id: u64, past: Past, unchecked: Unchecked) {
+    pub fn told(&mut self, cx: &mut Context, from: SiteId, id: u64, past: Past, theirs: &Policy) {
         let Past { published, cut, topology_version, revoked, revoked_before } = past;
         let Some(question) = self.question.as_mut().filter(|question| question.id == id) else { return };
         if question.answers.contains_key(&from) {
             return;
         }
         // The node takes this in before the next round is judged.
-        let revocations = Policy { revoked, revoked_before, unchecked, ..Policy::default() };
+        let revocations = Policy { revoked, revoked_before, ..theirs.clone() };
         cx.send(cx.me(), Message::Access(Box::new(Notice::Told(revocations.into()))));
         // A flush can return before word of the cut that published it has left the site.
         let own = cut.lanes.iter().filter(|(lane, _)| lane.author().site == cx.me().site);

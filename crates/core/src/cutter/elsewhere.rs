@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use plait_model::cut::Elsewhere;
-use plait_model::{Cut, LaneId, LogId, Offset, Position, SiteId};
-use plait_protocol::ms;
+use plait_model::{Cut, LaneId, LogId, NodeId, Offset, Position, SiteId};
 use plait_protocol::wire::lasting::{Lasting, Past};
+use plait_protocol::wire::peer::Errand;
+use plait_protocol::{Now, ms};
 
 use super::sites::Sites;
 use crate::state::context::Context;
@@ -16,6 +17,8 @@ use crate::state::pace::Every;
 /// Each save is one more sync at every node.
 const SAVE_EVERY: Duration = ms(250);
 const ANNOUNCE_EVERY: Duration = ms(1000);
+/// A site that asks the same for this long runs another wire version, and gets no errands.
+const ERRANDS_ARRIVE_IN: Duration = ms(2000);
 
 pub struct Heard {
     all: Elsewhere,
@@ -25,12 +28,14 @@ pub struct Heard {
     flushed: BTreeMap<(LaneId, LogId), Offset>,
     saving: Every,
     announcing: Every,
+    /// Each site's last question, and when it was first answered.
+    asked: BTreeMap<SiteId, (u64, Now)>,
 }
 
 impl Heard {
     pub fn new(cx: &Context) -> Self {
-        let (proposed, flushed, saving, announcing) = Default::default();
-        Self { all: Elsewhere::clone(&cx.cuts().elsewhere), proposed, flushed, saving, announcing }
+        let (proposed, flushed, saving, announcing, asked) = Default::default();
+        Self { all: Elsewhere::clone(&cx.cuts().elsewhere), proposed, flushed, saving, announcing, asked }
     }
 
     pub fn join(&mut self, other: &Elsewhere) {
@@ -87,6 +92,20 @@ impl Heard {
             topology_version: if is_refused { 0 } else { cx.topology().version },
             revoked: cx.policy().revoked.clone(),
             revoked_before: cx.policy().revoked_before.clone(),
+        }
+    }
+
+    /// Sends that answer. The form that every release reads has no room for unchecked acts, nor for what revocations spare.
+    pub fn tell(&mut self, cx: &mut Context, to: NodeId, id: u64, past: Past) {
+        let asked = self.asked.entry(to.site).or_insert((id, cx.now()));
+        if asked.0 != id {
+            *asked = (id, cx.now());
+        }
+        let (policy, is_foreign) = (cx.policy().clone(), cx.now() > asked.1 + ERRANDS_ARRIVE_IN);
+        if policy.unchecked.is_empty() && (policy.revocations.is_empty() || is_foreign) {
+            cx.send_lasting(to, Lasting::Tell(id, past.into()));
+        } else {
+            cx.send_errand(to, Errand::Tell(id, past.into(), policy));
         }
     }
 

@@ -306,8 +306,8 @@ impl Cutter {
                 self.sites.digest(cx, &mut self.roster, self.round.term, from, *digest)
             }
             Errand::Lasting(message) if from.site != cx.me().site => self.lasting(cx, from, message),
-            Errand::Tell(id, past, unchecked) if from.site != cx.me().site => {
-                self.catch_up.told(cx, from.site, id, *past, unchecked);
+            Errand::Tell(id, past, policy) if from.site != cx.me().site => {
+                self.catch_up.told(cx, from.site, id, *past, &policy);
                 self.wanted = true;
             }
             Errand::Lasting(_) | Errand::Tell(..) => {}
@@ -332,10 +332,7 @@ impl Cutter {
                 let past = self.heard.past_of(cx, from.site, &self.base);
                 if let Some(to) = cx.way_to(from.site, self.sites.contacts(cx.now()).get(&from.site).copied())
                 {
-                    match cx.policy().unchecked.clone() {
-                        none if none.is_empty() => cx.send_lasting(to, Lasting::Tell(id, past.into())),
-                        unchecked => cx.send_errand(to, Errand::Tell(id, past.into(), unchecked)),
-                    }
+                    self.heard.tell(cx, to, id, past);
                 }
             }
             Lasting::Ask(_) => {}

@@ -16,6 +16,7 @@ use super::roster::Roster;
 use super::sites::{OtherSite, Sites};
 use super::stragglers::{self, Hold, Stragglers};
 use super::stranded::Logs;
+use crate::lane::unheard;
 use crate::state::context::Context;
 
 /// The bytes of the lanes in `cut` that `other` lacks.
@@ -131,7 +132,7 @@ pub fn describe(
     let level = |link: &LinkStatus| link.reachable && link.lag_bytes == 0 && link.lead_bytes == 0;
     let hiding =
         |site: &Site| site.hiding(|node| roster.listing(node).map_or(Testimony::Silent, Listing::testimony));
-    let has_looked = has_looked(cx, sites);
+    let (has_looked, unheard) = (has_looked(cx, sites), unheard::awaited(cx));
     let shortages = Census::of_active(cx, roster, Presence::Up).shortages(cx, roster, cut);
     let shown = shown(cx, sites, &written, [&catch_up.goal, &catch_up.wanted]);
     let due = due(cx, roster, (&written, &shown), &waiting, &needs);
@@ -167,9 +168,11 @@ pub fn describe(
             && census::lacks(cx, roster, cut).is_empty()
             && cut.covers(&cx.floor().pledge.bar)
             && has_looked
+            && unheard.is_empty()
             && cx.topology().sites.iter().all(|site| hiding(site).is_empty()),
         nodes: nodes(cx, roster),
         hiding: hiding(cx.site()).into_iter().map(|node| cx.topology().node_name(node)).collect(),
+        unheard: unheard.into_iter().map(|node| cx.topology().node_name(node)).collect(),
         unflushed_bytes,
         short_of_copies_bytes: shortages
             .iter()

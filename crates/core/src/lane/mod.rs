@@ -10,3 +10,4 @@ mod sealer;
 mod stretches;
 pub mod tails;
 mod tracker;
+pub mod unheard;

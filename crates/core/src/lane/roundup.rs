@@ -69,9 +69,6 @@ pub struct Roundup {
     awaits_passages: bool,
     /// Whether it waits for the container's logs that are held back.
     pub awaits_held: bool,
-    /// Whether it waits also for those that only an unchecked revocation withholds. Locks do not, or an intruder's write would
-    /// stop them all until the site hears another.
-    awaits_provisional: bool,
     id: RequestId,
     began: Now,
     asking: Every,
@@ -98,7 +95,6 @@ impl Roundup {
             is_lenient: false,
             awaits_passages: false,
             awaits_held,
-            awaits_provisional: true,
             id,
             began,
             asking,
@@ -124,7 +120,7 @@ impl Roundup {
 
     pub fn proving(cx: &mut Context, container: Option<Container>, proof: Proof) -> Self {
         let all = proof == Proof::All;
-        Self { awaits_held: all, awaits_passages: all, awaits_provisional: false, ..Self::new(cx, container) }
+        Self { awaits_held: all, awaits_passages: all, ..Self::new(cx, container) }
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
@@ -193,11 +189,10 @@ impl Roundup {
             self.set_goal(cx, cut);
             if cx.now() > self.began + RENEW_AFTER {
                 let goal = self.goal.take();
-                let Self { awaits_held, awaits_provisional, is_lenient, awaits_passages, .. } = *self;
+                let Self { awaits_held, is_lenient, awaits_passages, .. } = *self;
                 *self = Self {
                     goal,
                     awaits_held,
-                    awaits_provisional,
                     is_lenient,
                     awaits_passages,
                     ..Self::new(cx, self.container.take())
@@ -250,10 +245,7 @@ impl Roundup {
     fn lagging(&self, voter: &Voter, cut: &Cut, goal: &BTreeMap<LaneId, Offset>) -> Vec<LaneId> {
         let lags = |&(&lane, &end): &(&LaneId, &Offset)| {
             let is_awaited = |(&log, &reach): (&LogId, &Offset)| {
-                let exempt = self
-                    .exempt
-                    .get(&(lane, log))
-                    .filter(|it| !(it.is_provisional && self.awaits_provisional));
+                let exempt = self.exempt.get(&(lane, log));
                 reach < end
                     && exempt.is_none_or(|it| reach < it.from || it.upto < end)
                     && !voter.is_stranded(lane, log)

@@ -270,7 +270,7 @@ impl Tracker {
         }
     }
 
-    /// The waiting logs that belong to other containers, or end in a change that nobody was told is saved.
+    /// The waiting logs that belong to other containers, are withheld for good, or end in a change that nobody was told is saved.
     pub fn exempt(
         &self,
         container: Option<&Container>,
@@ -285,16 +285,14 @@ impl Tracker {
             let mut unchecked = queue.needs.iter().filter_map(|need| {
                 Some((need.unchecked.as_ref()?, Position { lane: self.lane, log, end: need.end }))
             });
-            let is_withheld = unchecked.clone().any(|(bearer, write)| policy.withholds(bearer, write));
             let never_shows = unchecked.any(|(bearer, write)| policy.withholds_for_good(bearer, write));
             let unfinished = queue.needs.back().filter(|need| need.kind == NeedKind::Unfinished);
             let is_overtaken = |need: &&Need| {
                 need.borrowed.as_ref().is_some_and(|it| it.is_passed_by(bar)) && queue.is_uncleared(need)
             };
             let unsaved = queue.needs.iter().find(is_overtaken).or(unfinished);
-            let from = if is_foreign || is_withheld { 0 } else { unsaved?.from };
-            let is_provisional = is_withheld && !never_shows && !is_foreign;
-            Some(Exempt { lane: self.lane, log, from, upto: self.upto, is_provisional })
+            let from = if is_foreign || never_shows { 0 } else { unsaved?.from };
+            Some(Exempt { lane: self.lane, log, from, upto: self.upto })
         })
     }
 

@@ -286,6 +286,8 @@ pub struct Card {
     pub retention: Option<Duration>,
     /// It may be on an empty or older disk.
     pub doubt: Option<DoubtId>,
+    /// From a cutter's node: the silent nodes that may have the last copy of a write which its site, or a retired one, made.
+    pub unheard: Vec<NodeId>,
     /// It has recovered the votes on locks, since it started and since the site's nodes last changed.
     pub has_votes: bool,
     /// As in its [`Report`].

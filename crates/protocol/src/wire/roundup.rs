@@ -77,6 +77,4 @@ pub struct Exempt {
     pub log: LogId,
     pub from: Offset,
     pub upto: Offset,
-    /// That rests on a revocation which may yet be undone.
-    pub is_provisional: bool,
 }

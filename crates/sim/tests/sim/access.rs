@@ -1,7 +1,7 @@
 //! Limited credentials and quotas, through wrong clocks and old disks.
 
 use futures::future::join;
-use plait_client::{Error, Result};
+use plait_client::{Error, LockKey, LockKind, Path, Result, Span};
 use plait_core::Principal;
 use plait_model::SiteId;
 use plait_model::access::{KeyId, Policy, Quota, QuotaSetting, Subject, Usage};
@@ -144,6 +144,46 @@ fn a_site_token_leaves_out_no_write_that_she_hides_meanwhile() {
         sim.world().heal(apart);
         client.site_token(AGES).await.unwrap();
         assert_eq!(text(&client, "f").await.unwrap(), "innocent");
+    });
+}
+
+/// Kim writes at a site that waits, where `revoker` revokes her and an operator vouches.
+async fn withhold_unchecked(sim: &Sim, revoker: Principal) -> Client {
+    open_limited(sim, node(0, 0), false).await.unwrap().put("f", "hers").await.unwrap();
+    let acts = Policy { revoked: [KIMS_KEY].into(), ..Policy::default() };
+    assert!(sim.call_as(revoker, node(0, 0), Call::Amend(acts)).await);
+    assert!(sim.vouch(SiteId(0)).await);
+    open(sim, node(0, 1)).await
+}
+
+async fn takes_a_lock(client: &Client) -> bool {
+    let key = LockKey::new(LockKind::File, &Path::file("f").unwrap());
+    matches!(client.session.try_lock(key, Span::whole(true)).await, Ok(None))
+}
+
+#[test]
+fn nor_does_a_locks_next_holder() {
+    case(&[THREE, THREE], async |sim| {
+        let apart = restart_apart(sim).await;
+        revoke_eve(sim, node(1, 0)).await;
+        let client = withhold_unchecked(sim, eve_without_the_authority()).await;
+        let missed = takes_a_lock(&client).await && text(&client, "f").await.is_none();
+        assert!(!missed, "a lock's holder misses an acknowledged write");
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        assert!(takes_a_lock(&client).await);
+        assert_eq!(text(&client, "f").await.unwrap(), "hers");
+    });
+}
+
+#[test]
+fn but_neither_waits_for_a_write_that_an_operator_has_withheld() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        restart_apart(sim).await;
+        let client = withhold_unchecked(sim, users::admin()).await;
+        assert!(takes_a_lock(&client).await);
+        client.session.site_token(SOON).await.unwrap();
+        assert_eq!(text(&client, "f").await, None);
     });
 }
 

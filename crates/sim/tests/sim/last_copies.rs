@@ -519,3 +519,81 @@ fn an_acknowledged_rename_of_bytes_that_a_restored_site_never_had_again_is_liste
         assert!(matches!(&held_back[..], [log] if !log.lacks.is_empty()), "{held_back:?}");
     });
 }
+
+/// One node of the other site stores a write, and dies before anyone knows that. The writer's site has not published it.
+async fn leave_a_copy_on_a_silent_node(sim: &Sim) -> NodeId {
+    let writer = open(sim, HOME).await;
+    writer.put("first", "opens the stream").await.unwrap();
+    writer.flush(SOON).await.unwrap();
+    sim.sleep(ms(1000)).await;
+    let stored = |node| sim.world().stored_bytes(node);
+    let before = [0, 1, 2].map(|number| stored(node(1, number)));
+    let mute = sim.world().lose(|from, _, it| match it {
+        Message::Copy { .. } | Message::Copied { .. } => from.site != HOME.site,
+        _ => !matches!(it, Message::Shipped { .. } | Message::Pull(_)),
+    });
+    writer.put("f", "acknowledged").await.unwrap();
+    writer.kill();
+    sim.sleep(ms(200)).await;
+    let holders: Vec<_> = (0..3).filter(|&it| stored(node(1, it)) > before[usize::from(it)]).collect();
+    assert_eq!(holders.len(), 1);
+    sim.world().end_process(node(1, holders[0]), Crash::Kill);
+    (0..3).for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
+    sim.world().heal([mute]);
+    sim.sleep(SOON).await;
+    node(1, holders[0])
+}
+
+async fn is_not_caught_up_until(sim: &Sim, holder: NodeId) {
+    sim.sleep(AGES * 2).await;
+    let sites = sim.world().sites();
+    for &site in &sites {
+        let up = sim.world().nodes_of(site).into_iter().find(|&it| it != holder).unwrap();
+        let status = open(sim, up).await.status().await.unwrap();
+        assert!(!status.caught_up, "caught up without a write that a silent node has: {status:?}");
+    }
+    sim.world().start(holder);
+    sim.sleep(SOON).await;
+    for site in sites {
+        assert!(sim.status_of(site).await.unwrap().caught_up);
+        assert_eq!(read(sim, sim.any_node_of(site), "f").await.unwrap(), "acknowledged");
+    }
+}
+
+#[test]
+fn no_site_is_caught_up_while_a_silent_node_may_have_what_another_sites_disks_lost() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        sim.sleep(ms(1000)).await;
+        let holder = leave_a_copy_on_a_silent_node(sim).await;
+        wipe(sim, 0);
+        // None of the processes that saw the loss is left.
+        for number in 0..3 {
+            sim.sleep(SOON).await;
+            crate::restarts::restart(sim, &[node(0, number)]);
+        }
+        is_not_caught_up_until(sim, holder).await;
+    });
+}
+
+#[test]
+fn nor_while_it_may_have_what_a_retired_site_wrote() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        let holder = leave_a_copy_on_a_silent_node(sim).await;
+        sim.world().destroy_site(HOME.site);
+        sim.retire(HOME.site).await;
+        is_not_caught_up_until(sim, holder).await;
+    });
+}
+
+#[test]
+fn but_a_dead_node_and_a_rolling_restart_elsewhere_hide_nothing() {
+    case(&[THREE, THREE], async |sim| {
+        sim.sleep(SOON).await;
+        sim.world().end_process(node(1, 2), Crash::Kill);
+        for number in 0..3 {
+            crate::restarts::restart(sim, &[node(0, number)]);
+            sim.sleep(SOON).await;
+        }
+        assert!(sim.status_of(HOME.site).await.unwrap().caught_up);
+    });
+}

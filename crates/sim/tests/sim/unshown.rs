@@ -256,6 +256,31 @@ fn but_not_what_it_only_claims_to_have_read() {
     });
 }
 
+/// So is a reader whose proof is missing, as for an early view. Both logs are listed, and admitting hers lets both in.
+#[test]
+fn a_reader_without_a_proof_waits_only_until_what_it_read_is_admitted() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        let apart = sim.world().isolate(HERE);
+        restart_site(sim, HERE);
+        assert!(sim.amend(node(1, 0), &revocation()).await);
+        let kim = open_kim(sim).await;
+        kim.put("f", "read").await.unwrap();
+        let positions = kim.session.token().await.unwrap().position.into_iter().collect();
+        sim.world().heal(apart);
+        sim.sleep(SOON).await;
+        let reader = open_in_another_container(sim).await;
+        reader.forge(Deps { positions, whole: None });
+        reader.put("g", "derived").await.unwrap();
+        sim.sleep(SOON).await;
+        let status = sim.status_of(SiteId(1)).await.unwrap();
+        assert_eq!((status.unshown.len(), status.held_back.len()), (1, 1));
+        assert!(status.held_back[0].awaits(&status.unshown[0].lane));
+        admit(sim, node(1, 0)).await;
+        let derived = reader.token().await.unwrap();
+        open(sim, node(1, 1)).await.wait_for(&derived, SOON).await.unwrap();
+    });
+}
+
 /// The disks are then just as if the site had been restored first, and the user revoked before writing.
 #[test]
 fn a_write_is_kept_and_listed_if_every_disk_that_had_let_it_in_is_gone() {
@@ -354,6 +379,35 @@ async fn revoke_twice(sim: &Sim) -> Vec<u64> {
         assert!(sim.amend(node(0, number), &first_revocation(2)).await);
     }
     apart.into_iter().collect()
+}
+
+#[test]
+fn a_second_revocation_that_misses_the_first_lets_no_write_in() {
+    case(&[THREE, THREE], async |sim| {
+        // The site hears the other's answer before the two compare their policies.
+        let gossip =
+            sim.world().lose(|from, to, it| from.site != to.site && matches!(it, Message::Access(_)));
+        let apart = revoke_twice(sim).await;
+        sim.world().heal(apart);
+        for home in [node(0, 1), node(1, 1)] {
+            sim.sleep(ms(1000)).await;
+            assert_eq!(read(sim, home, "f").await, None, "her write shows");
+        }
+        sim.world().heal([gossip]);
+    });
+}
+
+#[test]
+fn a_site_that_has_revoked_someone_answers_one_of_another_release() {
+    case(&[THREE, THREE], async |sim| {
+        assert!(sim.amend(node(1, 0), &first_revocation(1)).await);
+        let foreign =
+            sim.world().lose(|from, to, it| from.site != to.site && !matches!(it, Message::Lasting(_)));
+        restart_site(sim, HERE);
+        sim.sleep(SOON).await;
+        assert_eq!(read(sim, node(0, 0), "f").await, None);
+        sim.world().heal([foreign]);
+    });
 }
 
 #[test]

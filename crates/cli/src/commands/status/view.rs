@@ -18,11 +18,16 @@ pub fn describe(status: &Status, all: bool) -> String {
     if !status.links.is_empty() {
         parts.push(table(["SITE", "LINK", "LAG", "TO RECEIVE", "TO SEND"], status.links.iter().map(link)));
     }
-    if !status.hiding.is_empty() {
-        let rows = status.hiding.iter().take(most).map(|node| [node.clone()]);
-        parts.push(
-            table(["SILENT, AND MAY HOLD THE ONLY COPY OF A WRITE"], rows) + &rest(status.hiding.len(), most),
-        );
+    for (heading, nodes) in [
+        ("SILENT, AND MAY HOLD THE ONLY COPY OF A WRITE", &status.hiding),
+        ("SILENT SINCE ANOTHER SITE RESTARTED OR WAS RETIRED", &status.unheard),
+    ] {
+        if !nodes.is_empty() {
+            parts.push(
+                table([heading], nodes.iter().take(most).map(|node| [node.clone()]))
+                    + &rest(nodes.len(), most),
+            );
+        }
     }
     if !status.held_back.is_empty() {
         parts.push(held_back(status.held_back.iter().take(most)) + &rest(status.held_back.len(), most));
