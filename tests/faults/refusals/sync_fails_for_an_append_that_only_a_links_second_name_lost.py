@@ -1,4 +1,3 @@
-# xfail sometimes
 """A log has a second name, and the quota has room for a line under one of them. `echo >> latest && sync latest` must fail,
 or `latest` must have the line. In the control the quota has room for neither."""
 

@@ -236,7 +236,9 @@ impl OpenFile {
         }
         let State { inodes, writes: WriteState { fence, .. }, .. } = &mut *self.volume.state.lock();
         let inode = inodes.get(self.ino)?;
-        let is_its_own = |loss: &&Loss| loss.born.is_none() || loss.born == inode.stat.lineage.opening();
+        let names = inode.targets();
+        let is_its_own =
+            |loss: &&Loss| loss.born.is_none() || names.iter().any(|(_, born)| *born == loss.born);
         let own = fence.unreported.get(&self.ino).and_then(|losses| losses.values().find(is_its_own));
         // Any file may be the one that was renamed.
         let astray = fence.losses.iter().find(|(path, _)| fence.is_astray(path)).map(|(_, loss)| loss);
