@@ -168,7 +168,6 @@ def test_an_appenders_position_follows_a_file_that_another_mount_has_shortened(m
         assert log.tell() == 2
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_a_hard_link_is_one_file_in_another_mount(mount):
     one, two = mount(), mount()
     (one / "a").write_text("old")

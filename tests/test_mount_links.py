@@ -1,7 +1,8 @@
-"""Hard links, which are one file in the mount that made them."""
+"""Hard links. The site keeps a file for each name, and a mount sends its changes to all of them."""
 
 import contextlib
 import errno
+import fcntl
 import os
 import subprocess
 import threading
@@ -28,6 +29,88 @@ def test_all_names_show_every_change_and_the_site_stores_it_under_each(mount, ar
     assert ((top / "c").stat().st_nlink, (top / "e/b").read_text()) == (2, "one two three")
     eventually(lambda: arden.get_many(["a", "e/b", "c"]) == [None, b"one two three", b"one two three"])
     eventually(lambda: arden.stat("e/b").mode == arden.stat("c").mode == 0o600)
+
+
+def test_a_change_in_any_mount_reaches_all_names_wherever_they_have_moved(mount, arden):
+    one, two, three = mount(), mount(), mount()
+    (one / "d").mkdir()
+    (one / "d/a").write_text("1")
+    os.link(one / "d/a", one / "d/b")
+    os.link(two / "d/b", two / "c")
+    (three / "d").rename(three / "e")
+    arden.rename("c", "f")
+    arden.copy("f", "copy")
+    arden.publish()
+    names = ["e/a", "e/b", "f"]
+    expected = "1"
+    for top, name in zip((one, two, three), names, strict=True):
+        os.getxattr(top, f"user.plait.after.{arden.token()}")
+        with open(top / name, "a") as file:
+            expected += name
+            file.write(name)
+        assert {(top / name).read_text() for top in (one, two, three) for name in names} == {expected}
+    (one / "f").chmod(0o600)
+    os.truncate(two / "e/a", 2)
+    assert {((three / name).stat().st_mode & 0o777, (three / name).read_text()) for name in names} == {
+        (0o600, "1e")
+    }
+    assert (three / "copy").read_text() == "1"
+    assert arden.stat("f").meta == {}
+
+
+def test_a_change_spares_what_has_taken_the_place_of_a_link(mount):
+    one, two = mount(), mount()
+    (one / "a").write_text("old")
+    for name in ("removed", "replaced"):
+        os.link(one / "a", one / name)
+        (one / name).unlink()
+    (one / "replaced").write_text("old")
+    (two / "a").write_text("new")
+    assert {path.name: path.read_text() for path in one.iterdir()} == {"a": "new", "replaced": "old"}
+
+
+def test_a_reader_of_one_name_sees_a_write_through_another(mount):
+    one, two = mount(), mount()
+    (one / "a").write_text("old")
+    os.link(one / "a", one / "b")
+    with opened(two / "b", os.O_RDONLY) as reader:
+        (two / "a").write_text("new")
+        assert os.read(reader, 9) == b"new"
+
+
+def test_a_change_that_cannot_reach_all_names_is_refused(mount):
+    one, two = mount(), mount()
+    (one / "a").write_text("old")
+    os.link(one / "a", one / "b")
+    with opened(two / "a", os.O_RDONLY), opened(two / "b", os.O_RDONLY), pytest.raises(OSError, match="busy"):
+        (two / "a").write_text("new")
+    names = ["b", *map(str, range(32))]
+    for name in names[1:]:
+        os.link(one / "a", one / name)
+    with pytest.raises(OSError, match="Too many links"):
+        (two / "a").write_text("new")
+    assert {path.read_text() for path in two.iterdir()} == {"old"}
+    (one / "a").write_text("mine")
+    assert {path.read_text() for path in two.iterdir()} == {"mine"}
+    for name in names:
+        (one / name).unlink()
+    (two / "a").write_text("new")
+    assert (one / "a").read_text() == "new"
+
+
+@pytest.mark.parametrize("flags", [os.O_APPEND, os.O_TRUNC], ids=["a log", "a lock file"])
+def test_two_mounts_take_turns_at_an_open_linked_file(mount, flags):
+    one, two = mount(), mount()
+    (one / "a").touch()
+    os.link(one / "a", one / "b")
+    with opened(one / "a", os.O_WRONLY | flags) as ours, opened(two / "b", os.O_WRONLY | flags) as theirs:
+        for file, line in zip([ours, theirs] * 2, [b"1", b"2", b"3", b"4"], strict=True):
+            fcntl.flock(file, fcntl.LOCK_EX)
+            os.write(file, line)
+            os.fsync(file)
+            fcntl.flock(file, fcntl.LOCK_UN)
+    expected = b"1234" if flags == os.O_APPEND else b"24"
+    assert {(top / name).read_bytes() for top in (one, two) for name in "ab"} == {expected}
 
 
 @pytest.mark.parametrize("changed, other", ["ab", "ba"])
@@ -80,7 +163,10 @@ def test_a_write_that_a_renamed_name_of_a_hard_link_lacks_is_refused(
         assert (top / "c").read_bytes() == b"old"
         (kept,) = {"a", "b"} - {renamed}
         (top / kept).write_bytes(b"again")
-        assert [(other / name).read_bytes() for name in (kept, "c")] == [b"again", b"old"]
+        assert [(other / name).read_bytes() for name in (kept, "c")] == [
+            b"again",
+            b"old" if writes_on else b"again",
+        ]
 
 
 @pytest.mark.parametrize("changed, other", ["ab", "ba"])
@@ -99,7 +185,7 @@ def test_a_write_through_a_hard_link_covers_no_other_mounts(
             os.write(file, b"mine")
         if moves:
             folder = folder.rename(top / "e")
-        assert [(folder / name).read_bytes() for name in (other, changed)] == [b"mine", b"theirs mine"]
+        assert [(folder / name).read_bytes() for name in (other, changed)] == [b"theirs mine"] * 2
 
 
 @pytest.mark.parametrize("raced", ["source", "target"])

@@ -1,6 +1,7 @@
 //! Renames and copies: they read a view, then write records that name the same stored bytes.
 
 mod claimed;
+mod links;
 mod parts;
 mod writers;
 
@@ -10,12 +11,14 @@ use plait_model::change::{Freight, Moved, meta_bytes};
 use plait_model::late::Departure;
 use plait_model::origin::Identity;
 use plait_model::query::{Detail, File, Stat};
+use plait_model::ties::Ties;
 use plait_model::{Attrs, Change, Kind, OrderKey, Path, Piece, limits, mode, origin, path};
 use plait_protocol::Error;
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::{Edit, Read};
 
 pub use self::claimed::{Rename, RenameRules, Renamed};
+use self::links::Links;
 use crate::port::unexpected;
 use crate::{Pending, Reader, Result, Session, gate};
 
@@ -39,7 +42,7 @@ impl Relocation {
         matches!(self, Self::Copy | Self::CopyOver(..) | Self::Link)
     }
 
-    fn attrs_of(self, source: &Stat, to: &Path) -> Attrs {
+    fn attrs_of(self, source: &Stat, to: &Path, links: &mut Links) -> Attrs {
         let mut attrs = source.attrs();
         if let Some(identity) =
             source.identity_abroad().filter(|_| self == Self::Link || !self.keeps_source())
@@ -47,6 +50,8 @@ impl Relocation {
             let identity =
                 Identity { is_link: identity.is_link || self == Self::Link, ..identity }.renamed(to);
             origin::insert(&mut attrs.meta, identity);
+            let ties = if self == Self::Link { links.link(source, to) } else { links.rename(source, to) };
+            ties.insert(&mut attrs.meta);
         }
         attrs
     }
@@ -73,6 +78,7 @@ struct Plan {
     replaced: Option<Path>,
     /// [`Freight::losses`], from before the view was read.
     losses: u32,
+    links: Links,
 }
 
 /// It takes nothing, but it dates the parent, and tells programs that are inside that the directory has gone.
@@ -84,7 +90,10 @@ impl Plan {
     fn push(&mut self, path: Path, change: Change) -> Result<()> {
         change.check().map_err(Error::Invalid)?;
         let meta = match &change {
-            Change::Put { attrs, .. } | Change::PutInParts { attrs, .. } => meta_bytes(&attrs.meta),
+            Change::Put { attrs, .. } | Change::PutInParts { attrs, .. } => {
+                meta_bytes(&attrs.meta) + Ties::stored_bytes(&attrs.meta)
+            }
+            Change::SetAttrs { meta, .. } => meta.values().flatten().map(String::len).sum(),
             _ => 0,
         };
         let sessions = change.moved().map_or(0, |moved| moved.seen.len());
@@ -105,7 +114,7 @@ impl Plan {
         let departures = (!kind.keeps_source())
             .then(|| parts::departures(&stat, moved, &Freight::of(&pieces, self.losses)));
         let mut departures = departures.unwrap_or_default();
-        let mut arrivals = parts::arrivals(kind.attrs_of(&stat, &to), pieces, vouchers);
+        let mut arrivals = parts::arrivals(kind.attrs_of(&stat, &to, &mut self.links), pieces, vouchers);
         let too_long = |_| Error::Invalid(format!("{:?} has too many pieces to rename or copy", stat.path));
         let last = u8::try_from(arrivals.len().max(departures.len()) - 1).map_err(too_long)?;
         if last > 0 && stat.kind == Kind::File {
@@ -358,7 +367,8 @@ impl Session {
         if self.port().inspect(|machine| machine.paths_under_way().any(|path| gate::touches(&ends, path))) {
             self.port().drain(self.0.timeout).await?;
         }
-        let mut blank = Plan { losses: self.port().inspect(|machine| machine.losses()), ..Plan::default() };
+        let losses = self.port().inspect(|machine| machine.losses());
+        let mut blank = Plan { losses, links: Links::new(from.clone(), to.clone()), ..Plan::default() };
         let mut view = self.latest();
         let read = Read::PlainLayout { from: from.clone(), to: to.clone() };
         let (is_behind, mut layout, ()) =
@@ -367,7 +377,7 @@ impl Session {
             view = self.latest();
             layout = view.request_file(read).await?;
         }
-        let Plan { mut drafts, replaced, .. } = match layout {
+        let mut whole = match layout {
             // Only the shards that own the two paths have been asked.
             Some(file) if from != to => {
                 each(&file.stat)?;
@@ -376,6 +386,10 @@ impl Session {
             _ if kind == Relocation::RenameIfFile => return Ok(None),
             _ => plan(blank, &view, &from, &to, kind, each).await?,
         };
+        std::mem::take(&mut whole.links)
+            .into_changes()
+            .try_for_each(|(path, change)| whole.push(path, change))?;
+        let Plan { mut drafts, replaced, .. } = whole;
         drafts.iter_mut().for_each(|draft| draft.lease.clone_from(&view.lease));
         if drafts.is_empty() {
             return Ok(None);

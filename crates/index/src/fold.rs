@@ -8,6 +8,7 @@ use plait_model::incarnation::{Incarnation, Write};
 use plait_model::origin::Identity;
 use plait_model::query::{Lineage, Stat};
 use plait_model::stencil::Stencil;
+use plait_model::ties::{Relisting, Ties};
 use plait_model::{Block, Change, Kind, Meta, Moved, OrderKey, Path, Piece, Ranges, SessionId, Time, limits};
 
 use crate::record::Record;
@@ -164,6 +165,9 @@ pub struct Inode {
     readmitted: Option<OrderKey>,
     taken: Option<OrderKey>,
     origin: Option<Identity>,
+    ties: Ties,
+    /// The time of the last write that would have begun the file, in a view without the rename or link that made it.
+    joined: Option<Time>,
     /// The operations on its bytes since it was made, that one included.
     pub writes: u64,
     /// A hash of their keys. A rename and a late append can change the bytes and nothing else here.
@@ -188,6 +192,8 @@ impl Inode {
             readmitted: None,
             taken: None,
             origin: None,
+            ties: Ties::default(),
+            joined: None,
             writes: 0,
             digest: 0,
         }
@@ -197,7 +203,11 @@ impl Inode {
         let Self { kind, size, mtime, dated, mode, meta, last, born, rewritten, taken, digest, .. } = self;
         let (readmitted, origin) = (self.readmitted, self.origin);
         let lineage = Lineage { born: Some(born), rewritten, readmitted, taken, digest, origin };
-        Stat { path, kind, size, mtime, mode, meta, last: Some(last), lineage, dated }
+        let mut ties = self.ties;
+        if let Some(until) = self.joined {
+            ties.add_root(&path, born.time, until);
+        }
+        Stat { path, kind, size, mtime, mode, meta, last: Some(last), lineage, dated, ties }
     }
 
     /// Follows the operation with this key, if that began the file. Writers who open it after an `undone` rename name
@@ -263,7 +273,13 @@ pub struct State {
 impl State {
     /// Applies the next operation, and takes its metadata.
     pub fn apply(&mut self, record: &mut Record) -> Option<Edit> {
-        let continues = self.shape.regular;
+        if let Some(relisting) = Relisting::of(&record.change) {
+            if let Some(inode) = self.inode.as_mut().filter(|inode| inode.kind == Kind::File) {
+                inode.ties.relist(relisting);
+            }
+            return None;
+        }
+        let (continues, is_by_path) = (self.shape.regular, record.to_file.is_none());
         let edit = self.shape.apply(record);
         let (key, change) = (record.key, &mut record.change);
         let mut mtime = i64::try_from(key.time).unwrap_or(i64::MAX);
@@ -275,6 +291,7 @@ impl State {
                 inode.mode = attrs.mode.unwrap_or(inode.mode);
                 inode.meta = std::mem::take(&mut attrs.meta);
                 inode.origin = plait_model::origin::take(&mut inode.meta);
+                inode.ties = Ties::take(&mut inode.meta);
                 mtime = attrs.mtime.unwrap_or(mtime);
             }
             Change::Delete => self.inode = None,
@@ -311,6 +328,10 @@ impl State {
             // Otherwise writers name an undone rename.
             if rewritten >= inode.rewritten {
                 (inode.rewritten, inode.readmitted) = (rewritten, readmitted);
+            }
+            // No view has a session's write without its earlier put.
+            if is_by_path && inode.origin.is_some() && key.session != inode.born.session {
+                inode.joined = Some(key.time);
             }
             inode.writes += 1;
             inode.note(key);

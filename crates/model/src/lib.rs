@@ -35,6 +35,7 @@ pub mod stored;
 pub mod tenure;
 pub mod text;
 pub mod thinned;
+pub mod ties;
 pub mod topology;
 pub mod usage;
 mod verb;

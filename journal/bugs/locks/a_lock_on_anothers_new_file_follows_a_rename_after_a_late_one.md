@@ -7,7 +7,7 @@ it, 7 s later.
 
 **Cause.** That changes where the file began, and so its identity. Only a mount that had begun the file looked for that.
 
-**Fix.** Every holder looks, which costs one look-up every 2 s for each locked file. [Until
-then](a_lock_follows_a_rename_just_after_a_late_one.md) the bug remains.
+**Fix.** At first every holder looked, every 2 s. Now [the rename carries the holder's
+key](a_lock_follows_a_rename_just_after_a_late_one.md).
 
 **Test.** The case of this name, and `a_lock_follows_a_rewritten_file_after_a_late_delete`.

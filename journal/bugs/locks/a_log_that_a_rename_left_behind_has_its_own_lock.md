@@ -10,4 +10,8 @@
 still covers that trail. But a third site that had not seen the rotation then renamed the locked file, with another trail, and a second lock was granted.
 Two holders are worse than a wait. `a_lock_on_a_log_that_a_rename_left_behind_follows_a_concurrent_rename` now shows that.
 
+Further roots do not help: they add conflicts, and this needs one fewer. Two more ideas were thought through and not built. The file that stayed knows the last
+write that the rename took, and could exempt files whose stretch ends there. But a concurrent rename that saw both appends has the same end, and takes the locked
+file along. A rename could carry a filter of the sessions whose writes it took. That parts the two only if the late appender had never written to the log before.
+
 **Test.** The case of this name, which is expected to fail.

@@ -1,7 +1,7 @@
 """A mount publishes `work` as `result` with a hard link. Another mount at the site then replaces `result`
-with a new file, by a rename, removes a second link and appends to a third. Three seconds later the first
+with a new file, by a rename, and removes a second link. Python appends to a third. Three seconds later the first
 mount writes `echo ... > work`. That must not touch the new `result`, which is another file, nor bring the
-removed name back, nor empty the third, which another writer's change has made a file of its own. Control: the
+removed name back, nor empty the third, which Python's change has made a file of its own. Control: the
 names are copies."""
 
 import os
@@ -21,11 +21,9 @@ mine, other = mount("c", TMP / "mine"), mount("c", TMP / "other")
 for name in ("result", "removed", "appended"):
     if CONTROL or refused(attempt(lambda: os.link(mine / "work", mine / name))):
         shutil.copy(mine / "work", mine / name)
-sh(
-    "echo final > new && sync new && mv new result && rm removed && echo more >> appended",
-    cwd=other,
-    check=True,
-)
+sh("echo final > new && sync new && mv new result && rm removed", cwd=other, check=True)
+with at() as session:
+    session.append("appended", b"more\n")
 time.sleep(3)
 sh("echo scratch > work", cwd=mine)
 time.sleep(1)

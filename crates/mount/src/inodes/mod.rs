@@ -1,11 +1,12 @@
 //! The inodes that the kernel knows. Each stands for a path until its file is removed or replaced.
 //!
-//! The site has no hard links. One that this mount makes is a copy there, and a further name of the inode here,
-//! which gets every change that is made through the mount. It becomes a file of its own when someone else changes it.
+//! The site has no hard links. One is a copy there, and a further name of the inode here, which gets every change that is
+//! made through the mount. It becomes a file of its own when someone else changes it and not the others.
 
 mod directory;
 mod open;
 mod table;
+mod twins;
 mod unconfirmed;
 
 use std::sync::Arc;

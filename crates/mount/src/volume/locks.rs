@@ -115,13 +115,10 @@ fn lock_errno(error: plait_client::Error) -> Errno {
 impl Volume {
     /// What is in the way within this mount. A file has several inodes here once another mount has moved or linked it. So
     /// has a name once another has replaced its file, as the later of two creators does. They share one lock, as at the site.
-    fn obstacle(&self, keys: Keys, (kind, ino): Target, owner: Owner, want: Span) -> Option<Obstacle<Busy>> {
+    fn obstacle(&self, keys: &Keys, (kind, ino): Target, owner: Owner, want: Span) -> Option<Obstacle<Busy>> {
         let conflicts: Vec<_> = {
             let conflict = |(&(other_kind, other), held): (&Target, &Held)| {
-                let is_same = other == ino
-                    || keys
-                        .identity
-                        .is_some_and(|key| held.spans_at(key.lock).any(|span| span.of.meets(&key.of)));
+                let is_same = other == ino || keys.identities.iter().any(|&key| held.meets(key));
                 let is_near =
                     other_kind == kind && (is_same || (keys.name.is_some() && held.name == keys.name));
                 Some((other, is_same, is_near.then(|| held.owners.conflict(owner, want))??, held.closing))
@@ -138,7 +135,7 @@ impl Volume {
 
     pub async fn test_lock(&self, target: Target, owner: Owner, want: Span) -> Result<Option<Obstacle>> {
         let keys = self.keys_of(target).await?;
-        if let Some((holder, busy)) = self.obstacle(keys, target, owner, want) {
+        if let Some((holder, busy)) = self.obstacle(&keys, target, owner, want) {
             return Ok(Some((holder, busy.span)));
         }
         for key in keys.all() {
@@ -162,7 +159,7 @@ impl Volume {
         let file = turn_of(target);
         let _turn = self.locks.files.take(&file).await;
         let keys = self.keys_of(target).await?;
-        if let Some(obstacle) = self.obstacle(keys, target, owner, want) {
+        if let Some(obstacle) = self.obstacle(&keys, target, owner, want) {
             return Ok(Some((obstacle, None)));
         }
         let before = self.locks.held.lock().entry(target).or_insert_with(|| Held::new(keys.name)).keys();
@@ -184,7 +181,7 @@ impl Volume {
                     .and_modify(|held| added.extend(held.note(key, want).then_some(key)));
             }
             let _granting = self.locks.granting.lock();
-            let obstacle = self.obstacle(keys, target, owner, want);
+            let obstacle = self.obstacle(&keys, target, owner, want);
             if obstacle.is_none() {
                 self.locks.held.lock().entry(target).and_modify(|held| held.owners.set(owner, want));
             }
@@ -222,7 +219,6 @@ impl Volume {
             // As in Linux, or two that convert at once would wait for each other.
             self.unlock(target, move |other| other.id == owner.id, want).await?;
         }
-        let is_first = !self.locks.is_held(target, |_, _| true);
         let mut patience = Patience::new(target.0, timeout);
         let acquire = async {
             for attempts in 0.. {
@@ -252,13 +248,8 @@ impl Volume {
             () = interrupted => Err(Errno::EINTR),
         };
         match result {
-            Ok(()) => {
-                if is_first {
-                    self.check_identity(target);
-                }
-                if lowers { self.give_up(target, |_| ()).await } else { Ok(()) }
-            }
-            Err(Errno::EAGAIN | Errno::EDEADLK) => result,
+            Ok(()) if lowers => self.give_up(target, |_| ()).await,
+            Ok(()) | Err(Errno::EAGAIN | Errno::EDEADLK) => result,
             // The site may have granted it at the last moment.
             Err(_) => {
                 drop(self.give_up(target, |_| ()));

@@ -1,7 +1,6 @@
 //! One kind of lock on one inode: who has it in this mount, and what the site has granted for it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use plait_client::{LockKey, Span};
 use plait_model::query::Lineage;
@@ -20,8 +19,6 @@ pub struct Held {
     pub closing: Option<u64>,
     /// The file had this lineage and size while the lock still stood.
     pub read: Option<(Lineage, u64)>,
-    /// The task that checks its identity ends with this.
-    pub watcher: Arc<()>,
 }
 
 fn common(a: Span, b: Span) -> Option<Span> {
@@ -44,6 +41,11 @@ impl Held {
     pub fn spans_at(&self, key: LockKey) -> impl Iterator<Item = Span> {
         let granted = self.granted.iter().filter(move |(it, _)| it.lock == key);
         granted.flat_map(|(key, spans)| spans.iter().map(|&span| key.narrow(span)))
+    }
+
+    /// Whether the site has granted something that a lock under `key` would meet.
+    pub fn meets(&self, key: Key) -> bool {
+        self.spans_at(key.lock).any(|span| span.of.meets(&key.of))
     }
 
     /// What the owners have, and the site has not granted under `key`.

@@ -1,24 +1,17 @@
-//! The two keys under which the site locks a file.
+//! The keys under which the site locks a file.
 //!
-//! Its [identity](plait_client::Stat::identity) follows it through renames and links. Its name joins those who have made it
-//! side by side, and so each take it for a file of their own.
-
-use std::sync::Arc;
-use std::time::Duration;
+//! Its [identities](plait_client::Stat::identities) follow it through renames and links. Its name joins those who have made
+//! it side by side, and so each take it for a file of their own.
 
 use fuser::Errno;
 use plait_client::{LockKey, Span, Stat};
 use plait_model::origin::Descent;
+use plait_model::ties::MOST_ROOTS;
 
-use super::{Target, lock_errno, turn_at};
-use crate::errors::Result;
+use super::{ON_FILES, Target, lock_errno, turn_at};
+use crate::errors::{Result, ensure, warn};
 use crate::predict::UNSTAMPED;
 use crate::volume::Volume;
-
-/// When a holder looks whether a late rename, put or delete has changed where its file began.
-/// The last pause is repeated.
-const LOOK_AFTER: [Duration; 3] =
-    [Duration::from_millis(50), Duration::from_millis(250), Duration::from_millis(2000)];
 
 /// One of the site's locks, as far as it concerns one file.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,43 +30,67 @@ impl Key {
     }
 }
 
-#[derive(Clone, Copy)]
 pub(super) struct Keys {
     /// `None` once a locked file has lost the name under which it was locked.
     pub name: Option<LockKey>,
-    pub identity: Option<Key>,
+    /// Sorted.
+    pub identities: Vec<Key>,
 }
 
 impl Keys {
     /// In the order in which everybody takes them.
-    pub fn all(self) -> impl Iterator<Item = Key> {
-        self.name.map(Key::name).into_iter().chain(self.identity)
+    pub fn all(&self) -> impl Iterator<Item = Key> {
+        self.name.map(Key::name).into_iter().chain(self.identities.iter().copied())
     }
 }
 
-fn identity_of(stat: &Stat, (kind, _): Target) -> Option<Key> {
-    let identity = stat.identity().filter(|_| stat.lineage.born != UNSTAMPED)?;
-    Some(Key { lock: LockKey { kind, path: identity.root }, of: identity.descent })
+fn identities_of(stat: &Stat, (kind, _): Target) -> Vec<Key> {
+    let identities = if stat.lineage.born == UNSTAMPED { Vec::new() } else { stat.identities() };
+    let mut keys: Vec<_> = (identities.into_iter())
+        .filter(|identity| UNSTAMPED.is_none_or(|key| identity.descent.from != key.time))
+        .map(|identity| Key { lock: LockKey { kind, path: identity.root }, of: identity.descent })
+        .collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys
 }
 
 impl Volume {
     pub(super) async fn keys_of(&self, target @ (kind, ino): Target) -> Result<Keys> {
-        let begun = self
-            .state
-            .lock()
-            .inodes
-            .get(ino)
-            .map(|it| (it.stat.lineage.born == UNSTAMPED).then_some(it.writes.begun()))?;
-        self.stamped(begun.unwrap_or(0)).await;
+        let awaited = self.state.lock().inodes.get(ino).map(|inode| match inode.stat.lineage {
+            lineage if lineage.rewritten == UNSTAMPED => inode.writes.written(),
+            lineage if lineage.born == UNSTAMPED => inode.writes.begun(),
+            _ => 0,
+        })?;
+        self.stamped(awaited).await;
         let held = self.locks.held.lock().get(&target).map(|held| held.name);
         let stat = self.state.lock().inodes.get(ino)?.stat.clone();
+        if stat.ties.lacks_roots && held.is_none() {
+            warn(format!(
+                "{:?} cannot be locked, since it was written by name at over {MOST_ROOTS} paths. Replace it with a copy",
+                stat.path
+            ));
+            return Err(Errno::ENOLCK);
+        }
         let name = held.unwrap_or_else(|| Some(LockKey::new(kind, &stat.path)));
-        Ok(Keys { name, identity: identity_of(&stat, target) })
+        Ok(Keys { name, identities: identities_of(&stat, target) })
     }
 
-    /// Locks the file under its identity, if that has turned out to be another.
+    fn identities(&self, target: Target) -> Result<Vec<Key>> {
+        Ok(identities_of(&self.state.lock().inodes.get(target.1)?.stat, target))
+    }
+
+    /// Locks the file under all the identities that it has now.
     async fn follow(&self, target: Target) -> Result<()> {
-        let key = identity_of(&self.state.lock().inodes.get(target.1)?.stat, target).ok_or(Errno::ESTALE)?;
+        let keys = self.identities(target)?;
+        ensure(!keys.is_empty(), Errno::ESTALE)?;
+        for key in keys {
+            self.extend_to(target, key).await?;
+        }
+        Ok(())
+    }
+
+    async fn extend_to(&self, target: Target, key: Key) -> Result<()> {
         if self.locks.held.lock().get(&target).is_none_or(|held| held.lacking_at(key).is_empty()) {
             return Ok(());
         }
@@ -92,27 +109,20 @@ impl Volume {
         Ok(())
     }
 
-    /// Comes after a grant. A record that arrives later can give the file another identity.
-    pub(super) fn check_identity(self: &Arc<Self>, target: Target) {
-        let life = self.locks.held.lock().get_mut(&target).map(|held| {
-            held.watcher = Arc::default();
-            Arc::downgrade(&held.watcher)
-        });
-        let volume = self.clone();
-        if let Some(life) = life {
-            tokio::spawn(async move {
-                for pause in LOOK_AFTER.into_iter().chain(std::iter::repeat(LOOK_AFTER[2])) {
-                    tokio::time::sleep(pause).await;
-                    if life.strong_count() == 0 {
-                        break;
-                    }
-                    let pin = volume.pin(target.1).await;
-                    _ = volume.node_or_last(target.1).await;
-                    drop(pin);
-                    _ = volume.follow(target).await;
-                }
-            });
+    /// A put or a delete that arrives late can end a locked file, and a rewrite after that begin another, which the
+    /// open file then stands for. Its holder goes on only with the lock of that one.
+    pub(in crate::volume) async fn lock_successor(&self, ino: u64) -> Result<()> {
+        for target in ON_FILES.map(|kind| (kind, ino)) {
+            if !self.locks.is_held(target, |_, _| true) {
+                continue;
+            }
+            let keys = self.identities(target)?;
+            let is_other = |held: &super::Held| !keys.is_empty() && !keys.iter().any(|&key| held.meets(key));
+            if self.locks.held.lock().get(&target).is_some_and(is_other) {
+                self.follow(target).await.map_err(|_| Errno::ENOLCK)?;
+            }
         }
+        Ok(())
     }
 
     /// Comes after this mount has moved or removed a name. A locked file that lives on under another leaves it to the next.

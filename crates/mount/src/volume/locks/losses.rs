@@ -13,6 +13,7 @@ impl Volume {
     /// Fails unless the file's locks still stood when it was as `stat` describes. That takes no clock, and one
     /// question for each state in which the file is read.
     pub(in crate::volume) async fn confirm_read(&self, ino: u64, stat: &Stat) -> Result<()> {
+        self.lock_successor(ino).await?;
         let state = Some((stat.lineage, stat.size));
         for kind in ON_FILES {
             let found = self.locks.held.lock().get(&(kind, ino)).map(|held| (held.keys(), held.read));
@@ -30,6 +31,7 @@ impl Volume {
 
     /// Fails unless the file's own locks stand, and all of the mount's have stood since its writes up to `written`.
     pub(in crate::volume) async fn confirm_saved(&self, ino: u64, written: u64) -> Result<()> {
+        self.lock_successor(ino).await?;
         if written > self.locks.confirmed.load(Relaxed) {
             let acknowledged = self.writes.progress().acknowledged;
             self.session.confirm_locks().await.map_err(errno)?;

@@ -21,8 +21,8 @@ impl Volume {
         ensure(node.links > 0, Errno::ENOENT).map(|()| node.stat.path)
     }
 
-    /// Copies the inode's own file, and never one that someone else has just put under its name.
-    async fn copy(&self, ino: u64, to: &Path) -> Result<Option<OrderKey>> {
+    /// Copies the inode's own file, and never one that someone else has just put under its name. Gives that name too.
+    async fn copy(&self, ino: u64, to: &Path) -> Result<(Path, Option<OrderKey>)> {
         loop {
             let from = self.name_of(ino).await?;
             let is_own = |source: &Stat| {
@@ -35,7 +35,7 @@ impl Volume {
             };
             match self.session.link_checked(&from, to, is_own).await {
                 Err(Error::NotFound(_)) => self.state.lock().cache.doubt(&from),
-                copied => return copied.map_err(errno),
+                copied => return copied.map(|key| (from, key)).map_err(errno),
             }
         }
     }
@@ -56,9 +56,11 @@ impl Volume {
             let copied = self.copy(ino, &to).await;
             let released = claim.release().await.map_err(errno);
             self.state.lock().cache.doubt_name(&to);
-            let key = copied?;
+            let (from, key) = copied?;
             released?;
-            self.announce_entry(&to).await?;
+            // It now lists the new name, which a change in another mount must reach.
+            self.state.lock().cache.doubt(&from);
+            futures::try_join!(self.announce_entry(&to), self.announce(&from))?;
             let stat = self.stat(&to).await?.ok_or(Errno::ENOENT)?;
             let inodes = &mut self.state.lock().inodes;
             if stat.last == key {

@@ -106,6 +106,7 @@ impl Volume {
     /// No write waits for this. If it fails, `fsync` and `close` ask again.
     pub(in crate::volume) async fn check(self: Arc<Self>, ino: u64) {
         _ = self.confirm(ino).await;
+        _ = self.lock_successor(ino).await;
         if let Ok(inode) = self.state.lock().inodes.get(ino) {
             inode.writes.end_check();
         }

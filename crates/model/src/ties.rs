@@ -1,0 +1,198 @@
+//! What ties a regular file to other paths, besides its [`Identity`]: where else it may have begun, and its other names.
+//!
+//! Like the identity, they are stored as metadata that no reader is shown.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::origin::{Descent, Identity};
+use crate::{Meta, Path, Time, codec};
+
+/// In a put, all of the file's ties. It sorts early, so it stays in the put of a file whose metadata takes several records.
+const TIES: &str = "\0ties";
+/// In a change of attributes, a [`Relisting`].
+const RELISTING: &str = "\0names";
+/// The form in which both are stored.
+const VERSION: u8 = 1;
+
+/// How many further roots a file carries.
+pub const MOST_ROOTS: usize = 16;
+/// How many other names a file lists, and how long they may be together.
+pub const MOST_NAMES: usize = 32;
+const NAME_BYTES: usize = 8 << 10;
+/// No stored form within those limits is longer.
+const STORED_BYTES: usize = 5 * NAME_BYTES;
+
+/// A path at which a write would have begun the file, had a rename or a link not just brought it there. A view that lacks
+/// the rename takes it for a file that began there between these times, and someone may have locked it as such.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Root {
+    root: u64,
+    from: Time,
+    until: Time,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ties {
+    roots: Vec<Root>,
+    /// It has had more than [`MOST_ROOTS`].
+    pub lacks_roots: bool,
+    /// The other names of a hard link, oldest first. A name stays listed when it is removed or replaced.
+    names: Vec<Path>,
+    /// It has had more names than it lists.
+    pub lacks_names: bool,
+}
+
+/// What a link or a rename changes in the list of one of the file's other names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relisting {
+    pub gone: Ties,
+    pub new: Ties,
+}
+
+impl Ties {
+    pub fn names(&self) -> &[Path] {
+        &self.names
+    }
+
+    pub fn add_name(&mut self, name: Path) {
+        self.remove_name(&name);
+        self.names.push(name);
+        while self.names.len() > MOST_NAMES || self.name_bytes() > NAME_BYTES {
+            self.names.remove(0);
+            self.lacks_names = true;
+        }
+    }
+
+    pub fn remove_name(&mut self, name: &Path) {
+        self.names.retain(|other| other != name);
+    }
+
+    fn name_bytes(&self) -> usize {
+        self.names.iter().map(|name| name.as_bytes().len()).sum()
+    }
+
+    pub fn add_root(&mut self, path: &Path, from: Time, until: Time) {
+        let root = Identity::at(path, from, until).root;
+        if let Some(old) = self.roots.iter_mut().find(|old| old.root == root) {
+            (old.from, old.until) = (old.from.min(from), old.until.max(until));
+        } else if self.roots.len() < MOST_ROOTS {
+            self.roots.push(Root { root, from, until });
+        } else {
+            self.lacks_roots = true;
+        }
+    }
+
+    /// What else a file with this identity is locked by. All have one trail.
+    pub fn identities(&self, first: Identity) -> impl Iterator<Item = Identity> {
+        self.roots.iter().map(move |&Root { root, from, until }| Identity {
+            root,
+            descent: Descent { from, until: until.max(from), ..first.descent },
+            ..first
+        })
+    }
+
+    /// About what they add to a reply.
+    pub fn weight(&self) -> usize {
+        self.name_bytes() + size_of_val(&self.roots[..])
+    }
+
+    /// Stores them in a put's metadata.
+    pub fn insert(&self, meta: &mut Meta) {
+        if *self != Self::default() {
+            meta.insert(TIES.into(), to_text(self));
+        }
+    }
+
+    pub fn take(meta: &mut Meta) -> Self {
+        let ties = meta.get(TIES).and_then(|value| from_text(value));
+        ties.inspect(|_| _ = meta.remove(TIES)).unwrap_or_default()
+    }
+
+    /// How much of a put's metadata they are. The limit on metadata does not count that.
+    pub fn stored_bytes(meta: &Meta) -> usize {
+        meta.get(TIES).map_or(0, String::len)
+    }
+
+    /// Whether a put's metadata has them in this entry.
+    pub(crate) fn are_in(name: &str, value: &str) -> bool {
+        name == TIES && from_text::<Self>(value).is_some()
+    }
+
+    pub fn relist(&mut self, Relisting { gone, new }: Relisting) {
+        gone.names.iter().for_each(|name| self.remove_name(name));
+        self.lacks_names |= new.lacks_names;
+        new.names.into_iter().for_each(|name| self.add_name(name));
+    }
+}
+
+impl Relisting {
+    /// It is no change of the file, so it leaves its times and its last operation as they are.
+    pub fn to_change(&self) -> crate::Change {
+        crate::Change::SetAttrs {
+            mode: None,
+            mtime: None,
+            meta: [(RELISTING.into(), Some(to_text(self)))].into(),
+        }
+    }
+
+    pub fn of(change: &crate::Change) -> Option<Self> {
+        match change {
+            crate::Change::SetAttrs { mode: None, mtime: None, meta } if meta.len() == 1 => {
+                from_text(meta.get(RELISTING)?.as_ref()?)
+            }
+            _ => None,
+        }
+    }
+}
+
+fn to_text(value: &impl Serialize) -> String {
+    codec::wrap(VERSION, value).iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn from_text<T: DeserializeOwned>(text: &str) -> Option<T> {
+    if text.len() > STORED_BYTES {
+        return None;
+    }
+    let byte = |at: usize| u8::from_str_radix(text.get(at..at + 2)?, 16).ok();
+    let bytes: Vec<_> = (0..text.len()).step_by(2).map(byte).collect::<Option<_>>()?;
+    codec::unwrap(VERSION, &bytes, "a file's ties").ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn name(number: usize, len: usize) -> Path {
+        Path::file(format!("{number:0len$}")).unwrap()
+    }
+
+    #[test]
+    fn ties_at_their_limits_are_stored_whole_and_say_what_they_lack() {
+        for (len, fit) in [(2, MOST_NAMES), (NAME_BYTES / MOST_NAMES, MOST_NAMES), (crate::limits::PATH, 2)] {
+            let mut ties = Ties::default();
+            (0..fit).for_each(|number| ties.add_name(name(number, len)));
+            (0..2 * MOST_ROOTS)
+                .for_each(|number| ties.add_root(&name(number / 2, len), Time::MAX - 1, Time::MAX));
+            assert!(!ties.lacks_names && !ties.lacks_roots);
+            ties.add_name(name(fit, len));
+            ties.add_root(&name(MOST_ROOTS, len), 0, 0);
+            assert!(ties.lacks_names && ties.lacks_roots);
+            assert_eq!(ties.names, Vec::from_iter((1..=fit).map(|number| name(number, len))));
+
+            let mut meta = Meta::new();
+            ties.insert(&mut meta);
+            assert_eq!(crate::change::meta_bytes(&meta), 0);
+            assert_eq!((Ties::take(&mut meta), meta.len()), (ties.clone(), 0));
+            let relisting = Relisting { gone: ties.clone(), new: ties };
+            assert_eq!(relisting.to_change().check(), Ok(()));
+            assert_eq!(Relisting::of(&relisting.to_change()), Some(relisting));
+        }
+    }
+
+    #[test]
+    fn a_users_metadata_with_the_same_key_stays() {
+        let mut meta = Meta::from([(TIES.into(), "0100".into())]);
+        assert_eq!((Ties::take(&mut meta), meta.len()), (Ties::default(), 1));
+    }
+}
