@@ -129,8 +129,9 @@ impl World {
     fn empty(&mut self, path: &str, born: OrderKey) -> Change {
         let seen = self.written.iter().filter(|record| record.path == path && self.rng.random_bool(0.2));
         let seen = seen.map(|record| record.position).collect();
-        let amendment = match self.rng.random_range(0..3) {
+        let amendment = match self.rng.random_range(0..6) {
             0 => Amendment::Empty { seen },
+            kind @ 3.. => Amendment::TruncateToZero { seen: (kind == 3).then_some(seen) },
             kind => Amendment::StartOver { seen: (kind == 1).then_some(seen) },
         };
         Change::ToFile { born, amendment }
@@ -474,7 +475,7 @@ proptest! {
         (0..40).for_each(|_| world.write_batch());
         // The records get new positions, so a truncation can only have seen all below it.
         for record in &mut world.written {
-            if let Change::ToFile { amendment: Amendment::Empty { seen } | Amendment::StartOver { seen: Some(seen) }, .. } = &mut record.change {
+            if let Change::ToFile { amendment: Amendment::Empty { seen } | Amendment::StartOver { seen: Some(seen) } | Amendment::TruncateToZero { seen: Some(seen) }, .. } = &mut record.change {
                 *seen = (0..9).map(|lane| Position { lane: LaneId(lane), log: EVERY_LOG, end: u64::MAX }).collect();
             }
         }
