@@ -76,4 +76,4 @@ Replicas from before 0.9.0 get the rows of old logs only when they are rebuilt.
 - Batches behind a gap are not indexed, so their writes are not listed until the gap is declared lost.
 - A dropped rename's copy needs the bytes of the file at its old path.
 - Each 4 MiB of a copy reads all records of its path again.
-- After a declaration, the status does not count the puts with lost bytes.
+- After a declaration, the status gives only the number of lost bytes that writes name, and not their containers.

@@ -68,7 +68,11 @@ pub fn describe(status: &Status, all: bool) -> String {
             parts.push(table(heading, files.iter().take(most).map(voided)) + &rest(files.len(), most));
         }
     }
-    if void.len() + unsaved.len() + status.stranded.len() + status.dropped.len() + status.unshown.len() > 0 {
+    if status.declared_bytes > 0 {
+        parts.push(format!("DECLARED LOST: {} that writes still name", ByteSize(status.declared_bytes)));
+    }
+    let logs = status.stranded.len() + status.dropped.len() + status.unshown.len();
+    if void.len() + unsaved.len() + logs > 0 || status.declared_bytes > 0 {
         parts.push("`plait lost CONTAINER` lists the writes that do not show, and copies them out.".into());
     }
     let mut nodes: Vec<_> = status.nodes.iter().collect();
@@ -219,6 +223,13 @@ mod tests {
             "{text}"
         );
         assert!(describe(&status, true).contains("arden-332"));
+    }
+
+    #[test]
+    fn only_a_site_that_may_have_lost_writes_points_to_them() {
+        let points =
+            |declared_bytes| describe(&Status { declared_bytes, ..healthy(3) }, false).contains("plait lost");
+        assert!(points(1) && !points(0));
     }
 
     #[test]
