@@ -212,7 +212,8 @@ mod tests {
 
     #[test]
     fn one_silent_machine_takes_a_vouch_and_two_a_removal() {
-        let status = Status { hiding: vec!["arden-1".into(), "arden-2".into()], ..healthy(3) };
+        let hiding = vec!["arden-1".into(), "arden-2".into()];
+        let status = Status { site: "arden".into(), hiding, ..healthy(3) };
         let said = |machines| hidden_writes(&status, &on_machines(machines)).unwrap();
         assert!(said(["a", "b", "b"]).contains("`plait admin vouch DIR arden`"));
         assert!(said(["a", "b", "c"]).contains("`plait admin remove DIR arden-1 --force`"));
