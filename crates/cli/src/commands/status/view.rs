@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 use plait_model::query::Voided;
-use plait_model::status::{HeldBack, LinkStatus, NodeStatus, Status};
+use plait_model::status::{Ended, HeldBack, LinkStatus, NodeStatus, Status};
 use plait_model::topology::MemberState;
 
 use super::floor;
@@ -59,6 +59,17 @@ pub fn describe(status: &Status, all: bool) -> String {
                 .map(|gap| [gap.lane.clone(), gap.from.to_string(), gap.to.to_string()]);
             parts.push(table([heading, "START", "END"], rows) + &rest(gaps.len(), most));
         }
+    }
+    if !status.ended.is_empty() {
+        let row = |it: &Ended| {
+            let missing = it.missing.iter().map(|gap| gap.to - gap.from).sum();
+            [it.lane.clone(), ByteSize(missing).to_string(), ByteSize(it.unindexed_bytes).to_string()]
+        };
+        let rows = status.ended.iter().take(most).map(row);
+        parts.push(
+            table(["ENDED LANE", "NOT AWAITED", "UNREAD BEHIND THAT"], rows)
+                + &rest(status.ended.len(), most),
+        );
     }
     let [void, unsaved] = [&status.voided, &status.unsaved].map(|it| it.as_deref().unwrap_or_default());
     for (heading, files) in
