@@ -6,6 +6,7 @@ import mmap
 import os
 import random
 import shutil
+import socket
 import sqlite3
 import stat
 import subprocess
@@ -108,7 +109,7 @@ def test_bad_requests_get_the_usual_errors(mount):
     fails(errno.ENOTEMPTY, os.rename, top / "empty", top / "full")
     fails(errno.ENOENT, os.unlink, top / "missing")
     fails(errno.ENAMETOOLONG, os.mkdir, top / ("x" * 256))
-    fails(errno.EPERM, os.mknod, top / "socket", stat.S_IFSOCK)
+    fails(errno.EPERM, os.mknod, top / "device", stat.S_IFCHR, os.makedev(1, 3))
     with opened(top / "f") as file:
         fails(errno.EFBIG, os.ftruncate, file, 1 << 61)
         fails(errno.EFBIG, os.pwrite, file, b"x", 1 << 61)
@@ -153,6 +154,28 @@ def test_a_hard_link_publishes_a_file_only_if_the_name_is_free(mount):
     fails(errno.EEXIST, os.link, top / "partial", top / "final")
     (top / "partial").unlink()
     assert (top / "final").read_text() == "chunk"
+
+
+def test_a_socket_works_within_its_mount_and_is_a_name_elsewhere(mount, arden, tmp_path, monkeypatch):
+    one, other = mount(), mount()
+    (one / "tmp").mkdir()
+    # A socket's path has to be short.
+    monkeypatch.chdir(one / "tmp")
+    with socket.socket(socket.AF_UNIX) as server, socket.socket(socket.AF_UNIX) as client:
+        server.bind("control")
+        server.listen()
+        monkeypatch.chdir(other / "tmp")
+        with pytest.raises(ConnectionRefusedError):
+            client.connect("control")
+        monkeypatch.chdir(one / "tmp")
+        client.connect("control")
+    monkeypatch.chdir(tmp_path)
+    arden.wait_for(os.getxattr(one, "user.plait.token").decode())
+    assert arden.stat("tmp/control").kind == "socket"
+    arden.download("tmp", tmp_path / "copy")
+    assert (tmp_path / "copy/control").is_socket()
+    (other / "tmp/control").unlink()
+    assert os.listdir(one / "tmp") == []
 
 
 def test_programs_mappings_and_fifos_work(mount):

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Literal, NamedTuple, TypeAlias
 if TYPE_CHECKING:
     from ._native import Lost
 
-Kind: TypeAlias = Literal["file", "directory", "symlink", "fifo"]
+Kind: TypeAlias = Literal["file", "directory", "symlink", "fifo", "socket"]
 Form: TypeAlias = Literal["file", "appends", "writes", "symlink", "directory", "delete", "attributes"]
 Purpose: TypeAlias = Literal["file", "link", "directory", "removal"]
 Occupant: TypeAlias = Literal["replace", "narrow", "refuse"]

@@ -45,6 +45,7 @@ pub fn kind(kind: Kind) -> &'static str {
         Kind::Directory => "directory",
         Kind::Symlink => "symlink",
         Kind::Fifo => "fifo",
+        Kind::Socket => "socket",
     }
 }
 

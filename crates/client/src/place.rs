@@ -44,6 +44,7 @@ impl Purpose {
                 Err(Error::IsDirectory(path))
             }
             (Self::File, Some(Kind::Fifo)) => Err(Error::Invalid(format!("{path:?} is a FIFO"))),
+            (Self::File, Some(Kind::Socket)) => Err(Error::Invalid(format!("{path:?} is a socket"))),
             (Self::Directory, Some(_)) if !place.is_dir() => Err(Error::Exists(path)),
             (Self::Removal, _) if path.is_root() => {
                 Err(Error::Invalid("this names the whole container, and not a path in it".into()))

@@ -33,12 +33,14 @@ pub enum Kind {
     /// Its bytes are its target.
     Symlink,
     Fifo,
+    /// Only its name. It leads to a program in the mount that made it.
+    Socket,
 }
 
 impl Kind {
     pub fn default_mode(self) -> u16 {
         match self {
-            Kind::File | Kind::Fifo => 0o644,
+            Kind::File | Kind::Fifo | Kind::Socket => 0o644,
             Kind::Directory => 0o755,
             Kind::Symlink => 0o777,
         }

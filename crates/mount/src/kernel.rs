@@ -347,6 +347,7 @@ impl Filesystem for Kernel {
         let kind = match kind {
             FileType::RegularFile => Kind::File,
             FileType::NamedPipe => Kind::Fifo,
+            FileType::Socket => Kind::Socket,
             _ => return reply.error(Errno::EPERM),
         };
         change!(self, request, reply, |volume, name| volume

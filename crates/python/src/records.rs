@@ -41,6 +41,7 @@ fn stat_at(path: Bound<'_, PyString>, stat: Stat) -> PyResult<Record<'_>> {
         Kind::Directory => intern!(py, "directory"),
         Kind::Symlink => intern!(py, "symlink"),
         Kind::Fifo => intern!(py, "fifo"),
+        Kind::Socket => intern!(py, "socket"),
     };
     let Stat { size, mtime, mode, meta, .. } = stat;
     record!(py, "Stat", "path": path, "kind": kind, "size": size, "mtime_ns": mtime, "mode": mode, "meta": meta)

@@ -128,6 +128,9 @@ impl Destination {
             }
             Kind::Symlink => self.make_special(&path, stat, |at| symlink(OsStr::from_bytes(data), at)),
             Kind::Fifo => self.make_special(&path, stat, |at| Ok(rustix::fs::mkfifoat(CWD, at, Mode::RUSR)?)),
+            Kind::Socket => self.make_special(&path, stat, |at| {
+                Ok(rustix::fs::mknodat(CWD, at, rustix::fs::FileType::Socket, Mode::RUSR, 0)?)
+            }),
             Kind::Directory => self.make_directory(&path),
         }
         .map_err(Error::at(&path))

@@ -42,7 +42,7 @@ impl<'a> Merge<'a> {
             Kind::File if options.replaces_link => Purpose::Link,
             Kind::File => Purpose::File,
             Kind::Directory => Purpose::Directory,
-            Kind::Symlink | Kind::Fifo => Purpose::Link,
+            Kind::Symlink | Kind::Fifo | Kind::Socket => Purpose::Link,
         };
         let top = session.place(to, purpose).await.map_err(|error| match error {
             Error::Exists(path) => Error::NotDirectory(path),

@@ -58,7 +58,7 @@ impl Target {
         let as_named = || std::path::absolute(to).map(Self::At);
         if kind != Kind::Directory && to.as_os_str().as_bytes().ends_with(b"/") {
             return Err(io::Error::other("a file cannot take the name of a directory"));
-        } else if matches!(kind, Kind::Symlink | Kind::Fifo) {
+        } else if matches!(kind, Kind::Symlink | Kind::Fifo | Kind::Socket) {
             return as_named();
         }
         let links = own_links(to)?;

@@ -86,7 +86,7 @@ fn describe(local: PathBuf, root: &LocalPath, top: &Path, progress: &Progress) -
         kind if kind.is_dir() => (Kind::Directory, 0),
         kind if kind.is_symlink() => (Kind::Symlink, 0),
         kind if kind.is_fifo() => (Kind::Fifo, 0),
-        _ => return Err(Error::at(&local)(io::Error::other("a container cannot hold a socket or a device"))),
+        _ => return Err(Error::at(&local)(io::Error::other("a socket or a device cannot be copied"))),
     };
     let path = match local.strip_prefix(root).expect("the walk stays below its root").as_os_str().as_bytes() {
         [] => top.clone(),
@@ -106,7 +106,7 @@ fn read(Entry { local, path, attrs, .. }: Entry) -> Result<(Path, Attrs, Bytes)>
     let data = match attrs.kind {
         Kind::File => fs::read(&local),
         Kind::Symlink => fs::read_link(&local).map(|target| target.into_os_string().into_vec()),
-        Kind::Directory | Kind::Fifo => Ok(Vec::new()),
+        Kind::Directory | Kind::Fifo | Kind::Socket => Ok(Vec::new()),
     };
     Ok((path, attrs, data.map_err(Error::at(&local))?.into()))
 }

@@ -178,7 +178,7 @@ class Listings(Base):
 
 
 def describe(stat: Stat, name: str) -> Info:
-    kind = {"symlink": "link", "fifo": "other"}.get(stat.kind, stat.kind)
+    kind = {"symlink": "link", "fifo": "other", "socket": "other"}.get(stat.kind, stat.kind)
     details = {"size": stat.size, "type": kind, "mtime": stat.mtime, "mode": stat.mode, "meta": stat.meta}
     return {"name": str(name), **details, "islink": stat.is_symlink}
 
