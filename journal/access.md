@@ -44,6 +44,16 @@ quota many times over within one count.
 **The decoding budget wraps serde, not fields.** Limits on single lists miss nested ones (16,000 edits of a million
 pieces each) and every field added later. Messages no longer than a block skip it.
 
+**What cannot be undone takes the authority's key.** A site that has restarted alone cannot know who is revoked. Revocations and quotas are
+undone later, but views, removals and admissions cannot be. [The proof](bugs/access/a_revoked_administrator_cannot_vouch_or_change_a_site.md) is a second certificate
+for the administrator's own key. The note of who has set a topology stayed, though this rule nearly makes it needless: it still keeps a stale copy of the whole directory from retiring the other sites.
+
+**A withheld write is for a person to judge.** Refusing writes at a waiting site would order them with every revocation, but would end writes in a partition. `plait admin admit` names a log.
+The first plan was to reuse what a revocation spares, which is a key's writes in a lane up to an offset. That would let in her other logs too, and a
+[second revocation](bugs/access/a_second_revocation_that_misses_the_first_lets_no_write_in.md) could take it back. An offset for the log was needless, since only a log's first chunk is checked.
+
+**Clients ask other nodes for [former keys](former-keys.md).**
+
 ## What it costs
 
 Nodes' processor time for each file of a `plait cp -r` of 40,000 files of 4 KiB, in µs: the median and range of five

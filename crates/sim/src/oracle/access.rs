@@ -39,6 +39,16 @@ impl Credentials {
         had.extend(&*has);
     }
 
+    /// An operator is about to let in all that is withheld, so those writes may show.
+    pub fn admitting(&mut self) {
+        self.unshown.clear();
+    }
+
+    /// Now they must.
+    pub fn admitted(&mut self) {
+        self.revoked.clear();
+    }
+
     pub(super) fn vouched(&mut self, site: SiteId) {
         self.confirmed.retain(|ban| ban.0.site != site || !self.taken_back.contains(ban));
         let is_aware = |subject: &Subject| !self.unaware.contains(&(site, subject.clone()));

@@ -327,7 +327,7 @@ impl Oracle {
                 && (!self.disks.has_lost_one(site)
                     || (!self.was_vouched_over(op) && op.attempts.iter().all(|it| is_held(it.last))))
         };
-        past.ops.extend(self.accountable(past.taken).into_iter().filter(is_here));
+        past.ops.extend(self.accountable(past.taken, Some(site)).into_iter().filter(is_here));
         past
     }
 
@@ -370,14 +370,17 @@ impl Oracle {
         })
     }
 
-    /// Those, and the ones that faults have left a single copy of at their own site since then, unless an operator has vouched for it.
-    fn accountable(&self, time: Now) -> Vec<OpId> {
+    /// Those, and the ones that faults have left a single copy of since then, at `site` or else at any, unless an operator
+    /// has vouched for their own.
+    fn accountable(&self, time: Now, site: Option<SiteId>) -> Vec<OpId> {
         let (survives, withheld) = (self.survivors(), self.may_be_withheld());
         let is_left = |&id: &OpId| {
             let (op, session) = (&self.history.ops[id], &self.sessions[self.history.ops[id].session]);
             let is_there = |at: Position| {
                 let last = at.end - 1..at.end;
-                self.disks.holders_since(at.lane, &last, time).any(|node| node.site == session.site)
+                self.disks
+                    .holders_since(at.lane, &last, time)
+                    .any(|node| site.is_none_or(|it| it == node.site))
             };
             session.own.has(id)
                 && op.returned.is_some_and(|at| at < time)
@@ -397,7 +400,7 @@ impl Oracle {
         if status.caught_up {
             let shown = self.shown(&self.newest_cut(site).into());
             let since = asked.saturating_sub(STATUS_SLACK);
-            let lacking = self.accountable(since).into_iter().find(|&op| !shown.has(op));
+            let lacking = self.accountable(since, None).into_iter().find(|&op| !shown.has(op));
             let lacking = lacking.map(|op| self.history.ops[op].key);
             assert!(lacking.is_none(), "status: {lacking:?} is not visible, yet {status:?}");
         }

@@ -106,6 +106,7 @@ pub fn run(seed: u64, trace: Trace) -> Record {
             room::deletes_free_everything(&sim).await;
         } else if stage.guarded {
             policy::revocations_have_spread(&sim).await;
+            policy::withheld_writes_can_be_admitted(&sim).await;
             policy::quota_is_exact(&sim).await;
         }
     })

@@ -1,5 +1,7 @@
 //! An operator who revokes credentials and changes the quota in the midst of faults.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use plait_client::Error;
 use plait_model::NodeId;
@@ -57,6 +59,30 @@ pub async fn revocations_have_spread(sim: &Sim) {
         };
         sim.insist("a revocation", refuses).await;
     }
+}
+
+/// Requires, of a settled cluster, that every write which a revocation hides is listed, and shows once it is admitted.
+pub async fn withheld_writes_can_be_admitted(sim: &Sim) {
+    sim.world().oracle.credentials.admitting();
+    let sites = sim.world().sites();
+    let admit = async || {
+        let mut admitted = BTreeSet::new();
+        for &site in &sites {
+            let unshown = sim.status_of(site).await?.unshown;
+            admitted
+                .extend(unshown.iter().map(|it| (it.lane.parse().expect("the status names a lane"), it.log)));
+        }
+        if admitted.is_empty() {
+            return Ok(());
+        }
+        sim.world().faults.count("logs admitted");
+        let trouble = format!("{admitted:?} are still withheld");
+        sim.amend(sim.any_node_of(sites[0]), &Policy { admitted, ..Policy::default() }).await;
+        Err(trouble)
+    };
+    sim.insist("an admission", admit).await;
+    sim.world().oracle.credentials.admitted();
+    sim.settle().await;
 }
 
 /// A session whose node has counted the container right, and that count.
