@@ -23,7 +23,7 @@ pub struct Health {
     /// Fail on warnings too: a node or a link that is down, or data that is short of copies
     #[arg(long)]
     strict: bool,
-    /// Fail unless this node is up, and only warn of what the other nodes' absence stops
+    /// Fail unless this node is up
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
     /// Fail if another site's writes may take longer than this to show here
@@ -74,9 +74,6 @@ impl Health {
     fn judge(&self, status: &Status, topology: &Topology) -> Result<Findings> {
         let mut findings =
             Findings { failures: failures(status, topology), warnings: warnings(status, topology) };
-        // Whoever starts nodes one by one waits for each while others are still absent.
-        let list = if self.node.is_some() { &mut findings.warnings } else { &mut findings.failures };
-        list.extend(hidden_writes(status, topology));
         if let Some(name) = &self.node {
             match status.nodes.iter().find(|node| node.name == *name) {
                 Some(node) if node.up => {}
@@ -152,6 +149,7 @@ fn warnings(status: &Status, topology: &Topology) -> Vec<String> {
         (status.short_of_copies_bytes, status.gone_bytes.saturating_sub(status.declared_bytes));
     let warnings = [
         listed("down", down.collect()),
+        hidden_writes(status, topology),
         listed("silent since another site restarted or was retired", status.unheard.iter().collect()),
         listed(
             "just started",
