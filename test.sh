@@ -4,7 +4,7 @@
 #   ./test.sh quick            the tests that take little time, side by side, and no linters
 #   ./test.sh rust             rustfmt, clippy, the Rust tests and a few planted bugs
 #   ./test.sh python [ARG...]  ruff, mypy and the end-to-end tests; the arguments go to pytest
-# With OTHER_PYTHON, the path of another release's interpreter, the Python module is tested there too.
+# With OTHER_PYTHON, the path of another release's interpreter, the Python module is tested there too, with the oldest fsspec.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -102,10 +102,12 @@ other_python() {
     local venv=target/other-python
     step "$OTHER_PYTHON" -m venv --clear $venv
     step maturin build --out $venv
-    step $venv/bin/pip install --quiet --disable-pip-version-check $venv/plait-*.whl \
-        --requirement <(grep -E '^(dask|fsspec|pandas|pyarrow|pytest|zarr)' tests/requirements.txt)
+    local oldest
+    oldest=$(sed -n 's/.*"fsspec>=\([0-9.]*\)".*/\1/p' pyproject.toml)
+    step $venv/bin/pip install --quiet --disable-pip-version-check $venv/plait-*.whl "fsspec==$oldest" \
+        --requirement <(grep -E '^(dask|pandas|pyarrow|pytest|zarr)' tests/requirements.txt)
     check $venv/bin/pytest --numprocesses "$1" --dist worksteal \
-        tests/test_{fsspec,fsspec_safety,processes,python_files}.py
+        tests/test_{fsspec,fsspec_safety,processes,python_files,unsaved_files}.py
 }
 
 case "${1:-all}" in
