@@ -17,7 +17,7 @@ from pathlib import Path
 import fsspec
 import plait
 import pytest
-from harness import noise
+from harness import eventually, noise
 from test_fsspec_safety import OLD, OPENERS, fs, name, plain, write  # noqa: F401
 
 # ruff: noqa: F811
@@ -288,3 +288,14 @@ def test_the_guessing_has_one_entry_point():
                 line = ast.unparse(node)
                 assert "_intent" not in line or line.endswith("._intent import Intent"), module
                 assert line not in ("import dis", "import gc", "import inspect"), module
+
+
+def test_a_file_in_too_many_parts_is_refused_and_kept(arden, kept):
+    count, expected = 250_000, bytearray(b"." * 4_000_000)
+    with pytest.raises(ValueError, match="scattered parts"), arden.writer("table") as file:
+        file.write(expected)
+        for at in range(0, 16 * count, 16):
+            file.seek(at)
+            file.write(b"abcd")
+            expected[at : at + 4] = b"abcd"
+    eventually(lambda: kept() == [("table", expected)], "the kept file")

@@ -214,6 +214,28 @@ impl Upload {
         Ok(())
     }
 
+    /// Waits until the site has every block that is on its way.
+    pub async fn settle(&mut self) -> Result<()> {
+        self.check_whole()?;
+        self.torn = true;
+        self.stage_packed(0).await?;
+        self.await_staged(0).await?;
+        self.torn = false;
+        Ok(())
+    }
+
+    /// Another upload of the same bytes, which are not sent again. A writer can so outlast a failed commit.
+    pub async fn duplicate(&mut self) -> Result<Self> {
+        self.settle().await?;
+        Ok(Self {
+            pieces: self.pieces.clone(),
+            lease: self.lease.clone(),
+            rest: self.rest.clone(),
+            gathering: self.gathering.clone(),
+            ..self.session.upload()
+        })
+    }
+
     /// Makes the upload consist of `extents`, in that order. A writer can so change bytes that it has sent.
     pub async fn arrange(&mut self, extents: &[Extent]) -> Result<()> {
         self.check_whole()?;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 
+use futures::future::{BoxFuture, FutureExt};
 use plait_client::{Error, Extent, Session, Upload};
 use plait_model::limits;
 use tempfile::SpooledTempFile;
@@ -15,6 +16,9 @@ use crate::streams::feed;
 
 /// A shorter hole is sent as zeros, which keeps a scattered file in few pieces.
 const SHORTEST_HOLE: u64 = 64 << 10;
+
+/// Each part of a file that streams, and the hole before it, is a piece of its record.
+const MOST_PARTS: usize = 400_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Source {
@@ -37,6 +41,8 @@ pub struct Contents {
     session: Session,
     /// It has the first `sent` bytes of the stream, and `tail` has the rest.
     pub upload: Option<Upload>,
+    /// It has the upload meanwhile. If its caller is interrupted, the next one carries it on.
+    sending: Option<BoxFuture<'static, (Upload, Result<(), Error>)>>,
     sent: u64,
     tail: Vec<u8>,
     /// How long the tail may get.
@@ -45,7 +51,7 @@ pub struct Contents {
     /// The end and the source of each part, by its start. Between them are holes.
     parts: BTreeMap<u64, (u64, Source)>,
     is_readable: bool,
-    is_assembled: bool,
+    assembled: Option<Result<(), Error>>,
     pub is_changed: bool,
     pub len: u64,
     pub position: u64,
@@ -68,13 +74,14 @@ impl Contents {
         Self {
             session,
             upload: None,
+            sending: None,
             sent: 0,
             tail: Vec::new(),
             buffer: buffer.max(limits::BLOCK),
             spool: SpooledTempFile::new(buffer),
             parts: BTreeMap::new(),
             is_readable,
-            is_assembled: false,
+            assembled: None,
             is_changed: false,
             len: 0,
             position: 0,
@@ -95,6 +102,12 @@ impl Contents {
         if data.is_empty() {
             return Ok(());
         }
+        if !self.is_readable && self.parts.len() >= MOST_PARTS {
+            let advice = "open it with \"+\" in its mode to write more";
+            return Err(Error::Invalid(format!(
+                "a file may be written in {MOST_PARTS} scattered parts; {advice}"
+            )));
+        }
         self.is_changed = true;
         if !self.streams() {
             return self.overwrite(data);
@@ -112,10 +125,24 @@ impl Contents {
     }
 
     async fn send_tail(&mut self) -> Result<(), Error> {
+        self.finish_sending().await?;
         self.buffer = limits::BLOCK;
         let tail = std::mem::replace(&mut self.tail, Vec::with_capacity(self.buffer));
         self.sent += tail.len() as u64;
-        self.upload.get_or_insert_with(|| self.session.upload()).write(tail.into()).await
+        let mut upload = self.upload.take().unwrap_or_else(|| self.session.upload());
+        let sending = async move {
+            let sent = upload.write(tail.into()).await;
+            (upload, sent)
+        };
+        self.sending = Some(sending.boxed());
+        self.finish_sending().await
+    }
+
+    async fn finish_sending(&mut self) -> Result<(), Error> {
+        let Some(sending) = &mut self.sending else { return Ok(()) };
+        let (upload, sent) = sending.await;
+        (self.upload, self.sending) = (Some(upload), None);
+        sent
     }
 
     fn overwrite(&mut self, data: &[u8]) -> Result<(), Error> {
@@ -191,14 +218,20 @@ impl Contents {
         Ok(())
     }
 
-    /// Leaves the whole file in `upload`. A file that has streamed gets one try, and any other starts afresh.
+    /// Leaves the whole file in `upload`. A file that has streamed gets one try, which must not be dropped halfway.
+    /// Any other starts afresh.
     pub async fn assemble(&mut self) -> Result<(), Error> {
         if self.sent == 0 {
             self.upload = Some(self.session.upload());
-        } else if self.is_assembled {
-            return Ok(());
+        } else if let Some(outcome) = &self.assembled {
+            return outcome.clone();
         }
-        self.is_assembled = true;
+        let outcome = self.send_parts().await;
+        self.assembled.insert(outcome).clone()
+    }
+
+    async fn send_parts(&mut self) -> Result<(), Error> {
+        self.finish_sending().await?;
         let Some(upload) = &mut self.upload else { return Ok(()) };
         feed(upload, &self.tail).await?;
         let mut plan = Plan { given: self.sent + self.tail.len() as u64, extents: Vec::new() };
@@ -219,7 +252,7 @@ impl Contents {
             done = end;
         }
         plan.add_hole(upload, self.len - done).await?;
-        if plan.is_in_order() { Ok(()) } else { upload.arrange(&plan.extents).await }
+        if plan.is_in_order() { upload.settle().await } else { upload.arrange(&plan.extents).await }
     }
 }
 

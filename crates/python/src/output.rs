@@ -31,7 +31,7 @@ struct File {
     target: Target,
     runtime: &'static Runtime,
     /// `None` once it has ended.
-    contents: Mutex<Option<Contents>>,
+    contents: Arc<Mutex<Option<Contents>>>,
 }
 
 impl File {
@@ -51,8 +51,13 @@ impl File {
 
     async fn keep_contents(&self, contents: Option<Contents>, why: &str) -> Result<bool, Error> {
         let Some(mut contents) = contents.filter(|it| it.is_changed && it.len > 0) else { return Ok(false) };
-        // After a failure the upload still has the bytes up to some point.
         let assembled = contents.assemble().await;
+        let why = match assembled {
+            Ok(()) => why,
+            Err(_) => {
+                &format!("only the bytes that reached the site are kept, in the order of sending: {why}")
+            }
+        };
         let upload = contents.upload.take().ok_or(Error::Ended("the site did not take them".into()))?;
         upload.keep(&self.target.path, why).await?.await?;
         assembled.map(|()| true)
@@ -128,7 +133,7 @@ impl Output {
         // SAFETY: the handler calls nothing of Python's, and Python never unloads a module.
         AT_EXIT.call_once(|| _ = unsafe { pyo3::ffi::Py_AtExit(Some(at_exit)) });
         let target = upload.target(py)?.clone();
-        let contents = Mutex::new(Some(Contents::new(target.session.clone(), is_readable, buffer)));
+        let contents = Arc::new(Mutex::new(Some(Contents::new(target.session.clone(), is_readable, buffer))));
         let (file, number) =
             (Arc::new(File { target, runtime: runtime(py)?, contents }), NEXT.fetch_add(1, Relaxed));
         OPEN.lock().expect("no holder panics").insert(number, (process::id(), Arc::downgrade(&file)));
@@ -187,10 +192,14 @@ impl Output {
         let file = self.file.get(py)?;
         let occupant = if is_new { Occupant::Refuse } else { file.target.occupant };
         block(py, async {
-            let mut slot = file.contents.lock().await;
-            let contents = slot.as_mut().ok_or_else(ended)?;
-            contents.assemble().await?;
-            file.target.commit(&mut contents.upload, occupant).await.map(|()| *slot = None)
+            let mut slot = file.contents.clone().lock_owned().await;
+            // An interrupt ends only the wait, so what is kept then is the whole file.
+            let assembling = file
+                .runtime
+                .spawn(async move { slot.as_mut().ok_or_else(ended)?.assemble().await.map(|()| slot) });
+            let mut slot = assembling.await.map_err(|error| Error::Local(error.to_string()))??;
+            let upload = slot.as_mut().and_then(|it| it.upload.as_mut()).ok_or_else(ended)?;
+            file.target.commit(upload, occupant).await.map(|()| *slot = None)
         })
     }
 

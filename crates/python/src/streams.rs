@@ -41,22 +41,18 @@ pub struct Target {
 }
 
 impl Target {
-    /// Leaves the upload where it is if the path cannot take it.
-    pub async fn commit(
-        &self,
-        upload: &mut Option<plait_client::Upload>,
-        occupant: Occupant,
-    ) -> Result<(), Error> {
+    /// Leaves the upload as it is, so that its bytes can be kept if this fails or is interrupted.
+    pub async fn commit(&self, upload: &mut plait_client::Upload, occupant: Occupant) -> Result<(), Error> {
         let (session, attrs) = (&self.session, self.attrs.clone());
         if let Occupant::Refuse = occupant {
             let claim = session.claim(&self.path).await?;
-            upload.take().ok_or_else(spent)?.commit(&self.path, Write::Put(attrs)).await?.await?;
+            upload.duplicate().await?.commit(&self.path, Write::Put(attrs)).await?.await?;
             return claim.release().await;
         }
         // Much time may have passed since the caller looked.
         let place = session.place(&self.path, Purpose::File).await?;
         let attrs = if let Occupant::Narrow = occupant { place.narrow(attrs) } else { attrs };
-        upload.take().ok_or_else(spent)?.commit(&place.path, Write::Put(attrs)).await?.await
+        upload.duplicate().await?.commit(&place.path, Write::Put(attrs)).await?.await
     }
 }
 
@@ -74,10 +70,6 @@ impl Upload {
     }
 }
 
-fn spent() -> Error {
-    Error::Invalid("an earlier attempt to save this file failed".into())
-}
-
 pub async fn feed(upload: &mut plait_client::Upload, data: &[u8]) -> Result<(), Error> {
     for block in data.chunks(limits::BLOCK) {
         upload.write(Bytes::copy_from_slice(block)).await?;
@@ -92,7 +84,7 @@ impl Upload {
         block(py, async {
             let mut upload = target.session.upload();
             feed(&mut upload, data).await?;
-            target.commit(&mut Some(upload), target.occupant).await
+            target.commit(&mut upload, target.occupant).await
         })
     }
 }

@@ -7,6 +7,7 @@ from typing import Any
 from fsspec.spec import AbstractBufferedFile
 
 from .. import _args, _native
+from .._reading import View
 from .._streams import OutputFile
 from ..errors import NotFoundError, StaleError
 from ._base import Base
@@ -41,8 +42,8 @@ class WriteFile(OutputFile, ReadsToo):
 
     is_complete = False
     """It was closed after a good write."""
-    _read_from: str | None = None
-    """The identity of the version that mode "r+" began with."""
+    _read_from: object = None
+    """The bytes and attributes that mode "r+" began with."""
 
     def __init__(
         self, fs: Base, name: str, mode: str, bits: int | None = None, is_copy: bool = False, **options: Any
@@ -64,7 +65,7 @@ class WriteFile(OutputFile, ReadsToo):
     def _copy_old(self) -> _native.Output:
         with self.session.view() as view, contextlib.ExitStack() as on_failure:
             stat = view.stat(self.place.path)
-            self._read_from = view._reader().identity(_args.path(self.place.path))
+            self._read_from = self._version(view)
             output = self._new_output(pairs=stat.meta, bits=stat.mode)
             on_failure.callback(output.discard)
             for chunk in view.chunks(self.place.path):
@@ -72,6 +73,10 @@ class WriteFile(OutputFile, ReadsToo):
             output.begin()
             on_failure.pop_all()
         return output
+
+    def _version(self, view: View) -> object:
+        stat = view.stat(self.place.path)
+        return view._reader().identity(_args.path(self.place.path)), stat.mode, stat.meta
 
     # fsspec's constructor sets both.
     closed = vars(OutputFile)["closed"].setter(lambda *_: None)
@@ -108,8 +113,8 @@ class WriteFile(OutputFile, ReadsToo):
     def _check_unchanged(self) -> None:
         """The save would undo what others have written since the opening."""
         session = self.fs._fresh(self.session.container)
-        with contextlib.suppress(NotFoundError):
-            if session._reader().identity(_args.path(self.place.path)) == self._read_from:
+        with contextlib.suppress(NotFoundError), session.view() as view:
+            if self._version(view) == self._read_from:
                 return
         raise StaleError(f"{self.path!r} has changed since it was opened")
 
