@@ -3,16 +3,21 @@
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::{AccessFlags, Errno, RenameFlags};
 use plait_client::{Error, Path, Rename, RenameRules, Renamed, Stat};
 use plait_model::OrderKey;
 use tokio::sync::oneshot;
 
+use super::pins::Pin;
 use crate::aliases;
 use crate::errors::{Result, ensure, errno};
 use crate::volume::writes::Intent;
 use crate::volume::{NAME, Volume};
+
+/// How long a directory's rename first holds up the calls below it, while it waits for its claim.
+const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The source and the target, each with the inode of its directory.
 struct Ends {
@@ -39,18 +44,9 @@ impl Volume {
     ) -> Result<()> {
         ensure(RenameFlags::RENAME_NOREPLACE.contains(flags), Errno::EINVAL)?;
         ensure(to.1.len() <= NAME, Errno::ENAMETOOLONG)?;
-        let pin = self.pin_alone(&[from, to], None).await;
-        let from = (from.0, self.child(from.0, from.1, AccessFlags::W_OK).await?.1);
-        let to = (to.0, self.child(to.0, to.1, AccessFlags::W_OK).await?.1);
-        let source = self.look(&from.1, |_, found| found).await?.ok_or(Errno::ENOENT)?;
-        let is_dir = aliases::refuse(&source).map(|()| source.is_dir())?;
-        let ends = Ends { from, to, is_dir };
-        let (from, to) = (ends.from.1.clone(), ends.to.1.clone());
-
-        [&from, &to].into_iter().for_each(|path| self.drop_claims_ahead(path));
-        let is_exclusive = flags.contains(RenameFlags::RENAME_NOREPLACE);
-        let rules = RenameRules { is_dir, is_exclusive, is_patient: true };
-        let rename = Rename::claim(&self.session, from.clone(), to.clone(), rules).await.map_err(errno)?;
+        let (pin, ends, rename) =
+            self.claim_rename(from, to, flags.contains(RenameFlags::RENAME_NOREPLACE)).await?;
+        let (from, to, is_dir) = (ends.from.1.clone(), ends.to.1.clone(), ends.is_dir);
         self.prepare_rename(&ends, rename.is_news()).await?;
 
         // Once sent it runs to its end, even if the caller gives up: the inodes must follow their files.
@@ -78,6 +74,34 @@ impl Volume {
             futures::try_join!(self.announce_entry(&from), self.announce_entry(&to)).map(drop)
         });
         renaming.await.unwrap_or(Err(Errno::EIO))
+    }
+
+    async fn claim_rename(
+        &self,
+        from: (u64, &OsStr),
+        to: (u64, &OsStr),
+        is_exclusive: bool,
+    ) -> Result<(Pin, Ends, Rename)> {
+        let mut patience = FIRST_PATIENCE;
+        loop {
+            let pin = self.pin_alone(&[from, to], None).await;
+            let from = (from.0, self.child(from.0, from.1, AccessFlags::W_OK).await?.1);
+            let to = (to.0, self.child(to.0, to.1, AccessFlags::W_OK).await?.1);
+            let source = self.look(&from.1, |_, found| found).await?.ok_or(Errno::ENOENT)?;
+            let is_dir = aliases::refuse(&source).map(|()| source.is_dir())?;
+            [&from.1, &to.1].into_iter().for_each(|path| self.drop_claims_ahead(path));
+            let rules = RenameRules { is_dir, is_exclusive, is_patient: true };
+            tokio::select! {
+                rename = Rename::claim(&self.session, from.1.clone(), to.1.clone(), rules) => {
+                    return Ok((pin, Ends { from, to, is_dir }, rename.map_err(errno)?));
+                }
+                () = tokio::time::sleep(patience), if is_dir => {}
+            }
+            // It may be waiting for an absent node, which the calls below it need not do.
+            drop(pin);
+            self.session.await_site().await.map_err(errno)?;
+            patience *= 2;
+        }
     }
 
     /// Comes between a rename's claim and its commit.
