@@ -11,4 +11,9 @@ again and looks: it is done if the target began with its key, and is made again 
 record show after all, both move the same files to the same paths. If neither holds, it fails as unavailable, which says that it may have
 taken effect. An acknowledged rename has passed its panels, so a failed release no longer fails it.
 
-**Test.** The case of this name.
+My first version dropped the refused rename whatever had become of its caller. The simulation then showed a later put without it,
+though the old log had stored it. A write that is concurrent with the call may pass it, but not one that follows a call which has failed
+or was cancelled. So the session drops a rename only while its caller waits, and ends, as it did before, if that caller gives up. A mount's goes on.
+
+**Test.** The case of this name, and `no_write_passes_an_interrupted_rename_that_its_caller_has_given_up` in the simulation. Its oracle has
+no notion of a rename that is made again, so the second attempt is tested only on real processes.

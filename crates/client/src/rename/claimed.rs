@@ -222,7 +222,14 @@ impl Rename {
         tops
     }
 
+    fn end_attempts(&self, is_done: bool) {
+        for Sent { key, .. } in &self.sent {
+            self.session.port().act(|machine, _| machine.end_rename(key.time, is_done));
+        }
+    }
+
     async fn finish(&mut self, key: Option<OrderKey>) -> Result<Renamed> {
+        self.end_attempts(true);
         let session = self.session.clone();
         let announce = |names: Vec<Path>| {
             try_join_all(names.iter().map(|name| session.announce(name)).collect::<Vec<_>>())
@@ -249,6 +256,7 @@ fn unless_lost(error: Error) -> Result<()> {
 /// A directory's claim ends after its announcement, even if the caller has given up.
 impl Drop for Rename {
     fn drop(&mut self) {
+        self.end_attempts(false);
         let (session, tops, claim) = (self.session.clone(), self.tops(), self.claim.take());
         if let Ok(runtime) = Handle::try_current()
             && claim.is_some()

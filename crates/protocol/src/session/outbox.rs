@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 
-use plait_model::{Deps, Path};
+use plait_model::{Deps, Path, Time};
 
 use super::{Past, Series};
 use crate::wire::client::{Op, Seq};
+use crate::wire::locks::LockKind;
 use crate::{Error, Now};
 
 /// A session stops taking writes while this much is unacknowledged.
@@ -19,6 +20,8 @@ struct Queued {
     since: Now,
     /// How many logs may have stored it.
     attempts: u32,
+    /// It is a rename whose caller no longer waits.
+    is_abandoned: bool,
 }
 
 #[derive(Default)]
@@ -31,6 +34,8 @@ pub struct Outbox {
     bytes: usize,
     /// An operation that changes a file has been acknowledged.
     pub has_edited: bool,
+    /// The times of the renames that were dropped although an earlier log may have stored them.
+    set_aside: Vec<Time>,
 }
 
 fn cost(op: &Op) -> usize {
@@ -75,7 +80,7 @@ impl Outbox {
 
     pub fn push(&mut self, now: Now, op: Op, series: Option<Series>) {
         self.bytes += cost(&op);
-        self.queue.push_back(Queued { op, series, since: now, attempts: 0 });
+        self.queue.push_back(Queued { op, series, since: now, attempts: 0, is_abandoned: false });
     }
 
     /// A new connection is a new log, to which everything goes again.
@@ -124,15 +129,30 @@ impl Outbox {
         self.sent > 0 && self.queue[self.sent - 1].op.more
     }
 
-    /// After [`Self::rewind`]: whether the refused operation begins a rename that holds locks on names, and no others.
-    pub fn is_at_claimed_rename(&self) -> bool {
-        let is_one = |Queued { op, .. }: &Queued| {
-            op.source.is_some()
-                && !op.locks.is_empty()
+    /// After [`Self::rewind`]: whether the refused operation may be dropped, since it begins a rename that holds locks on
+    /// names only, and whose caller still waits to find out what became of it.
+    pub fn set_rename_aside(&mut self) -> bool {
+        let is_one = |Queued { op, is_abandoned, .. }: &&Queued| {
+            !is_abandoned
+                && op.source.is_some()
+                && op.locks.iter().any(|grant| grant.key.kind == LockKind::Name)
                 && op.locks.iter().all(|grant| !grant.key.kind.is_on_file())
                 && op.edits.iter().any(|edit| edit.change.moved().is_some())
         };
-        !self.is_inside_change() && self.queue.get(self.sent).is_some_and(is_one)
+        let time = self
+            .queue
+            .get(self.sent)
+            .filter(is_one)
+            .filter(|_| !self.is_inside_change())
+            .map(|it| it.op.time);
+        self.set_aside.extend(time);
+        time.is_some()
+    }
+
+    /// Its caller no longer waits for the rename with this time. True if that has been set aside.
+    pub fn end_rename(&mut self, time: Time) -> bool {
+        self.queue.iter_mut().filter(|queued| queued.op.time == time).for_each(|it| it.is_abandoned = true);
+        self.set_aside.extract_if(.., |&mut other| other == time).count() > 0
     }
 
     /// After [`Self::rewind`], gives up on the refused operation, on those behind it that `error` would meet too,

@@ -1,5 +1,7 @@
 //! What a session does when a node refuses one of its writes.
 
+use plait_model::Time;
+
 use super::Session;
 use crate::Error;
 use crate::wire::client::{Request, Seq};
@@ -13,6 +15,14 @@ impl<W> Session<W> {
         self.outlasts_refusals = true;
     }
 
+    /// The caller of the claimed rename with this time has found it done, or else has given up on it. Later writes must
+    /// then not pass it.
+    pub fn end_rename(&mut self, time: Time, is_done: bool) {
+        if self.outbox.end_rename(time) && !is_done && !self.outlasts_refusals {
+            self.end(Error::Ended("a rename was interrupted, and may yet take effect".into()));
+        }
+    }
+
     pub(super) fn refused(&mut self, seq: Seq, mut error: Error, elsewhere: bool) {
         self.outbox.rewind(seq);
         // An owner that outlasts refusals also outlasts a site that waits.
@@ -20,8 +30,9 @@ impl<W> Session<W> {
             return self.leave(&error.to_string());
         }
         if self.outbox.is_in_doubt() && !(self.is_reader && matches!(error, Error::Denied(_))) {
-            // Its caller claims the names again, and looks whether it took effect. No queued write follows from it.
-            if !(matches!(error, Error::LockLost | Error::Expired(_)) && self.outbox.is_at_claimed_rename()) {
+            // Its caller claims the names again, and looks whether it took effect. Until that call has returned, no other
+            // write has an order with it.
+            if !(matches!(error, Error::LockLost | Error::Expired(_)) && self.outbox.set_rename_aside()) {
                 return self.give_up(error);
             }
             error = Error::LockLost;

@@ -63,7 +63,11 @@ impl Oracle {
         session.causes.dedup();
         session.answers.push(shown.clone());
         match read {
-            Read::PlainLayout { .. } | Read::Layout(_) if let Some(relocation) = session.renaming.take() => {
+            // A rename under a claim may read again, and then moves what its last view showed.
+            Read::PlainLayout { .. } if let Some(relocation) = session.renaming.clone() => {
+                session.planned = Some((relocation, shown))
+            }
+            Read::Layout(_) if let Some(relocation) = session.renaming.take_if(|it| it.to.is_none()) => {
                 session.planned = Some((relocation, shown))
             }
             Read::Growth { .. } => session.followed = Some(sight),

@@ -15,6 +15,7 @@ mod known_issues;
 mod last_copies;
 mod locks;
 mod lost;
+mod names;
 mod old_disks;
 mod operations;
 mod promises;

@@ -1,0 +1,103 @@
+//! Changes of name under claims, which are ordered with renames of the directories above.
+
+use futures::future::join;
+use plait_client::Error;
+use plait_model::SiteId;
+use plait_sim::node;
+
+use crate::restarts::restart_site;
+use crate::*;
+
+async fn files_below(client: &Client, top: &str) -> Vec<String> {
+    client.session.await_site().await.unwrap();
+    let found = client.list(&client.session.latest(), top, true).await.unwrap();
+    let name = |path: &[u8]| String::from_utf8_lossy(&path[top.len() + 1..]).into();
+    found.iter().map(|stat| name(stat.path.as_bytes())).collect()
+}
+
+/// A session that has renamed `d/from/f` or its directory, and how long that took.
+async fn after_a_rename(sim: &Sim, from: &str, to: &str) -> (Client, Duration) {
+    publish(sim, node(0, 0), "d/from/f", "data").await;
+    let (client, began) = (open(sim, node(0, 0)).await, sim.now());
+    client.mv(from, to).await.unwrap();
+    (client, sim.now() - began)
+}
+
+#[test]
+fn a_file_that_leaves_a_directory_does_not_move_with_it_even_in_a_partition() {
+    case(&[THREE, THREE], async |sim| {
+        let (one, other) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        sim.world().isolate(SiteId(0));
+        let mut outcomes = Vec::new();
+        for step in 0..30 {
+            let at = |name: &str| format!("{step}/{name}");
+            publish(sim, node(0, 0), &at("todo/other"), "data").await;
+            publish(sim, node(0, 0), &at("todo/sub/task"), "data").await;
+            let moving = async {
+                sim.sleep(ms(3)).await;
+                one.mv(&at("todo"), &at("later")).await.unwrap();
+            };
+            let taking = async {
+                sim.sleep(Duration::from_micros(300) * step).await;
+                other.mv(&at("todo/sub/task"), &at("taken")).await
+            };
+            let task = match join(moving, taking).await.1 {
+                Ok(()) => "taken",
+                Err(Error::NotFound(_)) => "later/sub/task",
+                Err(error) => panic!("{error}"),
+            };
+            assert_eq!(files_below(&one, &step.to_string()).await, ["later/other", task]);
+            outcomes.push(task);
+        }
+        assert_ne!(outcomes.first(), outcomes.last());
+    });
+}
+
+/// The oracle checks that the put never shows without the rename.
+#[test]
+fn no_write_passes_an_interrupted_rename_that_its_caller_has_given_up() {
+    for step in 0..40 {
+        case(&[THREE, THREE], async move |sim| {
+            let (client, usual) = after_a_rename(sim, "d/from/f", "d/to/f").await;
+            sim.within(usual * step / 32, client.mv("d/to/f", "d/from/f")).await;
+            let queued = client.start("later", Effect::Put("data".into())).await.unwrap();
+            restart_site(sim, SiteId(0));
+            assert!(queued.acknowledged().await.err().is_none_or(|error| error.is_ended()));
+            assert_eq!(files_below(&open(sim, node(0, 1)).await, "d").await.len(), 1);
+        });
+    }
+}
+
+#[test]
+fn claims_take_no_longer_deep_in_a_tree_that_others_are_changing() {
+    case(&[THREE], async |sim| {
+        let (one, other) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        let time = async |dir: &str| {
+            let began = sim.now();
+            for number in 0..100 {
+                one.session.claim(format!("{dir}{number}")).await.unwrap().release().await.unwrap();
+            }
+            sim.now() - began
+        };
+        time("first").await;
+        let (top, _held) = (time("").await, other.session.claim("a/b/c/d/held").await.unwrap());
+        let deep = time("a/b/c/d/").await;
+        assert!(deep < top * 3 / 2, "{deep:?} against {top:?}");
+    });
+}
+
+#[test]
+fn a_dead_claim_holds_up_a_rename_above_it_for_a_lease_and_no_other_change() {
+    case(&[THREE], async |sim| {
+        publish(sim, node(0, 0), "d/f", "data").await;
+        let (dead, client) = (open(sim, node(0, 0)).await, open(sim, node(0, 1)).await);
+        let _claim = dead.session.claim("d/new").await.unwrap();
+        dead.kill();
+        let began = sim.now();
+        client.mv("d/f", "d/g").await.unwrap();
+        assert!(sim.now() < began + ms(1000));
+        assert!(matches!(client.mv("d", "e").await, Err(Error::Unavailable(_))));
+        client.mv("d", "e").await.unwrap();
+        assert!((began + ms(9000)..began + ms(15_000)).contains(&sim.now()));
+    });
+}
