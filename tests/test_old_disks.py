@@ -66,8 +66,9 @@ def shows(cluster, site, files):
     eventually(is_shown, f"{site} to show {list(files)}")
 
 
-def rename_outside_any_cut(cluster, session, others):
-    """Arden loses its majority and Brisk, and `f` becomes `g` while the last cut is still recent."""
+def copy_outside_any_cut(cluster, session, others):
+    """Arden loses its majority and Brisk, and `g` gets the stored bytes of `f` while the last cut is still recent.
+    A rename would need the majority for its claim. A copy writes the same record at `g`."""
 
     def is_in_time():
         cluster.dev("up")
@@ -75,7 +76,7 @@ def rename_outside_any_cut(cluster, session, others):
         cluster.kill(*cluster.nodes("brisk"))
         cluster.send_kill(*others)
         try:
-            session.rename("f", "g")
+            session.copy("f", "g")
             return True
         except plait.UnavailableError as error:
             assert "waiting for a read" in str(error)
@@ -105,7 +106,7 @@ def test_an_old_disks_rename_does_not_hide_a_file_behind_freed_bytes(new_cluster
     holders, others = cluster.nodes("arden")[:2], cluster.nodes("arden")[2:]
     assert arden.get("g") == b"good"
     settle(cluster, "arden")
-    rename_outside_any_cut(cluster, arden, others)
+    copy_outside_any_cut(cluster, arden, others)
     bring_one_back_after_freeing(cluster, holders)
     for site in "arden", "brisk":
         settle(cluster, site)
@@ -124,7 +125,7 @@ def test_a_write_behind_such_a_rename_shows_once_the_freed_bytes_are_declared_lo
     arden.flush(PATIENCE)
     settle(cluster, "arden")
     assert arden.get("g") == b"good"
-    rename_outside_any_cut(cluster, arden, others)
+    copy_outside_any_cut(cluster, arden, others)
     arden.put("behind", b"sound")
     bring_one_back_after_freeing(cluster, holders)
 

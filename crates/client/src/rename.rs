@@ -315,9 +315,15 @@ impl Session {
     pub async fn remove_seen(&self, view: &Reader, top: impl AsRef<[u8]>) -> Result<()> {
         let top = Path::file(top)?;
         let (mut below, mut queued) = (view.listing(top.clone(), true, Detail::Layout), Vec::new());
-        let mut top = view.layout(top).await?;
+        let (shortest, mut top, mut dirs) = (top.as_bytes().len(), view.layout(top).await?, BTreeSet::new());
         while let Some(file) = below.next_file().await?.or_else(|| top.take()) {
             let File { stat, moved, .. } = view.whole_layout(file).await?;
+            // By these records a mount knows that a directory has gone, and has not only emptied.
+            for dir in path::ancestors(stat.path.as_bytes()).take_while(|dir| dir.len() >= shortest) {
+                if dirs.insert(dir.to_vec()) {
+                    queued.push(self.queue(view.removal(&Path::file(dir)?, bare_departure())).await?);
+                }
+            }
             for change in parts::departures(&stat, moved, &Freight::default()) {
                 queued.push(self.queue(view.removal(&stat.path, change)).await?);
             }

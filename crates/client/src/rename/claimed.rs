@@ -160,7 +160,13 @@ impl Rename {
             Err(Error::LockLost) if self.session.confirm_locks().await.is_ok() => {
                 Ok(Some(Renamed::Interrupted))
             }
-            Err(error) => Err(self.failure(error)),
+            Err(error) => {
+                // A drop would only queue the release, and the program may end next.
+                if let Some(claim) = self.claim.take_if(|_| !matches!(error, Error::Unavailable(_))) {
+                    _ = claim.release().await;
+                }
+                Err(self.failure(error))
+            }
         }
     }
 
