@@ -130,7 +130,7 @@ impl Claim {
     }
 
     fn is_covered_by(&self, marks: &[CutName]) -> bool {
-        self.enough.iter().all(|&cut| marks.iter().any(|&at| covers(at, cut)))
+        !marks.is_empty() && self.enough.iter().all(|&cut| marks.iter().any(|&at| covers(at, cut)))
     }
 }
 
@@ -155,7 +155,9 @@ impl Session {
             let rest = wants.iter().skip(claim.parts.len()).map(|(lock, &span)| Part::new(self, lock, span));
             let mut parts: Vec<_> = busy.take().map_or_else(|| rest.collect(), |busy| vec![busy]);
             let asking = join_all(parts.iter_mut().map(|part| part.attempt(deadline)).collect::<Vec<_>>());
-            let (result, answers) = futures::try_join!(beside(), asking.map(Ok))?;
+            // The order matters. No grant names the session's own writes, but it asks for a name only once those of its
+            // earlier holder are acknowledged, and so in any view that it asks for afterwards.
+            let (answers, result) = futures::try_join!(asking.map(Ok), async { beside().await })?;
             for (part, answer) in parts.into_iter().zip(answers) {
                 let Some(enough) = answer? else {
                     busy = Some(part);
@@ -192,7 +194,10 @@ impl Session {
         };
         // The look does not wait for the grant, since its cut is nearly always late enough.
         let wants = Wants::default().name(path, Span::whole(true));
+        let moves = self.0.trees.moves();
         let (claim, looked_at) = self.acquire_beside(wants, self.0.timeout, look).await?;
+        // A share may have been asked for after the look, and after a directory's rename by this session.
+        let looked_at = looked_at.filter(|_| self.0.trees.moves() == moves);
         if !claim.is_covered_by(looked_at.as_slice()) {
             look().await?;
         }

@@ -4,6 +4,8 @@
 //! share it also share the questions to its panel.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -25,6 +27,7 @@ const JOIN_FOR: Duration = Duration::from_millis(20);
 pub(crate) struct Trees {
     uses: Mutex<BTreeMap<LockKey, Use>>,
     answered: Notify,
+    moves: AtomicU64,
 }
 
 #[derive(Default)]
@@ -39,6 +42,11 @@ struct Use {
 }
 
 impl Trees {
+    /// How often a caller has had a tree alone.
+    pub fn moves(&self) -> u64 {
+        self.moves.load(SeqCst)
+    }
+
     fn uses(&self) -> MutexGuard<'_, BTreeMap<LockKey, Use>> {
         self.uses.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -195,6 +203,7 @@ impl Whole {
         let unlocking =
             std::mem::take(&mut self.has_asked).then(|| self.session.unlock(self.key, Vec::new()));
         if std::mem::take(&mut self.has_turn) {
+            self.session.0.trees.moves.fetch_add(1, SeqCst);
             self.session.0.trees.change(self.key, |shared| shared.is_wanted_whole = false);
         }
         self.has_intent = false;
