@@ -25,8 +25,27 @@ Only the chosen one was built. The others lost by reasoning.
 - **Callers of one session share one hold,** and join it without a question for 20 ms after each grant.
 - **No deadlock.** A claim asks for all of its locks at once. If one is busy it keeps only those that sort before it.
 - **Sharers do not wait for early sessions,** or one early rename would stop all changes below it during a partition.
+  But an early sharer does tell its position, and a directory's rename waits for that. At first it did not, and [replaced such a file](bugs/renames/a_rename_onto_a_directory_spares_an_early_sessions_new_file.md).
 - **A plain creation in a mount shares the locks too.** The look-up before it asks for them beside its other questions, if the mount can see the call.
   Otherwise it costs one round trip.
 
 A voter scans a lock's holders for each question, and keeps ended holds for 5 s. So the cost of a shared lock grows with the number of
 sessions that write below one directory. That was not measured beyond four mounts.
+
+## Cost
+
+In the simulation, 100 claims and releases took 324 ms at the top and 378 ms four directories down, beside another session's claim there.
+So no round trip is added, but a claim waits for the slowest of five polls.
+
+On real processes I had only debug builds, and a machine at a load of 45 to 50. These are medians in ms, three directories down, from three
+runs in turn. They show only that nothing changed by much. Creation may be slower.
+
+| | Before | After |
+| --- | --- | --- |
+| Create and close | 5.1, 6.1, 6.7 | 8.3, 7.6, 6.7 |
+| The same with `O_EXCL` | 6.1, 8.2, 7.6 | 7.4, 9.5, 6.4 |
+| `mkdir` | 6.7, 7.5, 8.1 | 8.6, 8.7, 6.0 |
+| Rename of a file | 17.0, 17.9, 18.4 | 15.7, 16.3, 11.3 |
+| `unlink` | 9.9, 8.7, 9.2 | 8.0, 8.6, 7.1 |
+| Rename of a directory | 22.8, 21.8, 24.5 | 24.3, 23.2, 18.2 |
+| Files made, renamed and removed a second, by four mounts in one directory | 82, 60, 119 | 75, 73, 128 |

@@ -67,7 +67,8 @@ def shows(cluster, site, files):
 
 
 def copy_outside_any_cut(cluster, session, others):
-    """Arden loses its majority and Brisk, and `g` gets the stored bytes of `f` while the last cut is still recent.
+    """Arden loses its majority and Brisk, and `f` is copied to `g` while the last cut is still recent.
+
     A rename would need the majority for its claim. A copy writes the same record at `g`."""
 
     def is_in_time():

@@ -350,7 +350,7 @@ def test_a_put_does_not_hide_a_directory_and_is_not_lost(mount, arden):
     assert arden.stat("run").kind == "directory"
     assert "directory" in [it.kind for it in arden.list() if it.path == "run"]
     top = mount("arden", "--after", arden.token())
-    assert [(it.name, it.is_dir()) for it in os.scandir(top)] == [("run", True)]
+    assert sorted((it.name, it.is_dir()) for it in os.scandir(top)) == [("run", True), ("run%file", False)]
     assert stat.S_ISDIR((top / "run").stat().st_mode) and (top / "run/reads").read_bytes() == b"r"
     (top / "run/reads").unlink()
     eventually((top / "run").is_file)

@@ -13,7 +13,7 @@ session, waits, creators = at(), [], []
 
 def work(top):
     own = at()
-    attempt(lambda: own.rename(f"{top}/a", f"{top}/b"))
+    attempt(lambda own=own: own.rename(f"{top}/a", f"{top}/b"))
     if "control" in sys.argv:
         own.close()
     del own

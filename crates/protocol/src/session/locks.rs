@@ -325,9 +325,11 @@ impl<W> Session<W> {
         while let Some(Release { key, was, closed, deadline, waiter, .. }) =
             self.locks.releases.pop_front_if(|it| it.after < first_open)
         {
+            // Those who share a tree would all wait for each other's writes, so whoever moves it asks the whole site.
+            // That misses an early session's, which may be held back, and for which no sharer waits.
+            let tells = key.kind != LockKind::Tree || was.contains(&Span::whole(true)) || self.is_early();
             let holding = self.locks.revise(key);
-            // Those who share a tree would all wait for each other's writes. Whoever moves it asks the whole site.
-            if key.kind != LockKind::Tree || was.contains(&Span::whole(true)) {
+            if tells {
                 holding.wrote = self.past.last().filter(|_| self.outbox.has_edited);
             }
             holding.closing.take_if(|version| Some(*version) == closed);

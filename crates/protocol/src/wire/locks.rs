@@ -43,6 +43,7 @@ impl LockKind {
     /// Whose writes the grant of `want` waits for.
     pub fn tellers(self, want: Span) -> Tellers {
         match (self, want) {
+            (Self::Tree, _) if want == Span::whole(true) => Tellers::All,
             (Self::Tree, _) | (Self::Name, Span::PROMPT_RESERVATION) => Tellers::NotEarly,
             (Self::Name, Span::RESERVATION) => Tellers::All,
             _ => Tellers::Proven,
@@ -121,7 +122,7 @@ pub enum LockCall {
     /// Whether another session holds something that conflicts.
     Test(LockKey, Span),
     /// Answered like a grant, at a cut with all that other sessions have told of their writes. It takes nothing.
-    /// Those who share a tree tell nothing, so its cut has all that the site has acknowledged, as far as the nodes that
+    /// Those who share a tree tell nothing unless they are early, so its cut has all that the site has acknowledged, as far as the nodes that
     /// are up know.
     Look(LockKey, Tellers),
     /// Answered after a random while, which grows with the number of attempts so far.
