@@ -1,5 +1,5 @@
 """`stack.push_async_callback(asyncio.to_thread, file.close)` is the `AsyncExitStack` form of `finally:
-await to_thread(file.close)`. It passes `file.close` itself, as the README advises. A write that fails
+await to_thread(file.close)`. It passes `file.close` itself, as the manual advises. A write that fails
 halfway must leave the old file. Control: the `finally` form."""
 
 import asyncio
