@@ -24,8 +24,9 @@ Only the chosen one was built. The others lost by reasoning.
   then asks for the exclusive lock.
 - **Callers of one session share one hold,** and join it without a question for 20 ms after each grant.
 - **No deadlock.** A claim asks for all of its locks at once. If one is busy it keeps only those that sort before it.
-- **Sharers do not wait for early sessions,** or one early rename would stop all changes below it during a partition.
-  But an early sharer does tell its position, and a directory's rename waits for that. At first it did not, and [replaced such a file](bugs/renames/a_rename_onto_a_directory_spares_an_early_sessions_new_file.md).
+- **Early sessions need both directions.** A roundup passes over their held-back writes. So an early sharer does tell its position, and a
+  directory's rename waits for it. Sharers wait for an early session only if it has moved that very directory. My first version did
+  neither, so that no partition could block a change, and it [lost files](bugs/renames/a_rename_onto_a_directory_spares_an_early_sessions_new_file.md).
 - **A plain creation in a mount shares the locks too.** The look-up before it asks for them beside its other questions, if the mount can see the call.
   Otherwise it costs one round trip.
 

@@ -235,6 +235,7 @@ impl Table {
             let first = hold.grants.filter(|_| granted.is_some()).map_or(version, |(first, _)| first);
             (hold.grants, hold.time) = (Some((first, version)), hold.time.max(unasked_until));
             hold.spans.push(want);
+            hold.was_alone |= (lock.0, want) == (LockKind::Tree, Span::whole(true));
         }
         verdict
     }
@@ -252,7 +253,8 @@ impl Table {
         let proof = if tellers == Tellers::Proven { self.proof_for(all) } else { Proof::None };
         let mut legacy = Legacy { proof, ..Legacy::default() };
         for (other, Entry { hold, heard, .. }) in self.others(lock, session) {
-            legacy.wrote.extend(hold.wrote.filter(|_| tellers != Tellers::NotEarly || !hold.is_early));
+            let is_awaited = tellers != Tellers::NotEarly || !hold.is_early || hold.was_alone;
+            legacy.wrote.extend(hold.wrote.filter(|_| is_awaited));
             legacy.time = legacy.time.max(hold.time);
             let expired = hold.expired.filter(|_| self.clock < *heard + ABANDONED);
             legacy.expired.extend(expired.map(|version| (other, version)));
@@ -267,6 +269,7 @@ impl Table {
         let (clock, Entry { hold, heard, .. }) = (self.clock, self.entry(lock, session));
         if version >= hold.version && Some(granted) > hold.expired {
             held.extend(want);
+            hold.was_alone |= lock.0 == LockKind::Tree && held.contains(&Span::whole(true));
             (hold.is_early, hold.closing) = (is_early, closing);
             (hold.time, hold.wrote) = (hold.time.max(unasked_until), wrote.or(hold.wrote));
             (*heard, hold.version, hold.grants, hold.spans) =

@@ -345,6 +345,8 @@ pub struct Hold {
     pub passages: Vec<Passage>,
     /// The last operation that it has let through.
     pub passed: Seq,
+    /// It has had a tree alone. Those who share that wait for its writes even if it is early.
+    pub was_alone: bool,
     pub is_early: bool,
     pub closing: Option<Version>,
     /// What it takes to find its writes, if it has ended without word of them.
