@@ -4,9 +4,12 @@ import contextlib
 import ctypes
 import mmap
 import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import eventually
+from harness import PATIENCE, eventually
 from mounts import mounted, mounted_by_caller, opened
 
 SIZE = 1 << 20
@@ -85,3 +88,30 @@ def test_a_marker_leaves_the_mapping_its_pages(mount):
         assert ctypes.CDLL(None).mincore(ctypes.byref(start), SIZE, present) == 0
         del start
     assert set(present.raw) == {1}
+
+
+def test_a_mapped_files_new_size_follows_what_was_written_through_another_mapping(mount, arden):
+    with mapped((top := mount()) / "result") as array, mapped(top / "index") as index:
+        index[0], array[:] = 1, b"7" * SIZE
+        os.truncate(top / "index", SIZE + 1)
+        eventually(lambda: arden.exists("index") and arden.stat("index").size == SIZE + 1)
+        assert arden.get("result").count(b"7") == SIZE
+
+
+@pytest.mark.parametrize("mounting", [mounted, mounted_by_caller])
+def test_mapped_files_that_are_resized_at_once_do_not_wait_for_each_other(
+    cluster, container, tmp_path, mounting
+):
+    def longest(name):
+        times = []
+        with mapped(top / name) as array, opened(top / name) as file:
+            all_mapped.wait()
+            for number in range(100):
+                array[0], began = number, time.monotonic()
+                os.truncate(file, SIZE + number)
+                times.append(time.monotonic() - began)
+        return max(times)
+
+    all_mapped = threading.Barrier(3, timeout=PATIENCE)
+    with mounting(cluster, "arden", container, tmp_path) as top, ThreadPoolExecutor(3) as pool:
+        assert max(pool.map(longest, "abc")) < 4

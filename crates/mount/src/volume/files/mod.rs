@@ -19,6 +19,7 @@ use plait_model::OrderKey;
 use rustc_hash::FxHashMap;
 
 use self::appends::HeldAppend;
+use self::mappings::Resizings;
 pub use self::page_reads::IN_BACKGROUND;
 use self::page_reads::PageReads;
 pub use self::pages::Caching;
@@ -40,6 +41,7 @@ pub struct Files {
     pages_checked: tokio::sync::Mutex<u64>,
     /// Held shared while a mapping's changes are being queued.
     writing_back: tokio::sync::RwLock<()>,
+    resizings: Resizings,
     held: HeldAppend,
     page_reads: PageReads,
     streams: Arc<Streams>,
@@ -51,6 +53,7 @@ impl Files {
             scratch: ScratchDir::open().ok(),
             pages_checked: Default::default(),
             writing_back: Default::default(),
+            resizings: Resizings::default(),
             held: HeldAppend::default(),
             page_reads: PageReads::default(),
             streams: Arc::new(streams),
