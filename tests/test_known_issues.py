@@ -8,12 +8,13 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
 from conftest import running
 from harness import PATIENCE, eventually, noise, paths
-from mounts import mounted
+from mounts import mounted, opened
 
 MIB = 1 << 20
 # Only an assertion with this message is expected to fail, so a broken set-up fails its test.
@@ -162,3 +163,30 @@ def test_a_close_at_exit_after_sys_exit_1_saves_nothing(cluster, container, arde
     assert done.stderr.startswith("bad input"), done.stderr
     with cluster.connect("arden", container) as later:
         assert later.get("f") == b"old", PROMISE
+
+
+@pytest.mark.parametrize("writer", ["plain call", "opened before the link"])
+def test_a_change_reaches_all_names_of_a_hard_link_or_is_refused(mount, arden, writer):
+    mine, other = mount(), mount()
+    (mine / "a").write_bytes(b"old")
+    with opened(mine / "a", os.O_WRONLY | os.O_APPEND) as file:
+        os.link(other / "a", other / "b")
+        arden.wait_for(token(other), PATIENCE)
+        with contextlib.suppress(OSError, ValueError):
+            arden.append("a", b"!") if writer == "plain call" else os.write(file, b"!")
+    arden.wait_for(token(mine), PATIENCE)
+    assert arden.get("a") == arden.get("b"), PROMISE
+
+
+@pytest.mark.xfail(raises=BROKEN, strict=False, reason="a known issue, in a race")
+def test_an_untraced_append_by_writev_with_o_sync_stays_whole(blind_mount, mount):
+    def append(top, letter):
+        with opened(top / "log", os.O_WRONLY | os.O_APPEND | os.O_SYNC) as log:
+            for _ in range(10):
+                os.writev(log, [letter] * 1023 + [b"\n"])
+
+    (blind_mount / "log").touch()
+    other = mount()
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(append, (blind_mount, other), (b"a", b"b")))
+    assert set((other / "log").read_bytes().split()) == {b"a" * 1023, b"b" * 1023}, PROMISE

@@ -1,0 +1,9 @@
+# Under `--allow-other`, another user is locked out of its own files
+
+**How it showed.** Root mounts with `--allow-other`. Another user makes a file and a folder in a folder of mode 1777. It then cannot append to the file, write in the folder or remove either.
+
+**Cause.** No owner is stored, so the mount shows its own user as the owner of every file. `--allow-other` has the kernel check modes, and it takes the creator for a stranger.
+
+**Fix.** None was tried. Give each user a mount.
+
+**Test.** `tests/faults/posix/another_user_can_use_the_files_that_it_makes.py`, expected to fail.
