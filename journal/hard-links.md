@@ -32,9 +32,13 @@ what only that name had. The comparison reads both files once for each mount, or
 When another mount changes a linked file that is open here, the names used to part, and the writer got `ESTALE`. With every mount joining them, that would fail all who share a lock file or a log that a
 backup has linked. So they stay one inode if the same session changed all of them last, and they have one size and the same last bytes.
 
+Python and the command look before most other changes, so they have the list. Attributes go to every listed name with the file's identity. A change of bytes is refused while such a name exists:
+sending it to all would need the mount's handling of names that differ for a moment, and a save in mode "r+" is a put, which ends the link. Neither compares bytes, since a name that another mount's
+append has not reached yet would pass for a file of its own. The price is that a Python job cannot open for appending a log that a backup has linked.
+
 ## What is left
 
-- Python and the command change one name. An append by path reads nothing, so it cannot know the others.
+- Python's plain calls change one name. They read nothing, so they cannot know the others. A put from Python or the command replaces one name, as a rename would.
 - A writer that opened the file before the link was made elsewhere, or at a site that has not seen the link, changes only the names that it knows. To refuse it would fail a job for another's backup. To catch
   the new name up takes a put, with the losses above.
 - Two names that are renamed at the same moment each tell the other's old path.

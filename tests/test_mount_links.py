@@ -8,8 +8,10 @@ import subprocess
 import threading
 from unittest import mock
 
+import fsspec
+import plait
 import pytest
-from harness import eventually
+from harness import PATIENCE, eventually
 from mounts import mounted, opened
 
 
@@ -233,3 +235,49 @@ def test_a_new_name_moves_the_change_time_alone(mount):
     os.link(file, file.with_name("g"))
     assert file.stat().st_ctime_ns > before.st_ctime_ns
     assert file.stat().st_mtime_ns == before.st_mtime_ns
+
+
+@pytest.fixture
+def linked(mount, arden):
+    """A mount in which `a` and `b` are one file."""
+    ((top := mount()) / "a").write_text("old")
+    os.link(top / "a", top / "b")
+    arden.wait_for(os.getxattr(top, "user.plait.token").decode())
+    return top
+
+
+def test_attributes_that_python_sets_reach_all_names_and_no_file_that_took_one(linked, arden):
+    os.link(linked / "a", linked / "replaced")
+    arden.wait_for(os.getxattr(linked, "user.plait.token").decode())
+    arden.put("replaced", b"old", mode=0o644)
+    arden.rename("b", "c")
+    arden.set_attrs("a", {"key": "value"}, mode=0o600)
+    found = [(it.mode, it.meta) for it in arden.stat_many(["a", "c", "replaced"])]
+    assert found == [(0o600, {"key": "value"})] * 2 + [(0o644, {})]
+
+
+@pytest.mark.parametrize("how", ["truncate", "ab", "r+b", "command"])
+def test_python_and_the_command_change_no_bytes_until_the_other_name_is_gone(
+    cluster, container, linked, arden, tmp_path, how
+):
+    fs = fsspec.filesystem("plait", config=str(cluster.config("arden")))
+    (more := tmp_path / "more").write_bytes(b"!")
+
+    def change():
+        if how == "truncate":
+            arden.truncate("a", 1)
+        elif how == "command":
+            with cluster.spawn("arden", "append", more, f"{container}/a") as command:
+                if command.wait(PATIENCE):
+                    raise plait.InvalidError(command.stderr.read())
+        else:
+            with fs.open(f"{container}/a", how) as file:
+                file.write(b"!")
+
+    with pytest.raises(plait.InvalidError, match="hard link"):
+        change()
+    assert arden.get_many(["a", "b"]) == [b"old", b"old"]
+    arden.delete("b")
+    arden.publish()
+    change()
+    eventually(lambda: arden.get("a") == {"truncate": b"o", "r+b": b"!ld"}.get(how, b"old!"))

@@ -17,7 +17,7 @@ from pathlib import Path
 import fsspec
 import plait
 import pytest
-from harness import eventually, noise
+from harness import PATIENCE, eventually, noise
 from test_fsspec_safety import OLD, OPENERS, fs, name, plain, write  # noqa: F401
 
 # ruff: noqa: F811
@@ -299,3 +299,32 @@ def test_a_file_in_too_many_parts_is_refused_and_kept(arden, kept):
             file.write(b"abcd")
             expected[at : at + 4] = b"abcd"
     eventually(lambda: kept() == [("table", expected)], "the kept file")
+
+
+def test_a_cached_file_whose_path_a_directory_has_taken_is_kept(fs, container, kept):
+    file = fsspec.open(f"simplecache::plait://{container}/out", "wb").open()
+    file.write(b"bytes")
+    fs.pipe(f"{container}/out/inner", b"")
+    with pytest.raises(IsADirectoryError):
+        file.close()
+    assert kept() == [("out", b"bytes")]
+
+
+@pytest.mark.parametrize("sessions", [1, 4])
+def test_one_of_the_updates_that_close_at_once_is_saved_and_the_others_are_kept(fs, name, kept, sessions):
+    def update(number):
+        own = fsspec.filesystem("plait", timeout=PATIENCE + number % sessions)
+        with contextlib.suppress(plait.StaleError):
+            with own.open(name, "r+b") as file:
+                file.seek(number)
+                file.write(b"x")
+                all_written.wait()
+            return number
+
+    all_written = threading.Barrier(4, timeout=PATIENCE)
+    with ThreadPoolExecutor(4) as pool:
+        for _ in range(3):
+            fs.pipe(name, b"....")
+            saved = [number for number in pool.map(update, range(4)) if number is not None]
+            assert saved == [fs.cat(name).index(b"x")]
+    assert len(kept()) == 9

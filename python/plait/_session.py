@@ -147,7 +147,7 @@ class Session(Reading):
     def truncate(self, path: Path, size: int) -> None:
         """Cuts a file short or extends it with zeros. A missing one is created."""
         size = _args.integer("size", size)
-        self._link.connection().truncate(_args.path(self._place(path, "file").path), size)
+        self._link.connection().truncate(_args.path(self._place(path, "edit").path), size)
 
     def delete(self, path: Path, *, recursive: bool = False) -> None:
         """Deletes a file or an empty directory; a missing one is no error.

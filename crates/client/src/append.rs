@@ -21,7 +21,10 @@ impl Session {
         let (born, size) = match self.latest().stat_many([&path]).await?.pop().flatten() {
             Some(found) if found.is_dir() => return Err(Error::IsDirectory(path)),
             Some(found) => match found.lineage.born.filter(|_| found.kind == Kind::File) {
-                Some(born) => (born, found.size),
+                Some(born) => {
+                    self.latest().refuse_hard_link(&found).await?;
+                    (born, found.size)
+                }
                 None => return Err(Error::Invalid(format!("{path:?} is not a regular file"))),
             },
             None => {

@@ -26,6 +26,7 @@ mod fate;
 mod find;
 mod follow;
 mod gate;
+mod hard_links;
 mod link;
 mod locks;
 mod lost;

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use futures::future::try_join_all;
 use plait_model::change::meta_bytes;
 use plait_model::path::ancestors;
 use plait_model::query::Stat;
@@ -21,6 +22,8 @@ use crate::{Result, Session};
 pub enum Purpose {
     /// Create or change a regular file. A link stands for its target, also a missing one.
     File,
+    /// Like `File`, to change its bytes in place. It refuses a hard link.
+    Edit,
     /// Make a link or a FIFO, in place of anything but a directory.
     Link,
     /// Make a directory, unless one is there.
@@ -32,7 +35,7 @@ pub enum Purpose {
 impl Purpose {
     fn last(self) -> Last {
         match self {
-            Self::File | Self::Directory => Last::Follow,
+            Self::File | Self::Edit | Self::Directory => Last::Follow,
             Self::Link | Self::Removal => Last::Keep,
         }
     }
@@ -40,11 +43,13 @@ impl Purpose {
     fn check(self, name: &Name, place: &Place) -> Result<()> {
         let (path, kind) = (name.path.clone(), place.stat.as_ref().map(|stat| stat.kind));
         match (self, kind) {
-            (Self::File | Self::Link, _) if place.is_dir() || name.slash || path.is_root() => {
+            (Self::File | Self::Edit | Self::Link, _) if place.is_dir() || name.slash || path.is_root() => {
                 Err(Error::IsDirectory(path))
             }
-            (Self::File, Some(Kind::Fifo)) => Err(Error::Invalid(format!("{path:?} is a FIFO"))),
-            (Self::File, Some(Kind::Socket)) => Err(Error::Invalid(format!("{path:?} is a socket"))),
+            (Self::File | Self::Edit, Some(Kind::Fifo)) => Err(Error::Invalid(format!("{path:?} is a FIFO"))),
+            (Self::File | Self::Edit, Some(Kind::Socket)) => {
+                Err(Error::Invalid(format!("{path:?} is a socket")))
+            }
             (Self::Directory, Some(_)) if !place.is_dir() => Err(Error::Exists(path)),
             (Self::Removal, _) if path.is_root() => {
                 Err(Error::Invalid("this names the whole container, and not a path in it".into()))
@@ -82,6 +87,12 @@ impl Session {
         names.iter().zip(&places).try_for_each(|(name, place)| purpose.check(name, place))?;
         match purpose {
             Purpose::File | Purpose::Link => check_apart(&places)?,
+            Purpose::Edit => {
+                check_apart(&places)?;
+                for file in places.iter().filter_map(|place| place.stat.as_ref()) {
+                    self.latest().refuse_hard_link(file).await?;
+                }
+            }
             // As `mkdir` does, it refuses a link to nothing.
             Purpose::Directory => {
                 let diverted =
@@ -144,7 +155,7 @@ impl Session {
         if self.was_written().await? { self.delete(path).await } else { Ok(()) }
     }
 
-    /// [`Self::set_attrs`] for what a name leads to. It has its effect or fails, unless nothing is there.
+    /// [`Self::set_attrs`] for what a name leads to, and its hard links. It has its effect or fails, unless nothing is there.
     pub async fn change_attrs(
         &self,
         name: impl AsRef<[u8]>,
@@ -176,7 +187,9 @@ impl Session {
             self.latest().add_entry_times(std::slice::from_mut(&mut stat)).await?;
             self.start_keeping_dir(&path, stat.mtime).await?.await?;
         }
-        self.set_attrs(path, mode, mtime, meta).await
+        let others = self.latest().other_names(&stat).await?;
+        let set = |name| self.set_attrs(name, mode, mtime, meta.clone());
+        try_join_all([path].into_iter().chain(others).map(set).collect::<Vec<_>>()).await.map(drop)
     }
 
     /// [`Self::rename`] by the rules of `rename(2)`: a directory replaces only an empty directory, and nothing

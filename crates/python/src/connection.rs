@@ -198,6 +198,7 @@ impl Connection {
         purpose: &str,
     ) -> PyResult<Vec<(Bound<'py, PyBytes>, Option<Record<'py>>)>> {
         let purpose = match purpose {
+            "edit" => Purpose::Edit,
             "link" => Purpose::Link,
             "directory" => Purpose::Directory,
             "removal" => Purpose::Removal,
@@ -272,6 +273,12 @@ impl Connection {
             _ => Occupant::Replace,
         };
         Ok(Upload::new(self.0.get(py)?, path, attrs.into(), occupant))
+    }
+
+    /// An upload that takes the place of the file as `view` has it, unless that changes first.
+    fn update(&self, py: Python<'_>, view: &Reader, path: &[u8]) -> PyResult<Upload> {
+        let old = block(py, view.inner(py)?.find(path, Last::Follow))?;
+        Ok(Upload::updating(self.0.get(py)?, old))
     }
 
     fn appender(&self, py: Python<'_>, path: &[u8]) -> PyResult<Appender> {

@@ -1,10 +1,11 @@
 //! Writes whose path is chosen before their bytes come.
 
-use plait_client::{Attrs, Bytes, Error, Path, Purpose, Session, Write};
+use plait_client::{Attrs, Bytes, Error, Path, Purpose, Session, Stat, Write};
 use plait_model::limits;
 use pyo3::prelude::*;
 
 use crate::blocking::{Owned, block};
+use crate::version::identity;
 
 #[pyclass(frozen, module = "plait._native")]
 pub struct Appender(pub Owned<plait_client::Appender>);
@@ -38,6 +39,8 @@ pub struct Target {
     pub path: Path,
     attrs: Attrs,
     pub occupant: Occupant,
+    /// The file that the upload began as a copy of.
+    original: Option<Stat>,
 }
 
 impl Target {
@@ -49,10 +52,27 @@ impl Target {
             upload.duplicate().await?.commit(&self.path, Write::Put(attrs)).await?.await?;
             return claim.release().await;
         }
+        if let Some(original) = &self.original {
+            // Of two updates, the second must see the first.
+            let claim = session.reserve(&self.path).await?;
+            self.check_unchanged(original).await?;
+            upload.duplicate().await?.commit(&self.path, Write::Put(attrs)).await?.await?;
+            return claim.release().await;
+        }
         // Much time may have passed since the caller looked.
         let place = session.place(&self.path, Purpose::File).await?;
         let attrs = if let Occupant::Narrow = occupant { place.narrow(attrs) } else { attrs };
         upload.duplicate().await?.commit(&place.path, Write::Put(attrs)).await?.await
+    }
+
+    /// The commit would undo what others have written since.
+    async fn check_unchanged(&self, original: &Stat) -> Result<(), Error> {
+        let version = |stat: &Stat| (identity(stat), stat.mode, stat.meta.clone());
+        self.session.refresh().await?;
+        match self.session.place(&self.path, Purpose::Edit).await?.stat {
+            Some(now) if version(&now) == version(original) => Ok(()),
+            _ => Err(Error::Stale(self.path.clone())),
+        }
     }
 }
 
@@ -62,7 +82,19 @@ pub struct Upload(Owned<Target>);
 
 impl Upload {
     pub fn new(session: &Session, path: Path, attrs: Attrs, occupant: Occupant) -> Self {
-        Self(Owned::new(Target { session: session.clone(), path, attrs, occupant }))
+        Self(Owned::new(Target { session: session.clone(), path, attrs, occupant, original: None }))
+    }
+
+    pub fn updating(session: &Session, original: Stat) -> Self {
+        let (session, path) = (session.clone(), original.path.clone());
+        let attrs = Attrs { mtime: None, ..original.attrs() };
+        Self(Owned::new(Target {
+            session,
+            path,
+            attrs,
+            occupant: Occupant::Replace,
+            original: Some(original),
+        }))
     }
 
     pub fn target(&self, py: Python<'_>) -> PyResult<&Target> {

@@ -10,6 +10,7 @@ from fsspec.implementations import cached
 from .. import _args, _native
 from .._forks import Lock
 from .._saving import SavedOnClose, watched
+from .._streams import Writer
 from ..errors import LinkError
 from ._base import Base, is_ours
 from ._compression import wrap_compressors
@@ -80,7 +81,8 @@ class CachedFile(SavedOnClose, _Plain):
         with open(local, "rb") as source, contextlib.ExitStack() as ending:
             if isinstance(below, Base):  # fsspec's `open` imports, which fails at the program's end.
                 session, path = below._locate(self.path)
-                target = session.writer(path)
+                # Unlike `writer`, it does not look at the path, which may be why the upload failed.
+                target = Writer(session._upload(path, _args.attrs("file"), "refuse"), path)
             else:
                 target = below.open(self.path, "wb")
             ending.callback(target.discard)

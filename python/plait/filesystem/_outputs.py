@@ -7,9 +7,8 @@ from typing import Any
 from fsspec.spec import AbstractBufferedFile
 
 from .. import _args, _native
-from .._reading import View
 from .._streams import OutputFile
-from ..errors import NotFoundError, StaleError
+from ..errors import StaleError
 from ._base import Base
 
 
@@ -42,8 +41,8 @@ class WriteFile(OutputFile, ReadsToo):
 
     is_complete = False
     """It was closed after a good write."""
-    _read_from: object = None
-    """The bytes and attributes that mode "r+" began with."""
+    _is_update = False
+    """It began with the file's bytes and attributes, as in mode "r+"."""
 
     def __init__(
         self, fs: Base, name: str, mode: str, bits: int | None = None, is_copy: bool = False, **options: Any
@@ -51,32 +50,30 @@ class WriteFile(OutputFile, ReadsToo):
         """If it `is_copy`, its caller still has the bytes and sees any error, so a failure keeps none."""
         self._is_copy = is_copy
         self.session, path = fs._locate(name)
-        is_new = mode.startswith("x")
-        self.place = self.session._new_place(path) if is_new else self.session._place(path, "file")
+        self._is_update = mode.startswith("r")
+        if mode.startswith("x"):
+            self.place = self.session._new_place(path)
+        else:
+            self.place = self.session._place(path, "edit" if self._is_update else "file")
         AbstractBufferedFile.__init__(self, fs, name, "wb", **options)
         self.mode = mode
-        self._open(self._copy_old() if mode.startswith("r") else self._new_output(bits=bits), name)
+        self._open(self._copy_old() if self._is_update else self._new_output(bits), name)
 
-    def _new_output(self, **attrs: Any) -> _native.Output:
+    def _new_output(self, bits: int | None) -> _native.Output:
         occupant: Any = "refuse" if self.mode.startswith("x") else "narrow"
-        upload = self.session._upload(self.place.path, _args.attrs("file", **attrs), occupant)
+        upload = self.session._upload(self.place.path, _args.attrs("file", bits=bits), occupant)
         return _native.Output(upload, "+" in self.mode, self.blocksize)
 
     def _copy_old(self) -> _native.Output:
         with self.session.view() as view, contextlib.ExitStack() as on_failure:
-            stat = view.stat(self.place.path)
-            self._read_from = self._version(view)
-            output = self._new_output(pairs=stat.meta, bits=stat.mode)
+            upload = self.session._link.connection().update(view._reader(), _args.path(self.place.path))
+            output = _native.Output(upload, "+" in self.mode, self.blocksize)
             on_failure.callback(output.discard)
             for chunk in view.chunks(self.place.path):
                 output.write(chunk)
             output.begin()
             on_failure.pop_all()
         return output
-
-    def _version(self, view: View) -> object:
-        stat = view.stat(self.place.path)
-        return view._reader().identity(_args.path(self.place.path)), stat.mode, stat.meta
 
     # fsspec's constructor sets both.
     closed = vars(OutputFile)["closed"].setter(lambda *_: None)
@@ -89,7 +86,7 @@ class WriteFile(OutputFile, ReadsToo):
             return output.read(output.size() if length is None or length < 0 else length)
 
     def _is_changed(self) -> bool:
-        return self._read_from is None or self._output is None or self._output.is_changed()
+        return not self._is_update or self._output is None or self._output.is_changed()
 
     def _save(self) -> None:
         self.is_complete = True
@@ -97,26 +94,19 @@ class WriteFile(OutputFile, ReadsToo):
             self._commit(is_new=False)
 
     def _save_if_new(self) -> bool:
-        if may_save := self.autocommit and self._read_from is None:
+        if may_save := self.autocommit and not self._is_update:
             self._commit(is_new=True)
         return bool(may_save)
 
     def _commit(self, is_new: bool) -> None:
         if self._output is None:
             return
-        if self._read_from is not None:
-            self._check_unchanged()
-        self._output.commit(is_new)
+        try:
+            self._output.commit(is_new)
+        except StaleError:
+            raise StaleError(f"{self.path!r} has changed since it was opened") from None
         self._output = None
         self.fs._settle(self.session)
-
-    def _check_unchanged(self) -> None:
-        """The save would undo what others have written since the opening."""
-        session = self.fs._fresh(self.session.container)
-        with contextlib.suppress(NotFoundError), session.view() as view:
-            if self._version(view) == self._read_from:
-                return
-        raise StaleError(f"{self.path!r} has changed since it was opened")
 
     def _keep(self, why: str) -> bool | None:
         if self._is_copy and self._output:

@@ -87,7 +87,7 @@ impl Command {
             Self::Append { source, atomic } => {
                 let (file, name, attrs) = source.open()?;
                 let append = async |session: &Session| {
-                    let Place { path, stat } = session.place(name, Purpose::File).await?;
+                    let Place { path, stat } = session.place(name, Purpose::Edit).await?;
                     // An append creates a file that all may read.
                     let mode = attrs.mode.filter(|mode| stat.is_none() && mode & 0o044 != 0o044);
                     let mode = mode.map(|mode| mode & 0o044 | 0o600);
