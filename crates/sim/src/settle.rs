@@ -137,6 +137,9 @@ impl Sim {
         // The site must catch up beside lanes that have ended. Then they are let in, so that no last check excuses them.
         let of_ended: usize = status.ended.iter().map(|lane| lane.missing.len()).sum();
         if !self.end_lanes(&status).await && (status.caught_up || status.absent().count() > of_ended) {
+            if status.caught_up && !status.ended.is_empty() {
+                self.check_lost(site).await;
+            }
             self.declare_lost(&status).await;
         }
         Ok(status)

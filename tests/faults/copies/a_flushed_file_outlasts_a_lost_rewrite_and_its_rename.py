@@ -1,3 +1,4 @@
+# also: let-in
 """Arden flushes `run/result`. One step there replaces it (with `append`: appends to it), and the next renames `run` to the new name
 `done`. Arden is lost before a slow link has carried the new bytes (with `full`: they do not fit at Brisk). The operator retires it, and declares
 lost what the status lists. The flushed bytes must be readable at Brisk, under the old name or the new. Control: no rename."""
@@ -7,6 +8,8 @@ import sys
 import time
 
 from rig import CLUSTER, at, attempt, check, dev, kill, now, pid_of, refused, run, up, verdict
+
+LET_IN = ["--let-in"] if "let-in" in sys.argv else []
 
 FULL = "full" in sys.argv
 up(
@@ -52,7 +55,7 @@ def read(seconds):
 time.sleep(8)
 print("before the declaration:", read(10)[1])
 for lane in {it["lane"] for it in at("brisk").status()["missing"]}:
-    print(run("plait", "admin", "declare-lost", "--let-in", "--yes", CLUSTER, lane).stdout.splitlines()[-2:])
+    print(run("plait", "admin", "declare-lost", *LET_IN, "--yes", CLUSTER, lane).stdout.splitlines()[-2:])
 time.sleep(4)
 check("the flushed file at Brisk", *read(20))
 verdict("the flushed file, or its successor")

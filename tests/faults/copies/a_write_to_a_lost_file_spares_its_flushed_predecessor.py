@@ -1,3 +1,4 @@
+# also: let-in
 """Arden flushes `result`. One step there replaces it with a large file. The next opens that in a mount and fills in its header
 (with `truncate`: cuts it short). Arden is lost before a slow link has carried the large file. The operator retires it, and declares lost
 what the status lists. A write through an open file never lands in another file, so Brisk must have the flushed version unchanged, or
@@ -8,6 +9,8 @@ import sys
 import time
 
 from rig import CLUSTER, at, attempt, check, kill, mount, pid_of, refused, run, up, verdict
+
+LET_IN = ["--let-in"] if "let-in" in sys.argv else []
 
 up("--rtt", "20", "--threads", "1", "--mbit", "4", sites="arden,brisk")
 old, new = b"old header" + os.urandom(100_000), b"?" * 10 + os.urandom(16 << 20)
@@ -31,7 +34,7 @@ print(
     "flushed and whole before the declaration:", attempt(lambda: at("brisk", timeout=10).get("result")) == old
 )
 for lane in {it["lane"] for it in at("brisk").status()["missing"]}:
-    run("plait", "admin", "declare-lost", "--let-in", "--yes", CLUSTER, lane, check=True)
+    run("plait", "admin", "declare-lost", *LET_IN, "--yes", CLUSTER, lane, check=True)
 time.sleep(4)
 got = attempt(lambda: at("brisk", timeout=10).get("result"))
 allowed = old, new, b"NEW HEADER" + new[10:], new[:1000]

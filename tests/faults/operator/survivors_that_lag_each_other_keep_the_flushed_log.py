@@ -1,3 +1,4 @@
+# also: let-in
 """Arden flushes a large `log` to Brisk while its link to Corvel is down. Then the link to Brisk fails instead. One job
 appends to the log and renames it. After other jobs have written 10 MB, the next finds no log and writes a new one, which
 reaches Corvel. Arden is lost and
@@ -9,6 +10,8 @@ import sys
 import time
 
 from rig import CLUSTER, A, at, attempt, check, dev, kill, now, pid_of, plait, refused, run, up, verdict
+
+LET_IN = ["--let-in"] if "let-in" in sys.argv else []
 from routes import at_node
 
 up("--rtt", "20", "--threads", "1", sites="arden,brisk,corvel")
@@ -47,7 +50,7 @@ time.sleep(3)
 got = at("brisk").get("log")[:8]
 check("Brisk before the declaration (control)", got == b"flushed\n", got)
 for lane in {it["lane"] for it in at("corvel").status()["missing"]}:
-    done = run("plait", "admin", "declare-lost", "--let-in", "--yes", CLUSTER, lane)
+    done = run("plait", "admin", "declare-lost", *LET_IN, "--yes", CLUSTER, lane)
     print(done.stdout, done.stderr, "exit code", done.returncode)
 cap("brisk", "corvel", "0")
 time.sleep(15)

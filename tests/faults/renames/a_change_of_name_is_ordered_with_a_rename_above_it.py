@@ -9,7 +9,7 @@ import time
 import fsspec
 from rig import TMP, at, attempt, check, mount, refused, threads, timed, up, verdict
 
-TRIES = 12
+TRIES = 40
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -108,7 +108,8 @@ usual, _ = timed(lambda: RENAMERS[0]("timed"))
 
 for number, (name, (change, holds)) in enumerate(CHANGES.items()):
     results = [
-        race(f"{number}-{k}", [RENAMERS[k % 2], change], usual * (k / TRIES - 0.25)) for k in range(TRIES)
+        race(f"{number}-{k}", [RENAMERS[k % 2], change], usual * (1.25 * k / TRIES - 0.25))
+        for k in range(TRIES)
     ]
     wrong = [files for files in results if files is not None and not holds(files)]
     check(name, not wrong, f"{len(wrong)} of {TRIES} fit no order {wrong[:1]}")

@@ -13,12 +13,12 @@ CONTROL = "control" in sys.argv
 up()
 db = duckdb.connect(config={"threads": 4})
 db.register_filesystem(fsspec.filesystem("plait"))
-db.execute("create table t as select range n, range % 4 part from range(500000)")
+db.execute("create table t as select range n, range % 4 part from range(1000000)")
 errors = []
 
 
 def build():
-    for k in range(100):
+    for k in range(200):
         try:
             db.execute(f"copy t to 'plait://c/cache/{k}.parquet' (compression zstd)")
         except duckdb.Error as error:
@@ -31,10 +31,10 @@ with contextlib.suppress(KeyError):
             raise KeyError("sample")
     finally:
         build()
-missing = 100 - len(list(at().list("cache")))
+missing = 200 - len(list(at().list("cache")))
 check(
     "whole files that were not saved",
     not errors and not missing,
-    f"{missing} of 100, with {len(errors)} errors {errors[:1]}",
+    f"{missing} of 200, with {len(errors)} errors {errors[:1]}",
 )
 verdict("none")

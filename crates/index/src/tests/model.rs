@@ -420,7 +420,21 @@ impl Check<'_> {
             // It starts over only to be given writes that came and went.
             let gone = self.asker.last_gains(path);
             let is_news = |byte: &Byte| !old.bytes.contains(byte) && !new.bytes.contains(byte);
-            assert!(gone.iter().any(|byte| byte.is_none() || is_news(byte)), "{path}");
+            // Zeros have no identity, but only a new write that is gone can have added them.
+            let is_gone = |it: &&Written| {
+                it.path == path
+                    && !self.asker.since.iter().any(|cut| cut.contains(it.position))
+                    && !new.writes.contains_key(&it.key)
+            };
+            let adds_zeros = |it: &Written| {
+                bytes(it.change.pieces()).contains(&None)
+                    || !matches!(it.change.clone().split_file().0, Change::Append { .. })
+            };
+            let has_new_zeros = self.world.visible(&self.asker.view).filter(is_gone).any(adds_zeros);
+            assert!(
+                gone.iter().any(|byte| if byte.is_none() { has_new_zeros } else { is_news(byte) }),
+                "{path}"
+            );
             return self.assert_decided(path, &decided_by);
         }
         assert_eq!(gained, expected, "{path}");

@@ -100,14 +100,16 @@ impl Oracle {
             && (self.lost.is_empty() || self.has_ended_lanes)
     }
 
-    /// Whether the session has had an early view with more of a retired site's lanes than its own site shows.
+    /// Whether the session has had an early view with more of a retired site's lanes than any other site shows.
     pub(super) fn has_outrun_a_retired_site(&self, session: SessionNumber) -> bool {
-        let Session { site, early_cut, .. } = &self.sessions[session];
-        let (shown, ops) = (self.newest_cut(*site), &self.history.ops);
-        ops.iter().flat_map(|op| &op.attempts).any(|it| {
+        let early_cut = &self.sessions[session].early_cut;
+        let survivors =
+            self.sites.iter().filter(|it| !self.retired.contains(it) && !self.destroyed.contains(it));
+        let shown: Vec<_> = survivors.map(|&site| self.newest_cut(site)).collect();
+        self.history.ops.iter().flat_map(|op| &op.attempts).any(|it| {
             self.retired.contains(&it.last.lane.author().site)
                 && early_cut.contains(it.last)
-                && !shown.contains(it.last)
+                && !shown.iter().any(|cut| cut.contains(it.last))
         })
     }
 

@@ -110,17 +110,25 @@ fn a_late_file_that_only_one_sites_early_view_shows_keeps_its_bytes() {
     rename_before_the_declaration(false);
 }
 
+async fn free_a_late_file_that_an_early_view_showed(sim: &Sim) {
+    let early = sim.open_early(node(2, 0)).await.unwrap();
+    let late = late_file_of_a_lost_rename(sim, &early, Fullness::Small, false).await;
+    sim.retire(FAR.site).await;
+    sim.sleep(AGES * 2).await;
+    fill(sim, 2, Fullness::Roomy);
+    assert!(early.rename(&late, "saved").await.unwrap_err().is_ended());
+    assert_eq!(text(&sim.open_early(node(2, 0)).await.unwrap(), &late).await, None);
+}
+
 #[test]
 fn no_early_view_shows_such_a_file_once_its_bytes_can_be_freed() {
-    unsettled_case(&[BRIEF, BRIEF, BRIEF], async |sim| {
-        let early = sim.open_early(node(2, 0)).await.unwrap();
-        let late = late_file_of_a_lost_rename(sim, &early, Fullness::Small, false).await;
-        sim.retire(FAR.site).await;
-        sim.sleep(AGES * 2).await;
-        fill(sim, 2, Fullness::Roomy);
-        assert!(early.rename(&late, "saved").await.unwrap_err().is_ended());
-        assert_eq!(text(&sim.open_early(node(2, 0)).await.unwrap(), &late).await, None);
-    });
+    unsettled_case(&[BRIEF, BRIEF, BRIEF], free_a_late_file_that_an_early_view_showed);
+}
+
+#[test]
+#[should_panic(expected = "progress: ")]
+fn a_full_site_catches_up_without_a_freed_late_file() {
+    case(&[BRIEF, BRIEF, BRIEF], free_a_late_file_that_an_early_view_showed);
 }
 
 #[test]
