@@ -60,6 +60,8 @@ impl File {
         };
         let upload = contents.upload.take().ok_or(Error::Ended("the site did not take them".into()))?;
         upload.keep(&self.target.path, why).await?.await?;
+        // The bytes are safe by now. This only lets a `plait lost` that starts at once find them.
+        _ = tokio::time::timeout(PATIENCE, self.target.session.publish()).await;
         assembled.map(|()| true)
     }
 
