@@ -37,3 +37,8 @@ Opening a session and one `exists`, the median of 400, at a site of three. Debug
 | --- | --- | --- |
 | ms | 10.3, 7.9, 8.0 | 12.6, 8.5, 8.0 |
 | Processor time of all three nodes, with their idle work, ms | 6.1, 4.7, 4.1 | 7.4, 5.9, 4.4 |
+
+## What a second reader found
+
+The proof holds when a client hears only former nodes. The code is weaker than that: it also goes on when a present node answers over 50 ms after the first, or is not
+among the four that it asks. That gap is open. Closing it means waiting for a majority at each opening, which would stop writes at a site that has lost one.

@@ -90,3 +90,8 @@ Only an explicit commit would differ, and pandas, Arrow and DuckDB make none. Wh
 `os._exit` runs no handler, raises no audit event and never returns, so an open file cannot act. Wrapping it in every process, as in `multiprocessing`'s workers, would
 catch the calls that go through that attribute. It was not done: programs call it to end at once, as a watchdog does, and the wrapper would wait for the network.
 `_exit` from C and `SIGKILL` would pass it anyway. Writing each byte to the site before `write` returns would cover them all, at a round trip for each call.
+
+A second reader refuted two rows in part. Wrapping `sys.exit`, so that it raises a subclass of `SystemExit` that notes when the interpreter reads its code, told 0 from 1
+in a trial on 3.11; a bare `raise SystemExit` passes it by. By reading, wrapping `Thread.start` as `submit` is wrapped would tell a thread that a `finally` starts from
+a long-lived one, but not work for queues. Neither was built, since each patches one more part of Python to guess at one more form. So these two are declined, not impossible,
+and the rows for `shield`, Arrow and DuckDB are arguments and not proofs.
