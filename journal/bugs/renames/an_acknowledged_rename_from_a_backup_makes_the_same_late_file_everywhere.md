@@ -12,6 +12,17 @@ rebuilt from the lanes once a view or a sweep's horizon has the rename. One that
 A late rename also waits until every holder has swept by a revision that has it.
 
 **Cost.** The shard's replicas are rebuilt at every site that had pruned, and its reads wait meanwhile. If the write was already freed everywhere, the late file cannot be read, flushes fail, and the status lists the bytes as
-missing, until an operator declares them lost. A rename whose own blocks all lie above the floor does not count as late. Its late file is the same everywhere, but a sweep that is under way may still free it.
+missing, until an operator declares them lost.
+
+**A rename of new blocks.** Its claim stated only their places, so it did not count as late, and a sweep that was under way freed its late file. There were two forms:
+
+| The rename | What tells now | What would not |
+| --- | --- | --- |
+| comes from a backup | The floor has passed its stamp. | |
+| is made at a restored site | It states its view, unless its node's process has taken part in the present floor. | Its stamp is new. |
+
+Stating the view always is exact, but stores 26 KB with each commit by rename at 1,000 nodes. Now that is paid from a node's start until the next agreed floor, which takes a retention window or as long as a site is silent.
+A cluster that has no bar yet pays only while a site is unheard. The cost was not measured.
+By reading, two gaps are left: a backed-up rename whose clock was ahead of all that the floor has, and a site that is restored to the cluster's first window, in the moment between hearing all sites and hearing their bar.
 
 **Test.** The case of this name, `old_disks::late_files` in the simulator, and `late::only_a_rename_that_comes_after_its_file_was_pruned_asks_for_a_rebuild` in the index.

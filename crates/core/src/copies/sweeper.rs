@@ -107,10 +107,6 @@ pub struct Sweeper {
     asked: Option<Now>,
 }
 
-fn may_free(cx: &Context, revision: &Revision) -> bool {
-    revision.permit.processes.get(&cx.me()) == Some(&cx.incarnation())
-}
-
 fn regions_of(ranges: &LaneRanges) -> impl Iterator<Item = Region> {
     ranges.iter().flat_map(|(lane, range)| Region::split(lane, range)).map(|(region, _)| region)
 }
@@ -206,7 +202,7 @@ impl Sweeper {
         });
         let mut doubtful = self.named_anew.clone();
         doubtful.extend(regions_of(&cx.disk().thinning.lacks()));
-        let is_unsettled = |region: &Region| may_free(cx, revision) && !self.settled.contains_key(region);
+        let is_unsettled = |region: &Region| cx.may_free(revision) && !self.settled.contains_key(region);
         let mut due: Vec<_> =
             tallies.keys().copied().filter(|it| doubtful.contains(it) || is_unsettled(it)).collect();
         due.sort_by_key(|&region| (!doubtful.contains(&region), Some(region) <= self.cursor));
@@ -218,7 +214,7 @@ impl Sweeper {
     /// `None` if there is nothing to free or to check, or a shard has no replica to ask.
     fn begin(&mut self, cx: &mut Context, revision: Arc<Revision>, haste: Haste) -> Option<Asking> {
         let (retained, mut tallies) = (&revision.retained, BTreeMap::new());
-        if may_free(cx, &revision) && self.spared != revision.permit.spared {
+        if cx.may_free(&revision) && self.spared != revision.permit.spared {
             (self.spared, self.settled) = (revision.permit.spared.clone(), BTreeMap::new());
         }
         for (&lane, held) in &cx.disk().held {
@@ -237,7 +233,7 @@ impl Sweeper {
         let (due, thinning) = (self.due(cx, &revision, &tallies), &cx.disk().thinning);
         let swept = self.swept.as_ref().filter(|it| it.term == revision.term).map(|it| it.id);
         let has_deaths = self.freed_by.as_ref().is_none_or(|last| differ(&revision, last));
-        let has_work = (may_free(cx, &revision)
+        let has_work = (cx.may_free(&revision)
             && (has_deaths || tallies.len() > self.settled.len())
             && !tallies.is_empty())
             || !thinning.in_doubt().is_empty()
@@ -311,7 +307,7 @@ impl Sweeper {
 
     fn conclude(&mut self, cx: &mut Context, asking: Asking) {
         let Asking { question, revision, tallies, shown, exact, .. } = asking;
-        let (floor, permitted) = (&revision.retained.floor, may_free(cx, &revision));
+        let (floor, permitted) = (&revision.retained.floor, cx.may_free(&revision));
         assert!(
             cx.is_caught_up() && cx.floor().pledge.retained.floor.covers(floor),
             "a node frees only below its floor"

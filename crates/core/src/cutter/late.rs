@@ -1,6 +1,6 @@
 //! Holds back records that may name freed bytes, until the site's holders have those and will keep them.
 //!
-//! Such a record is *late*: its claim does not allow the floor. It comes from a site that was restored and forgot
+//! Such a record is *late*: the floor has passed its claim or, for a rename, its stamp. It comes from a site that was restored and forgot
 //! its promise, or was never acknowledged and comes from an old disk. Its batch is stored and indexed like any
 //! other, so the next sweeps keep its bytes, or fetch them from wherever they are. If they are nowhere, its log stays
 //! held back and the files that it would have replaced stay as they are, until an operator declares them lost. It is also
@@ -12,7 +12,7 @@
 //!
 //! A late record that no batch has cleared was never acknowledged, as when its node stood still or died before it had a
 //! second copy. If its bytes are nowhere and it has not been shown, it is given up, and nobody waits for it.
-//! One that takes a file from its path is given up wherever its bytes are: it would uncover the writes that it missed,
+//! One that takes a file from its path is given up wherever its bytes are, and even if the batch that may have cleared it is lost: it would uncover the writes that it missed,
 //! which some replicas have pruned and others have not. An acknowledged one waits until every holder has swept, since an
 //! earlier sweep may be about to free those writes.
 
@@ -71,9 +71,9 @@ impl Late {
                 let uncopied = uncopied.get_or_init(|| census::uncopied(cx, roster, base, Presence::Up));
                 borrowed.ranges.iter().any(|(lane, range)| uncopied.of(lane).bytes_within(range) > 0)
             };
-            let is_timely = borrowed.claim.allows(floor)
+            let is_timely = !borrowed.is_passed_by(floor)
                 && !may_be_freed
-                && (!before.contains_key(&position) || borrowed.claim.allows(&cx.floor().pledge.bar));
+                && (!before.contains_key(&position) || !borrowed.is_passed_by(&cx.floor().pledge.bar));
             if !is_overtaken && is_timely {
                 continue;
             }
@@ -88,7 +88,7 @@ impl Late {
             let is_clearing_lost =
                 borrowed.may_clear_at.is_some_and(|at| cx.topology().lost_at(lane, at).is_some());
             let is_unwanted = may_be_uncleared
-                && (was_given_up || !is_clearing_lost)
+                && (was_given_up || is_overtaken || !is_clearing_lost)
                 && !had_shown(position)
                 && !cx.cuts().elsewhere.0.values().any(|cut| cut.contains(position))
                 && !was_read(offers, position, need.session);

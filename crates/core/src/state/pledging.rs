@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use plait_model::disk::Job;
 use plait_model::retained::Pledged;
+use plait_model::topology::Site;
 use plait_model::{Cut, Topology};
 use plait_protocol::ms;
 use plait_protocol::wire::floor::Revision;
@@ -14,6 +15,19 @@ use super::context::Context;
 use super::pledges::bar_checksum;
 
 impl Context {
+    /// Whether this process took part in agreeing the revision's floor.
+    pub fn may_free(&self, revision: &Revision) -> bool {
+        revision.permit.processes.get(&self.me) == Some(&self.incarnation())
+    }
+
+    /// Whether the bar covers every site's floor. A restored site's may not, until all sites have agreed another with it.
+    /// A cluster that has no bar yet is spared that wait while all sites are heard.
+    pub fn knows_every_floor(&self) -> bool {
+        let is_heard = |site: &Site| self.directory().contacts().get(&site.id).is_some_and(|it| it.reachable);
+        self.floor.latest.as_ref().is_some_and(|revision| self.may_free(revision))
+            || (self.floor.pledge.bar.lanes.is_empty() && self.other_sites().all(is_heard))
+    }
+
     pub fn raise_bar(&mut self, bar: Option<Arc<Cut>>) {
         if bar.is_some_and(|bar| self.lift_bar(&bar)) {
             self.save_pledge();

@@ -6,21 +6,24 @@ use plait_model::{Change, Container, Cut, Deps, LaneId, LogId, Piece, Position};
 use plait_protocol::wire::client::Op;
 
 use crate::lane::author::Claims;
+use crate::state::context::Context;
 
 /// No lane has this log, so a cut takes it as far as the lane itself.
 const WHOLE_LANE: LogId = 0;
 
 /// What must not have been reclaimed for `op` to be taken. A cut is long, so its batch states that only if the
-/// places of its blocks would not pass `bar`, or if it takes something from a path and has no blocks.
-pub fn claims_of(op: &Op, bar: &Cut) -> Claims {
+/// places of its blocks would not pass the bar. One that takes something from a path also states it if it has no blocks,
+/// or if some floor may have passed its view already: neither new blocks nor its stamp would tell.
+pub fn claims_of(cx: &Context, op: &Op) -> Claims {
     let mut by_place = Claim::default();
     for block in op.edits.iter().flat_map(|edit| edit.change.pieces()).filter_map(Piece::block) {
         by_place.stage(block.lane, block.offset);
     }
     let Some(source) = &op.source else { return Claims { exact: by_place.clone(), stated: by_place } };
     let by_view = |cut| Claim { cut: Some(cut), ..Claim::default() };
-    let only_departs = by_place.is_empty() && op.edits.iter().any(|edit| edit.change.moved().is_some());
-    let stated = match op.snapshot || only_departs || !by_place.allows(bar) {
+    let departs = op.edits.iter().any(|edit| edit.change.moved().is_some());
+    let needs_view = op.snapshot || (departs && (by_place.is_empty() || !cx.knows_every_floor()));
+    let stated = match needs_view || !by_place.allows(&cx.floor().pledge.bar) {
         true => by_view(Cut { lanes: source.lanes.clone(), ..Cut::default() }.into()),
         false => by_place,
     };

@@ -297,7 +297,7 @@ fn bear_witness(cx: &mut Context, author: &mut Author, of: &Log, time: Time, sho
         ..*of
     };
     let op = Op { time, deps: shown, ..Op::default() };
-    let claims = borrowing::claims_of(&op, &cx.floor().pledge.bar);
+    let claims = borrowing::claims_of(cx, &op);
     _ = author.append(cx, &mut log, op, &claims);
 }
 
@@ -335,7 +335,7 @@ fn append(
             .restore(source)
             .map_err(|error| Refusal { elsewhere: matches!(error, Error::Unavailable(_)), error })?;
     }
-    let claims = borrowing::claims_of(&op, &cx.floor().pledge.bar);
+    let claims = borrowing::claims_of(cx, &op);
     cx.floor().check(&claims.exact, cx.is_caught_up() || is_fresh(&claims.exact))?;
     if op.snapshot {
         let completed = borrowing::complete_snapshot(&log.container, &mut op, log.mid_change);

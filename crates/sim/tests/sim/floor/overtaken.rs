@@ -93,8 +93,8 @@ fn a_late_rename_whose_own_bytes_are_above_the_floor_brings_back_no_freed_write(
     }
 }
 
-/// The first site is lost with a later write in the rename's lane, which is declared lost. The third then restarts.
-async fn lose_the_rest_of_its_lane(sim: &Sim) {
+/// The first site is lost with a later write in the rename's lane, which is declared lost. Some sites then restart.
+async fn lose_the_rest_of_its_lane(sim: &Sim, restarting: &[u8]) {
     stop_shipping(sim, |lane| lane.author() == node(0, 0));
     publish(sim, node(0, 0), "unrelated", "data").await;
     let remover = open(sim, node(0, 1)).await;
@@ -107,7 +107,9 @@ async fn lose_the_rest_of_its_lane(sim: &Sim) {
     sim.sleep(AGES).await;
     sim.declare_lost(&sim.status_of(SiteId(1)).await.unwrap()).await;
     assert!(!sim.world().topology.lost.is_empty());
-    (0..3).for_each(|number| sim.world().end_process(node(2, number), Crash::Kill));
+    for &site in restarting {
+        (0..3).for_each(|number| sim.world().end_process(node(site, number), Crash::Kill));
+    }
     sim.heal_everything();
     sim.sleep(SOON).await;
 }
@@ -132,7 +134,7 @@ fn a_dropped_rename_stays_dropped_when_a_later_range_is_declared_lost() {
             let view = Some(reader.session.view().await.unwrap()).filter(|_| is_forgotten);
             sim.heal_everything();
             sim.sleep(AGES).await;
-            lose_the_rest_of_its_lane(sim).await;
+            lose_the_rest_of_its_lane(sim, &[2]).await;
             drop(view);
             survivors_list_no_files(sim).await;
         });
@@ -141,24 +143,29 @@ fn a_dropped_rename_stays_dropped_when_a_later_range_is_declared_lost() {
 
 #[test]
 fn a_dropped_rename_stays_dropped_when_the_batch_that_did_not_clear_it_is_declared_lost() {
-    case(&[BRIEF, BRIEF, BRIEF], async |sim| {
-        publish(sim, node(0, 1), "f", "").await;
-        overtake_a_rename(sim, false, async || ()).await;
-        sim.heal_everything();
-        let follows =
-            |run: &Run| run.verify().iter().any(|it| it.outline().decode().unwrap().chunks.is_empty());
-        // The rename is shipped by itself.
-        let uncopied =
-            sim.world().lose(move |_, _, it| matches!(it, Message::Copy { run, .. } if follows(run)));
-        sim.world().lose(move |_, _, it| {
+    for is_forgotten in [false, true] {
+        case(&[BRIEF, BRIEF, BRIEF], async move |sim| {
+            publish(sim, node(0, 1), "f", "").await;
+            overtake_a_rename(sim, false, async || ()).await;
+            let reader = open(sim, node(1, 0)).await;
+            let view = Some(reader.session.view().await.unwrap()).filter(|_| is_forgotten);
+            sim.heal_everything();
+            let follows =
+                |run: &Run| run.verify().iter().any(|it| it.outline().decode().unwrap().chunks.is_empty());
+            // The rename is shipped by itself.
+            let uncopied =
+                sim.world().lose(move |_, _, it| matches!(it, Message::Copy { run, .. } if follows(run)));
+            sim.world().lose(move |_, _, it| {
             matches!(it, Message::Shipped { run, .. } if run.lane.author() == node(0, 0) && follows(run))
         });
-        sim.sleep(ms(1000)).await;
-        sim.world().heal([uncopied]);
-        sim.sleep(AGES).await;
-        lose_the_rest_of_its_lane(sim).await;
-        survivors_list_no_files(sim).await;
-    });
+            sim.sleep(ms(1000)).await;
+            sim.world().heal([uncopied]);
+            sim.sleep(AGES).await;
+            lose_the_rest_of_its_lane(sim, if is_forgotten { &[1, 2] } else { &[2] }).await;
+            drop(view);
+            survivors_list_no_files(sim).await;
+        });
+    }
 }
 
 /// One survivor has the rename without the batch that clears it, and the other its cause. They meet after the floor has passed.
