@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use plait_model::change::Verb;
 use plait_model::ids::DAY;
+use plait_model::incarnation::Write;
 use plait_model::late::Fills;
 use plait_model::lost::Group;
 use plait_model::query::Voided;
@@ -31,11 +32,14 @@ struct Notes<'a> {
     dismissed: BTreeMap<Vec<u8>, Dismissed>,
     /// Those that the view has, by name.
     ends: BTreeMap<Vec<u8>, Ends>,
+    /// By name and beginning.
+    restored: BTreeMap<(Vec<u8>, OrderKey), bool>,
 }
 
 impl<'a> Notes<'a> {
     fn new(now: Reader<'a>) -> Self {
-        Self { now, renames: BTreeMap::new(), dismissed: BTreeMap::new(), ends: BTreeMap::new() }
+        let (renames, dismissed, ends, restored) = Default::default();
+        Self { now, renames, dismissed, ends, restored }
     }
 
     /// Whether the write in this row is void.
@@ -58,6 +62,23 @@ impl<'a> Notes<'a> {
             rename.carries(born, is_rewrite, write) && !truncation.is_some_and(|key| rename.has_seen(key))
         };
         Ok(!self.renames(name, born)?.iter().any(carries))
+    }
+
+    /// Whether a declared loss has undone the put or the rename that ended the write's file, and that file is there again.
+    fn is_restored(&mut self, value: &[u8]) -> Result<bool> {
+        let (now @ Reader { table, sight, .. }, reason) = (self.now, voided::reason(value)?);
+        let Some(Reason { born, .. }) = reason.filter(|it| !it.is_rewrite && !sight.lost.is_empty()) else {
+            return Ok(false);
+        };
+        let file = (voided::name(value)?.to_vec(), born);
+        if !self.restored.contains_key(&file) {
+            let (version, absent) = (now.version(&file.0)?, Absent::declared(sight.lost));
+            let write = Write { born, has_offset: false, is_renamed: version.mask.hides(born) };
+            let is_there = version.state.shape.file.admits(write)
+                && record::has_beginning(table, &file.0, born, absent, |at| sight.has(at))?.0;
+            self.restored.insert(file.clone(), is_there);
+        }
+        Ok(self.restored[&file])
     }
 
     fn is_dismissed(&mut self, write: OrderKey, value: &[u8]) -> Result<bool> {
@@ -145,7 +166,7 @@ pub fn list(now: Reader) -> Result<Vec<Voided>> {
         let (key, name) = (key::parse_record(row)?.0, voided::name(value)?);
         if key.time < now.sight.view.cut.time.saturating_sub(LISTED.2) {
             break;
-        } else if !notes.counts(row, value)? || notes.is_dismissed(key, value)? {
+        } else if !notes.counts(row, value)? || notes.is_dismissed(key, value)? || notes.is_restored(value)? {
             cursor.advance()?;
             continue;
         }

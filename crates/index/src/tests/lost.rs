@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use plait_model::change::{Amendment, Freight};
 use plait_model::late::Departure;
-use plait_model::query::Detail;
+use plait_model::query::{Detail, Found, Query};
 use plait_model::topology::Lost;
 use plait_model::usage::Region;
 use plait_model::{Change, LaneId, Moved, OrderKey, Piece, limits};
@@ -236,6 +236,29 @@ fn departure(s: &Script, lost: &[Lost]) -> (Change, Vec<Piece>) {
     let departure = Departure { moved: file.moved, began, opening, is_last: true }.into();
     let freight = Freight::of(&file.pieces, lost.len() as u32).into();
     (Change::DepartedWith { departure, freight }, file.pieces)
+}
+
+#[test]
+fn a_write_to_a_file_that_a_loss_brings_back_is_no_longer_listed_as_void() {
+    let replace = |s: &mut Script| _ = s.write(2, 2, "f", put(vec![data(200, 4)]));
+    let move_away = |s: &mut Script| {
+        s.write(0, 2, "f", append(200, 4));
+        let (departure, _) = departure(s, &[]);
+        s.write(0, 3, "f", departure);
+    };
+    for end in [replace, move_away] {
+        let (mut s, lost) = (script(), [loss_of(200)]);
+        s.write(0, 1, "f", put(vec![data(100, 4)]));
+        end(&mut s);
+        s.write(0, 4, "f", append(300, 4).to_file(key(1, 0)));
+        let is_listed =
+            |lost| Asker { lost, ..s.now() }.ask(Query::Voided).found != Found::Voided(Vec::new());
+        assert!(is_listed(&[]));
+        let unrelated = [loss_of(900)];
+        assert!(is_listed(&unrelated));
+        assert_eq!(Asker { lost: &lost, ..s.now() }.blocks("f").unwrap(), [100, 300]);
+        assert!(!is_listed(&lost));
+    }
 }
 
 fn rename(s: &mut Script, time: u64, to: &str, lost: &[Lost]) {
