@@ -121,7 +121,8 @@ impl Seeker {
             && (search.sees_all || was_sought_in_vain(cx, &search.lack))
             && !is_gone(cx, &search.lack)
         {
-            tracing::warn!(%lane, ?batches, bytes = bytes.bytes(), "a record names bytes that no holder has");
+            // A site whose floor is behind also seeks what the others have rightly freed.
+            tracing::info!(%lane, ?batches, bytes = bytes.bytes(), "no holder has these bytes; the status lists them as missing if a file needs them");
             cx.disk_mut().thinning.gone.extend(bytes.iter().map(|range| (*lane, range)));
             self.has_news = true;
         }
