@@ -1,38 +1,40 @@
 # Open findings
 
-Faults that reading or the simulation has suggested, and that no test shows. The README's [known issues](../README.md#known-issues) has the others.
+Faults that reading or the simulation has suggested. No test shows them, unless one is named. The manual's [known issues](../docs/known-issues.md) has the others,
+and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Data
 
-- With two machines or the majority unheard, a write whose cause a restore took is acknowledged and stays hidden.
 - A batch is not mended if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
-- After a declared loss, the status can list writes to a restored file as void, though they count.
-- An added node's first disk can go unnoticed. See [witnesses](witnesses.md).
-- No snapshot from `declare-lost` has what only a site without views shows.
-- `plait mv` and Python's rename of a file do not claim their target, so an exclusive creation at that moment can replace it.
-- A restored site's rename does not count as late if all of its own blocks lie above the floor. A sweep that is under way can then free the deleted writes that its late file brings back.
-- A limited session has no proof of what an early view showed beyond its node's cut, nor of more than 1,024 waits between two writes. After a move and its site's loss, its write could wait behind a revoked user's log.
+  The store knows no checksum of those blocks, and a thinned copy without them would make sound bytes pass for gone. Nobody has tried to reproduce it.
+- An added node's first disk can go unnoticed. [`an_added_node_that_lost_its_first_disk_is_no_witness`](bugs/copies/an_added_node_that_lost_its_first_disk_is_no_witness.md)
+- No snapshot from `declare-lost` has what only a site without views shows. That now concerns only `--let-in` and published ranges. The command refuses until another site
+  shows as much, unless it is forced or that site has published the lost range. Nobody has tried to reproduce it.
+- A restored site's rename of new blocks [still does not count as late](bugs/renames/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) in two narrow cases: a clock that was ahead, and a backup from the cluster's first retention window.
+- At a site of more than three nodes, the check before an upgrade can miss a hard link of 0.6.0, since a node sees only its own shards.
+- Of a Python file that is never finalised, what a compressor or a foreign wrapper still buffers is not kept. The process fails.
 
 ## Answers
 
-- A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python or `plait mv` get no answer from the panel for 2 s.
+- A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python's appender gets no answer from the panel for 2 s.
 - After most of a site restarts with nodes absent, a look-up in a mount can miss a closed, unpublished write whose two disks are both absent.
-- A site of two that grows while cut off from the others can [serve a stale view](bugs/views/a_grown_site_does_not_trust_an_emptied_newcomer.md) after three more faults.
-- At a vouched site, a lock's next holder can miss a write that an unchecked revocation hides, and that shows once it is undone.
-- An appender's `ftruncate(0)` can cut another mount's rewrite that is not yet closed, or that comes from another site.
-- `chmod` of a file that its mount has open for writing is only queued, and can beat another mount's later one.
-- A synced append just after another mount's synced `O_TRUNC` was missing, once. Their clocks may have put it first.
-- A directory's rename can raise `ExpiredError` though it took effect, if most of its site loses power meanwhile. It was seen once.
-- Nodes of a new or restarted site log "a record names bytes that no holder has", with no file unreadable.
-- A follower of a link that moves twice between two reads skips the log in between. So does one of a log that a put of its heading began and another put ended.
-- A dropped rename can get in if the very next batch of its lane is declared lost and the cutter changes, before the floor has passed it.
-- While an emptied node seeks a lost range, the status can leave it out of `missing` for about 5 s. It does not say "caught up" meanwhile.
+  [`a_look_up_misses_no_closed_write_whose_two_disks_are_absent`](bugs/views/a_look_up_misses_no_closed_write_whose_two_disks_are_absent.md)
+- A site of two that grows and is then cut off from the others can serve a stale view after three more faults.
+  [`a_grown_site_of_two_that_was_cut_off_does_not_trust_an_emptied_newcomer`](bugs/views/a_grown_site_of_two_that_was_cut_off_does_not_trust_an_emptied_newcomer.md)
+- A follower of a link that moves twice between two reads skips the log in between.
+- A directory's rename raised `ExpiredError` though it took effect, once, when most of its site lost power. It was not reproduced. By reading it was a resent rename, and that path now looks again.
+- While an emptied node sought a lost range, the status once left it out of `missing` for about 5 s. It did not say "caught up" meanwhile. The simulation did not show it for a site's own lane, for a retired site's,
+  or for lost bytes alone. `a_lost_range_stays_listed_while_an_emptied_node_seeks_it` keeps the second.
+- The status can list a write as void for 7 days though it applied, if its file has since been deleted or replaced. That takes a declared loss that brought the file back, or a write that reached a replica before the truncation that admits it.
+- After `--let-in`, a full site that had early views of a lost rename lists the freed bytes of its late file as missing. It is never "caught up", and `declare-lost` cannot give them up. No file is affected.
+  `no_early_view_shows_such_a_file_once_its_bytes_can_be_freed` shows it if it is made to settle.
+- "Caught up" can be false if a node dies and two disks at another site are replaced within about a second.
+- With 64 or more reads of pages waiting at once in a mount, a page can for a moment be older than one that was read before.
 
 ## Progress
 
 - While a site is silent, flushes fail if no holder in reach has bytes that the cut shows, until it returns, or is retired and they are declared lost.
 - A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.
-- A mount's call that waits for a dead client's claim, for 10 s at most, holds up a rename, and that holds up all other calls.
 - Two processes in one mount can keep a `flock` from another mount for seconds.
 - A slow follower falls behind a status file that is emptied and appended to again and again, and can fail as expired.
 - A follower that is 3,000 rotations behind waits 6 s for its first item.
@@ -42,6 +44,7 @@ Faults that reading or the simulation has suggested, and that no test shows. The
 - A restart waits for the backlog of an early session that began to write in its last half second.
 - Deleting many very deep paths can delay other sessions' deep puts in that container past their time-out. One rename of many such paths is not paced at all.
 - On a local file system that records no time of birth, a download can refuse a link that `ln -sfn` made.
+- A process that exits at once after a failed exclusive creation can leave its locks for 10 s.
 
 ## The simulation
 
@@ -71,7 +74,6 @@ in [bugs](bugs). These are left:
 | 1000031030 at `6ba0434` | A read times out at a site with room, of a file that [a full site has relayed](bugs/stalls/a_site_with_room_reads_what_a_full_one_has_relayed.md). |
 | 303107 at `d43f68d` | After restores, flushes fail while one node is paused. Not traced. |
 | 303392 at `d43f68d` | A read of a session's own writes times out at a full site. Not traced. |
-| 900464 at `676e4f1` | After several faults of whole sites, a read times out on a block that its holders lack. Why they lack it is not traced. |
 | 1000702376 at `1ecec54` | A read times out after flipped bits and faults of links. Not traced. |
 | 1000501534 at `89d1606` | With one stream between two sites 8 s slow, one site's flushes take 6 s or time out. Not traced. |
 | 2012726, 2013420 at `e1157bb` | [Mistakes of the simulation](simulation.md#seeds-of-070). |
@@ -80,18 +82,15 @@ At `9f4043a`, 20 of the 50,000 new seeds from 5,000,000 failed. In 11 the oracle
 
 | Seed | What fails |
 | --- | --- |
-| 5019781 | Two of three nodes are restored, vouched for, and publish. After a power cut the third brings its disk from before the restore, and their cut is [taken for forsaken](bugs/copies/old_disk_destroys_no_flushed_file.md). One published put, apparently a revoked user's, then stays hidden. |
-| 5036198 | A restored, vouched site publishes a rename whose bytes are freed everywhere. Partly traced. |
-| 5028236 | A put is freed that the oracle wants, perhaps for a late file. Partly traced. |
-| 5043914 | A file's state differs from the oracle's. Not traced. |
 | 5012265, 5019032, 5020874, 5025368 | A call times out. In the two that are partly traced, the site waits, with replaced disks. |
 | 5015888 | Copies stay short after a site is destroyed, probably since the run calls no operator. |
 
+At `a720105d`, none of 300 seeds from 1,000,000,000 failed, and one of 900 from 6,000,000:
+
+| Seed | What fails |
+| --- | --- |
+| 6000584 | A read times out on a destroyed site's bytes, of which the reader's site has no copy, while the third site is cut off. Its disks are small. Partly traced. |
+
+The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
+
 A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it needs to.
-
-## Leads from the tests of 0.7.0
-
-- A worker's `close` may not end its hold on an inherited view that it has not read.
-- A buffered Arrow stream that is dropped on a return saves what it has.
-- Half a Python file is saved by a thread that `atexit` stops after a crash, or by a call that was given to a pool before the failure.
-- A whole Python file is refused if an `except` block has it written in one asyncio task and closed in another.

@@ -15,6 +15,6 @@ lack what it depends on. One that had just started had heard none.
 unpublished writes can wait for 2 s.
 
 **What cannot be fixed.** With two machines unheard, or no majority, the site is just like one that is split and has lost nothing. Any two machines must
-then acknowledge. So the write is, and the status lists its cause as missing. The same goes for 10 s while a witness lists the lane as growing.
+then acknowledge. So the write is, the status lists its cause as missing, and `plait lost` gives it at every site. The same goes for 10 s while a witness lists the lane as growing.
 
-**Test.** `last_copies::a_write_that_can_never_show_is_refused_while_a_node_is_unheard` in the simulator.
+**Test.** `last_copies::a_write_that_can_never_show_is_refused_while_a_node_is_unheard` in the simulator, and `with_two_machines_unheard_such_a_write_is_acknowledged_and_listed_as_lost`.

@@ -10,6 +10,6 @@ disk as proof that it had never voted.
 
 **Fix.** Half is enough only where another site is asked what this one has published. A lone site cannot tell this from the
 replacement of a dead machine, so it waits for `vouch` or the removal. The stale view remains possible if the other sites were cut
-off too.
+off too: see [that entry](a_grown_site_of_two_that_was_cut_off_does_not_trust_an_emptied_newcomer.md).
 
 **Test.** The case of this name.

@@ -62,3 +62,85 @@ fn bytes_that_a_withheld_record_names_are_freed() {
         assert!(freed(sim, HERE.0).await >= 4 * SIZE as u64, "bytes that no file has are kept");
     });
 }
+
+/// Its first process reaches only one other node, which then falls silent.
+#[test]
+#[should_panic(expected = "a token lacks an acknowledged write")]
+fn an_added_node_that_lost_its_first_disk_is_no_witness() {
+    unsettled_case(&[THREE], async |sim| {
+        let (silent, added) = (node(0, 2), node(0, 3));
+        sim.world().lose(move |from, to, _| from == added && to != silent);
+        let unheard = sim.world().lose(move |from, _, _| from == added);
+        let mut topology = sim.world().topology.clone();
+        topology.sites[0] = Shape::of(4).site(HERE);
+        topology.version += 1;
+        sim.world().configure(topology.clone());
+        open(sim, HOME).await.session.reconfigure(topology).await.unwrap();
+        sim.sleep(SOON).await;
+        let writer = open(sim, silent).await;
+        sim.world().cut(&[silent], &[HOME, node(0, 1)]);
+        sim.world().heal([unheard]);
+        sim.sleep(SOON).await;
+        writer.put("f", "acknowledged").await.unwrap();
+        assert_eq!(writer.home(), Some(silent));
+        writer.kill();
+        sim.world().end_process(silent, Crash::PowerLoss);
+        sim.world().replace_disk(added, None);
+        sim.world().heal_all();
+        sim.world().start(added);
+        sim.sleep(AGES).await;
+        let client = open(sim, HOME).await;
+        let has_token = client.site_token(SOON).await.is_ok();
+        assert!(!has_token || text(&client, "f").await.is_some(), "a token lacks an acknowledged write");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a look-up misses a closed write")]
+fn a_look_up_misses_no_closed_write_whose_two_disks_are_absent() {
+    unsettled_case(&[Shape::of(5)], async |sim| {
+        let (writer, absent) = (open(sim, node(0, 4)).await, [node(0, 3), node(0, 4)]);
+        let apart = sim.world().lose(move |from, to, message| {
+            absent.contains(&from) != absent.contains(&to) && !matches!(message, Message::Locks(_))
+        });
+        let path = Path::file("f").unwrap();
+        writer.put("f", "closed").await.unwrap();
+        writer.session.announce(&path).await.unwrap();
+        (0..5).for_each(|number| sim.world().end_process(node(0, number), Crash::PowerLoss));
+        writer.kill();
+        sim.world().heal([apart]);
+        (0..3).for_each(|number| sim.world().start(node(0, number)));
+        sim.sleep(SOON * 2).await;
+        let reader = open(sim, HOME).await;
+        let is_answered = reader.session.await_announced(&path).await.is_ok();
+        assert!(!is_answered || text(&reader, "f").await.is_some(), "a look-up misses a closed write");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a published write is missed")]
+fn a_grown_site_of_two_that_was_cut_off_does_not_trust_an_emptied_newcomer() {
+    unsettled_case(&[Shape::of(2), THREE], async |sim| {
+        let (other, added) = (node(0, 1), node(0, 2));
+        publish(sim, HOME, "f", "old").await;
+        sim.sleep(SOON).await;
+        let unheard = sim.world().lose(move |from, to, _| from == added || to == added);
+        sim.add_node(HERE).await;
+        sim.sleep(SOON).await;
+        let apart = sim.world().lose(move |from, to, _| (from == HOME) != (to == HOME));
+        sim.world().heal([unheard]);
+        sim.sleep(AGES).await;
+        let afar = sim.world().lose(|from, to, _| from.site != to.site);
+        let writer = open(sim, other).await;
+        writer.put("f", "published").await.unwrap();
+        writer.session.close().await.unwrap();
+        sim.world().end_process(other, Crash::PowerLoss);
+        sim.world().replace_disk(added, None);
+        sim.sleep(SOON).await;
+        sim.world().heal([apart, afar]);
+        sim.world().start(added);
+        sim.sleep(AGES).await;
+        let seen = open(sim, HOME).await.get("f").await;
+        assert!(!seen.is_ok_and(|it| it.unwrap() == "old"), "a published write is missed");
+    });
+}

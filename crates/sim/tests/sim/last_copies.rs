@@ -146,6 +146,64 @@ fn a_write_that_can_never_show_is_refused_while_a_node_is_unheard() {
     }
 }
 
+/// The site may only be split, so it has to acknowledge.
+#[test]
+fn with_two_machines_unheard_such_a_write_is_acknowledged_and_listed_as_lost() {
+    for size in [4, 5] {
+        unsettled_case(&[Shape { nodes: size, ..BRIEF }, BRIEF], async move |sim| {
+            let client = open(sim, HOME).await;
+            client.put("f", "flushed").await.unwrap();
+            client.flush(SOON).await.unwrap();
+            sim.sleep(ms(500)).await;
+            let disks = back_up(sim, 0);
+            stop_pulling(sim, |_| true);
+            sim.world().isolate(HOME.site);
+            client.put("f", "lost").await.unwrap();
+            restore(sim, disks);
+            (size - 2..size).for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
+            sim.sleep(SOON).await;
+            client.put("g", "later").await.unwrap();
+            client.kill();
+            sim.heal_everything();
+            sim.sleep(AGES * 3).await;
+            let status = sim.status_of(HOME.site).await.unwrap();
+            assert!(!status.caught_up && !status.missing.is_empty(), "{status:?}");
+            for home in [HOME, node(1, 0)] {
+                assert_eq!(read(sim, home, "g").await, None);
+                assert!(crate::lost::lists_only(sim, home, "g", b"later").await.why.starts_with("held back"));
+            }
+            sim.declare_lost(&status).await;
+            sees(sim, &open(sim, node(1, 0)).await, "g", "later").await;
+        });
+    }
+}
+
+#[test]
+fn a_lost_range_stays_listed_while_an_emptied_node_seeks_it() {
+    for emptied in 0..5 {
+        unsettled_case(&[THREE, Shape::of(5)], async move |sim| {
+            publish(sim, HOME, "f", "bytes").await;
+            sim.sleep(SOON).await;
+            sim.world().destroy_site(HOME.site);
+            sim.retire(HOME.site).await;
+            let holders = back_up(sim, 1).into_iter().filter(|(_, disk)| disk.sound().next().is_some());
+            let holders: Vec<_> = holders.map(|(node, _)| node).collect();
+            holders.iter().for_each(|&node| sim.world().replace_disk(node, None));
+            holders.iter().for_each(|&node| sim.world().start(node));
+            sim.sleep(AGES * 2).await;
+            let missing = sim.status_of(SiteId(1)).await.unwrap().missing;
+            assert_ne!(missing, []);
+            restart_with(sim, node(1, emptied), None);
+            let began = sim.now();
+            while sim.now() < began + AGES * 2 {
+                let status = sim.status_of(SiteId(1)).await.unwrap();
+                assert!(!status.caught_up && status.missing == missing, "{status:?}");
+                sim.sleep(ms(100)).await;
+            }
+        });
+    }
+}
+
 #[test]
 fn a_partner_that_has_lost_its_disk_since_it_confirmed_is_asked_again() {
     case(&[THREE], async |sim| {

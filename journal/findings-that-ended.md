@@ -1,0 +1,45 @@
+# Findings that ended in 0.9.0
+
+These were in [open findings](open-findings.md). Each was fixed, ends in [`plait lost`](lost-writes.md), or has no fix.
+
+## Fixed
+
+| Finding | What came of it |
+| --- | --- |
+| A restored site's rename did not count as late if its own blocks lay above the floor | Reproduced in two forms, and [fixed](bugs/renames/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md). |
+| A dropped rename got in if the next batch was declared lost and the cutter changed | Reproduced and [fixed](bugs/operator/a_dropped_rename_stays_dropped_when_a_later_range_is_declared_lost.md). |
+| The status listed writes to a restored file as void | Reproduced, after a put whose bytes are lost. The note of a void write names its cause, and a loss of only that cause's bytes left the note standing. The list now asks whether the file is there again. `a_write_to_a_file_that_a_loss_brings_back_is_no_longer_listed_as_void` also has an undone rename. |
+| A warning that "a record names bytes that no holder has", with no file unreadable | A node knows only that it sought bytes in vain. Its floor may be behind, and only the cutter can tell whether a cut shows them. The line now says that much, and is no warning. The status and `plait health` raise the alarm, as before. No test reads the log. |
+| `plait mv` and Python's rename did not claim their target | 45 of 100 races showed it. [All changes of name](changes-of-name.md) now claim. |
+| A rename went on after 2 s without its panel | It fails as unavailable. |
+| A mount's call that waited for a dead client's claim held up all others | There is no lock on all of a mount's paths any more. |
+| A limited session had no proof of more than 1,024 waits | It keeps a proof of each. |
+| At a vouched site, a lock's next holder missed a write that an unchecked revocation hid | Reproduced in the simulation, and fixed. |
+| An appender's `ftruncate(0)` cut another mount's rewrite | Reproduced. [The last truncation wins](last-truncation.md). |
+| A synced append just after another mount's `O_TRUNC` was missing | A slow answer set the session's clock back: 5 of 5 runs before the fix, and none after. The order is still causal, and not by real time. |
+| `chmod` of a file that is open for writing was only queued | It waits for the site, as do changes of times and extended attributes. |
+| Seed 5028236 | A real loss: [a declaration could free the flushed version that it brings back](bugs/copies/a_flushed_file_outlasts_a_declaration_that_its_cutter_hears_first.md). |
+| Seeds 5019781 and 5036198 | They are scripts now, in `old_disks::vouched`. |
+
+## Kept, and listed by `plait lost`
+
+| Finding | Why it cannot show in place |
+| --- | --- |
+| With two machines or the majority unheard, a write whose cause a restore took is acknowledged | [The site may only be split](bugs/refusals/a_write_that_can_never_show_is_refused_while_a_node_is_unheard.md), and then it must acknowledge. A script has both sites list the write with its bytes, and show it once the cause is declared lost. |
+| A limited session's write waits behind a revoked user's log that an early view showed | Both logs are listed, and `plait admin admit` lets both in. The test forges the dependency, and drives no early view there. |
+| A Python file that an `except` block writes in one asyncio task and closes in another is refused | The close raises, and the bytes are kept. |
+
+## No fault of the product
+
+| Finding | Reason |
+| --- | --- |
+| A worker's `close` may not end its hold on an inherited view | It does, and a test now says so. |
+| Seed 5043914 | The oracle counted a resent put that a restore had taken back. The seed passed with only that mended. |
+| Seed 900464 | A full site took a put without its bytes, and 0.4 s later a restore took both disks that had them. No node freed them. The read fails as documented. |
+
+## No fix
+
+| Finding | Reason |
+| --- | --- |
+| A buffered Arrow stream that is dropped on a return, a thread that `atexit` stops, and a pool's earlier call each save half a file | [Their closes cannot be told apart](fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart) from those of healthy programs. |
+| A follower skips a log that a put of its heading began and another put ended | It [looks like a status file](bugs/stalls/a_slow_follower_of_a_status_file_keeps_up.md), whose old versions a follower must skip. |
