@@ -33,6 +33,7 @@ before the retirement the bytes were still freed, and that took a change to the 
 
 ## What went wrong on the way
 - A restored site waited for ever for a stranded log of its own, which the lost site had told it to show. Before, the declaration had released it. An existing script found this.
+- A lock's next holder waited for ever for a stranded write, so a job could not run again under the same names. A grant now skips stranded logs, and does not depend on them.
 - The simulator's operator now ends lanes first, and the site must catch up in that state. It then lets them in, so the last checks excuse no more than before.
 
 ## What it costs

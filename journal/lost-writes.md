@@ -71,9 +71,18 @@ A log's first chunk names its user. That makes one entry, for the shard of the l
 no other container's users. A row in every shard would save a request, and multiply the cost of a short session by the number of shards.
 Replicas from before 0.9.0 get the rows of old logs only when they are rebuilt.
 
+## What a first user found
+
+- An id stayed while its group grew, and a dismissal by id took the group's present time. So it gave up writes that had arrived since the copy.
+  The id now ends in the time of the last write. Failing for an old id was the other option, but a job that still runs would make every id old.
+- A stranded rename names bytes of the lost site, and an ended lane declares none lost, so its copy timed out. The client now passes on the ranges that the status
+  lists for ended lanes. Leaving out all beyond the cut would need no argument, and would also drop bytes that the site has behind a gap.
+- Unsaved files were read from the view alone, so one in a held log was not listed. It still counts against no quota, like the rest of that log.
+
 ## Still open
 
 - Batches behind a gap are not indexed, so their writes are not listed until the gap is declared lost.
+- A held rename that names bytes of a dead site cannot be copied until the lane has ended.
 - A dropped rename's copy needs the bytes of the file at its old path.
 - Each 4 MiB of a copy reads all records of its path again.
 - After a declaration, the status gives only the number of lost bytes that writes name, and not their containers.

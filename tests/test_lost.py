@@ -159,22 +159,25 @@ def test_a_write_behind_a_lost_site_is_listed_with_its_user(new_cluster, tmp_pat
     with early.writer(path) as file:
         file.write(data)
     early.append("log", b"done")
+    abandon(early, "half", b"unsaved")
     with pytest.raises(plait.InvalidError, match="ordinary session"):
         early.lost()
     early.abort()
     cluster.destroy(*cluster.nodes("arden"))
     session = cluster.connect("brisk")
-    eventually(lambda: len(session.lost()) == 2)
-    log, output = session.lost()
+    eventually(lambda: len(session.lost()) == 3)
+    half, log, output = session.lost()
+    assert (half.path, half.user, session.get_lost(half)) == ("half", "kim", b"unsaved")
+    assert "; held back" in half.why
     assert [(it.path, it.user, it.form, it.size) for it in (log, output)] == [
         ("log", "kim", "appends", 4),
         (path, "kim", "file", len(data)),
     ]
     assert output.why.startswith("held back") and not session.exists(path)
-    assert bytes(listed(cluster, "brisk", "test")[1]["path_bytes"]) == b"out/caf\xff"
+    assert bytes(listed(cluster, "brisk", "test")[2]["path_bytes"]) == b"out/caf\xff"
     session.download_lost(output, tmp_path / "copy")
     assert (tmp_path / "copy").read_bytes() == data and session.get_lost(log.id) == b"done"
-    session.dismiss_lost(output.id)
+    session.dismiss_lost(output.id, half.id)
     assert session.lost() == [log]
     with pytest.raises(plait.InvalidError, match="no lost write"):
         session.get_lost(output.id)

@@ -5,7 +5,8 @@ mod reasons;
 use std::collections::{BTreeMap, VecDeque};
 
 use futures::{StreamExt, stream};
-use plait_model::lost::{Dismissal, Form, Group, Hidden, LostQuery};
+use plait_model::lost::{Dismissal, Form, Gaps, Group, Hidden, Id, LostQuery};
+use plait_model::status::Status;
 use plait_model::{Change, LaneId, LogId, Path, Time, View, limits};
 use plait_protocol::Error;
 use plait_protocol::wire::client::{At, Call, Content, Read, Value};
@@ -17,8 +18,8 @@ use crate::{Download, Pending, Reader, Result, Session};
 /// One session's writes to one path that do not show.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LostWrite {
-    /// The same at every site.
-    pub id: String,
+    /// If it was [found](LostWrites::find) by an older id, it has that, and a dismissal spares the writes since.
+    pub id: Id,
     pub path: Path,
     /// `None` if the index does not know who opened the log.
     pub user: Option<String>,
@@ -41,6 +42,12 @@ pub struct LostWrites {
     /// `None` after the last page.
     next: Option<LostQuery>,
     reasons: Reasons,
+    gaps: Gaps,
+}
+
+fn gaps(status: &Status) -> Gaps {
+    let missing = status.ended.iter().flat_map(|lane| &lane.missing);
+    missing.filter_map(|it| Some((it.lane.parse().ok()?, it.from..it.to))).take(LostQuery::GAPS).collect()
 }
 
 async fn ask(reader: &Reader, view: &View, query: LostQuery) -> Result<Value> {
@@ -57,10 +64,11 @@ impl LostWrites {
             };
             let page = pages.merge().map_err(|_| unexpected())?;
             let writes = self.describe(page.items).await?;
+            let hidden = |after| LostQuery::Hidden { after, gaps: self.gaps.clone() };
             self.next = match (query, page.until) {
-                (LostQuery::Unsaved { .. }, None) => Some(LostQuery::Hidden { after: None }),
+                (LostQuery::Unsaved { .. }, None) => Some(hidden(None)),
                 (LostQuery::Unsaved { .. }, after) => Some(LostQuery::Unsaved { after }),
-                (_, after) => after.is_some().then_some(LostQuery::Hidden { after }),
+                (_, after) => after.is_some().then(|| hidden(after)),
             };
             if !writes.is_empty() {
                 return Ok(writes);
@@ -80,23 +88,32 @@ impl LostWrites {
 
     /// Those with these ids, among the entries that are left. It fails if one is not.
     pub async fn find(&mut self, ids: &[String]) -> Result<Vec<LostWrite>> {
-        let (mut wanted, mut found) = (ids.iter().collect::<std::collections::BTreeSet<_>>(), Vec::new());
-        while let Some(&id) = wanted.first() {
+        let container = self.reader.session().0.container.clone();
+        let unknown = |id: &str| Error::Invalid(format!("{container} has no lost write with the id {id:?}"));
+        let (mut wanted, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for text in ids {
+            let id = Id::parse(text).ok_or_else(|| unknown(text))?;
+            wanted.entry(id.group).or_default().push(id);
+        }
+        while let Some(&id) = wanted.values().flatten().next() {
             let page = self.next_page().await?;
             if page.is_empty() {
-                let container = &self.reader.session().0.container;
-                return Err(Error::Invalid(format!("{container} has no lost write with the id {id:?}")));
+                return Err(unknown(&id.to_string()));
             }
-            found.extend(page.into_iter().filter(|write| wanted.remove(&write.id)));
+            for write in page {
+                let ids = wanted.remove(&write.id.group).into_iter().flatten();
+                found.extend(ids.max_by_key(|id| id.through).map(|id| LostWrite { id, ..write }));
+            }
         }
         Ok(found)
     }
 
-    async fn describe(&mut self, groups: Vec<Hidden>) -> Result<Vec<LostWrite>> {
+    async fn describe(&self, groups: Vec<Hidden>) -> Result<Vec<LostWrite>> {
         let mut writes = Vec::new();
         for hidden in groups {
-            let Some(why) = self.reasons.of(self.reader.session(), &hidden).await? else { continue };
-            let (id, Hidden { record, group, form, size, position, time, unsaved }) = (hidden.id(), hidden);
+            let Some(why) = self.reasons.of(&hidden) else { continue };
+            let (id, Hidden { record, group, form, size, position, time, unsaved, .. }) =
+                (hidden.id(), hidden);
             let (path, log) =
                 (unsaved.map_or(record.clone(), |(path, _)| path), (position.lane, position.log));
             writes.push(LostWrite { id, path, user: None, time, why, form, size, log, record, group });
@@ -116,8 +133,9 @@ impl LostWrites {
     pub async fn download(&self, write: &LostWrite) -> Result<Download> {
         let (reader, view, LostWrite { record, group, path, time, .. }) =
             (self.reader.clone(), self.view.clone(), write.clone());
+        let (len, gaps) = (limits::REPLY as u64, self.gaps.clone());
         let read = move |offset| {
-            let query = LostQuery::Bytes { record: record.clone(), group, offset, len: limits::REPLY as u64 };
+            let query = LostQuery::Bytes { record: record.clone(), group, offset, len, gaps: gaps.clone() };
             let (reader, view) = (reader.clone(), view.clone());
             async move {
                 let Value::Contents(mut contents) = ask(&reader, &view, query).await? else {
@@ -160,20 +178,22 @@ impl Session {
         self.refresh().await?;
         let (reader, next) = (self.view().await?, Some(LostQuery::Unsaved { after: None }));
         let view = reader.view().cloned().ok_or_else(unexpected)?;
-        Ok(LostWrites { reader, view, next, reasons: Reasons::default() })
+        let status = self.status().await?;
+        Ok(LostWrites { reader, view, next, gaps: gaps(&status), reasons: status.into() })
     }
 
-    /// Takes them off the list at every site. The bytes of unsaved files and void writes are then freed.
+    /// Takes them off the list at every site, but for writes that are later than their ids. The bytes of unsaved files and
+    /// void writes are then freed.
     pub async fn dismiss(&self, writes: &[LostWrite]) -> Result<()> {
         const IN_FLIGHT: usize = 1024;
         let mut queued = VecDeque::<Pending>::new();
-        for &LostWrite { ref record, group, time, .. } in writes {
+        for &LostWrite { ref record, group, time, id, .. } in writes {
             if queued.len() == IN_FLIGHT
                 && let Some(oldest) = queued.pop_front()
             {
                 oldest.await?;
             }
-            let change = Change::Dismiss(Dismissal { group, through: time }.into());
+            let change = Change::Dismiss(Dismissal { group, through: id.through.min(time) }.into());
             queued.push_back(self.start_change(record, change).await?);
         }
         for pending in queued {

@@ -1,9 +1,12 @@
 //! Writes that are stored and do not show, as `plait lost` lists them.
 
+use std::fmt;
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::page::Item;
-use crate::{Attrs, Change, LaneId, LogId, Meta, OrderKey, Path, Piece, Position, SessionId, Time};
+use crate::{Attrs, Change, LaneId, LogId, Meta, Offset, OrderKey, Path, Piece, Position, SessionId, Time};
 use crate::{codec, limits};
 
 /// The index keeps a container's unsaved files in a container of their own, whose name starts with this.
@@ -118,6 +121,10 @@ pub struct Hidden {
     pub group: Group,
     pub form: Form,
     pub size: u64,
+    /// Its log is held back.
+    pub is_held: bool,
+    /// Its writes name bytes that the copy lacks.
+    pub has_gaps: bool,
     /// Where its first write is.
     pub position: Position,
     /// Of its last.
@@ -127,9 +134,33 @@ pub struct Hidden {
 }
 
 impl Hidden {
-    /// It is the same at every site, and stays while the group grows.
-    pub fn id(&self) -> String {
-        format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&codec::encode(&(&self.record, self.group))))
+    pub fn id(&self) -> Id {
+        Id {
+            group: xxhash_rust::xxh3::xxh3_64(&codec::encode(&(&self.record, self.group))),
+            through: self.time,
+        }
+    }
+}
+
+/// Names a group's writes up to a time, so that a dismissal spares later ones. It is the same at every site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Id {
+    /// A hash, which stays while the group grows.
+    pub group: u64,
+    pub through: Time,
+}
+
+impl Id {
+    pub fn parse(text: &str) -> Option<Self> {
+        let number = |digits: &str| u64::from_str_radix(digits, 16).ok().filter(|_| digits.len() == 16);
+        let (group, through) = text.split_once('-')?;
+        Some(Self { group: number(group)?, through: number(through)? })
+    }
+}
+
+impl fmt::Display for Id {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}-{:016x}", self.group, self.through)
     }
 }
 
@@ -139,20 +170,25 @@ impl Item for Hidden {
     }
 }
 
+/// What no node has of the lanes that have ended. The copy of a held-back write leaves it out.
+pub type Gaps = Vec<(LaneId, Range<Offset>)>;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LostQuery {
     /// A page of the unsaved files.
     Unsaved { after: Option<Path> },
     /// A page of the other groups.
-    Hidden { after: Option<Path> },
+    Hidden { after: Option<Path>, gaps: Gaps },
     /// A range of a group's bytes, as a file.
-    Bytes { record: Path, group: Group, offset: u64, len: u64 },
+    Bytes { record: Path, group: Group, offset: u64, len: u64, gaps: Gaps },
     /// Who opened each of up to [`Self::LOGS`] logs of the container.
     Authors(Vec<(LaneId, LogId)>),
 }
 
 impl LostQuery {
     pub const LOGS: usize = limits::PATHS;
+    /// The most [`Gaps`] in a query.
+    pub const GAPS: usize = 4096;
 }
 
 #[cfg(test)]

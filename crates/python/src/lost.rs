@@ -49,7 +49,16 @@ impl Lost {
         let session = connection.session(py)?;
         let fields = |write: LostWrite| {
             let LostWrite { id, path, user, time, why, form, size, .. } = write.clone();
-            (id, PyBytes::new(py, path.as_bytes()), user, time, why, form.name(), size, Lost(write))
+            (
+                id.to_string(),
+                PyBytes::new(py, path.as_bytes()),
+                user,
+                time,
+                why,
+                form.name(),
+                size,
+                Lost(write),
+            )
         };
         Ok(block(py, async { session.lost().await?.rest().await })?.into_iter().map(fields).collect())
     }

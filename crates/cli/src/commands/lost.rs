@@ -51,8 +51,14 @@ impl Command {
                 get(lost, &words[0].to_string_lossy(), words[1].as_ref()).await
             }
             Action { dismiss: Some(ids), .. } => {
-                session.dismiss(&lost.find(&ids).await?).await?;
-                Ok(session.close().await?)
+                let writes = lost.find(&ids).await?;
+                session.dismiss(&writes).await?;
+                session.close().await?;
+                for write in writes.iter().filter(|write| write.id.through < write.time) {
+                    let path = Escaped(write.path.as_bytes());
+                    eprintln!("plait: {path} has lost more writes since {}, and those stay listed", write.id);
+                }
+                Ok(())
             }
             Action { dismiss_all: true, .. } => {
                 while let page @ [_, ..] = &lost.next_page().await?[..] {
@@ -101,7 +107,7 @@ async fn list(session: &Session, mut lost: LostWrites, json: bool) -> Result<()>
 fn row(write: &LostWrite) -> [String; 7] {
     let text = |bytes: &[u8]| Escaped(bytes).to_string();
     [
-        write.id.clone(),
+        write.id.to_string(),
         show::time(write.time as i64),
         text(write.user.as_deref().unwrap_or("-").as_bytes()),
         write.form.name().into(),
@@ -113,7 +119,7 @@ fn row(write: &LostWrite) -> [String; 7] {
 
 fn describe(write: &LostWrite) -> serde_json::Value {
     let mut value = show::path_json(write.path.as_bytes());
-    value["id"] = write.id.as_str().into();
+    value["id"] = write.id.to_string().into();
     value["user"] = write.user.as_deref().into();
     value["time"] = show::time(write.time as i64).into();
     value["time_ns"] = write.time.into();

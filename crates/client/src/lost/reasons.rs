@@ -2,11 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use plait_model::LogId;
 use plait_model::lost::{Group, Hidden};
 use plait_model::status::{HeldBack, MOST_LISTED, Status};
-
-use crate::{Result, Session};
+use plait_model::{LogId, Position};
 
 /// A log that has stood still for less than this many seconds is on its way.
 const STUCK_S: f64 = 2.0;
@@ -17,11 +15,9 @@ const REVOKED: &str = "withheld, because its credentials were revoked: it may be
 const STRANDED: &str = "held back, because it follows writes that were lost with their site";
 const DROPPED: &str = "dropped with a rename or a copy that came late, and may never have been acknowledged";
 const HELD: &str = "held back";
+const GAPS: &str = "some of its bytes are lost, and the copy has the rest";
 
-#[derive(Default)]
-pub struct Reasons(Option<Logs>);
-
-struct Logs {
+pub struct Reasons {
     /// By lane and log. `None` for one that is on its way.
     listed: BTreeMap<(String, LogId), Option<String>>,
     /// The status has left some out. Otherwise the others have been released, or end in a change that is unfinished.
@@ -41,7 +37,7 @@ fn awaited(log: &HeldBack) -> String {
     }
 }
 
-impl From<Status> for Logs {
+impl From<Status> for Reasons {
     fn from(Status { held_back, stranded, dropped, unshown, .. }: Status) -> Self {
         let is_partial =
             [held_back.len(), stranded.len(), dropped.len(), unshown.len()].contains(&MOST_LISTED);
@@ -60,19 +56,21 @@ impl From<Status> for Logs {
 
 impl Reasons {
     /// `None` if it is not to be listed.
-    pub async fn of(&mut self, session: &Session, hidden: &Hidden) -> Result<Option<String>> {
-        Ok(match hidden.group {
-            Group::Unsaved => hidden.unsaved.as_ref().map(|(_, why)| why.clone()),
-            Group::Void { .. } => Some(VOID.into()),
-            Group::Partial(_) => Some(PARTIAL.into()),
-            Group::Held { .. } => {
-                let logs = match &mut self.0 {
-                    Some(logs) => logs,
-                    none => none.insert(session.status().await?.into()),
-                };
-                let listed = logs.listed.get(&(hidden.position.lane.to_string(), hidden.position.log));
-                listed.cloned().unwrap_or(logs.is_partial.then(|| HELD.into()))
-            }
-        })
+    pub fn of(&self, hidden: &Hidden) -> Option<String> {
+        let mut why = match hidden.group {
+            Group::Unsaved => vec![hidden.unsaved.as_ref()?.1.clone()],
+            Group::Void { .. } => vec![VOID.into()],
+            Group::Partial(_) => vec![PARTIAL.into()],
+            Group::Held { .. } => Vec::new(),
+        };
+        if hidden.is_held {
+            why.push(self.of_log(hidden.position)?);
+            why.extend(hidden.has_gaps.then(|| GAPS.into()));
+        }
+        Some(why.join("; "))
+    }
+
+    fn of_log(&self, Position { lane, log, .. }: Position) -> Option<String> {
+        self.listed.get(&(lane.to_string(), log)).cloned().unwrap_or(self.is_partial.then(|| HELD.into()))
     }
 }

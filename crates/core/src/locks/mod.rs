@@ -349,6 +349,11 @@ fn finish(cx: &mut Context, voter: &mut Voter, caller: Caller, stage: &mut Stage
             None => return false,
         },
         Stage::Granted { basis, ticket, legacy, floors, .. } => {
+            // A stranded write may never show, and whoever followed from it would be stranded too.
+            let published = cx.cuts().published.as_ref();
+            legacy.wrote.retain(|&it| {
+                !voter.is_stranded(it.lane, it.log) || published.is_some_and(|(_, cut)| cut.contains(it))
+            });
             let suits = |(_, cut): &&(CutName, Arc<plait_model::Cut>)| {
                 ticket.is_none_or(|ticket| voter.is_served(ticket))
                     && floors.iter().all(|&floor| cut.covers_name(floor))

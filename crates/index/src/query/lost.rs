@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use plait_model::change::Verb;
 use plait_model::lost::{Group, Hidden, LostQuery};
 use plait_model::query::Found;
+use plait_model::ranges::LaneRanges;
 use plait_model::{Path, limits};
 
 use self::copy::Writes;
@@ -32,18 +33,24 @@ pub fn answer(now: Reader, container: &str, query: &LostQuery) -> Result<Found> 
     let (root, unused) = (Path::default(), &mut Vec::new());
     Ok(match query {
         LostQuery::Unsaved { after } => Found::Lost(unsaved::list(now, container, after.as_ref())?.pack()),
-        LostQuery::Hidden { after } => {
+        LostQuery::Hidden { after, gaps } => {
+            let gaps = gaps.iter().cloned().collect();
             let pager = Pager::new(container, &root, after.as_ref(), u32::MAX, now.tuning, unused);
-            Found::Lost(pager.walk(now.table, |pager, name, cursor| add(now, pager, name, cursor))?.pack())
+            Found::Lost(
+                pager.walk(now.table, |pager, name, cursor| add(now, &gaps, pager, name, cursor))?.pack(),
+            )
         }
-        &LostQuery::Bytes { ref record, group, offset, len } => {
+        &LostQuery::Bytes { ref record, group, offset, len, ref gaps } => {
             let (len, name) = (len.min(limits::REPLY as u64), key::name(container, record.as_bytes()));
             let file = match group {
                 Group::Unsaved => unsaved::file(now, container, record, offset, len)?,
                 _ => {
-                    let find = if matches!(group, Group::Held { .. }) { held::groups } else { void::groups };
-                    let writes = find(now, &name)?.remove(&group);
-                    writes
+                    let mut groups = match group {
+                        Group::Held { .. } => held::groups(now, &gaps.iter().cloned().collect(), &name)?,
+                        _ => void::groups(now, &name)?,
+                    };
+                    groups
+                        .remove(&group)
                         .map(|writes| writes.file(now, &name, offset..offset.saturating_add(len)))
                         .transpose()?
                 }
@@ -58,7 +65,13 @@ pub fn answer(now: Reader, container: &str, query: &LostQuery) -> Result<Found> 
 }
 
 /// Adds the groups of the path whose rows `cursor` is at. One look at those rules most paths out.
-fn add(now: Reader, pager: &mut Pager<Hidden>, name: &[u8], cursor: &mut Cursor) -> Result<()> {
+fn add(
+    now: Reader,
+    gaps: &LaneRanges,
+    pager: &mut Pager<Hidden>,
+    name: &[u8],
+    cursor: &mut Cursor,
+) -> Result<()> {
     let (mut may_be_held, mut may_be_void) = (false, !now.sight.lost.is_empty());
     while let Some((row, value)) = cursor.row().filter(|(row, _)| key::name_of(row) == name) {
         if key::is_record(row) {
@@ -68,7 +81,7 @@ fn add(now: Reader, pager: &mut Pager<Hidden>, name: &[u8], cursor: &mut Cursor)
         }
         cursor.advance()?;
     }
-    let mut groups = if may_be_held { held::groups(now, name)? } else { Groups::new() };
+    let mut groups = if may_be_held { held::groups(now, gaps, name)? } else { Groups::new() };
     if may_be_void {
         groups.append(&mut void::groups(now, name)?);
     }

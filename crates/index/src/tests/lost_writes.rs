@@ -36,7 +36,8 @@ fn write_at(offset: u64, pieces: Vec<Piece>) -> Change {
 
 fn listed(asker: &Asker) -> Vec<Hidden> {
     let mut all = Vec::new();
-    for query in [|after| LostQuery::Unsaved { after }, |after| LostQuery::Hidden { after }] {
+    for query in [|after| LostQuery::Unsaved { after }, |after| LostQuery::Hidden { after, gaps: Vec::new() }]
+    {
         let mut next = Some(None);
         while let Some(after) = next {
             let Found::Lost(page) = asker.ask(Query::Lost(query(after))).found else { panic!("no page") };
@@ -53,8 +54,13 @@ fn copies(asker: &Asker) -> Vec<(Form, Vec<Byte>)> {
     let copy = |Hidden { record, group, form, size, .. }| {
         let mut copy = Vec::new();
         while (copy.len() as u64) < size {
-            let query =
-                LostQuery::Bytes { record: Clone::clone(&record), group, offset: copy.len() as u64, len: 5 };
+            let query = LostQuery::Bytes {
+                record: Clone::clone(&record),
+                group,
+                offset: copy.len() as u64,
+                len: 5,
+                gaps: Vec::new(),
+            };
             let Found::File { file: Some(file), .. } = asker.ask(Query::Lost(query)).found else {
                 panic!("no file")
             };
@@ -221,4 +227,19 @@ fn an_unsaved_file_is_in_no_listing_or_snapshot_and_stays_until_it_is_dismissed(
         (listed(&script.now()).len(), ids(&script, &retained(&script.cut, &[&snapshot]))),
         (1, vec![300])
     );
+}
+
+#[test]
+fn an_unsaved_file_in_a_log_that_is_held_back_is_listed_until_it_is_dismissed() {
+    let (mut script, pieces) = (script(), vec![data(200, 4), data(300, 4), data(400, 4)]);
+    let file = Unsaved { path: rig::path("f"), why: "it failed".into(), pieces: pieces.clone() };
+    script.write(1, 2, "record", Change::Unsaved(file.into()));
+    let held = Hidden { is_held: true, ..listed(&script.now()).remove(0) };
+    script.cut.lanes.entry(LaneId(1)).or_default().held.insert(1, 0);
+    assert_eq!(copies(&script.now()), [(Form::File, bytes(&pieces))]);
+    assert_eq!(listed(&script.now())[0], held);
+    dismiss(&mut script, 3, &held);
+    assert_eq!(listed(&script.now()), []);
+    script.cut.lanes.entry(LaneId(1)).or_default().held.remove(&1);
+    assert_eq!(listed(&script.now()), []);
 }

@@ -129,3 +129,26 @@ fn a_void_write_outlasts_freeing_and_its_site() {
         lists_only(sim, node(1, 0), "log", &data).await;
     });
 }
+
+#[test]
+fn a_dismissal_by_id_spares_the_writes_since_the_listing() {
+    case(&[BRIEF], async |sim| {
+        let (writer, other) = (open(sim, HOME).await, open(sim, node(0, 1)).await);
+        writer.put("log", "first").await.unwrap();
+        let born = writer.session.latest().stat("log").await.unwrap().lineage.born.unwrap();
+        writer.session.publish().await.unwrap();
+        publish(sim, node(0, 1), "log", "second").await;
+        writer.session.refresh().await.unwrap();
+        let append_in_vain = async |data| {
+            writer.write("log", Effect::ToFile(born, append(data).into())).await.unwrap();
+            writer.session.publish().await.unwrap();
+        };
+        append_in_vain("seen").await;
+        let id = lists_only(sim, HOME, "log", b"seen").await.id.to_string();
+        append_in_vain("unseen").await;
+        let found = other.session.lost().await.unwrap().find(&[id]).await.unwrap();
+        other.session.dismiss(&found).await.unwrap();
+        other.session.publish().await.unwrap();
+        lists_only(sim, HOME, "log", b"unseen").await;
+    });
+}

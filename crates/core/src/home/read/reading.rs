@@ -163,6 +163,11 @@ impl Reading {
             Read::Lost(LostQuery::Authors(logs)) if logs.len() > LostQuery::LOGS => {
                 Err(Error::Invalid(format!("one request may name {} logs", LostQuery::LOGS)))
             }
+            Read::Lost(LostQuery::Hidden { gaps, .. } | LostQuery::Bytes { gaps, .. })
+                if gaps.len() > LostQuery::GAPS =>
+            {
+                Err(Error::Invalid(format!("one request may name {} gaps", LostQuery::GAPS)))
+            }
             Read::EntryTimes(dirs) if dirs.len() > limits::DIRS => Err(Error::Invalid(format!(
                 "one request may ask for the times of {} directories",
                 limits::DIRS

@@ -103,7 +103,9 @@ impl Writes {
             (Some(form), _) => form,
         };
         let (size, position, time) = (self.size(), first.position, last.key.time);
-        Some(Hidden { record, group, form, size, position, time, unsaved: None })
+        let is_held = matches!(group, Group::Held { .. });
+        let has_gaps = self.0.iter().any(|write| !write.gaps.is_empty());
+        Some(Hidden { record, group, form, size, is_held, has_gaps, position, time, unsaved: None })
     }
 
     /// With the first pieces of `range`.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use plait_model::lost::{Form, Group};
+use plait_model::ranges::LaneRanges;
 use plait_model::{Cut, Position, SessionId};
 
 use super::Groups;
@@ -28,9 +29,9 @@ struct Run {
     has_ended: bool,
 }
 
-pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
+pub fn groups(now: Reader, gaps: &LaneRanges, name: &[u8]) -> Result<Groups> {
     let mut runs = BTreeMap::<SessionId, Run>::new();
-    let absent = Absent::declared(now.sight.lost);
+    let absent = Absent { lost: now.sight.lost, lacked: gaps };
     each_held(now, name, |record, position| {
         let run = runs.entry(record.key.session).or_default();
         if !run.has_ended {
@@ -53,7 +54,11 @@ pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
 }
 
 /// Gives `visit` one copy of each operation that is held back and has none in the view, newest first.
-fn each_held(now: Reader, name: &[u8], mut visit: impl FnMut(&Record, Position) -> Result<()>) -> Result<()> {
+pub fn each_held(
+    now: Reader,
+    name: &[u8],
+    mut visit: impl FnMut(&Record, Position) -> Result<()>,
+) -> Result<()> {
     let mut cursor = Cursor::name(now.table, name)?;
     let (mut shown, mut held) = (None, None::<(Record, Position)>);
     while let Some((row, value)) = cursor.row() {

@@ -4,9 +4,11 @@ use plait_model::access::Usage;
 use plait_model::lost::{Form, Group, Hidden, UNSAVED, Unsaved};
 use plait_model::page::Page;
 use plait_model::query::{Detail, File, Voided};
-use plait_model::{Path, Position};
+use plait_model::{Change, Path, Position};
 
-use super::GROUP_BYTES;
+use super::copy::{Write, Writes};
+use super::{GROUP_BYTES, held};
+use crate::absent::Absent;
 use crate::error::Result;
 use crate::history::Reader;
 use crate::key;
@@ -25,6 +27,8 @@ fn describe(now: Reader, name: &[u8], cursor: &mut Cursor) -> Result<Option<Hidd
             group: Group::Unsaved,
             form: Form::File,
             size: stat.size,
+            is_held: false,
+            has_gaps: false,
             position: *positions.first()?,
             time: stat.last?.time,
             unsaved: Some(Unsaved::parse(stat.meta)?),
@@ -34,13 +38,49 @@ fn describe(now: Reader, name: &[u8], cursor: &mut Cursor) -> Result<Option<Hidd
     Ok(file.and_then(describe))
 }
 
+/// The file, if its log is held back and no dismissal shows.
+fn held_back(now: Reader, name: &[u8]) -> Result<Option<(Hidden, Writes)>> {
+    let mut cursor = Cursor::name(now.table, name)?;
+    while let Some((row, _)) = cursor.row() {
+        if key::is_record(row) && now.sight.has(key::parse_record(row)?.1) {
+            return Ok(None);
+        }
+        cursor.advance()?;
+    }
+    let (absent, mut found) = (Absent::declared(now.sight.lost), None);
+    held::each_held(now, name, |record, position| {
+        if let Change::Put { attrs, .. } = &record.change {
+            let put = Write::of(now.table, name, (record, position), |_, it| !absent.has_some_of(it))?;
+            let (writes, unsaved) = (Writes(put.into_iter().collect()), Unsaved::parse(attrs.meta.clone()));
+            let hidden = writes.describe(key::checked_path(name)?, Group::Unsaved);
+            found = hidden.map(|hidden| (Hidden { unsaved, is_held: true, ..hidden }, writes));
+        }
+        Ok(())
+    })?;
+    Ok(found)
+}
+
+/// Those in the view, and those in the logs that it holds back.
 pub fn list(now: Reader, container: &str, after: Option<&Path>) -> Result<Page<Hidden>> {
+    let holds_back = now.sight.view.cut.lanes.values().any(|lane| !lane.held.is_empty());
+    page(now, container, after, |name, cursor| match describe(now, name, cursor)? {
+        None if holds_back => Ok(held_back(now, name)?.map(|(hidden, _)| hidden)),
+        shown => Ok(shown),
+    })
+}
+
+fn page(
+    now: Reader,
+    container: &str,
+    after: Option<&Path>,
+    describe: impl Fn(&[u8], &mut Cursor) -> Result<Option<Hidden>>,
+) -> Result<Page<Hidden>> {
     let (container, root, unused) = (key::unsaved(container), Path::default(), &mut Vec::new());
     Pager::new(&container, &root, after, u32::MAX, now.tuning, unused).walk(
         now.table,
         |pager, name, cursor| {
             pager.looked(&[]);
-            if let Some(hidden) = describe(now, name, cursor)? {
+            if let Some(hidden) = describe(name, cursor)? {
                 let said = hidden.unsaved.as_ref().map_or(0, |(path, why)| path.as_bytes().len() + why.len());
                 pager.push(hidden, name.len() + said + GROUP_BYTES);
             }
@@ -51,14 +91,18 @@ pub fn list(now: Reader, container: &str, after: Option<&Path>) -> Result<Page<H
 
 pub fn file(now: Reader, container: &str, record: &Path, offset: u64, len: u64) -> Result<Option<File>> {
     let name = key::name(&key::unsaved(container), record.as_bytes());
+    if let Some((_, writes)) = held_back(now, &name)? {
+        return writes.file(now, &name, offset..offset.saturating_add(len)).map(Some);
+    }
     now.file(&name, &mut Cursor::name(now.table, &name)?, Detail::Range { offset, len }, &mut Vec::new())
 }
 
-/// What all of a container's add up to.
+/// What a container's in the view add up to.
 pub fn usage(now: Reader, container: &str) -> Result<Usage> {
     let (mut sum, mut after) = (Usage::default(), None);
     loop {
-        let Page { items, until } = list(now, container, after.as_ref())?;
+        let Page { items, until } =
+            page(now, container, after.as_ref(), |name, cursor| describe(now, name, cursor))?;
         sum = items.iter().fold(sum, |sum, file| sum + Usage { bytes: file.size, files: 1 });
         after = until;
         if after.is_none() {

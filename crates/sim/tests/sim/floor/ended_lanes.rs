@@ -3,6 +3,7 @@
 use plait_model::status::Status;
 
 use super::*;
+use crate::lost::lists_only;
 use crate::restarts::restart_site;
 
 const LOST: SiteId = SiteId(0);
@@ -164,5 +165,49 @@ fn an_early_session_outlasts_a_retirement_if_a_survivor_has_all_that_it_saw() {
         client.put("output", "2").await.unwrap();
         sim.world().heal_all();
         client.flush(AGES).await.unwrap();
+    });
+}
+
+/// An early session that has read `input`, which never leaves its site.
+async fn early_reader(sim: &Sim) -> Client {
+    stop_shipping(sim, |lane| lane.author().site == LOST);
+    publish(sim, node(0, 0), "input", "lost").await;
+    let client = sim.open_early(HOME).await.unwrap();
+    sees(sim, &client, "input", "lost").await;
+    client
+}
+
+async fn strand(sim: &Sim, client: Client) -> Client {
+    client.kill();
+    retire(sim).await;
+    assert_eq!(end_lanes(sim).await.stranded.len(), 1);
+    open(sim, node(1, 1)).await
+}
+
+#[test]
+fn the_copy_of_a_stranded_rename_has_the_bytes_that_are_left() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        let client = early_reader(sim).await;
+        client.write("input", append("kept")).await.unwrap();
+        client.rename("input", "output").await.unwrap();
+        strand(sim, client).await;
+        let write = lists_only(sim, HOME, "output", b"\0\0\0\0kept").await;
+        assert!(write.why.contains("some of its bytes are lost"), "{write:?}");
+    });
+}
+
+#[test]
+fn a_stranded_write_keeps_no_name_from_the_next_creator() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        let create = async |client: &Client, data: &'static str| {
+            let claim = client.session.claim("output").await.unwrap();
+            client.put("output", data).await.unwrap();
+            claim.release().await.unwrap();
+        };
+        let client = early_reader(sim).await;
+        create(&client, "first run").await;
+        create(&strand(sim, client).await, "second run").await;
+        sees(sim, &open(sim, HOME).await, "output", "second run").await;
+        lists_only(sim, HOME, "output", b"first run").await;
     });
 }
