@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use plait_model::change::meta_bytes;
 use plait_model::path::ancestors;
 use plait_model::query::Stat;
-use plait_model::{Kind, Path, limits};
+use plait_model::{Change, Kind, Path, limits};
 use plait_protocol::Error;
 
 use crate::port::unexpected;
@@ -188,8 +188,15 @@ impl Session {
             self.start_keeping_dir(&path, stat.mtime).await?.await?;
         }
         let others = self.latest().other_names(&stat).await?;
-        let set = |name| self.set_attrs(name, mode, mtime, meta.clone());
-        try_join_all([path].into_iter().chain(others).map(set).collect::<Vec<_>>()).await.map(drop)
+        let change = Change::SetAttrs { mode, mtime, meta };
+        // Another name may go to another file meanwhile, which must be spared.
+        let others = others
+            .into_iter()
+            .filter_map(|it| Some((it.path, change.clone().to_file(it.lineage.opening()?))));
+        let set = async |(name, change)| self.start_change(name, change).await?.await;
+        try_join_all([(path, change.clone())].into_iter().chain(others).map(set).collect::<Vec<_>>())
+            .await
+            .map(drop)
     }
 
     /// [`Self::rename`] by the rules of `rename(2)`: a directory replaces only an empty directory, and nothing

@@ -1,4 +1,4 @@
-# Rewriting a hard link overwrites another site's new file at its other name
+# Rewriting a hard link overwrote another site's new file at its other name
 
 **Found by.** An independent test of [hard links across mounts](../../hard-links.md).
 
@@ -9,6 +9,8 @@ A mount's append, `truncate`, `fallocate` and changes of attributes spare the ne
 **Cause.** An opening with `O_TRUNC` and Python's `set_attrs` go to each listed name by its path, and so apply to whichever file has that path in the end.
 That is right for the name that the program gave, but not for the others.
 
-**Fix.** None yet. The edits to the other names should be void unless they meet the file that the writer saw there.
+**Fix.** Both go through the file that the writer saw, and are void in any other. For a linked file `O_TRUNC` is now an `ftruncate(0)`.
 
-**Test.** The case of this name, expected to fail.
+**Cost.** Two writers that rewrite one linked file at the same moment can mix their bytes, as on a local disk. One whose own name was replaced meanwhile gets `ESTALE`.
+
+**Test.** The case of this name.

@@ -1,5 +1,4 @@
-# xfail
-# also: attrs; xfail
+# also: attrs
 """`work` and `result` are hard links, at both sites. In a partition Brisk renames a new, private file onto
 `result`. Arden then writes `echo ... > work`, which must not touch that file. With `attrs` Python changes the
 mode of `work` instead. Control: the names are copies."""

@@ -131,7 +131,7 @@ impl Volume {
     }
 
     /// Waits for the acknowledgement, unless it [is a write](Changes::is_write).
-    pub(super) async fn change(&self, node: &Node, changes: Changes) -> Result<Stat> {
+    pub(in crate::volume) async fn change(&self, node: &Node, changes: Changes) -> Result<Stat> {
         let (is_write, mut is_queued) = (changes.is_write, false);
         ensure(changes.size.is_none_or(|size| size <= limits::FILE), Errno::EFBIG)?;
         let empties = changes.size == Some(0);
