@@ -86,7 +86,7 @@ end_to_end() {
 # These mostly wait, so more run at once.
 fault_cases() {
     local workers=$(($(nproc) * 3 / 4))
-    check pytest --numprocesses $((workers < 4 ? 4 : workers > 24 ? 24 : workers)) --dist worksteal tests/test_faults.py
+    check pytest --numprocesses $((workers < 4 ? 4 : workers > 24 ? 24 : workers)) --maxschedchunk 1 tests/test_faults.py
 }
 
 quick_rust() {

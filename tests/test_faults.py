@@ -47,9 +47,11 @@ def runs(case):
         yield pytest.param(case, arguments.split(), id=name, marks=[MARKS[mark] for mark in marks] + slow)
 
 
-@pytest.mark.parametrize(
-    "case, arguments", [it for case in sorted(FOLDER.glob("*/*.py")) for it in runs(case)]
-)
+RUNS = [it for case in sorted(FOLDER.glob("*/*.py")) for it in runs(case)]
+
+
+# The slow ones start first, so that no worker is left with one at the end.
+@pytest.mark.parametrize("case, arguments", sorted(RUNS, key=lambda it: it.id not in SLOW))
 def test_case(case, arguments, tmp_path):
     # A file and not a pipe, which a process that the case leaves behind would keep open.
     with (tmp_path / "output").open("w+", errors="replace") as output:
