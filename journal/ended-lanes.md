@@ -34,6 +34,8 @@ before the retirement the bytes were still freed, and that took a change to the 
 ## What went wrong on the way
 - A restored site waited for ever for a stranded log of its own, which the lost site had told it to show. Before, the declaration had released it. An existing script found this.
 - A lock's next holder waited for ever for a stranded write, so a job could not run again under the same names. A grant now skips stranded logs, and does not depend on them.
+- For a moment after a retirement, the status still counted what the retired site had shown as published. A script that ran `declare-lost --yes` at once then let the logs in,
+  in 3 of 8 runs. The status now goes by the topology.
 - The simulator's operator now ends lanes first, and the site must catch up in that state. It then lets them in, so the last checks excuse no more than before.
 
 ## What it costs

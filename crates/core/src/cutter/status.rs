@@ -375,10 +375,18 @@ fn raised(mut ends: Ends, by: impl Iterator<Item = (LaneId, Offset)>) -> Ends {
 /// How far the sites that are left have each lane, or have shown it. `written` says how far this site's disks have it, and
 /// `goals` are what it waits to catch up with.
 fn shown(cx: &Context, sites: &Sites, written: &Ends, goals: [&Cut; 2]) -> Ends {
+    // The cutter forgets a retired site only with its next digests.
+    let is_left = |site| !cx.topology().is_retired(site);
+    let others = sites.others.iter().filter(|(site, _)| is_left(**site));
     // The bar may come from a site that is gone, and reads wait for it.
-    let cuts = sites.others.values().map(|other| &other.cut).chain([&cx.floor().pledge.bar]);
+    let cuts = others.map(|(_, other)| &other.cut).chain([&cx.floor().pledge.bar]);
     // A site that has forgotten what it published would wait for that at its next restart.
-    let recalled = cx.cuts().elsewhere.0.iter().filter(|(site, _)| sites.is_reachable(cx.now(), **site));
+    let recalled = cx
+        .cuts()
+        .elsewhere
+        .0
+        .iter()
+        .filter(|(site, _)| is_left(**site) && sites.is_reachable(cx.now(), **site));
     let cuts = cuts.chain(recalled.map(|(_, cut)| cut)).map(|cut| &**cut).chain(goals);
     raised(written.clone(), cuts.flat_map(|cut| &cut.lanes).map(|(&lane, cut)| (lane, cut.upto)))
 }

@@ -211,3 +211,17 @@ fn a_stranded_write_keeps_no_name_from_the_next_creator() {
         lists_only(sim, HOME, "output", b"first run").await;
     });
 }
+
+#[test]
+fn what_only_a_retired_site_has_shown_is_unpublished_at_once() {
+    unsettled_case(&[THREE, THREE], async |sim| {
+        let client = early_reader(sim).await;
+        client.put("output", "2").await.unwrap();
+        sim.sleep(SOON).await;
+        sim.world().destroy_site(LOST);
+        sim.sleep(AGES).await;
+        sim.retire(LOST).await;
+        let missing = sim.status_of(HOME.site).await.unwrap().missing;
+        assert!(!missing.is_empty() && missing.iter().all(|range| range.unpublished), "{missing:?}");
+    });
+}
