@@ -194,7 +194,7 @@ pub fn order_repairs(cx: &mut Context, roster: &Roster, cut: &Cut, worst: Presen
         let able = |node| {
             roster
                 .listing(node)
-                .is_some_and(|it| it.presence == Presence::Up && it.card.standing == Standing::Fit)
+                .is_some_and(|it| it.presence == Presence::Up && it.standing() == Standing::Fit)
         };
         let target = cx
             .ring_of(lane.author())

@@ -11,8 +11,13 @@ use plait_protocol::wire::round::{Duty, Listing, News, OPEN, Presence, Report};
 
 use crate::state::context::Context;
 
+/// A process that answers for this long after a restart shows that its node is in no crash loop.
+const STEADY_AFTER: Duration = Duration::from_secs(5);
+
 pub struct Attendee {
     pub heard: Now,
+    /// When it was seen to restart, until that process has lasted.
+    restarted: Option<Now>,
     /// Its last report, without the cut and the card.
     pub report: Option<Box<Report>>,
     /// It reported in time for the last round.
@@ -111,6 +116,7 @@ impl Roster {
     }
 
     pub fn reported(&mut self, now: Now, node: NodeId, mut report: Box<Report>) {
+        self.judge_steadiness(now, node, report.witness.incarnation);
         match report.card.take() {
             Some(card) => self.amend(node, |it| (it.card, it.presence) = (card, Presence::Up)),
             None if self.presence(node) != Presence::Up => self.set_presence(node, Presence::Up),
@@ -118,6 +124,21 @@ impl Roster {
         }
         if let Some(attendee) = self.attendees.get_mut(&node) {
             (attendee.heard, attendee.report) = (now, Some(report));
+        }
+    }
+
+    /// Silence cannot reveal a crash loop, since each new process answers. Its short lives do.
+    fn judge_steadiness(&mut self, now: Now, node: NodeId, incarnation: u64) {
+        let listed = self.listings.get(&node).map(|(_, it)| it).filter(|it| !it.card.lanes.is_empty());
+        let Some((listing, attendee)) = listed.zip(self.attendees.get_mut(&node)) else { return };
+        let unsteady = if listing.card.incarnation != incarnation {
+            attendee.restarted.replace(now).is_some()
+        } else {
+            attendee.restarted.take_if(|at| now > *at + STEADY_AFTER);
+            listing.unsteady && attendee.restarted.is_some()
+        };
+        if unsteady != listing.unsteady {
+            self.amend(node, |listing| listing.unsteady = unsteady);
         }
     }
 
@@ -179,8 +200,10 @@ impl Roster {
         self.attendees.retain(|&node, _| cx.topology().member(node).is_some());
         self.listings.retain(|&node, _| !cx.topology().is_removed(node));
         for node in cx.members() {
+            let is_unsteady = self.listing(node).is_some_and(|listing| listing.unsteady);
             let attendee = self.attendees.entry(node).or_insert(Attendee {
                 heard: cx.now(),
+                restarted: is_unsteady.then_some(cx.now()),
                 report: None,
                 prompt: false,
             });

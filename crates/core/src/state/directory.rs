@@ -136,7 +136,7 @@ impl Directory {
     }
 
     pub fn standing(&self, node: NodeId) -> Standing {
-        self.listings.get(&node).map_or(Standing::Fit, |listing| listing.card.standing)
+        self.listings.get(&node).map_or(Standing::Fit, Listing::standing)
     }
 
     pub fn room(&self, node: NodeId) -> Room {

@@ -358,9 +358,16 @@ pub struct Listing {
     pub pinned: Vec<ShardId>,
     /// It has long been much slower than the rest of its site, and sends its writers away.
     pub shunned: bool,
+    /// Its last process ended soon after a restart, and this one has yet to last.
+    pub unsteady: bool,
 }
 
 impl Listing {
+    /// A node that keeps restarting finishes nothing, so it ranks with the slow, whatever its card says.
+    pub fn standing(&self) -> Standing {
+        self.card.standing.max(if self.unsteady { Standing::Slow } else { Standing::Fit })
+    }
+
     /// As the node's own site last knew it.
     pub fn testimony(&self) -> Testimony {
         match self.presence == Presence::Up && !self.card.lanes.is_empty() {

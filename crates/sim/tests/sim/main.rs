@@ -4,6 +4,7 @@ mod access;
 mod adoption;
 mod balancing;
 mod catching_up;
+mod crash_loops;
 mod early;
 mod early_restarts;
 mod faults;
