@@ -13,6 +13,7 @@ was no witness is removed. The first process of an added node is cleared at once
 
 **Cost.** If a node restarts while another machine is silent, `plait flush`, `plait token` and a mount's renames of directories fail until that
 machine returns or is removed, or an operator vouches. Sessions' own flushes and tokens do not.
+There is [a design](restarts-beside-a-dead-node.md) that ends this for clean stops.
 
 **Left open.** An added node whose first process reached only the silent machine, acknowledged a write with it and lost its disk, is taken
 for new. Nobody else can know of that process.
