@@ -73,3 +73,56 @@ The hand-off costs no more, and both kept its rate. Two loads in mounts have slo
 | --- | ---: | ---: |
 | 5,000 small writes [under a lock](bugs/locks/a_lock_holders_synced_rewrite_is_kept.md), after `O_TRUNC`, in seconds | 0.25 to 0.32 | 2.9 to 3.7 |
 | Saves in 6 s, by eight mounts that [rename to one name](bugs/locks/an_exclusive_create_spares_a_file_that_was_just_renamed_there.md) | 1,112 to 1,262 | 354 to 433 |
+
+## 0.9.0
+
+`67baeba5` (0.8.0) and `c8bf2e90` ran in turn, three times each, as release builds on a 32-core virtual machine. A cell has all three runs in their order,
+in ms unless the row says otherwise.
+
+| | 0.8.0 | `c8bf2e90` |
+| --- | ---: | ---: |
+| Hand-off: acknowledged, median | 3.3, 3.9, 3.5 | 3.0, 3.5, 5.1 |
+| Hand-off: acknowledged, p99 | 10.0, 11.5, 26.5 | 6.1, 9.3, 12.8 |
+| Hand-off: visible elsewhere, p99 | 116, 196, 138 | 115, 114, 126 |
+| Hand-off: the nodes' CPU, in seconds | 176, 182, 173 | 168, 176, 188 |
+| Hand-off: wrong results | 0, 0, 0 | 0, 0, 0 |
+| Workflow: acknowledged, median | 37.6, 22.8, 43.0 | 15.6, 18.8, 13.6 |
+| Workflow: acknowledged, p99 | 154, 82, 618 | 46, 40, 46 |
+| Workflow: visible elsewhere, p99 | 479, 410, 451 | 315, 305, 451 |
+| Workflow: the nodes' CPU, in seconds | 113, 114, 107 | 127, 130, 126 |
+| Workflow: wrong results | 0, 0, 0 | 238, 335, 279 |
+| Python `rename` | 3.62, 3.32, 3.46 | 3.20, 3.52, 3.49 |
+| Open and close a session in Python | 8.03, 7.95, 8.13 | 7.88, 8.07, 7.94 |
+| Open, write 4 KiB and close through fsspec | 15.97, 16.09, 15.94 | 16.01, 15.97, 16.04 |
+| Mount, depth 1: create, write 4 KiB and close | 6.42, 5.40, 7.08 | 5.54, 5.67, 5.68 |
+| Mount, depth 1: the same with `O_EXCL` | 5.57, 6.77, 6.63 | 5.19, 4.98, 5.36 |
+| Mount, depth 1: rename | 7.67, 9.48, 8.63 | 5.63, 6.21, 6.32 |
+| Mount, depth 1: `unlink` | 3.90, 4.05, 5.63 | 3.42, 3.65, 3.64 |
+| Mount, depth 1: `mkdir` | 3.62, 3.89, 4.69 | 3.18, 3.68, 3.62 |
+| Mount, depth 1: `flock` and unlock | 1.16, 1.22, 1.43 | 1.13, 1.15, 1.27 |
+| Mount, depth 4: create, write 4 KiB and close | 6.12, 6.90, 8.23 | 6.76, 6.49, 7.13 |
+| Mount, depth 4: the same with `O_EXCL` | 6.34, 7.57, 8.75 | 6.20, 6.58, 6.89 |
+| Mount, depth 4: rename | 10.02, 11.58, 15.66 | 9.07, 8.86, 9.49 |
+| Mount, depth 4: `unlink` | 5.39, 6.20, 7.47 | 5.67, 5.78, 5.98 |
+| Mount, depth 4: `mkdir` | 8.34, 10.69, 6.65 | 4.99, 5.43, 5.39 |
+| Mount, depth 4: `flock` and unlock | 1.14, 1.45, 1.39 | 1.16, 1.21, 1.30 |
+| Commits a second, by 16 processes that write and rename in one mount | 174, 146, 129 | 561, 574, 533 |
+| Seconds for which the processors waited for their host, summed | 61, 31, 100 | 2, 9, 23 |
+
+The hand-off is `plait bench handoff` with its defaults: 192 writers and 5,000 writes a second for 30 s. That is a lighter load than in the tables above.
+The workflow adds `--workflow --seconds 10`. Neither had an error. The other rows ran on a new `plait dev up` cluster, and are medians of 200 calls, one at a time
+(50 for sessions and 100 for fsspec). Depth is the number of directories above the file. The commits ran for 4 s, in a directory for each process.
+A write of 128 MiB through fsspec was planned, but the script failed before it, when it found no `fusermount3` to unmount with.
+
+**The workflow found lost appends at `c8bf2e90`.** Its writers start `Session::mv` and append to the target without waiting for the rename. In 0.8.0, `mv` kept the session's later
+writes to its two paths behind it from its first poll. At `c8bf2e90` it first waits for its claim, so an append can overtake it, and the rename then replaces
+that file. This cause comes from reading the code. A debug build showed a file that was too short at all three sites, and 0.8.0 did not, with
+
+    plait bench handoff --dev DIR --workflow --writers 6 --rate 300 --seconds 3 --readers 2
+
+So the workflow's shorter waits are no gain: those appends did not wait for their renames. Its nodes used 12% more CPU, and that is the only median of a time that is above
+the old range.
+
+The host was busier during every run of 0.8.0, which favours the new code and could hide a small cost. Commits by 16 processes are 3.8 times as fast, far more than the runs
+differ among themselves. A mount's rename, `O_EXCL`, `unlink` and `flock` at depth 1, and its rename and `mkdir` at depth 4 are below the old range, as are the hand-off's
+two p99s, but the host may explain some or all of that. The hand-off was fresh in all three new runs. The third run of 0.8.0, on the busiest host, was not.
