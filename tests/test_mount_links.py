@@ -76,8 +76,14 @@ def test_a_reader_of_one_name_sees_a_write_through_another(mount):
     (one / "a").write_text("old")
     os.link(one / "a", one / "b")
     with opened(two / "b", os.O_RDONLY) as reader:
-        (two / "a").write_text("new")
-        assert os.read(reader, 9) == b"new"
+        # These are the calls of `cp b a`, which must not empty its source.
+        with pytest.raises(OSError, match="busy"):
+            (two / "a").write_text("new")
+        with opened(two / "a", os.O_WRONLY) as writer:
+            os.write(writer, b"new")
+        assert os.pread(reader, 9, 0) == b"new"
+        (two / "a").write_text("newer")
+        assert os.pread(reader, 9, 0) == b"newer"
 
 
 def test_a_change_that_cannot_reach_all_names_is_refused(mount):

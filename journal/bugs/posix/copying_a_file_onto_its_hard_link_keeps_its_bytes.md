@@ -7,6 +7,6 @@
 **Cause.** The second mount shows the names as two inodes until it changes one, so `cp` does not see that they are one file. It opens `u` for reading and
 `v` with `O_TRUNC`. That opening joins the names and empties both, before `cp` has read anything.
 
-**Fix.** None yet. A mount could give all names one inode number from the start, or refuse `O_TRUNC` while another name is open as a separate inode.
+**Fix.** `O_TRUNC` gets `EBUSY` while another name is open as a separate inode. One inode number from the start would be exact, but each look-up of a link would then compare bytes.
 
-**Test.** The case of this name, expected to fail.
+**Test.** The case of this name.

@@ -1,4 +1,3 @@
-# xfail
 """One job stages its inputs with `cp -al`. A later job, in another mount, stages them again with `cp -r`. On a local
 disk `cp` refuses, since both names are one file. The input must keep its bytes. In the control one mount does both."""
 

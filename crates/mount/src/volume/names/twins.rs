@@ -38,9 +38,9 @@ async fn have_same_bytes(view: &Reader, one: &Stat, other: &Stat, from: u64) -> 
 
 impl Volume {
     /// Comes before a change, which goes to all names that the inode has. Gives it those that are one file with it.
-    pub(in crate::volume) async fn check_twins(&self, ino: u64) -> Result<()> {
+    pub(in crate::volume) async fn check_twins(&self, ino: u64, empties: bool) -> Result<()> {
         self.drop_changed_twins(ino).await?;
-        self.gather_twins(ino).await
+        self.gather_twins(ino, empties).await
     }
 
     /// The file, and the names that it lists and the inode lacks. It gets none in the middle of a writer's work.
@@ -55,7 +55,7 @@ impl Volume {
     }
 
     /// Gives the inode the listed names that are still its links. One that has other bytes is a file of its own.
-    async fn gather_twins(&self, ino: u64) -> Result<()> {
+    async fn gather_twins(&self, ino: u64, empties: bool) -> Result<()> {
         let mut differed = Vec::new();
         for attempt in 1..=ATTEMPTS {
             let (known, names) = self.missing_twins(ino).await?;
@@ -79,7 +79,7 @@ impl Volume {
                 if is_same { same.push(other.path) } else { differ.push(other) }
             }
             if differ == differed || attempt == ATTEMPTS || !self.may_be_changing(&own, &differ).await? {
-                return self.add_twins(ino, &own, &same).await;
+                return self.add_twins(ino, &own, &same, empties).await;
             }
             tokio::time::sleep(PAUSE).await;
             differed = differ;
@@ -95,7 +95,7 @@ impl Volume {
     }
 
     /// `ESTALE` if the file's name has gone to another of its inodes, where the kernel finds it at the next try.
-    async fn add_twins(&self, ino: u64, own: &Stat, names: &[Path]) -> Result<()> {
+    async fn add_twins(&self, ino: u64, own: &Stat, names: &[Path], empties: bool) -> Result<()> {
         if own.ties.lacks_names && !names.is_empty() {
             warn(format!("{:?} cannot be changed in place, since it has too many hard links", own.path));
             return Err(Errno::EMLINK);
@@ -120,6 +120,10 @@ impl Volume {
         if open.iter().any(|&other| other != stays) {
             warn(format!("{:?} cannot be changed while several of its names are open", found[0].path));
             return Err(Errno::EBUSY);
+        } else if empties && stays != ino {
+            // `cp` has seen two inodes, and is about to read the one that this would empty.
+            warn(format!("{:?} cannot be emptied while another of its names is open", found[0].path));
+            return Err(Errno::EBUSY);
         }
         for name in found {
             if inodes.at(&name.path) != Some(stays) {
@@ -142,7 +146,7 @@ impl Volume {
     /// Makes the next look at the inode show what other mounts have closed under any of its names.
     pub(in crate::volume) async fn catch_up_names(&self, ino: u64) -> Result<()> {
         self.catch_up_inode(ino).await?;
-        self.check_twins(ino).await
+        self.check_twins(ino, false).await
     }
 
     /// Whether someone else has renamed one of the names of a linked file, without its last write.
