@@ -120,6 +120,7 @@ that file. This cause comes from reading the code. A debug build showed a file t
 
     plait bench handoff --dev DIR --workflow --writers 6 --rate 300 --seconds 3 --readers 2
 
+That is [fixed](bugs/renames/an_append_stays_behind_its_sessions_rename.md), and the workflow has not been timed since.
 So the workflow's shorter waits are no gain: those appends did not wait for their renames. Its nodes used 12% more CPU, and that is the only median of a time that is above
 the old range.
 

@@ -1,4 +1,4 @@
-//! Keeps a session's writes off the paths of its renames, from before those read until they are queued.
+//! Keeps a session's writes off the paths of its renames, from the start of those until they are queued.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -16,6 +16,10 @@ pub(crate) struct Gate {
 struct Held {
     /// The source and the target of each rename under way.
     renames: Vec<[Path; 2]>,
+    /// The ends of those that have begun and may still wait for a claim.
+    waiting: Vec<[Path; 2]>,
+    /// The names that the session has claimed for other changes. A waiting rename may need one, so writes there pass it.
+    claimed: Vec<Path>,
     /// Nothing may be queued.
     is_shut: bool,
 }
@@ -23,9 +27,16 @@ struct Held {
 /// Of a rename's paths, or else of the whole gate.
 pub(crate) struct Hold<'a>(&'a Gate, Option<[Path; 2]>);
 
+/// A rename's place in the order of its session's writes, until it has its [`Hold`].
+pub(crate) struct Turn<'a>(&'a Gate, [Path; 2]);
+
 /// Whether a write to `path` can change what a rename between `ends` does.
 pub(crate) fn touches(ends: &[Path; 2], path: &Path) -> bool {
     ends.iter().any(|end| end == path || path.below(end).is_some() || end.below(path).is_some())
+}
+
+fn is_touched(renames: &[[Path; 2]], path: &Path) -> bool {
+    renames.iter().any(|ends| touches(ends, path))
 }
 
 impl Gate {
@@ -33,17 +44,17 @@ impl Gate {
         self.held.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Runs `act` on `subject` at a moment when the gate is open, and no rename's ends are in its way.
+    /// Runs `act` on `subject` at a moment when the gate is open, and no rename is in its way.
     async fn when_clear<S, T>(
         &self,
         subject: S,
-        is_in_way: impl Fn(&S, &[Path; 2]) -> bool,
+        is_blocked: impl Fn(&S, &Held) -> bool,
         act: impl FnOnce(S, &mut Held) -> T,
     ) -> T {
         loop {
             let released = {
                 let mut held = self.held();
-                if !held.is_shut && !held.renames.iter().any(|ends| is_in_way(&subject, ends)) {
+                if !held.is_shut && !is_blocked(&subject, &held) {
                     return act(subject, &mut held);
                 }
                 self.released.notified()
@@ -54,17 +65,48 @@ impl Gate {
 
     /// Queues a write once no rename touches it.
     pub async fn pass<T>(&self, draft: Draft, queue: impl FnOnce(Draft) -> T) -> T {
-        let is_in_way = |draft: &Draft, ends: &_| draft.edits.iter().any(|edit| touches(ends, &edit.path));
-        self.when_clear(draft, is_in_way, |draft, _| queue(draft)).await
+        let is_blocked = |draft: &Draft, held: &Held| {
+            let paths = || draft.edits.iter().map(|edit| &edit.path);
+            let is_claimed =
+                |path: &Path| held.claimed.iter().any(|it| it == path || path.below(it).is_some());
+            paths().any(|path| is_touched(&held.renames, path))
+                || (paths().any(|path| is_touched(&held.waiting, path)) && !paths().any(is_claimed))
+        };
+        self.when_clear(draft, is_blocked, |draft, _| queue(draft)).await
+    }
+
+    /// Its caller must have no claim that a rename with a turn may wait for.
+    pub async fn take_turn(&self, ends: [Path; 2]) -> Turn<'_> {
+        let is_blocked = |ends: &[Path; 2], held: &Held| {
+            ends.iter().any(|end| is_touched(&held.renames, end) || is_touched(&held.waiting, end))
+        };
+        let take = |ends: [Path; 2], held: &mut Held| {
+            held.waiting.push(ends.clone());
+            Turn(self, ends)
+        };
+        self.when_clear(ends, is_blocked, take).await
+    }
+
+    pub fn add_claimed(&self, name: Path) {
+        self.held().claimed.push(name);
+        self.released.notify_waiters();
+    }
+
+    pub fn remove_claimed(&self, name: &Path) {
+        let claimed = &mut self.held().claimed;
+        if let Some(at) = claimed.iter().position(|it| it == name) {
+            claimed.swap_remove(at);
+        }
     }
 
     pub async fn hold(&self, ends: [Path; 2]) -> Hold<'_> {
-        let is_in_way = |ends: &[Path; 2], other: &_| ends.iter().any(|end| touches(other, end));
+        let is_blocked =
+            |ends: &[Path; 2], held: &Held| ends.iter().any(|end| is_touched(&held.renames, end));
         let hold = |ends: [Path; 2], held: &mut Held| {
             held.renames.push(ends.clone());
             Hold(self, Some(ends))
         };
-        self.when_clear(ends, is_in_way, hold).await
+        self.when_clear(ends, is_blocked, hold).await
     }
 
     /// Lets nothing else be queued. It waits for no rename's paths, so one that holds some may call it.
@@ -74,6 +116,13 @@ impl Gate {
             Hold(self, None)
         };
         self.when_clear((), |_, _| false, shut).await
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.0.held().waiting.retain(|ends| *ends != self.1);
+        self.0.released.notify_waiters();
     }
 }
 
@@ -97,6 +146,22 @@ mod tests {
 
     fn ends(from: &str, to: &str) -> [Path; 2] {
         [from, to].map(|path| Path::file(path).unwrap())
+    }
+
+    #[test]
+    fn only_a_claimed_write_passes_a_rename_that_waits_for_its_claim() {
+        let (gate, path) = (Gate::default(), Path::file("b").unwrap());
+        let edits = || vec![Edit { path: path.clone(), change: Change::Delete }];
+        let passes =
+            || gate.pass(Draft { edits: edits(), ..Draft::default() }, drop).now_or_never().is_some();
+        let turn = gate.take_turn(ends("a", "b")).now_or_never().unwrap();
+        assert!(!passes() && gate.take_turn(ends("b", "c")).now_or_never().is_none());
+        gate.add_claimed(path.clone());
+        assert!(passes());
+        gate.remove_claimed(&path);
+        assert!(!passes() && gate.hold(ends("a", "b")).now_or_never().is_some());
+        drop(turn);
+        assert!(passes());
     }
 
     #[test]

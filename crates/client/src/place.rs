@@ -209,10 +209,13 @@ impl Session {
             from[..slash(from)] == to[..slash(to)] && slash(from) < from.len() && slash(to) < to.len();
         if is_beside {
             let (from, to) = (Path::dir(from)?, Path::dir(to)?);
+            // The session's later writes to either name must not pass it while it waits for its claim.
+            let mut turn = Some(self.0.gate.take_turn([from.clone(), to.clone()]).await);
             let mut rename = Rename::claim(self, from, to, RenameRules::default()).await?;
             // A link may lead to `to`.
             let mut is_link = false;
             let unless_link = |stat: &Stat| {
+                drop(turn.take());
                 is_link = stat.kind == Kind::Symlink;
                 if is_link { Err(unexpected()) } else { Ok(()) }
             };

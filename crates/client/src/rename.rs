@@ -350,6 +350,7 @@ impl Session {
         kind: Relocation,
         each: impl FnMut(&Stat) -> Result<()>,
     ) -> Result<Option<OrderKey>> {
+        drop(self.0.gate.take_turn([Path::dir(from)?, Path::dir(to)?]).await);
         let Some(pending) = self.start_relocating(async { Ok(false) }, [from, to], kind, each).await? else {
             return Ok(None);
         };

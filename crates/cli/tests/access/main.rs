@@ -1,6 +1,7 @@
 //! What a client that ignores the rules can and cannot do to a running cluster.
 
 mod long_files;
+mod pipelining;
 mod rig;
 
 use std::fmt::Debug;

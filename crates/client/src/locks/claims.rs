@@ -110,12 +110,22 @@ impl Part {
     }
 }
 
+/// Lets the writes to a claimed name pass the session's renames that wait for it.
+struct Pass(Session, Path);
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        self.0.0.gate.remove_claimed(&self.1);
+    }
+}
+
 /// The right to change some names, which no other session of the site has meanwhile. Writes to them fail if it is lost.
 /// Dropping this gives it up, once the writes so far are acknowledged.
 pub struct Claim {
     parts: Vec<Part>,
     enough: Vec<CutName>,
     is_news: bool,
+    pass: Option<Pass>,
 }
 
 impl Claim {
@@ -127,6 +137,12 @@ impl Claim {
     /// Succeeds only if nobody else has had the right in the meantime.
     pub async fn release(self) -> Result<()> {
         try_join_all(self.parts.into_iter().map(Part::release).collect::<Vec<_>>()).await.map(drop)
+    }
+
+    fn for_writes_to(mut self, session: &Session, name: &Path) -> Self {
+        session.0.gate.add_claimed(name.clone());
+        self.pass = Some(Pass(session.clone(), name.clone()));
+        self
     }
 
     fn is_covered_by(&self, marks: &[CutName]) -> bool {
@@ -149,7 +165,7 @@ impl Session {
     ) -> Result<(Claim, T)> {
         let (deadline, marks) =
             (self.port().now().saturating_add(timeout), self.port().inspect(Machine::marks));
-        let mut claim = Claim { parts: Vec::new(), enough: Vec::new(), is_news: false };
+        let mut claim = Claim { parts: Vec::new(), enough: Vec::new(), is_news: false, pass: None };
         let (mut busy, mut attempts) = (None, 0);
         loop {
             let rest = wants.iter().skip(claim.parts.len()).map(|(lock, &span)| Part::new(self, lock, span));
@@ -201,19 +217,21 @@ impl Session {
         if !claim.is_covered_by(looked_at.as_slice()) {
             look().await?;
         }
-        Ok(claim)
+        Ok(claim.for_writes_to(self, path))
     }
 
     /// Like [`Self::claim`], whatever is at the path. Later views have what earlier holders put there, as far as the
     /// nodes that answer know, so it is for removing and moving and not for creating.
     pub async fn reserve(&self, path: &Path) -> Result<Claim> {
-        self.acquire(Wants::default().name(path, Span::RESERVATION), self.0.timeout).await
+        let wants = Wants::default().name(path, Span::RESERVATION);
+        Ok(self.acquire(wants, self.0.timeout).await?.for_writes_to(self, path))
     }
 
     /// Like [`Self::reserve`], and no other claim changes a name below `dir` meanwhile. [`Self::await_site`] shows what
     /// earlier ones did.
     pub async fn reserve_dir(&self, dir: &Path) -> Result<Claim> {
-        self.acquire(Wants::default().name(dir, Span::RESERVATION).tree(dir), self.0.timeout).await
+        let wants = Wants::default().name(dir, Span::RESERVATION).tree(dir);
+        Ok(self.acquire(wants, self.0.timeout).await?.for_writes_to(self, dir))
     }
 
     /// Keeps the directories above `path` where they are, for a write that need not be alone at that name.
