@@ -92,6 +92,15 @@ At `a720105d`, none of 300 seeds from 1,000,000,000 failed, and one of 900 from 
 | --- | --- |
 | 6000584 | A read times out on a destroyed site's bytes, of which the reader's site has no copy, while the third site is cut off. Its disks are small. Partly traced. |
 
+At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four were traced, by their traces and by reading, and no fix has been tried:
+
+| Seed | What fails | To try |
+| --- | --- | --- |
+| 7000940 | A restored, vouched site holds a rename of freed bytes back only until its last other site is retired. | Count retired sites in `Sites::is_bar_unknown`. |
+| 7001387, and nine with its message | A retirement ends an early session although a survivor has just published all that it saw. Nodes hear of that only with a later proposal. | End it once each survivor in reach has been heard since the retirement. |
+| 7003892 | After a declared loss, `plait lost` lists a write that is also in a late file. | Leave out a write that a rename in the view leaves behind. |
+| 7002210 | The oracle's error: an ordinary session's write can be stranded too, after a restore. | Excuse it while a lane is ended. |
+
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
 
 A node goes on listing a hollow batch as in doubt if its disk had no room for it, until it gets that batch or restarts. It then sweeps more often than it needs to.
