@@ -35,7 +35,7 @@ No run separates those two costs.
 | `flock` and unlock in a mount | 0.85 (0.84 to 0.89) | 1.19 (1.15 to 1.20) |
 | `unlink` in a mount | 3.09 (2.87 to 3.31) | 3.59 (3.48 to 3.75) |
 
-A lock [asks two panels](bugs/a_lock_follows_a_rename_in_another_mount.md), and a change of a name takes one more round trip. The other rows are within
+A lock [asks two panels](bugs/locks/a_lock_follows_a_rename.md), and a change of a name takes one more round trip. The other rows are within
 or below the old range.
 
 ## 0.7.0

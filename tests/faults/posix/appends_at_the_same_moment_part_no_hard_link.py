@@ -1,4 +1,4 @@
-# xfail
+# xfail sometimes
 """Three mounts append to a log that a backup has linked. Each append that succeeds must be in both names. In the
 control they append under `flock`."""
 
