@@ -79,6 +79,7 @@ def test_a_reader_of_one_name_sees_a_write_through_another(mount):
         # These are the calls of `cp b a`, which must not empty its source.
         with pytest.raises(OSError, match="busy"):
             (two / "a").write_text("new")
+        assert os.pread(reader, 9, 0) == b"old"
         with opened(two / "a", os.O_WRONLY) as writer:
             os.write(writer, b"new")
         assert os.pread(reader, 9, 0) == b"new"
