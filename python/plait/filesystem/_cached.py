@@ -62,7 +62,8 @@ class CachedFile(SavedOnClose, _Plain):
             self._upload()
 
     def _upload(self) -> None:
-        super().commit()
+        # Older releases of fsspec give single names, which put the file inside a directory at its path.
+        self.fs.put([self.fn], [self.path], **self.kwargs)
         self._is_uploaded = True
 
     def is_unsaved(self) -> bool:
