@@ -35,6 +35,7 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Progress
 
+- A full site refuses a recursive delete while one of its nodes is nearly out of room. That breaks the set-up of `flush_between_healthy_sites_after_full_disks` in a few runs of 100: 2 of 50 on 0.8.0, and 1 of 50 since.
 - While a site is silent, flushes fail if no holder in reach has bytes that the cut shows, until it returns, or is retired and they are declared lost.
 - A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.
 - Two processes in one mount can keep a `flock` from another mount for seconds.

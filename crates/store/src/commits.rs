@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use plait_model::batch::Outline;
 use plait_model::ranges::LaneRanges;
-use plait_model::{Block, Change, LaneId, Piece, Ranges, codec};
+use plait_model::{Block, Change, LaneId, Piece, Ranges, stored};
 
 use crate::{disk::Disk, read};
 
@@ -19,7 +19,7 @@ pub fn named_by(outline: &Outline) -> Option<Vec<Vec<Block>>> {
     let index = outline.decode().ok()?;
     let changes = index.chunks.iter().flat_map(|chunk| &chunk.records).map(|record| record.change);
     let blocks = |change: Change| change.pieces().iter().filter_map(Piece::block).collect();
-    changes.map(|change| codec::decode(change, "change").ok().map(blocks)).collect()
+    changes.map(|change| stored::decode(change).ok().map(blocks)).collect()
 }
 
 #[derive(Default)]

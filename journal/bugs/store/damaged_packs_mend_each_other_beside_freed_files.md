@@ -10,3 +10,6 @@ no file could be read, and `declare-lost` took a file that had been overwritten 
 **Fix.** Only the blocks that the pack was written with can count as damaged.
 
 **Test.** The case of this name.
+
+**It came back** before 0.9.0, in a third of the runs with `overwritten`: 5 of 14, against none of 14 on 0.8.0. Writes through open files had gained a mark, and the store
+still decoded records without it. So it could not mend a damaged pack that had one. It now uses `stored::decode`, and 24 of 24 runs passed.
