@@ -36,7 +36,9 @@ def check(found, recorded):
         assert entry == then
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"])
+@pytest.mark.parametrize(
+    "version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"]
+)
 def test_a_deployment_of_a_release_opens_whole_and_goes_on(version, tmp_path):
     expected = unpack(version, tmp_path)
     with Deployment(tmp_path) as deployment:
@@ -55,7 +57,7 @@ def test_a_deployment_of_a_release_opens_whole_and_goes_on(version, tmp_path):
         assert lines == [f"line {turn}" for turn in range(5)]
 
 
-@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"])
 def test_snapshots_rights_revocations_and_quotas_stay_in_force(version, tmp_path):
     unpack(version, tmp_path)
     with Deployment(tmp_path) as deployment:
