@@ -24,7 +24,6 @@ from typing import Any
 from meeting import Meeting
 
 SITES = ("arden", "brisk", "corvel")
-PROCESSES = 6
 
 Word = str | Path
 Report = dict[str, Any]
@@ -37,10 +36,14 @@ class Step:
     rate: int
     seconds: int = 60
     size: str = "4k"
+    #: Writer processes on each machine, each with one session.
+    processes: int = 12
     #: 1 for the hand-off's --workflow.
     workflow: int = 0
     #: 1 for the build's bare acknowledgement path instead of Plait.
     bare: int = 0
+    #: Milliseconds between the bare path's batches.
+    batch_gap: int = 3
     remote_copies: int = 0
     retention: str = ""
     #: Stop 1% of the writers, and at each site kill one node and pause another for this many seconds.
@@ -125,11 +128,13 @@ class Turn:
         if self.me % self.per_site == 0:
             output_of(*plait, "health", "--strict", "--wait=5m")
         start = self.meeting.moment(self.lead)
+        if self.me == 0:
+            print(f"{step.text} starts at {start}", file=sys.stderr, flush=True)
         run = [
             f"--run={start}",
             f"--sites={','.join(f'{site}={self.per_site}' for site in SITES)}",
-            f"--processes={PROCESSES}",
-            f"--writers={PROCESSES * machines}",
+            f"--processes={step.processes}",
+            f"--writers={step.processes * machines}",
             f"--readers={self.per_site}",
             f"--rate={step.rate * machines}",
             f"--seconds={step.seconds}",
@@ -152,6 +157,8 @@ class Turn:
             self.disturb(node, start)
         part.wait()
         report = self.merge()
+        if self.me % self.per_site == 0:
+            Path(f"{self.prefix}.status").write_text(output_of(*plait, "status", "--json"))
         if self.me < step.probes:
             Path(f"{self.prefix}.probe").write_text(output_of(*plait, "bench", "probe", "--json", *run))
         self.meeting.moment(0)
@@ -164,6 +171,8 @@ class Turn:
             f"--rate={self.step.rate * len(self.hosts)}",
             f"--seconds={self.step.seconds}",
             f"--size={self.step.size}",
+            f"--writers-each={self.step.processes}",
+            f"--batch-gap={self.step.batch_gap}",
         ]
         own = [f"--part={self.me}", f"--start={start}", f"--out={self.dir}/result"]
         self.spawn(

@@ -41,10 +41,10 @@ def best_rates(by_size: dict[int, list[Report]], axes: Axes) -> None:
     axes.legend()
 
 
-def rates(reports: list[Report], writers_each: int, sheet: Figure) -> None:
+def rates(reports: list[Report], sheet: Figure) -> None:
     by_size = defaultdict(list)
-    for report in sorted(reports, key=lambda report: (report["writers"], report["rate"])):
-        by_size[report["writers"] // writers_each].append(report)
+    for report in sorted(reports, key=lambda report: (len(report["machines"]), report["rate"])):
+        by_size[len(report["machines"])].append(report)
     first, *others = sheet.subplots(1, 3)
     best_rates(by_size, first)
     for axes, (key, label, limit) in zip(others, WAITS, strict=True):
@@ -77,7 +77,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("reports", type=Path, nargs="+", help="runs at several rates and sizes, or one run")
     parser.add_argument("--out", type=Path, required=True, help="the plot, ending in .svg or .png")
-    parser.add_argument("--writers-each", type=int, default=6, help="writers on each machine")
     parser.add_argument(
         "--mark", action="append", default=[], metavar="SECOND=TEXT", help="a fault in one run"
     )
@@ -88,7 +87,7 @@ def main() -> None:
         if len(reports) == 1:
             timeline(reports[0], options.mark, sheet)
         else:
-            rates(reports, options.writers_each, sheet)
+            rates(reports, sheet)
         sheet.savefig(options.out, dpi=130, metadata={"Date": None})
 
 

@@ -22,7 +22,7 @@ mod writer;
 use std::time::Duration;
 
 use anyhow::Result;
-pub use bare::{Bare, WRITERS_EACH};
+pub use bare::Bare;
 use futures::future::try_join_all;
 pub use machine::Assignment;
 pub use outcome::Outcome;

@@ -10,9 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result};
 use clap::{Args, value_parser};
-use plait_bench::handoff::{
-    self, Assignment, Bare, Load, Outcome, Plan, Report, SiteParts, Size, WRITERS_EACH,
-};
+use plait_bench::handoff::{self, Assignment, Bare, Load, Outcome, Plan, Report, SiteParts, Size};
 use plait_bench::{Pool, fresh_name, limit, table};
 use plait_dev::{Cluster, Options, interruptible};
 use serde::Serialize;
@@ -172,6 +170,12 @@ pub struct Acks {
     /// Writes a second, from all machines together
     #[arg(long, value_name = "R", required = false, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
+    /// Writers on each machine
+    #[arg(long, value_name = "N", default_value_t = 12, value_parser = value_parser!(u32).range(1..=1000))]
+    writers_each: u32,
+    /// Milliseconds between a machine's batches
+    #[arg(long, value_name = "MS", default_value_t = 3, value_parser = value_parser!(u64).range(1..=20))]
+    batch_gap: u64,
     /// The size of each write
     #[arg(long, default_value = "4k")]
     size: Size,
@@ -259,10 +263,11 @@ fn check_writable(file: &Path) -> Result<()> {
 
 impl Acks {
     fn run(self, dir: PathBuf, seconds: u32) -> Result<()> {
-        let Self { hosts, part, start, rate, size, remote_copies, out } = self;
+        let Self { hosts, part, start, rate, writers_each, batch_gap, size, remote_copies, out } = self;
         check_writable(&out)?;
-        let load = Load { size, ..Load::new(WRITERS_EACH * hosts.len() as u32, rate, seconds) };
-        let bare = Bare { dir, hosts, part, start: unix_time(start), load, remote_copies };
+        let load = Load { size, ..Load::new(writers_each * hosts.len() as u32, rate, seconds) };
+        let batch_gap = Duration::from_millis(batch_gap);
+        let bare = Bare { dir, hosts, part, start: unix_time(start), load, batch_gap, remote_copies };
         runtime()?.block_on(bare.perform())?.save(&out)
     }
 }

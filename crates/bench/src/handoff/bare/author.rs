@@ -18,10 +18,9 @@ use crate::handoff::workload::{Workload, WriteId};
 use crate::limit::{Log, outcome};
 use crate::noise;
 
-const BATCH_GAP: Duration = Duration::from_millis(8);
 /// A batch that is not on two disks by then goes to the second partner too.
 const HEDGE_AFTER: Duration = Duration::from_millis(6);
-const SHIPMENT_GAP: Duration = Duration::from_millis(100);
+const SHIPMENT_GAP: Duration = Duration::from_millis(20);
 
 /// Runs of bytes to store or send, each with its batch's number.
 type Runs = Receiver<(u32, usize)>;
@@ -29,6 +28,7 @@ type Runs = Receiver<(u32, usize)>;
 struct Batch {
     number: u32,
     len: usize,
+    made: Duration,
     dues: Vec<Duration>,
     is_hedged: bool,
 }
@@ -63,10 +63,11 @@ impl Lane {
         }
     }
 
-    /// The newest batch, if it should go to the second partner.
-    fn hedge(&mut self) -> Option<(u32, usize)> {
-        self.unsealed.back().filter(|batch| !batch.is_hedged && !self.is_on_two_disks(batch))?;
-        let batch = self.unsealed.back_mut()?;
+    /// The oldest batch that should go to the second partner now.
+    fn hedge(&mut self, now: Duration) -> Option<(u32, usize)> {
+        let is_late = |batch: &Batch| now >= batch.made + HEDGE_AFTER && !self.is_on_two_disks(batch);
+        let place = self.unsealed.iter().position(|batch| !batch.is_hedged && is_late(batch))?;
+        let batch = &mut self.unsealed[place];
         batch.is_hedged = true;
         Some((batch.number, batch.len))
     }
@@ -76,13 +77,21 @@ pub struct Author<'a> {
     plan: &'a Plan,
     part: u32,
     clock: Clock,
+    batch_gap: Duration,
     noise: Vec<u8>,
     lane: Mutex<Lane>,
 }
 
 impl<'a> Author<'a> {
-    pub fn new(plan: &'a Plan, part: u32, clock: Clock) -> Self {
-        Self { plan, part, clock, noise: noise::make(rand::random(), LONGEST), lane: Mutex::default() }
+    pub fn new(plan: &'a Plan, part: u32, clock: Clock, batch_gap: Duration) -> Self {
+        Self {
+            plan,
+            part,
+            clock,
+            batch_gap,
+            noise: noise::make(rand::random(), LONGEST),
+            lane: Mutex::default(),
+        }
     }
 
     pub fn run(self, dir: &Path, partners: [Link; 2], keepers: [Link; 2]) -> Result<Tally> {
@@ -119,7 +128,7 @@ impl<'a> Author<'a> {
         let mut next: Vec<_> = writers.map(|writer| WriteId { writer, seq: 0 }).collect();
         let (mut number, mut now) = (0, Duration::ZERO);
         while next.iter().any(|&id| due(id).is_some()) {
-            self.sleep_until(now + BATCH_GAP);
+            self.sleep_until(now + self.batch_gap);
             now = self.clock.now();
             let (mut dues, mut len) = (Vec::new(), 0);
             for id in &mut next {
@@ -131,12 +140,12 @@ impl<'a> Author<'a> {
             }
             if !dues.is_empty() {
                 number += 1;
-                self.lane.lock().unsealed.push_back(Batch { number, len, dues, is_hedged: false });
+                self.lane.lock().unsealed.push_back(Batch { number, len, made: now, dues, is_hedged: false });
                 store((number, len))?;
                 partners[0].send(number, &self.noise[..len])?;
-                self.sleep_until(now + HEDGE_AFTER);
-                let late = self.lane.lock().hedge();
-                late.iter().try_for_each(|&(number, len)| partners[1].send(number, &self.noise[..len]))?;
+            }
+            while let Some((number, len)) = { self.lane.lock().hedge(now) } {
+                partners[1].send(number, &self.noise[..len])?;
             }
         }
         Ok(())
@@ -183,14 +192,15 @@ mod tests {
     #[test]
     fn a_write_counts_once_two_disks_have_it_and_all_before() {
         let (mut lane, now) = (Lane::default(), Duration::ZERO);
-        let batch = |number| Batch { number, len: 1, dues: vec![now], is_hedged: false };
+        let batch = |number| Batch { number, len: 1, made: now, dues: vec![now], is_hedged: false };
         lane.unsealed.extend([batch(1), batch(2)]);
-        assert_eq!(lane.hedge(), Some((2, 1)));
         lane.note_sync(Lane::OWN_DISK, 2, now);
-        // The second partner was never sent the first batch.
+        assert_eq!((lane.hedge(now), lane.tally.acked), (None, 0));
+        assert_eq!(lane.hedge(HEDGE_AFTER), Some((1, 1)));
+        // The second partner was never sent the second batch.
         lane.note_sync(1, 2, now);
-        assert_eq!(lane.tally.acked, 0);
-        lane.note_sync(0, 1, now);
+        assert_eq!(lane.tally.acked, 1);
+        lane.note_sync(0, 2, now);
         assert_eq!(lane.tally.acked, 2);
     }
 }

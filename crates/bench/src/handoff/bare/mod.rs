@@ -22,7 +22,6 @@ use crate::limit::{meet, outcome};
 use crate::usage::{Usage, Whole};
 
 const SITES: usize = 3;
-pub const WRITERS_EACH: u32 = 6;
 
 /// One machine's part.
 pub struct Bare {
@@ -32,6 +31,7 @@ pub struct Bare {
     pub part: u32,
     pub start: SystemTime,
     pub load: Load,
+    pub batch_gap: Duration,
     pub remote_copies: u8,
 }
 
@@ -87,7 +87,8 @@ impl Bare {
                 scope.spawn(move || link.hold(&self.dir, onward))
             };
             let holders: Vec<_> = inbound.into_iter().map(hold).collect();
-            let mut tally = Author::new(plan, self.part, clock).run(&self.dir, partners, keepers)?;
+            let mut tally =
+                Author::new(plan, self.part, clock, self.batch_gap).run(&self.dir, partners, keepers)?;
             holders.into_iter().try_for_each(outcome)?;
             tally.drain = clock.now().saturating_sub(plan.window());
             Ok(tally)
