@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::Bearer;
 use crate::codec::{self, Damaged, as_bytes, checksum};
 use crate::retained::Claim;
-use crate::{Deps, LaneId, LogId, Offset, SessionId, Time};
+use crate::{Block, Deps, LaneId, LogId, Offset, SessionId, Time};
 
 pub const HEADER: usize = 40;
 /// The magic and the format version.
@@ -117,8 +117,11 @@ impl Batch {
             codec::encode_into(&index.unproven, &mut buffer);
         }
         index.sealed.iter().for_each(|sealed| codec::encode_into(sealed, &mut buffer));
-        if !index.cleared.is_empty() {
+        if !index.cleared.is_empty() || !index.staged.is_empty() {
             codec::encode_into(&index.cleared, &mut buffer);
+        }
+        if !index.staged.is_empty() {
+            codec::encode_into(&index.staged, &mut buffer);
         }
         let header = Header {
             lane,
@@ -166,7 +169,10 @@ impl Outline {
             index.sealed = Some(sealed);
         }
         if !rest.is_empty() {
-            index.cleared = codec::decode(rest, "batch index")?;
+            (index.cleared, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+        }
+        if !rest.is_empty() {
+            index.staged = codec::decode(rest, "batch index")?;
         }
         Ok(index)
     }
@@ -194,9 +200,13 @@ pub struct BatchIndex<'a> {
     #[serde(skip)]
     pub sealed: Option<Offset>,
     /// Logs, and the ends of earlier chunks that borrow and that the bar still allowed when they were sealed. No such
-    /// chunk is acknowledged before a sealed batch clears it. This comes last, unless it is empty.
+    /// chunk is acknowledged before a sealed batch clears it. This follows that, unless it is empty and last.
     #[serde(skip)]
     pub cleared: Vec<(LogId, Offset)>,
+    /// The blocks that none of its records names, so that each can be verified by itself. This comes last, unless it is
+    /// empty, and batches from before 0.10.0 lack it.
+    #[serde(skip)]
+    pub staged: Vec<Block>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

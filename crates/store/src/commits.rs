@@ -1,5 +1,5 @@
-//! Finds the checksums of a scrap's staged blocks. They are in the records that commit them, which come later in the
-//! lane, or in another of the same author.
+//! Finds the checksums of staged blocks that their batch does not list, as none did before 0.10.0. They are in the records
+//! that commit them, which come later in the lane, or in another of the same author.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -33,19 +33,20 @@ pub struct Damaged {
 }
 
 pub enum Remnant {
-    /// The batch has staged blocks here, whose commits have not been found.
+    /// The batch is from before 0.10.0, and has staged blocks here whose commits have not been found.
     Unknown(Ranges),
     Sound(Batch),
 }
 
-/// `None` if damage has taken all the bytes of every write in the batch.
+/// `None` if the batch has writes, and damage has taken all the bytes of each.
 pub fn of(scrap: &Scrap, Damaged { outline, had }: &Damaged, commits: &Commits) -> Option<Remnant> {
     let lane = outline.header.lane;
     let is_inside = |it: &Block| it.lane == lane && it.stored > 0 && had.covers(&it.range());
     let records = commits::named_by(outline)?;
+    let staged = outline.decode().ok()?.staged;
     let has_other_writes = records.iter().any(|blocks| !blocks.iter().any(is_inside));
     let mut blocks: Vec<_> =
-        records.iter().flatten().chain(&commits.blocks).copied().filter(is_inside).collect();
+        records.iter().flatten().chain(&staged).chain(&commits.blocks).copied().filter(is_inside).collect();
     blocks.sort_by_key(|block| block.offset);
     let unknown = had.clone().without(&blocks.iter().map(Block::range).collect());
     if !unknown.is_empty() {
@@ -61,6 +62,6 @@ pub fn of(scrap: &Scrap, Damaged { outline, had }: &Damaged, commits: &Commits) 
             bytes.extend_from_slice(&stored);
         }
     }
-    (has_other_writes || had.is_empty() || !ranges.is_empty())
+    (records.is_empty() || has_other_writes || had.is_empty() || !ranges.is_empty())
         .then(|| Remnant::Sound(Batch::thinned(outline, &Remains { ranges, bytes: bytes.into() })))
 }

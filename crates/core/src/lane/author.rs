@@ -412,7 +412,9 @@ impl Author {
         let (topology, claims) = (cx.topology().version, Some(claims));
         let (chunks, hints, sealed) = (chunks.collect(), hints.collect(), Some(self.sealed));
         let cleared = std::mem::take(&mut self.cleared);
-        let index = BatchIndex { topology, chunks, hints, claims, unproven, sealed, cleared };
+        let staged = self.chunks.iter().flat_map(|chunk| &chunk.ack.staged);
+        let staged = staged.filter_map(|(_, piece)| piece.block()).collect();
+        let index = BatchIndex { topology, chunks, hints, claims, unproven, sealed, cleared, staged };
         let batch =
             Batch::finish(self.lane, self.end, std::mem::replace(&mut self.data, vec![0; HEADER]), &index);
         self.end = batch.header.end();
