@@ -6,6 +6,8 @@ These were in [open findings](open-findings.md). Each was fixed, ends in [`plait
 
 | Finding | What came of it |
 | --- | --- |
+| A batch with blocks of an abandoned write was not mended | Reproduced and [fixed](bugs/store/flipped_bits_in_an_abandoned_write_are_mended.md) for batches of 0.10.0 and later. |
+| An added node's first disk could go unnoticed | [Fixed](bugs/copies/an_added_node_that_lost_its_first_disk_is_no_witness.md). |
 | A restored site's rename did not count as late if its own blocks lay above the floor | Reproduced in two forms, and [fixed](bugs/renames/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md). |
 | A dropped rename got in if the next batch was declared lost and the cutter changed | Reproduced and [fixed](bugs/operator/a_dropped_rename_stays_dropped_when_a_later_range_is_declared_lost.md). |
 | The status listed writes to a restored file as void | Reproduced, after a put whose bytes are lost. The note of a void write names its cause, and a loss of only that cause's bytes left the note standing. The list now asks whether the file is there again. `a_write_to_a_file_that_a_loss_brings_back_is_no_longer_listed_as_void` also has an undone rename. |

@@ -5,9 +5,6 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Data
 
-- A batch is not mended if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
-  The store knows no checksum of those blocks, and a thinned copy without them would make sound bytes pass for gone. Nobody has tried to reproduce it.
-- An added node's first disk can go unnoticed. [`an_added_node_that_lost_its_first_disk_is_no_witness`](bugs/copies/an_added_node_that_lost_its_first_disk_is_no_witness.md)
 - No snapshot from `declare-lost` has what only a site without views shows. That now concerns only `--let-in` and published ranges. The command refuses until another site
   shows as much, unless it is forced or that site has published the lost range. Nobody has tried to reproduce it.
 - A restored site's rename of new blocks [still does not count as late](bugs/renames/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) in two narrow cases: a clock that was ahead, and a backup from the cluster's first retention window.
@@ -35,6 +32,7 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Progress
 
+- A batch from before 0.10.0 stays listed as missing if each copy has a flipped bit and it has blocks of a large write that was abandoned, or committed at another node. Its sound blocks are served.
 - A full site refuses a recursive delete while one of its nodes is nearly out of room. That breaks the set-up of `flush_between_healthy_sites_after_full_disks` in a few runs of 100: 2 of 50 on 0.8.0, and 1 of 50 since.
 - While a site is silent, flushes fail if no holder in reach has bytes that the cut shows, until it returns, or is retired and they are declared lost.
 - A wiped site whose nodes each lack freed versions in over 65,536 stretches may never catch up.

@@ -9,14 +9,12 @@ unless every node on every other machine is a witness. Roundups, the status and 
 A process starts in doubt. The cutter's node runs a roundup once enough nodes could answer. When the cut has all that it found, that ends the doubts
 which the directory listed before it began, [whoever answered](bugs/stalls/a_restarted_node_of_two_leaves_doubt.md). A later doubt waits for the next roundup, since a write may have been
 acknowledged after its other holder had answered. No author [counts a copy](bugs/store/a_lost_partners_confirmation_does_not_count.md) that was confirmed before its answer. A node is in doubt again when an unpublished batch of its disk turns out to be damaged, or when a node that
-was no witness is removed. The first process of an added node is cleared at once, or a dead machine could never be replaced.
+was no witness is removed. The first process of an added node needs no roundup, or a dead machine could never be replaced.
+It [greets its site](bugs/copies/an_added_node_that_lost_its_first_disk_is_no_witness.md) to prove that it is the first.
 
 **Cost.** If a node restarts while another machine is silent, `plait flush`, `plait token` and a mount's renames of directories fail until that
 machine returns or is removed, or an operator vouches. Sessions' own flushes and tokens do not.
 There is [a design](restarts-beside-a-dead-node.md) that ends this for clean stops.
-
-**Left open.** An added node whose first process reached only the silent machine, acknowledged a write with it and lost its disk, is taken
-for new. Nobody else can know of that process.
 
 ## A batch says how far its lane was sealed
 

@@ -12,7 +12,7 @@ const FOLDERS: [(&str, &[&str]); 12] = [
     ("round", &["cluster_mut", "cuts_mut", "lookout_mut", "set_rations"]),
     ("ship", &["wan_mut"]),
     ("index", &["set_index_wait"]),
-    ("lane", &["doubt_mut", "stages_mut"]),
+    ("lane", &["doubt_mut", "is_stranger_mut", "stages_mut"]),
     ("copies", &["disk_mut"]),
     ("floor", &["floor_mut", "revise"]),
     ("locks", &[]),

@@ -25,7 +25,9 @@ with at() as s:
     s.put("later", b"bytes")
 dev("down")
 
-segments = {node: {it: it.read_bytes() for it in (CLUSTER / node / "data/lanes").glob("*/*.seg")} for node in A[:2]}
+segments = {
+    node: {it: it.read_bytes() for it in (CLUSTER / node / "data/lanes").glob("*/*.seg")} for node in A[:2]
+}
 
 
 def place(node, block):

@@ -10,6 +10,7 @@ use plait_model::status::Testimony;
 use plait_protocol::wire::peer::Message;
 use plait_protocol::wire::roundup::{self, DoubtId};
 
+use super::newcomers::Newcomers;
 use super::roundup::Roundup;
 use crate::round::voter::Voter;
 use crate::state::context::Context;
@@ -19,10 +20,7 @@ pub struct Doubts {
     roundup: Option<Roundup>,
     /// The doubts that are older than the roundup. It ends no others: some nodes may have answered before those began.
     earlier: BTreeMap<NodeId, DoubtId>,
-    /// How long the site's list of nodes was when last seen. It only grows.
-    listed: usize,
-    /// The nodes that have been added since this process began, and the first process of each that it heard of.
-    added: BTreeMap<NodeId, Option<u64>>,
+    newcomers: Newcomers,
     reviewing: Every,
 }
 
@@ -40,13 +38,13 @@ impl Doubts {
         Self {
             roundup: None,
             earlier: BTreeMap::new(),
-            listed: cx.site().nodes.len(),
-            added: BTreeMap::new(),
+            newcomers: Newcomers::new(cx),
             reviewing: Every::default(),
         }
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: &roundup::Roundup) {
+        self.newcomers.receive(cx, from, message);
         match *message {
             roundup::Roundup::Cleared(doubt) if from.site == cx.me().site => {
                 cx.doubt_mut().take_if(|own| doubt.is_none_or(|doubt| doubt == *own));
@@ -63,14 +61,10 @@ impl Doubts {
     }
 
     pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
-        let site = cx.me().site;
-        let added = cx.site().nodes.iter().skip(self.listed).map(|it| NodeId { site, number: it.number });
-        self.added.extend(added.map(|node| (node, None)));
-        self.listed = cx.site().nodes.len();
+        self.newcomers.tick(cx, voter);
         if !self.reviewing.due(cx.now(), cx.pace().heartbeat) {
             return;
         }
-        self.clear_newcomers(cx);
         let is_wanted = voter.cutter() == Some(cx.me())
             && cx.is_caught_up()
             && cx.members().any(|node| cx.testimony(node) == Testimony::InDoubt)
@@ -81,23 +75,6 @@ impl Doubts {
                 self.earlier = cx.members().filter_map(doubt).collect();
                 Roundup::to_end_doubts(cx)
             })
-        });
-    }
-
-    /// A node's first process has had no earlier disk. Its first doubt is named after the process.
-    fn clear_newcomers(&mut self, cx: &mut Context) {
-        self.added.retain(|&node, first| {
-            let Some(listing) =
-                cx.directory().listings().get(&node).filter(|_| cx.directory().has_card(node))
-            else {
-                return cx.topology().member(node).is_some();
-            };
-            let first = *first.get_or_insert(listing.card.incarnation);
-            let is_first = listing.card.doubt == Some(first);
-            if is_first {
-                clear(cx, node, Some(first));
-            }
-            is_first
         });
     }
 }

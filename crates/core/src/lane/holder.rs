@@ -95,6 +95,7 @@ impl Holder {
         }
         let batches = run.verify();
         if cx.disk().backlog() < MOST_BACKLOG
+            && !(cx.is_stranger() && keeper == run.lane.author())
             && let Some(batches) = room::fitted(cx, &batches)
         {
             self.note_growth(cx.now(), run.lane);

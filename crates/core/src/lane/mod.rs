@@ -5,6 +5,7 @@ mod borrowed;
 pub mod doubt;
 pub mod holder;
 pub mod keeper;
+mod newcomers;
 pub mod roundup;
 mod sealer;
 mod stretches;

@@ -158,7 +158,8 @@ impl Sealer {
             span.synced_here = cx.disk().holds(self.lane, &span.range).then_some(cx.now());
         }
         let mut sealed = Vec::new();
-        while !cx.is_closed()
+        let is_barred = cx.is_closed() || (cx.is_stranger() && self.lane.author() == cx.me());
+        while !is_barred
             && let Some(span) = self.spans.pop_front_if(|span| span.copied && span.synced_here.is_some())
         {
             assert!(span.range.start <= self.sealed, "a lane is sealed without a gap");

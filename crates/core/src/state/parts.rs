@@ -93,6 +93,11 @@ impl Context {
         self.doubt
     }
 
+    /// Its site may never learn of this process, so it must help to acknowledge no write. See `lane/newcomers.rs`.
+    pub fn is_stranger(&self) -> bool {
+        self.is_stranger
+    }
+
     pub fn floor(&self) -> &Floor {
         &self.floor
     }
@@ -155,6 +160,10 @@ impl Context {
 
     pub fn doubt_mut(&mut self) -> &mut Option<DoubtId> {
         &mut self.doubt
+    }
+
+    pub fn is_stranger_mut(&mut self) -> &mut bool {
+        &mut self.is_stranger
     }
 
     pub fn stages_mut(&mut self) -> &mut Stages {

@@ -40,7 +40,12 @@ fn batch() -> impl Strategy<Value = Batch> {
             claims: Some(Vec::new()),
             unproven: if time % 2 == 0 { Vec::new() } else { vec![1] },
             cleared: if time % 3 == 0 { Vec::new() } else { vec![(1, 7)] },
-            staged: put(&data, start).pieces().iter().filter_map(|it| it.block()).skip(time as usize % 5).collect(),
+            staged: put(&data, start)
+                .pieces()
+                .iter()
+                .filter_map(|it| it.block())
+                .skip(time as usize % 5)
+                .collect(),
         };
         Batch::finish(LANE, start, [&[0; HEADER], &data[..]].concat(), &index)
     })

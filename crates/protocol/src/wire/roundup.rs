@@ -68,6 +68,29 @@ pub enum Roundup {
         holdings: Box<Holdings>,
         cut: Option<Arc<Cut>>,
     },
+    /// From a process that has started on an empty disk.
+    Greet {
+        process: u64,
+    },
+    Welcome(Welcome),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    pub process: u64,
+    pub predecessor: Predecessor,
+    /// The sender's disk has caught up at some time.
+    pub has_data: bool,
+}
+
+/// What a node knows of other processes of the node that greets it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Predecessor {
+    /// It has run since before that node was added, and has heard of none.
+    None,
+    Unknown,
+    Heard,
+    CaughtUp,
 }
 
 /// Between two offsets of its lane, a log that is held back has no acknowledged write to the container.

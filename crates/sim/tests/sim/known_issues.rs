@@ -63,38 +63,6 @@ fn bytes_that_a_withheld_record_names_are_freed() {
     });
 }
 
-/// Its first process reaches only one other node, which then falls silent.
-#[test]
-#[should_panic(expected = "a token lacks an acknowledged write")]
-fn an_added_node_that_lost_its_first_disk_is_no_witness() {
-    unsettled_case(&[THREE], async |sim| {
-        let (silent, added) = (node(0, 2), node(0, 3));
-        sim.world().lose(move |from, to, _| from == added && to != silent);
-        let unheard = sim.world().lose(move |from, _, _| from == added);
-        let mut topology = sim.world().topology.clone();
-        topology.sites[0] = Shape::of(4).site(HERE);
-        topology.version += 1;
-        sim.world().configure(topology.clone());
-        open(sim, HOME).await.session.reconfigure(topology).await.unwrap();
-        sim.sleep(SOON).await;
-        let writer = open(sim, silent).await;
-        sim.world().cut(&[silent], &[HOME, node(0, 1)]);
-        sim.world().heal([unheard]);
-        sim.sleep(SOON).await;
-        writer.put("f", "acknowledged").await.unwrap();
-        assert_eq!(writer.home(), Some(silent));
-        writer.kill();
-        sim.world().end_process(silent, Crash::PowerLoss);
-        sim.world().replace_disk(added, None);
-        sim.world().heal_all();
-        sim.world().start(added);
-        sim.sleep(AGES).await;
-        let client = open(sim, HOME).await;
-        let has_token = client.site_token(SOON).await.is_ok();
-        assert!(!has_token || text(&client, "f").await.is_some(), "a token lacks an acknowledged write");
-    });
-}
-
 #[test]
 #[should_panic(expected = "a look-up misses a closed write")]
 fn a_look_up_misses_no_closed_write_whose_two_disks_are_absent() {

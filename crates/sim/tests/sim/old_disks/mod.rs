@@ -1,5 +1,6 @@
 //! Disks that come back after the floor has moved on without them.
 
+mod added;
 mod flushes;
 mod late_files;
 pub mod one_disk;
