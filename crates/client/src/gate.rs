@@ -27,8 +27,8 @@ struct Held {
 /// Of a rename's paths, or else of the whole gate.
 pub(crate) struct Hold<'a>(&'a Gate, Option<[Path; 2]>);
 
-/// A rename's place in the order of its session's writes, until it has its [`Hold`].
-pub(crate) struct Turn<'a>(&'a Gate, [Path; 2]);
+/// A rename's place in the order of its session's writes.
+pub(crate) struct Turn<'a>(&'a Gate, Vec<[Path; 2]>);
 
 /// Whether a write to `path` can change what a rename between `ends` does.
 pub(crate) fn touches(ends: &[Path; 2], path: &Path) -> bool {
@@ -37,6 +37,12 @@ pub(crate) fn touches(ends: &[Path; 2], path: &Path) -> bool {
 
 fn is_touched(renames: &[[Path; 2]], path: &Path) -> bool {
     renames.iter().any(|ends| touches(ends, path))
+}
+
+fn remove_one<T: PartialEq>(all: &mut Vec<T>, one: &T) {
+    if let Some(at) = all.iter().position(|it| it == one) {
+        all.swap_remove(at);
+    }
 }
 
 impl Gate {
@@ -82,7 +88,7 @@ impl Gate {
         };
         let take = |ends: [Path; 2], held: &mut Held| {
             held.waiting.push(ends.clone());
-            Turn(self, ends)
+            Turn(self, vec![ends])
         };
         self.when_clear(ends, is_blocked, take).await
     }
@@ -93,10 +99,7 @@ impl Gate {
     }
 
     pub fn remove_claimed(&self, name: &Path) {
-        let claimed = &mut self.held().claimed;
-        if let Some(at) = claimed.iter().position(|it| it == name) {
-            claimed.swap_remove(at);
-        }
+        remove_one(&mut self.held().claimed, name);
     }
 
     pub async fn hold(&self, ends: [Path; 2]) -> Hold<'_> {
@@ -119,9 +122,17 @@ impl Gate {
     }
 }
 
+impl Turn<'_> {
+    /// Also keeps writes off the paths that its names have turned out to lead to.
+    pub fn extend(&mut self, ends: [Path; 2]) {
+        self.0.held().waiting.push(ends.clone());
+        self.1.push(ends);
+    }
+}
+
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        self.0.held().waiting.retain(|ends| *ends != self.1);
+        self.1.iter().for_each(|ends| remove_one(&mut self.0.held().waiting, ends));
         self.0.released.notify_waiters();
     }
 }

@@ -201,21 +201,23 @@ impl Session {
 
     /// [`Self::rename`] by the rules of `rename(2)`: a directory replaces only an empty directory, and nothing
     /// else replaces one. It is a [`Rename`] of what the two names lead to.
+    ///
+    /// From its first poll, the session's later writes at or below either name wait for it.
     pub async fn mv(&self, from: impl AsRef<[u8]>, to: impl AsRef<[u8]>) -> Result<()> {
         let (from, to) = (from.as_ref(), to.as_ref());
+        let given = [Path::dir(from)?, Path::dir(to)?];
+        // The session's later writes stay behind it to its end, since an interrupted rename is made again.
+        let mut turn = self.0.gate.take_turn(given.clone()).await;
         // Where a file is, all above it are directories, so a new name beside it needs no look.
         let slash = |name: &[u8]| name.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1);
         let is_beside =
             from[..slash(from)] == to[..slash(to)] && slash(from) < from.len() && slash(to) < to.len();
         if is_beside {
-            let (from, to) = (Path::dir(from)?, Path::dir(to)?);
-            // The session's later writes to either name must not pass it while it waits for its claim.
-            let mut turn = Some(self.0.gate.take_turn([from.clone(), to.clone()]).await);
+            let [from, to] = given;
             let mut rename = Rename::claim(self, from, to, RenameRules::default()).await?;
             // A link may lead to `to`.
             let mut is_link = false;
             let unless_link = |stat: &Stat| {
-                drop(turn.take());
                 is_link = stat.kind == Kind::Symlink;
                 if is_link { Err(unexpected()) } else { Ok(()) }
             };
@@ -228,6 +230,7 @@ impl Session {
         let mut tries_left = 3;
         loop {
             let (from, to) = self.ends(from, to, Last::Keep).await?;
+            turn.extend([from.path.clone(), to.path.clone()]);
             let rules = RenameRules { is_dir: from.is_dir(), ..RenameRules::default() };
             let mut rename = Rename::claim(self, from.path, to.path, rules).await?;
             match rename.commit(|_| Ok(())).await {
