@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use plait_model::change::{Freight, Moved, meta_bytes};
 use plait_model::late::Departure;
+use plait_model::lost::vacant;
 use plait_model::origin::Identity;
 use plait_model::query::{Detail, File, Stat};
 use plait_model::ties::Ties;
@@ -79,6 +80,8 @@ struct Plan {
     /// [`Freight::losses`], from before the view was read.
     losses: u32,
     links: Links,
+    /// It has come to a directory's entries, whose new paths its view shows as vacant.
+    is_below_top: bool,
 }
 
 /// It takes nothing, but it dates the parent, and tells programs that are inside that the directory has gone.
@@ -114,7 +117,11 @@ impl Plan {
         let departures = (!kind.keeps_source())
             .then(|| parts::departures(&stat, moved, &Freight::of(&pieces, self.losses)));
         let mut departures = departures.unwrap_or_default();
-        let mut arrivals = parts::arrivals(kind.attrs_of(&stat, &to, &mut self.links), pieces, vouchers);
+        let mut attrs = kind.attrs_of(&stat, &to, &mut self.links);
+        if self.is_below_top {
+            vacant::insert(&mut attrs.meta, &pieces);
+        }
+        let mut arrivals = parts::arrivals(attrs, pieces, vouchers);
         let too_long = |_| Error::Invalid(format!("{:?} has too many pieces to rename or copy", stat.path));
         let last = u8::try_from(arrivals.len().max(departures.len()) - 1).map_err(too_long)?;
         if last > 0 && stat.kind == Kind::File {
@@ -222,6 +229,7 @@ async fn plan(
         None => {}
     }
     let (mut count, mut dirs) = (0, BTreeSet::new());
+    plan.is_below_top = true;
     while let Some(file) = child {
         count += 1;
         if count > limits::RENAME {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use plait_model::change::{Freight, Verb};
 use plait_model::codec::{self, Damaged};
 use plait_model::cut::{EVERY_LOG, keep_highest};
+use plait_model::lost::vacant;
 use plait_model::ranges::LaneRanges;
 use plait_model::stencil::Stencil;
 use plait_model::stored;
@@ -77,6 +78,8 @@ pub struct Record {
     pub to_file: Option<OrderKey>,
     /// See [`stored`].
     pub is_kept_if_void: bool,
+    /// The hash of its pieces, if it is a put that expects a [vacant] path.
+    pub vacant: Option<u64>,
     /// Which bytes of a write at an offset count, if not all do.
     pub stencil: Option<Box<Stencil>>,
     /// What a truncation through an open file takes even if it is void: in order, the highest of each log.
@@ -115,7 +118,7 @@ impl Record {
     /// checksums, so it was written that way, and every replica passes over it alike.
     pub fn decode(key: OrderKey, position: Position, value: &[u8]) -> Option<Self> {
         let (&flag, change) = value.split_first().filter(|(flag, _)| **flag != NO_CHANGE)?;
-        let (is_kept_if_void, change) = (stored::is_kept_if_void(change), stored::decode(change).ok()?);
+        let (is_marked, change) = (stored::is_marked(change), stored::decode(change).ok()?);
         let stencil = change.stencil().cloned().map(Box::new);
         let seen = change.seen().map(|seen| {
             let mut seen = seen.to_vec();
@@ -125,12 +128,17 @@ impl Record {
         let (truncates_to_zero, old_truncation) = (change.truncates_to_zero(), OldTruncation::of(&change));
         let mode = if let Change::RewriteAs { mode } = change { Some(mode) } else { None };
         let (freight, parts) = (change.freight().cloned().map(Box::new), change.parts());
-        let (change, to_file) = change.split_file();
+        let ((mut change, to_file), mut vacant) = (change.split_file(), None);
+        if is_marked && let Change::Put { attrs, .. } = &mut change {
+            vacant = vacant::find(&attrs.meta);
+            vacant::remove(&mut attrs.meta);
+        }
         let record = Self {
             key,
             change,
             to_file,
-            is_kept_if_void,
+            is_kept_if_void: is_marked,
+            vacant,
             stencil,
             seen,
             truncates_to_zero,

@@ -192,7 +192,7 @@ impl Replica {
             } else if let Some(stamped) = written {
                 touches.push(&key, stamped.log, entry.end);
                 keys.push((stamped.key, verb));
-                voids.mark(&mut rows, &key, verb);
+                voids.mark(&mut rows, &key, verb, stamped.change);
                 let position = Position { lane, log: stamped.log, end: entry.end };
                 if let Some(verb @ (Verb::ToFile { .. } | Verb::MovedAway)) = verb {
                     let (name, change) = (key.clone(), stamped.change);

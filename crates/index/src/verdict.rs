@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use plait_model::cut::keep_highest;
+use plait_model::lost::Group;
 use plait_model::ranges::LaneRanges;
 use plait_model::retained::Kept;
 use plait_model::stencil::Stencil;
@@ -167,6 +168,14 @@ impl Descent {
     }
 }
 
+/// What lies under a put that expected a [vacant](plait_model::lost::vacant) path. It is kept as if neither that put nor
+/// anything above it existed, so no later change of the path ends it.
+struct Displaced {
+    /// The put's key, and the hash of its pieces.
+    by: (OrderKey, u64),
+    at_floor: Descent,
+}
+
 /// A path's renames above the floor, on the way down its records. One that had not seen all of the floor may carry off
 /// an overwrite, and leave behind the write under it. Any other must not name that write's bytes: they may be freed.
 #[derive(Default)]
@@ -219,6 +228,10 @@ pub struct Judge<'a> {
     absent: Absent<'a>,
     name: Vec<u8>,
     at_floor: Descent,
+    displaced: Option<Displaced>,
+    /// The record judged last, if it starts the next of those, and whether it is part of this one.
+    displacer: Option<(OrderKey, u64)>,
+    is_displaced: bool,
     /// By the numbers of the cuts that are kept of the path's container, once the floor has left some doubt.
     at_kept: Option<Vec<(usize, Descent)>>,
     /// The path's records until then.
@@ -251,6 +264,9 @@ impl<'a> Judge<'a> {
             absent,
             name,
             at_floor,
+            displaced: None,
+            displacer: None,
+            is_displaced: false,
             at_kept,
             put_off,
             applying,
@@ -269,7 +285,7 @@ impl<'a> Judge<'a> {
         if self.name != name {
             name.clone_into(&mut self.name);
             (self.at_floor, self.at_kept, self.open_renames, self.ends) = Default::default();
-            (self.dismissed, self.renames) = Default::default();
+            (self.dismissed, self.renames, self.displaced, self.displacer) = Default::default();
             self.put_off.clear();
         }
         let needed = || record.partners.iter().copied().chain([position]);
@@ -285,7 +301,38 @@ impl<'a> Judge<'a> {
         if !is_lost && !self.snapshots.kept.is_empty() {
             self.consult_snapshots(name, record, position);
         }
-        self.is_open || self.applying.0 || !self.applying.1.is_empty()
+        let is_needed = !is_lost && !self.is_abandoned && self.pass_displaced(record);
+        self.is_displaced &= is_needed;
+        self.is_open || self.applying.0 || !self.applying.1.is_empty() || is_needed
+    }
+
+    /// Whether the record decides what is displaced. A put that may displace always does, since a file can arrive under
+    /// it at any time.
+    fn pass_displaced(&mut self, record: &Record) -> bool {
+        if let Some(by) = self.displacer.take_if(|(key, _)| *key != record.key) {
+            self.displaced = Some(Displaced { by, at_floor: Descent::default() });
+        }
+        self.displacer = record.vacant.map(|hash| (record.key, hash));
+        let under = self.displaced.as_mut().filter(|_| !self.is_open);
+        let hash = under.and_then(|under| under.at_floor.applies(record).then_some(under.by.1));
+        // The same rename may have been made twice.
+        self.is_displaced = hash.is_some() && hash != record.vacant;
+        hash.is_some() || record.vacant.is_some()
+    }
+
+    /// The group of the record that was judged last, if it is kept only as part of a displaced file. It comes after
+    /// [`Self::is_void`].
+    pub fn displaced_group(&self) -> Option<Group> {
+        let under = self.displaced.as_ref().filter(|_| self.is_displaced && !self.applying.0);
+        under.map(|under| Group::Displaced(under.by.0))
+    }
+
+    fn is_dismissed(&mut self, table: &dyn Table, group: Group, time: Time) -> Result<bool> {
+        if self.dismissed.is_none() {
+            let counts = |at| self.floor.contains(at) && !record::is_lost(self.absent.lost, at);
+            self.dismissed = Some(Dismissed::at(table, &self.name, counts)?);
+        }
+        Ok(self.dismissed.as_ref().is_some_and(|dismissed| dismissed.has(group, time)))
     }
 
     /// Most paths never need them, because all of each record is shown at the floor or is above it.
@@ -327,6 +374,10 @@ impl<'a> Judge<'a> {
         } else if matches!(record.change, Change::Append { .. }) {
             self.check_clearings(table)?;
         }
+        if let Some(put) = self.displaced.as_ref().map(|under| under.by.0).filter(|_| self.is_displaced) {
+            self.is_displaced =
+                record.size() > 0 && !self.is_dismissed(table, Group::Displaced(put), record.key.time)?;
+        }
         let Some(born) = record.to_file.filter(|_| !self.is_open && record.size() > 0) else {
             return Ok(false);
         };
@@ -345,7 +396,10 @@ impl<'a> Judge<'a> {
                 .all(|kept| !record.is_in(&kept.cut) || is_void_in(&kept.cut)),
         };
         let has_ended = is_void_in(self.floor);
-        Ok(is_void_in_snapshots && (!self.applying.0 || self.is_released(table, record, born, has_ended)?))
+        self.is_displaced &= !has_ended;
+        Ok(is_void_in_snapshots
+            && !self.is_displaced
+            && (!self.applying.0 || self.is_released(table, record, born, has_ended)?))
     }
 
     /// Whether a write that applies at the floor is void there, and dismissed or in a late file. `has_ended` if the floor
@@ -362,11 +416,7 @@ impl<'a> Judge<'a> {
             return Ok(has_ended);
         }
         let sight = Sight { view: &self.retained.floor.clone().into(), lost: self.absent.lost };
-        let dismissed = match &self.dismissed {
-            Some(dismissed) => dismissed,
-            None => self.dismissed.insert(Dismissed::at(table, &self.name, |at| sight.has(at))?),
-        };
-        if dismissed.has(group_of(record), record.key.time) {
+        if self.is_dismissed(table, group_of(record), record.key.time)? {
             return Ok(true);
         }
         let renames = match &self.renames {
@@ -379,6 +429,7 @@ impl<'a> Judge<'a> {
     /// What makes a clearing void may lie below the appends, and above the floor.
     fn check_clearings(&mut self, table: &dyn Table) -> Result<()> {
         let kept = self.at_kept.iter_mut().flatten().map(|(_, descent)| descent);
+        let kept = kept.chain(self.displaced.as_mut().map(|under| &mut under.at_floor));
         for descent in kept.chain([&mut self.at_floor]).filter(|descent| !descent.is_cleared) {
             if let Some((born, key)) = descent.clearing.take() {
                 descent.is_cleared =
@@ -398,6 +449,8 @@ impl<'a> Judge<'a> {
             _ => 0..u64::MAX,
         };
         let kept = self.at_kept.iter().flat_map(|descents| self.applying.1.iter().map(|&at| &descents[at].1));
+        let kept =
+            kept.chain(self.displaced.as_ref().filter(|_| self.is_displaced).map(|under| &under.at_floor));
         let mut applying = self.applying.0.then_some(&self.at_floor).into_iter().chain(kept);
         self.is_open || self.may_uncover || applying.any(|descent| !descent.covers(&in_file, block))
     }

@@ -4,6 +4,8 @@
 //! A write and the record that voids it may arrive in either order, and the second of them finds the first.
 //! The note names that record, and counts only in views that have it: it may be part of a change that is never finished.
 
+pub mod displaced;
+
 use plait_model::change::{Amends, Verb};
 use plait_model::codec::{self, Damaged};
 use plait_model::{Cut, OrderKey, Position, Retained};
@@ -47,7 +49,8 @@ pub fn name(value: &[u8]) -> Result<&[u8]> {
 }
 
 pub fn reason(value: &[u8]) -> Result<Option<Reason>> {
-    let rest = Some(&value[1 + name(value)?.len()..]).filter(|rest| !rest.is_empty());
+    let rest =
+        Some(&value[1 + name(value)?.len()..]).filter(|&rest| !rest.is_empty() && rest != displaced::NOTE);
     let Some(rest) = rest else { return Ok(None) };
     let ((born, is_rewrite), truncation) = match codec::decode(rest, "void write") {
         Ok((born, is_rewrite, truncation)) => ((born, is_rewrite), Some(truncation)),
@@ -60,6 +63,8 @@ pub fn reason(value: &[u8]) -> Result<Option<Reason>> {
 pub struct Voids {
     /// `None` until they are read from the table.
     marks: Option<Marks>,
+    /// The paths of the puts on their way into the table that expect nothing there. Those get marks too.
+    vacant: Vec<Box<[u8]>>,
     recent: FxHashMap<Box<[u8]>, Ends>,
     older: FxHashMap<Box<[u8]>, Ends>,
 }
@@ -136,9 +141,13 @@ impl Voids {
     }
 
     /// Adds what must be stored along with a record.
-    pub fn mark(&self, rows: &mut Rows, name: &[u8], verb: Option<Verb>) {
-        if let (Some(Verb::ToFile { .. }), Some(marks)) = (verb, &self.marks) {
+    pub fn mark(&mut self, rows: &mut Rows, name: &[u8], verb: Option<Verb>, stored: &[u8]) {
+        let Some(marks) = &mut self.marks else { return };
+        if matches!(verb, Some(Verb::ToFile { .. })) {
             marks.store(rows, name);
+        } else if displaced::expects_vacancy(stored) {
+            marks.store(rows, name);
+            self.vacant.push(name.into());
         }
     }
 
@@ -149,8 +158,16 @@ impl Voids {
         arrivals: impl Iterator<Item = Arrival<'a>>,
     ) -> Result<Rows> {
         let mut rows = Rows::default();
+        for name in self.vacant.drain(..) {
+            self.marks.iter_mut().for_each(|marks| marks.add(&name));
+        }
         for Arrival { name, key, position, verb } in arrivals {
             let (Some(verb), Some(marks)) = (verb, &mut self.marks) else { continue };
+            let may_begin =
+                matches!(verb, Verb::Put | Verb::Append | Verb::WriteAt | Verb::Truncate | Verb::Rewrite);
+            if may_begin && marks.has(name) {
+                displaced::note(table, name, (key, position), &mut rows)?;
+            }
             match verb {
                 Verb::ToFile { born, how } => {
                     marks.add(name);

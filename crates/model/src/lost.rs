@@ -1,5 +1,7 @@
 //! Writes that are stored and do not show, as `plait lost` lists them.
 
+pub mod vacant;
+
 use std::fmt;
 use std::ops::Range;
 
@@ -73,6 +75,8 @@ pub enum Group {
         session: SessionId,
         appends: bool,
     },
+    /// The file that the put with this key replaced, though that expected a [vacant] path.
+    Displaced(OrderKey),
 }
 
 /// Takes a group off the list, unless it has writes after `through`.

@@ -2,6 +2,7 @@
 //! back is never applied to a file.
 
 mod copy;
+mod displaced;
 mod held;
 mod unsaved;
 mod void;
@@ -21,6 +22,7 @@ use crate::dismissals::Dismissed;
 use crate::error::Result;
 use crate::history::Reader;
 use crate::table::Cursor;
+use crate::voided::displaced::expects_vacancy;
 use crate::{authors, key, record};
 
 /// About what a group adds to a reply, besides its paths and its reason.
@@ -47,6 +49,7 @@ pub fn answer(now: Reader, container: &str, query: &LostQuery) -> Result<Found> 
                 _ => {
                     let mut groups = match group {
                         Group::Held { .. } => held::groups(now, &gaps.iter().cloned().collect(), &name)?,
+                        Group::Displaced(_) => displaced::groups(now, &name)?,
                         _ => void::groups(now, &name)?,
                     };
                     groups
@@ -73,10 +76,13 @@ fn add(
     cursor: &mut Cursor,
 ) -> Result<()> {
     let (mut may_be_held, mut may_be_void) = (false, !now.sight.lost.is_empty());
+    let (mut is_under_vacant, mut may_be_displaced) = (false, false);
     while let Some((row, value)) = cursor.row().filter(|(row, _)| key::name_of(row) == name) {
         if key::is_record(row) {
             may_be_held |= held::is_held(&now.sight.view.cut, key::parse_record(row)?.1);
             may_be_void |= matches!(record::verb(value), Some(Verb::ToFile { .. }));
+            may_be_displaced |= is_under_vacant;
+            is_under_vacant |= value.get(1..).is_some_and(expects_vacancy);
             pager.looked(&[]);
         }
         cursor.advance()?;
@@ -84,6 +90,9 @@ fn add(
     let mut groups = if may_be_held { held::groups(now, gaps, name)? } else { Groups::new() };
     if may_be_void {
         groups.append(&mut void::groups(now, name)?);
+    }
+    if may_be_displaced {
+        groups.append(&mut displaced::groups(now, name)?);
     }
     if groups.is_empty() {
         return Ok(());

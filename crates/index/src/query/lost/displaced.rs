@@ -1,0 +1,41 @@
+//! A path's files that a directory's rename or copy has replaced unseen. They are judged as if the view were the floor.
+
+use plait_model::Retained;
+
+use super::Groups;
+use super::copy::Write;
+use crate::absent::Absent;
+use crate::error::Result;
+use crate::history::Reader;
+use crate::record::Record;
+use crate::table::Cursor;
+use crate::verdict::Judge;
+
+/// Without the writes that are dismissed.
+pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
+    let retained = Retained { floor: now.sight.view.cut.clone(), ..Retained::default() };
+    let absent = Absent::declared(now.sight.lost);
+    let (mut judge, mut groups, mut listed) = (Judge::new(&retained, absent), Groups::new(), None);
+    let mut cursor = Cursor::name(now.table, name)?;
+    while let Some((row, value)) = cursor.row() {
+        if let Some((mut record, position)) = Record::in_row(row, value)?
+            && now.sight.has(position)
+        {
+            record.look_for(now.table, name, absent)?;
+            if judge.matters(name, &record, position)
+                && !judge.is_void(now.table, &record)?
+                && let Some(group) = judge.displaced_group().filter(|_| listed != Some(record.key))
+            {
+                let is_there =
+                    |bytes, block| !absent.has_some_of(block) && judge.shows(&record.change, bytes, block);
+                let write = Write::of(now.table, name, (&record, position), is_there)?;
+                if let Some(write) = write.filter(|write| write.has_data) {
+                    listed = Some(record.key);
+                    groups.entry(group).or_default().0.push(write);
+                }
+            }
+        }
+        cursor.advance()?;
+    }
+    Ok(groups)
+}
