@@ -25,7 +25,7 @@ with something that expires and that a former node cannot renew. So news of a re
 Chosen: the authority signs the list, so a client can take it from anyone, in one plain TCP exchange beside its dial. New client files have it too.
 
 A session waits up to 250 ms for one answer, and 50 ms more for the rest. Waiting for all would make one silent node cost every session a dial's time-out. Waiting for none would
-let a short command finish first. An answer that comes later still ends the connection. A failover does not ask the node that it has just left.
+let a short command finish first. An answer that comes later ends the session. A failover does not ask the node that it has just left.
 
 A removal enters the list only once a site has taken that topology. One that is only in `topology.toml` can still be dropped, and the list cannot shrink.
 
@@ -38,7 +38,26 @@ Opening a session and one `exists`, the median of 400, at a site of three. Debug
 | ms | 10.3, 7.9, 8.0 | 12.6, 8.5, 8.0 |
 | Processor time of all three nodes, with their idle work, ms | 6.1, 4.7, 4.1 | 7.4, 5.9, 4.4 |
 
-## What a second reader found
+## Slow answers
 
-The proof holds when a client hears only former nodes. The code is weaker than that: it also goes on when a present node answers over 50 ms after the first, or is not
-among the four that it asks. That gap is open. Closing it means waiting for a majority at each opening, which would stop writes at a site that has lost one.
+A second reader found the code weaker than the proof: a session also went on when a present node answered over 50 ms after the first, or was not among the four that it
+asked. With the present nodes 0.4 s away, some of twelve sessions were served by former nodes, and found no file.
+
+**No rule closes all of this.** Take any rule, and a file that lists the nodes X, Y and Z.
+
+1. In one run nobody was removed, and Z is paused. X and Y are a majority, so the session must be served. The rule therefore lets it go on without Z, after some time T.
+2. In another run X and Y were replaced by two nodes that the file lacks, and have come back from images. They cannot reach Z, and Z's answer takes longer than T.
+
+Up to T the client has the same file and gets the same bytes, signed with the same keys. So it is served in the second run too. Waiting for a majority changes nothing, since
+X and Y are one. A single key will do for a read at a fixed view, which one node must serve when all others are silent. A longer T only moves the gap, and is paid by every session
+and every failover beside a paused node. A second node's signature on the handshake would stop the thief of exactly one key from serving other reads, and no thief of two.
+
+Three parts of the gap did not follow from that, and are closed:
+
+| Case | Now |
+| --- | --- |
+| The dialled node has never heard of the silent address. A present node knows all that its site has ever had, so this is not the first run. | The session waits 3 s for that address. It asks the dialled node only when one is silent, so a sound site pays nothing. |
+| The four that were asked are all gone. | Another is asked for each that fails. |
+| The answer comes after the session has been served. It used to move to another node, and a reader never learned. | The session ends, with an error that says who served it. |
+
+A former node that reaches a present one is told of its removal, and stops. So with the real program, what is left takes former nodes that know the slow node and cannot reach it.

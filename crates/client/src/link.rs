@@ -8,15 +8,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use plait_net::config::ClientConfig;
 use plait_net::frame::{Reader, Writer};
-use plait_net::tls::{self, Dialer, Duplex};
+use plait_net::tls::{self, Dialer, Duplex, NodeKey};
 use plait_protocol::session::TICK;
 use plait_protocol::{Error, wire};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::references::References;
 use crate::port::{Port, Signal};
 
 /// Each dial that times out doubles the limit for the next, up to the longest.
@@ -26,6 +26,13 @@ const MOST_NODES: usize = 64;
 
 pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+fn served_by_former(address: &str) -> Error {
+    Error::Denied(format!(
+        "{address} has served this session with the key of a node that was removed, or one that was replaced. \
+         What the session read may be wrong, and what it wrote may be missing. Issue a new client file"
+    ))
 }
 
 struct Link {
@@ -77,9 +84,9 @@ impl Link {
                     Err(error) => Ok(Err(error)),
                 }
             };
-            let mut answers = references::ask(&self.dialer, self.others(&address));
+            let mut references = References::ask(&self.dialer, self.others(&address).cloned().collect());
             let checked = async {
-                let (mut dial, mut prompt) = (pin!(dial), pin!(references::await_prompt(&mut answers)));
+                let (mut dial, mut prompt) = (pin!(dial), pin!(references.await_prompt(&address)));
                 tokio::select! {
                     biased;
                     () = &mut prompt => dial.await,
@@ -92,14 +99,10 @@ impl Link {
                 }
             };
             let result = match self.ticking(checked).await {
-                Ok(Ok((input, output))) => {
-                    let late = async {
-                        answers.count().await;
-                        std::future::pending().await
-                    };
+                Ok(Ok((input, output, key))) => {
                     tokio::select! {
                         biased;
-                        never = late => never,
+                        () = references.expose(&key) => return self.port.end(served_by_former(&address)),
                         result = self.converse(input, output) => result,
                     }
                 }
@@ -154,8 +157,9 @@ impl Link {
 
     /// Connects, and moves to a Unix socket if the node is on this machine. An empty message asks for one, and
     /// another says that it is there.
-    async fn dial(&self, address: &str) -> io::Result<(Reader<Duplex>, Writer<Duplex>)> {
-        let stream = Duplex::from(self.dialer.to_site(address, &self.site).await?);
+    async fn dial(&self, address: &str) -> io::Result<(Reader<Duplex>, Writer<Duplex>, NodeKey)> {
+        let stream = self.dialer.to_site(address, &self.site).await?;
+        let (key, stream) = (stream.node_key()?, Duplex::from(stream));
         let (mut input, mut output) = (Reader::new(stream.clone()), Writer::new(stream.clone()));
         output.push(&wire::VERSION)?;
         if let Some(meeting) = stream.meeting() {
@@ -167,7 +171,7 @@ impl Link {
                 stream.move_to(met);
             }
         }
-        Ok((input, output))
+        Ok((input, output, key))
     }
 
     /// Awaits `future` while callers' deadlines keep running.

@@ -130,7 +130,8 @@ fn a_node_knows_every_name_that_its_cluster_has_had() {
 async fn accepts(client: &Identity, server: &Identity, witness: &Identity) -> bool {
     let listener = tls::listen("127.0.0.1:0".parse().unwrap()).unwrap();
     let (address, dialer) = (listener.local_addr().unwrap().to_string(), Dialer::new(client));
-    let tell = async { Acceptor::new(witness).tell_former_keys(&mut listener.accept().await?.0).await };
+    let tell =
+        async { Acceptor::new(witness).tell_former_keys(&mut listener.accept().await?.0, |_| true).await };
     let (asked, told) = tokio::join!(dialer.ask_for_former_keys(&address), tell);
     assert!(asked.is_ok() && told.unwrap());
     let accept = async { Acceptor::new(server).accept(listener.accept().await?.0).await };

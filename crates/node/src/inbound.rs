@@ -64,7 +64,17 @@ async fn greet(
         }
     };
     let acceptor = Acceptor::new(&own);
-    if acceptor.tell_former_keys(&mut tcp).await.inspect_err(note)? {
+    let knows_address = |address: &str| {
+        shared
+            .router
+            .topology
+            .borrow()
+            .sites
+            .iter()
+            .flat_map(|site| &site.nodes)
+            .any(|it| it.address == address)
+    };
+    if acceptor.tell_former_keys(&mut tcp, knows_address).await.inspect_err(note)? {
         return Ok(());
     }
     let (stream, peer) = crowd::in_turns(acceptor.accept(tcp)).await.inspect_err(note)?;

@@ -4,14 +4,16 @@ file from before the removal lists them beside the present nodes. No session may
 `replaced` the nodes get new keys, and others run with the old ones at addresses in the file. With `control`
 those do not start."""
 
+import contextlib
 import re
 import shutil
 import socket
 import subprocess
 import sys
+import threading
 import time
 
-from rig import CLUSTER, TMP, A, at, attempt, check, config, dev, plait, run, spawn, up, verdict
+from rig import CLUSTER, TMP, A, at, attempt, check, config, dev, plait, run, spawn, threads, up, verdict
 
 
 def addresses(text):
@@ -23,6 +25,29 @@ def listing(nodes, source):
     text = re.sub(r"nodes = \[[^]]*]", f"nodes = {nodes}", source.read_text())
     (TMP / "client.toml").write_text(text)
     return TMP / "client.toml"
+
+
+def delayed(address, seconds):
+    """Another address for it, at which each connection begins that much later."""
+    server = socket.create_server(("127.0.0.1", 0))
+
+    def carry(source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                sink.sendall(data)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_WR)
+
+    def serve():
+        near = server.accept()[0]
+        threading.Thread(target=serve, daemon=True).start()
+        time.sleep(seconds)
+        with contextlib.suppress(OSError), near, socket.create_connection(address.split(":")) as far:
+            threading.Thread(target=carry, args=(near, far), daemon=True).start()
+            carry(far, near)
+
+    threading.Thread(target=serve, daemon=True).start()
+    return f"127.0.0.1:{server.getsockname()[1]}"
 
 
 up()
@@ -62,6 +87,25 @@ if "control" not in sys.argv:
 file = listing(former + present, old_file)
 seen = [attempt(lambda: plait.connect(file, "c").get("f")) for _ in range(20)]
 check("what sessions read", seen == [b"present"] * 20, set(map(repr, seen)))
+
+# The former nodes have never heard of these addresses, so a session waits for them.
+file, seen = listing(former + [delayed(it, 0.4) for it in present], old_file), []
+threads(lambda _: seen.append(attempt(lambda: plait.connect(file, "c").get("f"))), 12)
+check("with slow present nodes", seen == [b"present"] * 12, set(map(repr, seen)))
+
+
+def outlast(_):
+    session = plait.connect(file, "c")
+    first = attempt(lambda: session.get("f"))
+    time.sleep(0 if first == b"present" else 2)
+    seen.append(attempt(lambda: session.get("f")))
+
+
+# It cannot wait for ever, but it must say so if it learns too late.
+file, seen = listing([delayed(it, 0) for it in former] + [delayed(it, 0.4) for it in present], old_file), []
+threads(outlast, 12)
+is_right = all(it == b"present" or "has served this session" in str(it) for it in seen)
+check("with answers that come too late", is_right, {repr(it)[:60] for it in seen})
 
 run("plait", "credential", CLUSTER, "arden", "kim", "--write", "c", check=True)
 file = listing(former, CLUSTER / "arden.kim.toml")

@@ -31,6 +31,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 pub(crate) use authority::Authority;
 pub use duplex::Duplex;
+pub use former::NodeKey;
 pub(crate) use identity::FORMER_KEYS;
 pub use identity::Identity;
 pub use local::{Meeting, Met};
