@@ -53,7 +53,15 @@ impl Reader {
 
     /// Takes all names a link further with each two round trips. The view must be fixed.
     async fn follow_links(&self, names: &[Name]) -> Result<Vec<Result<Place>>> {
-        let mut known = Known::default();
+        self.follow_links_from(names, &mut Known::default()).await
+    }
+
+    /// The same, believing what is `known` and adding to it.
+    pub(crate) async fn follow_links_from(
+        &self,
+        names: &[Name],
+        known: &mut Known,
+    ) -> Result<Vec<Result<Place>>> {
         loop {
             let (mut places, mut needed) = (Vec::new(), BTreeSet::new());
             for name in names {

@@ -1,6 +1,9 @@
 //! Follow: what a file gains from cut to cut.
 
-use std::collections::VecDeque;
+mod ahead;
+mod route;
+
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +14,8 @@ use plait_protocol::session::Lease;
 use plait_protocol::wire::client::{Read, Value};
 use plait_protocol::{Error, Now};
 
+use self::ahead::{Ahead, Item};
+use self::route::{Interval, Route};
 use crate::port::unexpected;
 use crate::stepping::{Reached, Seen, finish};
 use crate::{Download, Last, Reader, Result, Session};
@@ -19,6 +24,8 @@ use crate::{Download, Last, Reader, Result, Session};
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A read of more bytes is a long one, which keeps its leases between calls.
 const READ_AHEAD: usize = 1 << 20;
+/// A caller is behind once it has taken this long over the files that ended between two answers.
+const BEHIND_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Followed {
@@ -37,6 +44,24 @@ struct Remainder {
     lease: Option<Result<Reader>>,
 }
 
+impl Remainder {
+    fn new(path: Path, since: Reached, until: Seen, starts_over: bool) -> Box<Self> {
+        let from = GrowthCursor { has_ended: true, starts_over, ..GrowthCursor::default() };
+        Box::new(Self { path, since, until, from, lease: None })
+    }
+}
+
+/// The paths that a name has led to between two looks, and whose files are still to be given.
+struct Turns {
+    paths: VecDeque<Result<Path>>,
+    /// `None` once the caller has been told that it has expired.
+    since: Option<Reached>,
+    until: Seen,
+    reader: Reader,
+    /// Those whose ended files have been given.
+    passed: BTreeSet<Path>,
+}
+
 /// A file from its start, then each append exactly once, also one that lands before bytes already given.
 ///
 /// After an error, or a dropped call, the next call carries on from the same place.
@@ -50,33 +75,32 @@ pub struct Follow {
     name: Option<Path>,
     /// When to look where that leads; zero at first. A file that has the very name cannot change places unnoticed.
     look_at: Now,
+    /// What the last look found, and its view. That is `since` for a file that has the very name.
+    route: Route,
+    looked: Option<Reached>,
+    turns: Option<Box<Turns>>,
     /// While the file is being read from its start: at which view, and how far.
     replay: Option<(Reader, u64)>,
     download: Option<Download>,
     remainder: Option<Box<Remainder>>,
-    /// Read, and not yet given.
-    ahead: VecDeque<Result<Followed>>,
+    ahead: Ahead,
+    behind_at: Now,
     has_given: bool,
     was_replaced: bool,
-}
-
-/// Where a name leads.
-struct Target {
-    path: Path,
-    exists: bool,
 }
 
 impl Follow {
     /// The next bytes; `None` if nothing changed for `quiet`.
     pub async fn next(&mut self, quiet: Option<Duration>) -> Result<Option<Followed>> {
-        if self.ahead.is_empty() {
+        if self.ahead.0.is_empty() {
             let item = self.read(Some(self.session.quiet_until(quiet))).await?;
-            self.ahead.extend(item.map(Ok));
-            if self.was_replaced {
+            self.ahead.0.extend(item.map(Ok));
+            if self.was_replaced || self.turns.is_some() {
                 self.read_ahead().await;
             }
+            self.behind_at = self.session.quiet_until(Some(BEHIND_AFTER));
         }
-        self.ahead.pop_front().transpose()
+        self.ahead.take(self.session.port().now() >= self.behind_at)
     }
 
     /// Reads on from a file that has ended until the leases are gone, since the caller may be slow to come back.
@@ -86,46 +110,48 @@ impl Follow {
             && let Some(item) = self.read(None).await.transpose()
         {
             room = match &item {
-                Ok(Followed::Data(data)) => room.saturating_sub(data.len()),
-                Ok(Followed::Restart) => room,
+                Ok(Item::Data(data) | Item::Version(data)) => room.saturating_sub(data.len()),
+                Ok(Item::Restart) => room,
                 Err(_) => 0,
             };
-            self.ahead.push_back(item);
+            self.ahead.0.push_back(item);
         }
     }
 
     /// Without a deadline it does not move on to a later view.
-    async fn read(&mut self, deadline: Option<Now>) -> Result<Option<Followed>> {
+    async fn read(&mut self, deadline: Option<Now>) -> Result<Option<Item>> {
         loop {
             if let Some(rest) = &mut self.remainder {
                 if std::mem::take(&mut rest.from.starts_over) && std::mem::take(&mut self.has_given) {
-                    return Ok(Some(Followed::Restart));
+                    return Ok(Some(Item::Restart));
                 }
+                let item =
+                    if rest.from.end.is_some_and(|end| end.is_version) { Item::Version } else { Item::Data };
                 match self.next_remaining().await? {
                     data if data.is_empty() => continue,
                     data => {
                         self.has_given = true;
-                        return Ok(Some(Followed::Data(data)));
+                        return Ok(Some(item(data)));
                     }
                 }
             } else if std::mem::take(&mut self.was_replaced) && std::mem::take(&mut self.has_given) {
-                return Ok(Some(Followed::Restart));
+                return Ok(Some(Item::Restart));
             }
             if self.look_at == Now::ZERO {
-                let target = Self::look(self.name.as_ref(), self.session.latest()).await?;
-                self.turn_to(target);
+                self.look_first().await?;
             }
             let data = match (self.next_replayed().await?, deadline) {
                 (Some(data), _) => data,
+                (None, _) if self.take_turn()? => continue,
                 (None, None) => return Ok(None),
                 (None, Some(deadline)) => match self.step(deadline).await? {
-                    data if data.is_empty() && self.was_replaced => continue,
+                    data if data.is_empty() && (self.was_replaced || self.turns.is_some()) => continue,
                     data => data,
                 },
             };
             if !data.is_empty() {
                 self.has_given = true;
-                return Ok(Some(Followed::Data(data)));
+                return Ok(Some(Item::Data(data)));
             } else if self.partway.is_none() && deadline.is_some_and(|it| self.session.port().now() >= it) {
                 return Ok(None);
             }
@@ -140,34 +166,29 @@ impl Follow {
         let read = |since, wait| Read::Growth { path: self.path.clone(), since, from, wait };
         let calling = self.session.step(self.since.as_ref(), pinned, deadline.min(self.look_at), read);
         let (value, seen) = finish(calling).await?;
-        let session = &self.session;
-        let reader = || Reader::pinned_early(session, seen.0.clone(), seen.1.clone());
-        match value {
-            Value::Grew { data, next } => {
-                let is_due = next.is_none() && self.session.port().now() >= self.look_at;
-                let target = if is_due { Self::look(self.name.as_ref(), reader()).await? } else { None };
-                self.advance(seen, next);
-                self.turn_to(target);
-                Ok(data)
+        let (data, next, is_replaced) = match value {
+            Value::Grew { data, next } => (data, next, false),
+            Value::Replaced => (Bytes::new(), None, true),
+            _ => return Err(unexpected()),
+        };
+        if is_replaced || next.is_none() && self.session.port().now() >= self.look_at {
+            let reader = Reader::pinned_early(&self.session, seen.0.clone(), seen.1.clone());
+            // A link that has just been looked at may be the session's own, and not yet published.
+            if !is_replaced || self.since.is_some() || self.look_at == Now::MAX {
+                self.look_again(&seen, &reader).await?;
             }
-            Value::Replaced => {
-                let reader = reader();
-                // A link that has just been looked at may be the session's own, and not yet published.
-                let is_due = self.since.is_some() || self.look_at == Now::MAX;
-                let target =
-                    if is_due { Self::look(self.name.as_ref(), reader.clone()).await? } else { None };
-                let (path, until) = (self.path.clone(), seen.clone());
-                let from = GrowthCursor { has_ended: true, ..GrowthCursor::default() };
-                let since = self.since.take();
-                self.remainder =
-                    since.map(|since| Box::new(Remainder { path, since, until, from, lease: None }));
-                (self.replay, self.was_replaced) = (Some((reader, 0)), true);
-                self.advance(seen, None);
-                self.turn_to(target);
-                Ok(Bytes::new())
+            if is_replaced {
+                self.remainder = self
+                    .since
+                    .take()
+                    .map(|since| Remainder::new(self.path.clone(), since, seen.clone(), false));
+                // If the name has been a link meanwhile, its present file comes last.
+                let is_later = self.turns.is_some() && self.name.as_ref() == Some(&self.path);
+                (self.replay, self.was_replaced) = ((!is_later).then_some((reader, 0)), true);
             }
-            _ => Err(unexpected()),
         }
+        self.advance(seen, next);
+        Ok(data)
     }
 
     fn advance(&mut self, seen: Seen, next: Option<GrowthCursor>) {
@@ -177,23 +198,67 @@ impl Follow {
         }
     }
 
-    /// `None` if links do not count.
-    async fn look(name: Option<&Path>, reader: Reader) -> Result<Option<Target>> {
-        let Some(name) = name else { return Ok(None) };
-        Ok(Some(match reader.locate(name, Last::Follow).await {
-            Ok(place) => Target { path: place.path, exists: place.stat.is_some() },
-            Err(Error::NotFound(_) | Error::NotDirectory(_)) => Target { path: name.clone(), exists: false },
-            Err(error) => return Err(error),
-        }))
+    async fn look_first(&mut self) -> Result<()> {
+        let Some(name) = &self.name else { return Ok(()) };
+        let read = |since, wait| Read::Growth { path: name.clone(), since, from: None, wait };
+        let looked = self.session.reach(finish(self.session.step(None, None, Now::ZERO, read)).await?.1);
+        let route = Route::find(name, &self.session.latest()).await?;
+        self.path = route.path.clone();
+        self.note(route, looked);
+        Ok(())
     }
 
-    fn turn_to(&mut self, target: Option<Target>) {
-        let Some(Target { path, exists }) = target else { return };
-        let is_direct = exists && self.name.as_ref() == Some(&path);
-        self.look_at = if is_direct { Now::MAX } else { self.session.quiet_until(Some(LOOK_EVERY)) };
-        if path != self.path {
-            (self.path, self.since, self.replay, self.was_replaced) = (path, None, None, true);
+    /// Finds the turns that the name has taken since the last look, if links count.
+    async fn look_again(&mut self, seen: &Seen, reader: &Reader) -> Result<()> {
+        let Some(name) = &self.name else { return Ok(()) };
+        let route = Route::find(name, reader).await?;
+        let (mut since, mut paths) =
+            (self.looked.clone().or(self.since.clone()), vec![Ok(self.path.clone())]);
+        if let Some(earlier) = &since {
+            let interval = Interval { session: &self.session, since: earlier, until: seen, reader };
+            match interval.paths(name, &self.route, &route).await {
+                Ok(passed) => paths.extend(passed.into_iter().map(Ok)),
+                Err(error @ (Error::Expired(_) | Error::Lost(_))) => {
+                    paths.push(Err(error));
+                    since = None;
+                }
+                Err(error) => return Err(error),
+            }
         }
+        paths.push(Ok(route.path.clone()));
+        paths.dedup();
+        let paths: VecDeque<_> = paths.into_iter().skip(1).collect();
+        self.turns = (!paths.is_empty()).then(|| {
+            Box::new(Turns {
+                paths,
+                since,
+                until: seen.clone(),
+                reader: reader.clone(),
+                passed: [self.path.clone()].into(),
+            })
+        });
+        self.note(route, self.session.reach(seen.clone()));
+        Ok(())
+    }
+
+    fn note(&mut self, route: Route, looked: Reached) {
+        let is_direct = route.exists && self.name.as_ref() == Some(&route.path);
+        self.look_at = if is_direct { Now::MAX } else { self.session.quiet_until(Some(LOOK_EVERY)) };
+        (self.route, self.looked) = (route, (!is_direct).then_some(looked));
+    }
+
+    /// Starts over at the next path that the name has led to. Whether there was one.
+    fn take_turn(&mut self) -> Result<bool> {
+        let Some(turns) = &mut self.turns else { return Ok(false) };
+        self.path = turns.paths.pop_front().ok_or_else(unexpected)??;
+        self.remainder = turns
+            .since
+            .clone()
+            .filter(|_| turns.passed.insert(self.path.clone()))
+            .map(|since| Remainder::new(self.path.clone(), since, turns.until.clone(), true));
+        (self.replay, self.was_replaced) = (Some((turns.reader.clone(), 0)), true);
+        self.turns.take_if(|turns| turns.paths.is_empty());
+        Ok(true)
     }
 
     /// If some may be freed or are declared lost, it fails once, and the next call goes on without them.
@@ -216,6 +281,9 @@ impl Follow {
             Ok(_) => return Err(unexpected()),
             Err(error @ (Error::Expired(_) | Error::Lost(_))) => {
                 self.remainder = None;
+                if let (Some(turns), Error::Expired(_)) = (&mut self.turns, &error) {
+                    turns.since = None;
+                }
                 return Err(error);
             }
             Err(error) => return Err(error),
@@ -258,10 +326,14 @@ impl Session {
             path,
             name: None,
             look_at: Now::MAX,
+            route: Route::default(),
+            looked: None,
+            turns: None,
             replay: None,
             download: None,
             remainder: None,
-            ahead: VecDeque::new(),
+            ahead: Ahead::default(),
+            behind_at: Now::MAX,
             has_given: false,
             was_replaced: false,
         })

@@ -168,7 +168,7 @@ impl Reader<'_> {
     }
 
     /// At the highest row of `name`, or the highest up to `last`.
-    fn cursor(&self, name: &[u8], last: Option<OrderKey>) -> Result<Cursor<'_>> {
+    pub fn cursor(&self, name: &[u8], last: Option<OrderKey>) -> Result<Cursor<'_>> {
         let Some(last) = last else { return Cursor::name(self.table, name) };
         let mut from = name.to_vec();
         key::push_order(&mut from, last);

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use plait_model::query::{FileEnd, Growth, GrowthCursor};
-use plait_model::{Change, Cut, Kind, OrderKey, Piece, Position};
+use plait_model::{Change, Cut, Kind, OrderKey, Piece, Position, limits};
 
 use crate::error::Result;
 use crate::fold;
@@ -21,6 +21,9 @@ pub fn growth(
     bar: Option<&Cut>,
     decided_by: &mut Vec<Position>,
 ) -> Result<Growth> {
+    if let Some((from, before)) = from.filter(|from| from.is_of_links).zip(before) {
+        return next_link(now, before, name, from, bar, decided_by);
+    }
     let version = now.version(name)?;
     if let Some((from, before)) = from.filter(|from| from.has_ended).zip(before) {
         return last_gains(now, before, name, &version, from, bar, decided_by);
@@ -51,7 +54,7 @@ pub fn growth(
 /// at both cuts.
 fn owes_last_gains(now: Reader, before: Reader, name: &[u8], version: &Version) -> Result<bool> {
     let mut has_end = false;
-    new_records(now, before, name, None, |record| {
+    new_records(now, before, name, None, None, |record| {
         has_end |= matches!(record.change, Change::Delete | Change::MovedAway(_));
     })?;
     Ok(has_end && next_run(now, before, name, version, None)?.is_some())
@@ -162,7 +165,38 @@ fn last_gains(
         Ok(gained)
     };
     let gained = page();
-    if may_be_freed(now, before, name, end, bar)? { Ok(Growth::Expired) } else { gained }
+    if may_be_freed(now, before, name, end.map(|end| end.last), bar)? { Ok(Growth::Expired) } else { gained }
+}
+
+/// See [`GrowthCursor::of_links`].
+fn next_link(
+    now: Reader,
+    before: Reader,
+    name: &[u8],
+    from: GrowthCursor,
+    bar: Option<&Cut>,
+    decided_by: &mut Vec<Position>,
+) -> Result<Growth> {
+    let (floor, below) =
+        (before.version(name)?.floor, Some(from.key).filter(|&key| key != OrderKey::default()));
+    let mut cursor = now.cursor(name, below)?;
+    let mut records = Records::new(&mut cursor, name, now.sight)?;
+    let mut page = Gains { reader: now, pieces: Vec::new(), room: limits::PATH as u64 };
+    let (mut end, mut next) = (None, None);
+    while let Some(record) = records.next()?.filter(|it| Some(it.key) >= floor) {
+        now.spend(1)?;
+        let is_new = !record.is_in(&before.sight.view.cut);
+        let is_link = matches!(&record.change, Change::Put { attrs, .. } if attrs.kind == Kind::Symlink);
+        if is_link && !record.is_hollow && below.map_or(is_new, |below| record.key < below) {
+            page.add(name, &record, (0, record.size()), 0)?;
+            decided_by.extend(record.positions());
+            end = Some(record.key);
+            next = is_new.then_some(GrowthCursor { key: record.key, ..from });
+            break;
+        }
+    }
+    let is_freed = may_be_freed(now, before, name, end, bar)?;
+    Ok(if is_freed { Growth::Expired } else { Growth::Grew { pieces: page.pieces, next } })
 }
 
 /// Whether a follower that starts over on `version` may not find the write there.
@@ -179,7 +213,7 @@ fn may_be_freed(
     now: Reader,
     before: Reader,
     name: &[u8],
-    end: Option<FileEnd>,
+    end: Option<OrderKey>,
     bar: Option<&Cut>,
 ) -> Result<bool> {
     let (since, pruned) = (&before.sight.view.cut, now.pruned.by());
@@ -188,7 +222,7 @@ fn may_be_freed(
     if floors.is_empty() {
         return Ok(false);
     }
-    let low = if let Some(end) = end { Some(end.last) } else { before.version(name)?.floor };
+    let low = if end.is_some() { end } else { before.version(name)?.floor };
     let mut cursor = Cursor::name(now.table, name)?;
     let mut records = Records::new(&mut cursor, name, now.sight)?;
     while let Some(record) = records.next()?.filter(|it| Some(it.key) > low) {
@@ -213,8 +247,32 @@ fn next_run(
     version: &Version,
     after: Option<FileEnd>,
 ) -> Result<Option<GrowthCursor>> {
+    let (last, horizon) = (after.map(|it| it.last), after.and_then(|it| it.horizon));
+    if horizon.is_some() {
+        // The horizon may have cut the newest short.
+        let near = spans(now, before, name, last, horizon)?;
+        if let Some(run) =
+            first_run(now, before, name, version, after, near.get(1..).unwrap_or_default(), horizon)?
+        {
+            return Ok(Some(run));
+        }
+    }
+    // Records are read newest first, so many runs share one search from the top.
+    let all = spans(now, before, name, last, None)?;
+    let horizon = all.iter().rev().nth(2 * all.len().isqrt()).map(|span| span.highest);
+    first_run(now, before, name, version, after, &all, horizon)
+}
+
+fn first_run(
+    now: Reader,
+    before: Reader,
+    name: &[u8],
+    version: &Version,
+    after: Option<FileEnd>,
+    spans: &[Span],
+    horizon: Option<OrderKey>,
+) -> Result<Option<GrowthCursor>> {
     let is_new = |record: &Record| !record.is_in(&before.sight.view.cut);
-    let spans = spans(now, before, name, after.map(|it| it.last))?;
     let mut shortened = after.and_then(|it| it.shortened);
     if let Some(oldest) = spans.last().filter(|_| after.is_none() && version.overwrites > 0) {
         now.replay(name, version, Wanted::KeysFrom(oldest.lowest), |record, edit, _| {
@@ -224,7 +282,7 @@ fn next_run(
             Ok(Continue(()))
         })?;
     }
-    for Span { lowest, highest, follows_an_end, has_append } in spans.into_iter().rev() {
+    for &Span { lowest, highest, follows_an_end, has_append, is_version } in spans.iter().rev() {
         let (mut starts_over, mut carries_on) = (follows_an_end, after.is_none() && !follows_an_end);
         if !carries_on && !has_append {
             continue;
@@ -255,8 +313,15 @@ fn next_run(
             },
         )?;
         if let Some((key, last)) = run.filter(|_| is_owed) {
-            let end = Some(FileEnd { last, shortened });
-            return Ok(Some(GrowthCursor { key, skip: 0, has_ended: true, end, starts_over }));
+            let end = Some(FileEnd { last, shortened, is_version, horizon });
+            return Ok(Some(GrowthCursor {
+                key,
+                skip: 0,
+                has_ended: true,
+                end,
+                starts_over,
+                is_of_links: false,
+            }));
         }
     }
     Ok(None)
@@ -268,14 +333,21 @@ struct Span {
     highest: OrderKey,
     follows_an_end: bool,
     has_append: bool,
+    /// See [`FileEnd::is_version`].
+    is_version: bool,
 }
 
-/// Those above `after`, newest first. A put of some bytes, with only appends up to the next put, is a version and
-/// not a log, and is left out.
-fn spans(now: Reader, before: Reader, name: &[u8], after: Option<OrderKey>) -> Result<Vec<Span>> {
+/// Those above `after` and up to `through`, newest first.
+fn spans(
+    now: Reader,
+    before: Reader,
+    name: &[u8],
+    after: Option<OrderKey>,
+    through: Option<OrderKey>,
+) -> Result<Vec<Span>> {
     let (mut spans, mut open) = (Vec::new(), None);
     let mut is_below_put = false;
-    new_records(now, before, name, after, |record| {
+    new_records(now, before, name, after, through, |record| {
         let (key, moves) = (record.key, matches!(record.change, Change::MovedAway(_)));
         if !moves {
             let span = open.get_or_insert(Span {
@@ -283,14 +355,15 @@ fn spans(now: Reader, before: Reader, name: &[u8], after: Option<OrderKey>) -> R
                 highest: key,
                 follows_an_end: false,
                 has_append: false,
+                is_version: false,
             });
             span.lowest = key;
             span.has_append |= matches!(record.change, Change::Append { .. });
         }
         match &record.change {
             Change::Put { pieces, .. } if !record.is_hollow => {
-                if is_below_put && !pieces.is_empty() {
-                    open = None;
+                if let Some(span) = &mut open {
+                    span.is_version = is_below_put && !pieces.is_empty();
                 }
                 is_below_put = true;
             }
@@ -312,10 +385,11 @@ fn new_records(
     before: Reader,
     name: &[u8],
     after: Option<OrderKey>,
+    through: Option<OrderKey>,
     mut visit: impl FnMut(&Record),
 ) -> Result<()> {
     let (old, agreed) = (before.version(name)?, now.agrees_through(name, before.sight.view));
-    let mut cursor = Cursor::name(now.table, name)?;
+    let mut cursor = now.cursor(name, through)?;
     let mut records = Records::new(&mut cursor, name, now.sight)?;
     while let Some(record) = records.next()?.filter(|it| Some(it.key) > old.floor.max(agreed).max(after)) {
         now.spend(1)?;

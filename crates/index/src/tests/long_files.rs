@@ -100,6 +100,21 @@ fn a_follower_catches_up_with_a_rotated_log_in_proportion_to_its_appends() {
 }
 
 #[test]
+fn a_follower_catches_up_with_many_versions_in_less_than_the_square_of_their_number() {
+    const VERSIONS: u64 = 2500;
+    let version = |id| super::rig::put(vec![data(id, 4)]);
+    let (mut s, rows) = counted(Tuning::default());
+    s.write(0, 1, "f", version(1));
+    let before = s.cut.clone();
+    (2..=2 * VERSIONS)
+        .for_each(|id| _ = s.write(0, id, "f", if id % 2 == 0 { version(id) } else { append(id, 4) }));
+    rows();
+    assert_eq!(blocks(&s.since(&before).last_gains("f")), Vec::from_iter(2..2 * VERSIONS));
+    let read = rows() as u64;
+    assert!(read < 4 * VERSIONS * VERSIONS.isqrt(), "{read} rows");
+}
+
+#[test]
 fn a_held_back_append_costs_nothing_while_it_is_held() {
     let (mut s, rows) = counted(Tuning::default());
     let held = s.write(3, 1, "f", append(0, 4));

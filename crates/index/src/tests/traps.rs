@@ -205,10 +205,8 @@ fn a_follower_gets_each_append_once_however_many_files_have_ended() {
         let (mut s, mut appended) = (Script::new(Replica::in_memory_tuned(rig::tiny())), Vec::new());
         s.write(0, 1, "f", put(1));
         let before = s.cut.clone();
-        let mut steps = Vec::new();
         for step in 0..STEPS {
             let (time, kind) = (10 * u64::from(step + 2), history / 7u64.pow(step) % 7);
-            steps.push((if kind == 1 { time - 15 } else { time }, kind, time));
             match kind {
                 // The second writer's append lands below the step before, which has not seen it.
                 writer @ (0 | 1) => {
@@ -227,15 +225,6 @@ fn a_follower_gets_each_append_once_however_many_files_have_ended() {
             Some(gained) => blocks(&gained),
             None => [blocks(&asker.last_gains("f")), s.now().blocks("f").unwrap_or_default()].concat(),
         };
-        // A version, which has only appends between its put and the next, is skipped whole.
-        steps.sort_unstable();
-        let others: Vec<_> = (0..steps.len()).filter(|&at| steps[at].1 > 1).collect();
-        for pair in others.windows(2).filter(|pair| pair.iter().all(|&at| steps[at].1 == 2)) {
-            for (_, _, id) in &steps[pair[0]..pair[1]] {
-                assert!(!given.contains(id), "{history}: {given:?} has {id}");
-                appended.retain(|it| it != id);
-            }
-        }
         let is_once = |id| given.iter().filter(|it| *it == id).count() == 1;
         assert!(appended.iter().chain(&given).all(is_once), "{history}: {given:?} for {appended:?}");
     }
