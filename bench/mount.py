@@ -29,7 +29,7 @@ Command = list[str | Path]
 System = Callable[[argparse.Namespace, Path, contextlib.ExitStack], Callable[[Path], Command]]
 
 HOST = "127.0.0.1"
-FILE_SIZE, PER_DIRECTORY, CREATORS = 4096, 100, 64
+FILE_SIZE, PER_DIRECTORY, CREATORS, COMMITTERS = 4096, 100, 64, 16
 
 
 def run(*command: str | Path) -> bytes:
@@ -219,6 +219,32 @@ def creators(args: argparse.Namespace, at: Path) -> None:
         )
 
 
+def commit_files(folder: Path, count: int) -> None:
+    folder.mkdir(parents=True)
+    for number in range(count):
+        file = os.open(f"{folder}/{number}.tmp", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644)
+        os.write(file, os.urandom(FILE_SIZE))
+        os.close(file)
+        os.rename(f"{folder}/{number}.tmp", f"{folder}/{number}")
+
+
+def committers(args: argparse.Namespace, at: Path) -> None:
+    shares = [(at / f"committed/{one}", args.files // COMMITTERS) for one in range(COMMITTERS)]
+    with multiprocessing.Pool(COMMITTERS) as pool:
+        pool.starmap(commit_files, shares, 1)
+
+
+def git_add(args: argparse.Namespace, at: Path) -> None:
+    """Of the tree that `rsync` has made."""
+    run("git", "init", "--quiet", at / "rsync")
+    run("git", "-C", at / "rsync", "add", ".")
+
+
+def rm(args: argparse.Namespace, at: Path) -> None:
+    """Of the tree that `cp` has made."""
+    run("rm", "-r", at / "cp")
+
+
 def find(args: argparse.Namespace, at: Path) -> None:
     assert run("find", at / "tree", "-type", "f").count(b"\n") == args.files
 
@@ -248,9 +274,9 @@ SYSTEMS: dict[str, System] = {
 }
 # These are timed on their second run.
 REPEATED = (faidx, sqlite, sqlite_locking, pandas)
+TREES = (untar, cp, rsync, git_add, rm, find, stats)
 JOBS = {
-    job.__name__: job
-    for job in (untar, cp, rsync, find, stats, creators, stream_out, stream_in, references, *REPEATED)
+    job.__name__: job for job in (*TREES, creators, committers, stream_out, stream_in, references, *REPEATED)
 }
 
 
