@@ -45,3 +45,5 @@ These were in [open findings](open-findings.md). Each was fixed, ends in [`plait
 | --- | --- |
 | A buffered Arrow stream that is dropped on a return, a thread that `atexit` stops, and a pool's earlier call each save half a file | [Their closes cannot be told apart](fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart) from those of healthy programs. |
 | A follower skips a log that a put of its heading began and another put ended | It [looks like a status file](bugs/stalls/a_slow_follower_of_a_status_file_keeps_up.md), whose old versions a follower must skip. |
+
+A pipelined write could pass a `Session::mv` across directories or of a directory. [Every move now takes its turn](bugs/renames/an_append_stays_behind_its_sessions_rename.md).

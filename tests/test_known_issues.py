@@ -79,19 +79,6 @@ def test_no_marker_follows_a_refused_file_once_there_is_room(cluster, container,
     assert "done" not in sizes or sizes.get("data") == 3 * MIB, PROMISE
 
 
-def test_directories_renamed_to_one_name_at_two_sites_do_not_mix(own_cluster, container):
-    here, there = (own_cluster.connect(site, container) for site in ("arden", "brisk"))
-    for session in (here, there):
-        session.put_many({f"{session.site}/{name}": b"x" for name in ("manifest", session.site)})
-    here.wait_for(there.token(), PATIENCE)
-    there.wait_for(here.token(), PATIENCE)
-    with partitioned(own_cluster):
-        for session in (here, there):
-            session.rename(session.site, "out")
-    here.wait_for(there.token(), PATIENCE)
-    assert paths(here.list("out")) in (["out/arden", "out/manifest"], ["out/brisk", "out/manifest"]), PROMISE
-
-
 def test_a_new_mount_dates_a_directory_after_its_late_change(own_cluster, container, tmp_path):
     here, there = (own_cluster.connect(site, container) for site in ("arden", "brisk"))
     here.put("d/first", b"")

@@ -25,4 +25,6 @@ site can tell this from a run in which only its own job exists. After the partit
 Each file either shows under `out` or does not, so there is no further outcome. Setting one directory aside would keep the loser of two files with one name,
 which is now replaced as by any concurrent put. It would not end mixing, because of the later writes, and every shard would have to hear of every directory's rename.
 
-**Test.** `test_directories_renamed_to_one_name_at_two_sites_do_not_mix` in `tests/test_known_issues.py`, expected to fail.
+The replacing has ended apart from that: the loser [is kept](a_directorys_rename_keeps_the_file_that_it_replaces.md). docs/locks.md states the mixing.
+
+**Test.** `test_directories_renamed_to_one_name_at_two_sites_lose_no_file` in `tests/test_displaced.py`.
