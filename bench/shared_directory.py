@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""The hand-off through mounts: many commit files to one directory, and a mount at another site finds and reads them.
+"""The hand-off through mounts: many commit files to one directory, and one at another site reads them.
 
-Each writer has a mount of its own. It writes 4 KiB under a temporary name and renames that. The reader lists the
-directory again and again, and checks the bytes of one new file in ten. Afterwards its listing must have every name.
+Each writer has a mount of its own. It writes 4 KiB under a temporary name and renames that. The reader lists
+the directory again and again, and checks the bytes of one new file in ten. In the end it must list them all.
 """
 
 import argparse
