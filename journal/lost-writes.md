@@ -54,6 +54,25 @@ Each rule must be monotonic: once bytes are freed, no later record may make them
 
 A dismissal by a void truncation would have needed no new record. But it empties the live file after a mere rewrite, or once the end is declared lost.
 
+## A void write under later records
+
+At first a void write ended "as if it had applied". So a logger that opened its log again after `ESTALE`, and rotated it, lost its append, as did one
+whose path became a directory. Whoever replaces a file has not seen a void write, so now only a dismissal ends it.
+
+That rule is not monotonic. A write can show, be overwritten and be freed, and then turn void by a put that arrives with an older key.
+
+| Option | Outcome |
+| --- | --- |
+| Count such writes as live | The site would seek freed bytes, and fail its flushes. |
+| Go by the notes of the status | A note can be missing, and each dying write would cost a look-up. |
+| **Archived blocks** | A second list in each sweep. Holders keep those blocks and never seek them, so what a copy is and what a flush needs stay as they were. |
+
+The put, delete or rewrite that made the write void keeps its row, and so does the record that began its file. The first attempt lacked the second, and
+seed 239 took a pruned beginning for one that was declared lost. With those rows the status can also check its notes, and no longer lists a write that applied.
+
+The tests are `a_void_write_outlasts_all_that_follows_at_its_path`, `test_a_void_write_outlasts_the_next_use_of_its_path`,
+`a_write_in_the_late_file_of_an_undone_rename_is_not_listed` and `the_status_never_lists_a_write_that_applied_once_its_file_is_gone`.
+
 ## Unsaved files
 
 | Option | Outcome |
@@ -81,6 +100,8 @@ Replicas from before 0.9.0 get the rows of old logs only when they are rebuilt.
 
 ## Still open
 
+- A put that arrives later than freeing can add to an entry a write that had shown and was freed. The copy then fails. Dismissing the entry's id with that write's time in it leaves the rest.
+- A full site that took a void write without its bytes no longer fetches them once the path is written anew. It reads them from the other sites.
 - Batches behind a gap are not indexed, so their writes are not listed until the gap is declared lost.
 - A held rename that names bytes of a dead site cannot be copied until the lane has ended.
 - A dropped rename's copy needs the bytes of the file at its old path.

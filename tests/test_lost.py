@@ -44,8 +44,8 @@ def apart(cluster):
         cluster.dev("heal")
 
 
-def write_in_vain(cluster, container, folder, end, data, flags=os.O_APPEND):
-    """Brisk writes `data` to `d/out`, which Arden has ended."""
+def write_in_vain(cluster, container, folder, end, data, flags=os.O_APPEND, then=None):
+    """Brisk writes `data` to `d/out`, which Arden has ended. It `then` uses that path again."""
     with (
         mounted(cluster, "arden", container, folder / "arden") as here,
         mounted(cluster, "brisk", container, folder / "brisk", code=1) as there,
@@ -64,6 +64,8 @@ def write_in_vain(cluster, container, folder, end, data, flags=os.O_APPEND):
             eventually((there / "ended").exists)
         finally:
             assert_stale(os.close, file)
+        if then:
+            then(there / "d/out")
 
 
 def rewrite(path):
@@ -106,6 +108,26 @@ def test_a_void_write_outlasts_the_window_until_it_is_dismissed(
         cluster.run("arden", "rm", f"{container}/d/out")
     eventually(lambda: freed(cluster, "brisk") >= was + 2 * len(data), "freeing")
     assert listed(cluster, "brisk", container) == []
+
+
+def rotate(out):
+    with open(out, "ab") as log:
+        log.write(b"after the reopening")
+    out.rename(out.with_suffix(".1"))
+
+
+@pytest.mark.parametrize("go_on", [rotate, os.mkdir, rewrite])
+def test_a_void_write_outlasts_the_next_use_of_its_path(cluster, container, tmp_path, go_on):
+    data = noise(1 << 20)
+    write_in_vain(cluster, container, tmp_path, os.unlink, data, then=go_on)
+    await_a_sweep(cluster, container)
+    for site in ("arden", "brisk"):
+        [entry] = listed(cluster, site, container)
+        copy = cluster.run(site, "lost", container, "--get", entry["id"], "-").stdout
+        assert (entry["path"], copy == data) == ("d/out", True)
+    was = freed(cluster, "brisk")
+    cluster.run("arden", "lost", container, "--dismiss-all")
+    eventually(lambda: freed(cluster, "brisk") >= was + 2 * len(data), "freeing")
 
 
 def test_a_job_that_writes_to_a_file_that_it_has_unlinked_leaves_nothing(cluster, container, tmp_path):

@@ -4,7 +4,7 @@
 
 use plait_model::change::{Amends, Verb};
 use plait_model::incarnation::{Incarnation, Write};
-use plait_model::{OrderKey, Position, SessionId};
+use plait_model::{Change, OrderKey, Position, SessionId};
 
 use crate::error::Result;
 use crate::fold::Mask;
@@ -16,6 +16,11 @@ use crate::table::{Cursor, Table};
 const ROWS: usize = 64 << 10;
 /// The ends that are remembered of a path, besides those that its open files need.
 const ENDS: usize = 8;
+
+/// Whether it can make earlier records or their bytes dead.
+pub fn supersedes(change: &Change) -> bool {
+    !matches!(change, Change::Append { .. } | Change::SetAttrs { .. })
+}
 
 /// A record that may void the writes through files that were open before it.
 #[derive(Clone)]
@@ -81,6 +86,7 @@ impl End {
 }
 
 /// All of a path's ends above `low`, newest first.
+#[derive(Default)]
 pub struct Ends {
     low: OrderKey,
     ends: Vec<End>,
@@ -98,13 +104,8 @@ impl Ends {
             let low = key.time.checked_sub(1).map(|time| OrderKey { time, session: SessionId::MAX });
             let mut all = Self { low: low.unwrap_or_default(), ends: Vec::new() };
             rows_above(table, name, all.low, |key, position, value| {
-                if let Some(mut end) = End::of(key, position, value).filter(|_| counts(position)) {
-                    if let Some(born) = end.truncator()
-                        && let Some(newer) = all.ends.pop_if(|newer| newer.truncator() == Some(born))
-                    {
-                        end.how = newer.how;
-                    }
-                    all.ends.push(end);
+                if counts(position) {
+                    all.push_older(key, position, value);
                 }
                 Ok(())
             })?;
@@ -112,6 +113,17 @@ impl Ends {
         };
         let all = above(born)?;
         if all.can_judge(born) { Ok(all) } else { above(all.earliest_needed(born)) }
+    }
+
+    /// Takes the next row on the way down, which need not be an end.
+    pub fn push_older(&mut self, key: OrderKey, position: Position, value: &[u8]) {
+        let Some(mut end) = End::of(key, position, value) else { return };
+        if let Some(born) = end.truncator()
+            && let Some(newer) = self.ends.pop_if(|newer| newer.truncator() == Some(born))
+        {
+            end.how = newer.how;
+        }
+        self.ends.push(end);
     }
 
     /// A truncation can void the writes of a rewriter, unless its own file has ended, which may be before the rewrite.

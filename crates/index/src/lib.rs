@@ -1,7 +1,7 @@
 //! One replica of one index shard. It stores every record that hashes to the shard, in any order of
 //! arrival, and answers queries at any view that its frontier covers.
 //!
-//! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `folders`, `late`, `voided`, `ends`, `history`, `summaries`,
+//! Imports run downwards: `replica`, `reclaim`, `verdict`, `query`, `folders`, `void_writes`, `late`, `voided`, `ends`, `history`, `summaries`,
 //! `version`, `undoing`, `record`, and then `absent`, `fold`, `key` and `table`.
 //! `compat` has the rules for what earlier releases stored. docs/index.md has the stored format.
 
@@ -36,6 +36,7 @@ mod undoing;
 mod vacancies;
 mod verdict;
 mod version;
+mod void_writes;
 mod voided;
 
 pub use compat::upgrade::{Affected, Effect, affected_files};

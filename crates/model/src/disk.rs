@@ -10,7 +10,7 @@ use crate::batch::{Batch, Outline};
 use crate::cut::Elsewhere;
 use crate::ranges::LaneRanges;
 use crate::retained::Pledged;
-use crate::usage::Judged;
+use crate::usage::{Judged, Listed};
 use crate::{Cut, LaneId, Offset, Ranges, Topology};
 
 /// Pairs a job with its outcome.
@@ -37,6 +37,8 @@ pub struct Recovered {
 pub struct Unnamed {
     pub lane: LaneId,
     pub ranges: Judged,
+    /// Blocks that stay although they are unused there.
+    pub archived: Vec<Listed>,
     /// Data before this stays, even if it is unnamed.
     pub spared: Offset,
     /// Data from here on is too young to have been judged.
@@ -47,6 +49,18 @@ pub struct Unnamed {
     pub checked: Ranges,
     /// Thinned batches with bytes that it lacked, to store first.
     pub refills: Vec<Batch>,
+}
+
+impl Unnamed {
+    /// What may go of the `unused` bytes in [`Self::ranges`]. With a damaged list, nothing.
+    pub fn dead_of(&self, mut unused: Ranges) -> Ranges {
+        unused.remove(0..self.spared);
+        match self.archived.iter().map(Listed::ranges).collect::<Option<Vec<_>>>() {
+            Some(lists) if lists.is_empty() => unused,
+            Some(lists) => unused.without(&Ranges::union(lists.concat())),
+            None => Ranges::default(),
+        }
+    }
 }
 
 /// Consecutive batches that the disk holds, and the data that they should have and do not.

@@ -36,9 +36,11 @@ impl Region {
 pub struct Usage {
     /// A block counts once for each record that names it.
     pub bytes: u64,
-    /// Where they are, if that was asked and there was room to list them.
+    /// Where those are that the site must have, if that was asked and there was room to list them.
     pub ranges: Option<Listed>,
-    /// Those of them that the site's cut shows, if that was asked.
+    /// Likewise the others, if there are any. A holder keeps them, and does not seek them.
+    pub archived: Option<Listed>,
+    /// Those that the site's cut shows, if that was asked.
     pub shown: Option<Listed>,
     /// The end of the last record in each lane that has named a block there.
     pub named_by: BTreeMap<LaneId, Offset>,

@@ -172,9 +172,11 @@ fn part_for(question: &Question, survey: &Survey) -> Survey {
     let of_lane = |&lane| survey.range(Region { lane, number: 0 }..=Region { lane, number: u64::MAX });
     let usage = |(&region, usage): (&Region, &Usage)| {
         let ranges = usage.ranges.as_ref().filter(|_| question.listed.contains(&region)).cloned();
+        let archived = ranges.as_ref().and(usage.archived.clone());
         let shown = usage.shown.as_ref().filter(|_| question.asks_what_shows).cloned();
-        (usage.bytes > 0)
-            .then(|| (region, Usage { bytes: usage.bytes, ranges, shown, named_by: usage.named_by.clone() }))
+        (usage.bytes > 0).then(|| {
+            (region, Usage { bytes: usage.bytes, ranges, archived, shown, named_by: usage.named_by.clone() })
+        })
     };
     question.lanes.iter().flat_map(of_lane).filter_map(usage).collect()
 }

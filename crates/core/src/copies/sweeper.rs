@@ -50,6 +50,7 @@ struct Tally {
     used: u64,
     /// `None` if a shard has blocks that it did not list.
     blocks: Option<Vec<Listed>>,
+    archived: Vec<Listed>,
     /// A record that the last sweep had not met may name a block that has been freed here.
     is_named_anew: bool,
     /// A record that is lost, or that a retired site left stranded, may name it. Only some replicas have those,
@@ -224,6 +225,7 @@ impl Sweeper {
                     held: 0,
                     used: 0,
                     blocks: Some(Vec::new()),
+                    archived: Vec::new(),
                     is_named_anew: false,
                     is_named_by_a_loss: false,
                 };
@@ -323,9 +325,18 @@ impl Sweeper {
         let new = |lane| {
             let (ranges, checked, refills) = (Judged::default(), Ranges::default(), Vec::new());
             let spared = revision.permit.spared.upto(lane);
-            Unnamed { lane, ranges, spared, young: floor.upto(lane), patience, checked, refills }
+            Unnamed {
+                lane,
+                ranges,
+                archived: Vec::new(),
+                spared,
+                young: floor.upto(lane),
+                patience,
+                checked,
+                refills,
+            }
         };
-        for (region, Tally { held, used, blocks, is_named_by_a_loss, .. }) in tallies {
+        for (region, Tally { held, used, blocks, archived, is_named_by_a_loss, .. }) in tallies {
             let (lane, Range { start, end }) = (region.lane, region.range());
             let thinned = start..end.min(self.floor.upto(lane));
             let is_named_anew = self.named_anew.contains(&region);
@@ -357,6 +368,7 @@ impl Sweeper {
                 unnamed.checked.insert(stretch.clone());
             }
             unnamed.ranges.0.push((stretch, blocks));
+            unnamed.archived.extend(archived);
         }
         // Above the floor a copy should have all of its data.
         for (lane, range) in in_doubt.iter().chain(cx.disk().thinning.gone.iter()) {
@@ -447,6 +459,7 @@ impl Asking {
             }
             let Some(tally) = self.tallies.get_mut(&region) else { continue };
             tally.used += usage.bytes;
+            tally.archived.extend(usage.archived);
             tally.is_named_by_a_loss |= usage.named_by.iter().any(may_be_lost);
             tally.is_named_anew |= usage.named_by.iter().any(|(&lane, &end)| end > self.since.upto(lane));
             match (&mut tally.blocks, usage.ranges) {

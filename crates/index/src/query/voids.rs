@@ -19,6 +19,7 @@ use crate::error::Result;
 use crate::history::Reader;
 use crate::late::{self, Rename, has_record};
 use crate::table::Cursor;
+use crate::void_writes::sound_ends;
 use crate::voided::{self, CAUSES, Reason};
 use crate::{key, record};
 
@@ -32,14 +33,16 @@ struct Notes<'a> {
     dismissed: BTreeMap<Vec<u8>, Dismissed>,
     /// Those that the view has, by name.
     ends: BTreeMap<Vec<u8>, Ends>,
+    /// Likewise, without those that a declared loss has undone.
+    sound: BTreeMap<Vec<u8>, Ends>,
     /// By name and beginning.
     restored: BTreeMap<(Vec<u8>, OrderKey), bool>,
 }
 
 impl<'a> Notes<'a> {
     fn new(now: Reader<'a>) -> Self {
-        let (renames, dismissed, ends, restored) = Default::default();
-        Self { now, renames, dismissed, ends, restored }
+        let (renames, dismissed, ends, sound, restored) = Default::default();
+        Self { now, renames, dismissed, ends, sound, restored }
     }
 
     /// Whether the write in this row is void.
@@ -79,6 +82,19 @@ impl<'a> Notes<'a> {
             self.restored.insert(file.clone(), is_there);
         }
         Ok(self.restored[&file])
+    }
+
+    /// Whether a truncation or a declared loss has let the write apply since it was noted, though its file may have gone
+    /// by now. A write that is void keeps its row and its causes.
+    fn is_outdated(&mut self, write: OrderKey, value: &[u8]) -> Result<bool> {
+        let (Reader { table, sight, .. }, name) = (self.now, voided::name(value)?);
+        let reason = voided::reason(value)?.filter(|it| it.is_rewrite || !sight.lost.is_empty());
+        let Some(Reason { born, is_rewrite, .. }) = reason else { return Ok(false) };
+        if !self.sound.contains_key(name) {
+            self.sound.insert(name.into(), sound_ends(table, name, sight.lost, |at| sight.has(at))?.0);
+        }
+        Ok(self.sound[name].causes(born, is_rewrite, write).next().is_none()
+            || !record::has_beginning(table, name, write, Absent::declared(&[]), |_| true)?.0)
     }
 
     fn is_dismissed(&mut self, write: OrderKey, value: &[u8]) -> Result<bool> {
@@ -166,7 +182,11 @@ pub fn list(now: Reader) -> Result<Vec<Voided>> {
         let (key, name) = (key::parse_record(row)?.0, voided::name(value)?);
         if key.time < now.sight.view.cut.time.saturating_sub(LISTED.2) {
             break;
-        } else if !notes.counts(row, value)? || notes.is_dismissed(key, value)? || notes.is_restored(value)? {
+        } else if !notes.counts(row, value)?
+            || notes.is_dismissed(key, value)?
+            || notes.is_restored(value)?
+            || notes.is_outdated(key, value)?
+        {
             cursor.advance()?;
             continue;
         }

@@ -14,12 +14,14 @@ use rustc_hash::FxHashMap;
 use super::Inquiry;
 use super::ledger::{Ledger, Word};
 use super::scratch::Scratch;
-use super::suspects::{self, Suspects, Trail};
+use super::sorter::{Sorter, Use};
+use super::suspects::{Suspects, Trail};
 use crate::compat::truncations::OldTruncation;
+use crate::ends::supersedes;
 use crate::error::Result;
 use crate::record::Record;
 use crate::table::{self, Cursor, Frontier};
-use crate::verdict::Judge;
+
 use crate::{key, voided};
 
 /// The table is written anew once one record in this many is dead. While records keep coming, twice as many must be.
@@ -31,9 +33,10 @@ const FEW_LOOK_UPS: usize = 16 << 10;
 /// A census is replaced when it takes this many bytes for each record and block, since most of that is stale.
 const MOST_BYTES_EACH: u64 = 64;
 
-/// Says whether the record with this key matters. It gives its last argument each block that is shown, and how
+/// Says whether the record with this key matters. It gives its last argument each block that stays, and how
 /// far into the record its piece starts.
-pub type Judgement<'a> = dyn FnMut(&[u8], &Record, Position, &mut dyn FnMut(u64, Block)) -> Result<bool> + 'a;
+pub type Judgement<'a> =
+    dyn FnMut(&[u8], &Record, Position, &mut dyn FnMut(u64, Block, Use)) -> Result<bool> + 'a;
 
 pub struct Census {
     /// It has met the records up to here, and judged by these.
@@ -147,19 +150,19 @@ impl Census {
                 if let Some(record) = is_new.then(|| Record::decode(order, position, value)).flatten() {
                     let record = record.with(key::partner(key));
                     let record = inquiry.examine(&trail.name, record)?;
-                    let enter = &mut |at, block: Block| {
+                    let enter = &mut |at, block: Block, how| {
                         self.blocks += 1;
                         for (region, _) in Region::split(block.lane, block.range()) {
                             let last = self.named_by.entry((region, lane)).or_default();
                             *last = end.max(*last);
                         }
-                        self.ledger.note(Word::Entered, key, at, block);
+                        self.ledger.note(Word::Entered(how), key, at, block);
                     };
                     match &mut judge {
                         Some(judge) => self.dead += usize::from(!judge(key, &record, position, enter)?),
-                        None => {
-                            record.blocks(inquiry.table, &trail.name, |at, block| enter(at.start, block))?
-                        }
+                        None => record.blocks(inquiry.table, &trail.name, |at, block| {
+                            enter(at.start, block, Use::Needed)
+                        })?,
                     }
                     self.records += 1;
                     self.suspects.meet(&mut trail, &record, position, judge.as_ref().map(|_| floor));
@@ -187,15 +190,16 @@ impl Census {
         if self.suspects.due.len() > most {
             let Some(left) = self.look_ups.checked_sub(self.suspects.due.len()) else { return Ok(false) };
             self.look_ups = left;
-            let mut judge = inquiry.judge();
+            let floor = inquiry.floor();
+            let mut sorter = Sorter::new(inquiry, &floor);
             std::mem::take(&mut self.suspects.due)
                 .iter()
-                .try_for_each(|name| self.judge_again(inquiry, &mut judge, name))?;
+                .try_for_each(|name| self.judge_again(inquiry, &mut sorter, name))?;
         }
         Ok(true)
     }
 
-    fn judge_again(&mut self, inquiry: &Inquiry, judge: &mut Judge, name: &[u8]) -> Result<()> {
+    fn judge_again(&mut self, inquiry: &Inquiry, sorter: &mut Sorter, name: &[u8]) -> Result<()> {
         let floor = &inquiry.retained.floor;
         let mut cursor = Cursor::name(inquiry.table, name)?;
         // A record above supersedes, and is in the floor; one above is a rename or a clearing, under which bytes can return.
@@ -204,17 +208,15 @@ impl Census {
         while let Some((key, value)) = cursor.row() {
             if let Some((record, position)) = Record::in_row(key, value)? {
                 let record = inquiry.examine(name, record)?;
-                let matters = judge.matters(name, &record, position);
-                let counts = matters && !judge.is_void(inquiry.table, &record)?;
+                let matters = sorter.keeps(name, &record, position)?;
                 record.blocks(inquiry.table, name, |bytes, block| {
-                    if !(counts && judge.shows(&record.change, bytes.clone(), block)) {
-                        self.ledger.note(Word::Dead, key, bytes.start, block);
-                    } else if is_renamed {
-                        self.ledger.note(Word::Shown, key, bytes.start, block);
+                    match sorter.use_of(&record, bytes.clone(), block) {
+                        Some(Use::Needed) if !is_renamed => {}
+                        how => self.ledger.note(how.map_or(Word::Dead, Word::Kept), key, bytes.start, block),
                     }
                 })?;
                 self.dead += usize::from(!matters);
-                let supersedes = suspects::supersedes(&record.change);
+                let supersedes = supersedes(&record.change);
                 if floor.contains(position) {
                     is_covered |= supersedes;
                 } else if supersedes || is_covered {

@@ -4,14 +4,15 @@
 //! a verdict on that very piece takes it away, however often that verdict is given.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
-use plait_model::usage::{Listed, Region, Survey, Usage};
-use plait_model::{Block, Offset, Ranges};
+use plait_model::Block;
+use plait_model::usage::{Region, Survey, Usage};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::blocks::Blocks;
 use super::scratch::Scratch;
+use super::sorter::Use;
 use crate::error::Result;
 
 /// A region is counted again once verdicts have come on one part in this many.
@@ -21,8 +22,8 @@ const REVISED: u64 = 256;
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Word {
     /// Said at most once, and no verdict.
-    Entered,
-    Shown,
+    Entered(Use),
+    Kept(Use),
     Dead,
 }
 
@@ -60,46 +61,48 @@ impl Ledger {
         for (region, range) in Region::split(block.lane, block.range()) {
             let (count, len) = (self.counts.entry(region).or_default(), range.end - range.start);
             count.bytes += if word == Word::Dead { 0 } else { len };
-            count.revised += if word == Word::Entered { 0 } else { len };
+            count.revised += if matches!(word, Word::Entered(_)) { 0 } else { len };
             let start = (range.start - region.range().start) as u32;
             self.entries.push(region, &Entry { word, piece, start, len: len as u32 });
         }
     }
 
-    fn in_use(entries: &Scratch<Region>, region: Region) -> Result<Vec<Range<Offset>>> {
-        let mut entries: Vec<Entry> = entries.read(region)?;
-        let revisions = entries.iter().enumerate().filter(|(_, entry)| entry.word != Word::Entered);
+    fn in_use(entries: &Scratch<Region>, region: Region) -> Result<Blocks> {
+        let entries: Vec<Entry> = entries.read(region)?;
+        let revisions =
+            entries.iter().enumerate().filter(|(_, entry)| !matches!(entry.word, Word::Entered(_)));
         let last: FxHashMap<_, _> = revisions.map(|(at, entry)| ((entry.piece, entry.start), at)).collect();
-        let mut at = 0;
-        entries.retain(|entry| {
-            at += 1;
-            entry.word != Word::Dead
-                && last.get(&(entry.piece, entry.start)).is_none_or(|last| *last + 1 == at)
-        });
-        let from = |entry: &Entry| region.range().start + u64::from(entry.start);
-        Ok(entries.iter().map(|entry| from(entry)..from(entry) + u64::from(entry.len)).collect())
+        let mut blocks = Blocks::default();
+        for (at, entry) in entries.iter().enumerate() {
+            if let Word::Entered(how) | Word::Kept(how) = entry.word
+                && last.get(&(entry.piece, entry.start)).is_none_or(|&last| last == at)
+            {
+                let from = region.range().start + u64::from(entry.start);
+                blocks.add(from..from + u64::from(entry.len), how);
+            }
+        }
+        Ok(blocks)
     }
 
     /// Lists up to `room` blocks in the `listed` regions.
     pub fn survey(&mut self, listed: &BTreeSet<Region>, mut room: usize) -> Result<Survey> {
         self.entries.check()?;
-        let unused = |&region| {
-            (region, Usage { bytes: 0, ranges: Some(Listed::new(&Ranges::default())), ..Usage::default() })
-        };
+        let mut nothing = Usage::default();
+        Blocks::default().list_in(&mut nothing);
+        let unused = |&region| (region, nothing.clone());
         let mut survey: Survey = listed.iter().map(unused).collect();
         for (&region, count) in &mut self.counts {
-            let (is_listed, mut ranges) = (listed.contains(&region), None);
+            let (is_listed, mut usage) = (listed.contains(&region), Usage::default());
             if is_listed || count.revised > count.bytes / REVISED {
                 let blocks = Self::in_use(&self.entries, region)?;
-                *count =
-                    Count { bytes: blocks.iter().map(|block| block.end - block.start).sum(), revised: 0 };
-                if is_listed && blocks.len() <= room {
-                    room -= blocks.len();
-                    ranges = Some(Listed::new(&Ranges::union(blocks)));
+                *count = Count { bytes: blocks.bytes(), revised: 0 };
+                if is_listed && blocks.count() <= room {
+                    room -= blocks.count();
+                    blocks.list_in(&mut usage);
                 }
             }
             if count.bytes > 0 {
-                survey.insert(region, Usage { bytes: count.bytes, ranges, ..Usage::default() });
+                survey.insert(region, Usage { bytes: count.bytes, ..usage });
             } else {
                 self.entries.remove(region);
             }

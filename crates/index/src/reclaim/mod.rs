@@ -3,11 +3,13 @@
 //! A pass over all records answers a survey, and leaves a census. Later surveys only bring the census up to
 //! date, and a new pass replaces it whenever it cannot tell, or a pass would be quicker.
 
+mod blocks;
 mod census;
 mod ledger;
 mod pass;
 mod pruned;
 mod scratch;
+mod sorter;
 mod suspects;
 
 use std::collections::BTreeSet;
@@ -17,7 +19,7 @@ use std::sync::Arc;
 use plait_model::ranges::LaneRanges;
 use plait_model::topology::Lost;
 use plait_model::usage::{Listed, Region, Survey};
-use plait_model::{Ranges, Retained};
+use plait_model::{Ranges, Retained, View};
 
 pub use self::census::Census;
 use self::pass::Pass;
@@ -27,7 +29,7 @@ use crate::error::{Error, Result};
 use crate::record::Record;
 use crate::table::{Frontier, Table};
 use crate::tuning::Tuning;
-use crate::verdict::Judge;
+
 use crate::voided;
 
 /// One survey of a table.
@@ -52,8 +54,8 @@ impl Inquiry<'_> {
         Absent { lost: self.lost, lacked: self.lacked }
     }
 
-    fn judge(&self) -> Judge<'_> {
-        Judge::new(self.retained, self.absent())
+    fn floor(&self) -> View {
+        self.retained.floor.clone().into()
     }
 
     /// Readies a record to be judged. A site gives up no version for one whose bytes it lacks.

@@ -1,12 +1,12 @@
 //! One pass over all of a replica's records, and the removal of those that are dead.
 
-use std::ops::Range;
-
-use plait_model::usage::{Listed, Region, Survey, Usage};
-use plait_model::{Block, Offset, Ranges};
+use plait_model::Block;
+use plait_model::usage::{Region, Survey, Usage};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::blocks::Blocks;
 use super::pruned::{PRUNED_BY, Pruned};
+use super::sorter::{Sorter, Use};
 use super::{Census, Inquiry};
 use crate::error::Result;
 use crate::key;
@@ -16,7 +16,7 @@ use crate::table::Sieve;
 #[derive(Default)]
 struct Count {
     bytes: u64,
-    blocks: Option<Vec<Range<Offset>>>,
+    blocks: Option<Blocks>,
 }
 
 /// What a pass has found. It does not rest on the census, which has no room on a full disk.
@@ -31,17 +31,20 @@ pub struct Pass {
 impl Pass {
     /// Counts the blocks in use everywhere, lists those that are asked for, and fills `census`.
     pub fn over(inquiry: &Inquiry, census: &mut Census) -> Result<Self> {
-        let listed =
-            inquiry.listed.iter().map(|&region| (region, Count { bytes: 0, blocks: Some(Vec::new()) }));
-        let (room, mut judge) = (inquiry.tuning.listed_blocks, inquiry.judge());
+        let listed = inquiry
+            .listed
+            .iter()
+            .map(|&region| (region, Count { bytes: 0, blocks: Some(Blocks::default()) }));
+        let floor = inquiry.floor();
+        let (room, mut sorter) = (inquiry.tuning.listed_blocks, Sorter::new(inquiry, &floor));
         let mut pass = Self { regions: listed.collect(), room, dead_in_parts: FxHashSet::default() };
         census.fill(inquiry, &mut |key, record, position, enter| {
-            let matters = judge.matters(key::name_of(key), record, position);
-            if matters && !judge.is_void(inquiry.table, record)? {
+            let matters = sorter.keeps(key::name_of(key), record, position)?;
+            if sorter.may_keep_bytes() {
                 record.blocks(inquiry.table, key::name_of(key), |bytes, block| {
-                    if judge.shows(&record.change, bytes.clone(), block) {
-                        pass.count(block);
-                        enter(bytes.start, block);
+                    if let Some(how) = sorter.use_of(record, bytes.clone(), block) {
+                        pass.count(block, how);
+                        enter(bytes.start, block, how);
                     }
                 })?;
             } else if !matters {
@@ -52,31 +55,32 @@ impl Pass {
         Ok(pass)
     }
 
-    fn count(&mut self, block: Block) {
+    fn count(&mut self, block: Block, how: Use) {
         for (region, range) in Region::split(block.lane, block.range()) {
             let count = self.regions.entry(region).or_default();
             count.bytes += range.end - range.start;
             match &mut count.blocks {
                 Some(blocks) if self.room > 0 => {
                     self.room -= 1;
-                    blocks.push(range);
+                    blocks.add(range, how);
                 }
                 // A list that is not whole is no use, and giving it up lets others finish.
-                blocks => self.room += blocks.take().map_or(0, |blocks| blocks.len()),
+                blocks => self.room += blocks.take().map_or(0, |blocks| blocks.count()),
             }
         }
     }
 
     /// Removes dead records from the table, and says how many. Any that stay are harmless.
     pub fn prune(&self, inquiry: &Inquiry) -> Result<usize> {
-        let (mut judge, mut removed) = (inquiry.judge(), 0);
+        let floor = inquiry.floor();
+        let (mut sorter, mut removed) = (Sorter::new(inquiry, &floor), 0);
         let mut keeps = |key: &[u8], value: &[u8]| {
             if key::is_part(key) {
                 return Ok(key != PRUNED_BY && !self.dead_in_parts.contains(key::record_of_part(key)));
             }
             let Some((mut record, position)) = Record::in_row(key, value)? else { return Ok(true) };
             record.look_for(inquiry.table, key::name_of(key), inquiry.absent())?;
-            let matters = judge.matters(key::name_of(key), &record, position);
+            let matters = sorter.keeps(key::name_of(key), &record, position)?;
             // A record and its parts go together.
             let stays = if record.in_parts { !self.dead_in_parts.contains(key) } else { matters };
             removed += usize::from(!stays);
@@ -90,10 +94,10 @@ impl Pass {
     }
 
     pub fn into_survey(self) -> Survey {
-        let usage = |Count { bytes, blocks }| Usage {
-            bytes,
-            ranges: blocks.map(|blocks| Listed::new(&Ranges::union(blocks))),
-            ..Usage::default()
+        let usage = |Count { bytes, blocks }| {
+            let mut usage = Usage { bytes, ..Usage::default() };
+            blocks.into_iter().for_each(|blocks| blocks.list_in(&mut usage));
+            usage
         };
         self.regions.into_iter().map(|(region, count)| (region, usage(count))).collect()
     }

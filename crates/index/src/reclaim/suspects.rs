@@ -9,17 +9,13 @@ use bytes::Bytes;
 use plait_model::{Change, Cut, Position, Time};
 
 use super::scratch::Scratch;
+use crate::ends::supersedes;
 use crate::error::Result;
 use crate::record::Record;
 use crate::table::Frontier;
 
 /// A batch of suspects ends with its survey, or at this many.
 const BATCH: usize = 16 << 10;
-
-/// Whether it can make earlier records or their bytes dead.
-pub fn supersedes(change: &Change) -> bool {
-    !matches!(change, Change::Append { .. } | Change::SetAttrs { .. })
-}
 
 /// One path, on the way down its rows.
 #[derive(Default)]

@@ -1,6 +1,6 @@
 //! Writes that do not show: what is listed, what its copy has, and for how long its bytes are kept.
 
-use plait_model::change::Freight;
+use plait_model::change::{Amendment, Freight};
 use plait_model::late::Departure;
 use plait_model::lost::{Dismissal, Form, Group, Hidden, LostQuery, Unsaved};
 use plait_model::query::{Detail, Found, Query};
@@ -107,15 +107,88 @@ fn void_writes_are_listed_and_kept_until_they_are_dismissed() {
 }
 
 #[test]
-fn a_void_write_ends_as_if_it_had_applied() {
-    for end in [Change::Delete, put(Vec::new()), Change::Rewrite, Change::Truncate { size: 0 }.to_file(BORN)]
-    {
+fn a_void_write_outlasts_all_that_follows_at_its_path() {
+    let rotate = |script: &mut Script| {
+        store(script, 1, 4, append(300, 4));
+        depart(script, 1, 5, Freight::default());
+    };
+    let sequels: [&dyn Fn(&mut Script); 6] = [
+        &rotate,
+        &|script| store(script, 1, 4, Change::Delete),
+        &|script| store(script, 1, 4, put(Vec::new())),
+        &|script| store(script, 1, 4, Change::Rewrite),
+        &|script| store(script, 1, 4, Change::EnsureDir { mtime: None }),
+        &|script| store(script, 1, 4, Change::Truncate { size: 0 }.to_file(BORN)),
+    ];
+    for (sequel, end) in sequels.iter().flat_map(|it| [(it, Change::Delete), (it, Change::Rewrite)]) {
         let mut script = script();
-        script.write(0, 2, "f", Change::Delete);
+        script.write(0, 2, "f", end);
+        store(&mut script, 1, 3, write_at(0, vec![data(200, 4)]).to_file(BORN));
+        sequel(&mut script);
+        script.write(0, 6, "f", Change::Delete);
+        let copy = (Form::Writes, bytes(&[data(200, 4)]));
+        assert_eq!((kept(&script), copies(&script.now())), (vec![200], vec![copy]));
+        assert!(is_in_status(&script.now()));
+        let void = listed(&script.now()).remove(0);
+        dismiss(&mut script, 7, &void);
+        assert_eq!((kept(&script), copies(&script.now())), (vec![], vec![]));
+    }
+}
+
+/// Renames `f` as a session would that sees everything.
+fn depart(script: &mut Script, writer: u64, time: u64, freight: Freight) {
+    let file = script.now().file("f", Detail::Layout).0.unwrap();
+    let (began, opening) = (file.stat.lineage.born.unwrap(), file.stat.lineage.opening().unwrap());
+    let departure = Box::new(Departure { moved: file.moved, began, opening, is_last: true });
+    script.write(writer, time, "f", Change::DepartedWith { departure, freight: freight.into() });
+}
+
+fn is_in_status(asker: &Asker) -> bool {
+    asker.ask(Query::Voided).found != Found::Voided(Vec::new())
+}
+
+#[test]
+fn a_write_that_showed_or_was_renamed_is_not_kept() {
+    for is_renamed in [false, true] {
+        let mut script = script();
         store(&mut script, 1, 3, append(200, 4).to_file(BORN));
-        assert_eq!(kept(&script), [200]);
-        store(&mut script, 1, 4, end);
+        if is_renamed {
+            depart(&mut script, 1, 4, Freight::default());
+        }
+        script.write(0, if is_renamed { 2 } else { 4 }, "f", Change::Delete);
         assert_eq!((copies(&script.now()), kept(&script)), (vec![], vec![]));
+    }
+}
+
+#[test]
+fn a_write_in_the_late_file_of_an_undone_rename_is_not_listed() {
+    let lost = [Lost { lane: LaneId(1), range: 100..104, time: 9 }];
+
+    let mut script = Script::new(Replica::in_memory());
+    script.write(2, 0, "f", put(vec![data(300, 4)]));
+    script.write(0, 1, "f", put(vec![data(100, 4)]));
+    depart(&mut script, 0, 3, Freight::of(&[data(100, 4)], 0));
+    store(&mut script, 1, 4, append(200, 4).to_file(BORN));
+    let asker = Asker { lost: &lost, ..script.now() };
+    assert_eq!((asker.list("", true, 9).0.len(), copies(&asker)), (2, vec![]));
+}
+
+#[test]
+fn the_status_never_lists_a_write_that_applied_once_its_file_is_gone() {
+    let lost = [Lost { lane: LaneId(1), range: 300..304, time: 9 }];
+    for lost in [&lost[..], &[]] {
+        let mut script = script();
+        script.write(0, 2, "f", if lost.is_empty() { Change::Rewrite } else { put(vec![data(300, 4)]) });
+        store(&mut script, 1, 4, write_at(0, vec![data(200, 4)]).to_file(BORN));
+        let amendment = Amendment::TruncateToZero { seen: None };
+        script.write(2, 3, "f", Change::ToFile { born: BORN, amendment });
+        assert_eq!(Asker { lost, ..script.now() }.blocks("f"), Some(vec![200]));
+        script.write(0, 5, "f", Change::Delete);
+        let by = retained(&script.cut, &[]);
+        for _ in 0..2 {
+            assert!(!is_in_status(&Asker { lost, ..script.now() }), "{lost:?}");
+            script.replica.survey(&by, &by.horizon, lost, &Default::default()).unwrap();
+        }
     }
 }
 

@@ -35,7 +35,9 @@ pub fn retained(floor: &Cut, kept: &[&Cut]) -> Arc<Retained> {
 fn named(replica: &Replica, retained: &Arc<Retained>) -> Ranges {
     let listed = (0..=(1 << 32) / Region::BYTES).map(|number| Region { lane: LaneId(1), number }).collect();
     let (survey, _) = replica.survey(retained, &retained.horizon, &[], &listed).unwrap().unwrap();
-    survey.into_values().flat_map(|usage| usage.ranges.unwrap().ranges().unwrap()).collect()
+    let lists =
+        survey.into_values().flat_map(|usage| usage.archived.into_iter().chain([usage.ranges.unwrap()]));
+    lists.flat_map(|list| list.ranges().unwrap()).collect()
 }
 
 pub fn ids(script: &Script, retained: &Arc<Retained>) -> Vec<u64> {

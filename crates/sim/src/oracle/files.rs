@@ -212,6 +212,8 @@ struct Late {
 pub struct Files {
     entries: BTreeMap<Path, BTreeMap<OrderKey, (OpId, Entry)>>,
     departures: BTreeMap<Path, Vec<Departure>>,
+    /// The renames whose file had each operation.
+    carriers: BTreeMap<OpId, Vec<OpId>>,
     /// By the late file that keeps them.
     late: BTreeMap<Path, Vec<Late>>,
     /// The paths at which each operation names bytes that are declared lost, and those where it has holes.
@@ -292,6 +294,18 @@ impl Files {
         placed
     }
 
+    /// Whether the write with this key found its file gone or rewritten, in what `view` has up to that key, and no
+    /// rename has put it in another file.
+    pub fn is_void(&self, path: &Path, view: &OpSet, key: OrderKey, op: OpId) -> bool {
+        let mut before = self.shown(path, |op, at| view.has_at(op, at));
+        before.retain(|&(other, _, entry)| {
+            other <= key || (matches!(entry, Entry::MovedAway(..)) && !entry.passes(key))
+        });
+        let took = self.carriers.get(&op).into_iter().flatten().copied();
+        !self.fold(path, before).writers().any(|it| it == op)
+            && !took.chain(self.renames_that_missed(op)).any(|rename| view.has_at(rename, path))
+    }
+
     /// The renames that have put `op` in a late file.
     pub fn renames_that_missed(&self, op: OpId) -> impl Iterator<Item = OpId> {
         self.late.values().flatten().filter(move |it| it.write == op).map(|it| it.rename)
@@ -328,6 +342,7 @@ impl Files {
                 Entry::MovedAway(through.max(), shown.iter().map(|&(key, ..)| key).filter(is_seen).collect());
             let earlier = shown.iter().filter(|(.., entry)| matches!(entry, Entry::MovedAway(..)));
             let earlier = earlier.map(|&(key, ..)| key).collect();
+            let carried: Vec<_> = state.writers().collect();
             if let Some(to) = to {
                 let target = path.below(from).map_or(Ok(to.clone()), |rest| to.join(rest));
                 let attrs = Attrs { kind: Kind::File, mode: Some(mode), mtime: Some(mtime), meta };
@@ -340,6 +355,7 @@ impl Files {
                 );
             }
             if !keeps_source {
+                carried.into_iter().for_each(|write| self.carriers.entry(write).or_default().push(op));
                 let departure = Departure { renamed: key, began: born.expect("it exists"), opening, earlier };
                 let entries = self.entries.entry(path.clone()).or_default();
                 entries.insert(key, (op, moved));

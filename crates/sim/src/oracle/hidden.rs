@@ -73,14 +73,20 @@ impl Oracle {
                 let effect = if op.returned.is_none() {
                     continue;
                 } else if shown.has_at(id, path) {
-                    let is_void = matches!(effect, Effect::ToFile(..)) && !placed.has(id);
+                    let is_missed =
+                        !placed.has(id) && !later.any(|&(_, op, it)| shown.has(op) && is_changed(it));
+                    let is_void = matches!(effect, Effect::ToFile(..))
+                        && (is_missed || self.files.is_void(path, &shown, key, id));
                     let gives = matches!(plain(effect), Effect::Append(it) | Effect::WriteAt(_, it) if !it.is_empty());
-                    if !(is_void && gives && has_bytes)
-                        || later.any(|&(_, op, it)| shown.has(op) && is_changed(it))
-                    {
+                    if !(is_void && gives && has_bytes) {
                         continue;
                     }
-                    Some(effect)
+                    // The copy has the session's later writes too.
+                    let mut own = writes[at + 1..].iter().filter(|(other, ..)| other.session == key.session);
+                    let covers = |later: &Effect| {
+                        matches!(plain(later), Effect::WriteAt(..)) && overwrites(later, effect)
+                    };
+                    Some(effect).filter(|_| !own.any(|&(.., later)| later.is_some_and(covers)))
                 } else if !shown.has(id) && is_held(op) {
                     let mut own =
                         later.filter(|(other, ..)| other.session == key.session).map(|&(.., it)| it);
@@ -111,8 +117,12 @@ impl Oracle {
         }
         let is_needless = |entry: &&Listed| {
             let (placed, writes) = (self.files.placed(&entry.path, &shown), self.files.writes(&entry.path));
-            let is_whole = |op: OpId| placed.has(op) && !self.files.hollow.contains_key(&op);
-            writes.iter().filter(|(key, ..)| key.time == entry.time).all(|&(_, op, _)| is_whole(op))
+            let is_whole = |&(key, op, effect): &(_, OpId, Option<&Effect>)| {
+                let is_void = matches!(effect, Some(Effect::ToFile(..)))
+                    && self.files.is_void(&entry.path, &shown, key, op);
+                placed.has(op) && !is_void && !self.files.hollow.contains_key(&op)
+            };
+            writes.iter().filter(|(key, ..)| key.time == entry.time).all(is_whole)
         };
         let needless =
             listed.iter().find(is_needless).map(|it| format!("{:?} is listed, and shows", it.path));

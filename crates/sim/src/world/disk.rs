@@ -213,9 +213,8 @@ impl Disk {
     }
 
     /// Frees every byte that it may, however few, so that a wrong verdict shows.
-    fn free(&mut self, Unnamed { lane, ranges, spared, .. }: Unnamed) {
-        let mut ranges = ranges.unused();
-        ranges.remove(0..spared);
+    fn free(&mut self, unnamed: Unnamed) {
+        let (lane, ranges) = (unnamed.lane, unnamed.dead_of(unnamed.ranges.unused()));
         let mut thinned = Vec::new();
         let batches = self.batches.range((lane, 0)..(lane, ranges.end()));
         for (_, batch) in batches.filter(|(place, _)| !self.rotten.contains(place)) {

@@ -82,13 +82,13 @@ pub fn submit(disk: &Arc<Disk>, id: JobId, lanes: Vec<Unnamed>, permitted: bool)
             let Some(lane) = &disk.lane(unnamed.lane) else { continue };
             // What finds no room is still lacking, and is fetched again.
             _ = keep::commit(disk, lane, unnamed.refills.clone(), |_| {});
-            let mut unused = unnamed.ranges.unused();
+            let unused = unnamed.ranges.unused();
             let packed: Ranges = lane.packs.held().iter().flat_map(|it| unnamed.checked.within(it)).collect();
             let lacks = lacking::find(disk, lane, &unnamed.checked, &unused);
             lane.scraps.replace(&packed.without(&lacks.iter().map(|lack| lack.batches.clone()).collect()));
             lacking.extend(lacks);
-            unused.remove(0..unnamed.spared);
             if permitted {
+                let unused = unnamed.dead_of(unused);
                 let left = Freeing { disk, lane, unnamed: &unnamed, unused }.run();
                 put_off.extend(left.into_iter().map(|range| (lane.id, range)));
             }

@@ -17,6 +17,7 @@ use crate::record::Record;
 use crate::table::Cursor;
 use crate::verdict::Judge;
 use crate::version::Wanted;
+use crate::void_writes::VoidWrites;
 
 pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
     let (version, mut applied) = (now.version(name)?, Vec::new());
@@ -27,25 +28,29 @@ pub fn groups(now: Reader, name: &[u8]) -> Result<Groups> {
     let retained = Retained { floor: now.sight.view.cut.clone(), ..Retained::default() };
     let absent = Absent::declared(now.sight.lost);
     let (mut judge, mut groups, mut listed) = (Judge::new(&retained, absent), Groups::new(), None);
+    let mut void_writes = VoidWrites::new(now.table, now.sight, |position| now.sight.has(position));
     let mut cursor = Cursor::name(now.table, name)?;
     while let Some((row, value)) = cursor.row() {
         if let Some((mut record, position)) = Record::in_row(row, value)?
             && now.sight.has(position)
             && key::partner(row).is_none()
         {
-            if Some(record.key) < version.floor {
-                break;
-            }
             record.look_for(now.table, name, absent)?;
-            let is_kept = judge.matters(name, &record, position) && !judge.is_void(now.table, &record)?;
-            if is_kept
+            let is_archived = void_writes.keeps(name, &record)? && record.is_kept_if_void;
+            let is_needed = judge.matters(name, &record, position) && !judge.is_void(now.table, &record)?;
+            let is_missed = is_needed
                 && (record.to_file.is_some() || record.is_hollow)
+                && Some(record.key) >= version.floor
+                && !version.mask.hides(record.key);
+            let shows = applied.binary_search(&record.key).is_ok();
+            if (is_archived || is_missed)
+                && !shows
                 && listed != Some(record.key)
-                && !version.mask.hides(record.key)
-                && applied.binary_search(&record.key).is_err()
+                && !void_writes.is_late(&record)?
             {
-                let is_there =
-                    |bytes, block| !absent.has_some_of(block) && judge.shows(&record.change, bytes, block);
+                let is_there = |bytes, block| {
+                    !absent.has_some_of(block) && (is_archived || judge.shows(&record.change, bytes, block))
+                };
                 if let Some(write) = Write::of(now.table, name, (&record, position), is_there)?
                     && write.has_data
                 {
