@@ -5,7 +5,9 @@ import ctypes
 import errno
 import mmap
 import os
+import signal
 import struct
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -325,10 +327,38 @@ def test_pages_never_go_back_for_any_of_several_readers(resting, arden):
         assert max(readers) > 1
 
 
+def test_pages_never_go_back_while_hundreds_of_reads_wait(cluster, container, arden, tmp_path):
+    size = 8 << 20
+    arden.put_many({"data": b"0", "marker": bytes(size)})
+    with cluster.spawn("arden", "mount", "--after", arden.token(), container, tmp_path) as process:
+        try:
+            eventually(lambda: os.path.ismount(tmp_path))
+            with (
+                opened(tmp_path / "data", os.O_RDONLY) as data,
+                opened(tmp_path / "marker", os.O_RDONLY) as marker,
+                ThreadPoolExecutor(101) as pool,
+            ):
+                assert sent(data, 0, 1) == b"0"
+                process.send_signal(signal.SIGSTOP)
+                try:
+                    arden.write_at("data", 0, b"1")
+                    arden.write_at("marker", 0, b"1")
+                    arden.publish()
+                    seen = pool.submit(lambda: (sent(marker, 0, 1), sent(data, 0, 1)))
+                    time.sleep(0.3)
+                    for start in range(1 << 20, size, 70 << 10)[:100]:
+                        pages = range(start, start + (64 << 10), 12 << 10)
+                        pool.submit(list, (os.posix_fadvise(marker, at, 1, os.POSIX_FADV_WILLNEED) for at in pages))
+                    time.sleep(0.5)
+                finally:
+                    process.send_signal(signal.SIGCONT)
+                assert seen.result() == (b"1", b"1")
+        finally:
+            subprocess.run(["fusermount3", "-quz", tmp_path])
+
+
 @pytest.mark.parametrize("threads", [32, 100])
 def test_many_readers_of_changing_pages_never_hang(resting, arden, threads):
-    """With 100, the kernel holds some of their reads back."""
-
     def read(number):
         with opened(resting / names[number % 2], os.O_RDONLY) as file:
             while time.monotonic() < end:

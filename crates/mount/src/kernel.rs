@@ -20,8 +20,11 @@ use crate::lease::Lease;
 use crate::owners;
 use crate::replies::{self, Answer, Attributes};
 use crate::retries::Retries;
-use crate::volume::{Changes, IN_BACKGROUND, Node, OpenDir, OpenFile, Target, Volume, awaited_by};
+use crate::volume::{Changes, Node, OpenDir, OpenFile, Target, User, Volume, awaited_by};
 use crate::writes::{self, Meaning, Place};
+
+/// How many write-backs of pages the kernel sends at a time.
+const IN_BACKGROUND: u16 = 64;
 
 pub struct Kernel {
     volume: Arc<Volume>,
@@ -175,6 +178,10 @@ impl Filesystem for Kernel {
         );
         let wanted = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP | InitFlags::FUSE_HANDLE_KILLPRIV_V2;
         _ = config.set_max_background(IN_BACKGROUND);
+        if !self.volume.session.is_snapshot() {
+            // See `volume::files::page_reads`.
+            config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
+        }
         // Kernels with this (5.11) also drop attributes that are on their way when a lease is revoked.
         self.can_revoke = config.capabilities().contains(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
         (config.add_capabilities(needed | (wanted & config.capabilities())))
@@ -306,7 +313,7 @@ impl Filesystem for Kernel {
         _: bool,
         reply: ReplyAttr,
     ) {
-        let (mode, allowed) = (set.mode.map(|mode| mode.bits()), self.attrs.allows_chown(set.uid, set.gid));
+        let (mode, uid, gid) = (set.mode.map(|mode| mode.bits()), set.uid, set.gid);
         let mut changes = Changes { size: set.size, mode, mtime: set.mtime, ..Changes::default() };
         let truncated = fh.filter(|_| set.size.is_some()).map(|fh| self.files.get(fh));
         self.volume.end_append(ino.0);
@@ -314,7 +321,7 @@ impl Filesystem for Kernel {
             self.volume.begin_resizing(ino.0);
         }
         serve!(self, request, reply, |volume| {
-            ensure(allowed, Errno::EPERM)?;
+            volume.chown(ino.0, uid, gid, &mut changes).await?;
             volume.write_back_mappings(changes.size.map(|_| ino.0)).await;
             if let Some(file) = truncated.transpose()? {
                 (changes.is_write, changes.takeovers) = (true, file.check_truncation().await?);
@@ -340,7 +347,7 @@ impl Filesystem for Kernel {
         mode: Mode,
         _: Mode,
         _: u32,
-        _: Owner,
+        Owner { uid, gid, .. }: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
@@ -350,9 +357,10 @@ impl Filesystem for Kernel {
             FileType::Socket => Kind::Socket,
             _ => return reply.error(Errno::EPERM),
         };
-        change!(self, request, reply, |volume, name| volume
-            .make(parent.0, &name, kind, mode.bits(), Vec::new())
-            .await);
+        change!(self, request, reply, |volume, name| {
+            let node = volume.make(parent.0, &name, kind, mode.bits(), Vec::new()).await?;
+            volume.give_to(User { uid, gid }, node, false).await
+        });
     }
 
     fn mkdir(
@@ -362,12 +370,13 @@ impl Filesystem for Kernel {
         name: &OsStr,
         mode: Mode,
         _: Mode,
-        _: Owner,
+        Owner { uid, gid, .. }: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
         change!(self, request, reply, |volume, name| {
-            volume.make(parent.0, &name, Kind::Directory, mode.bits(), Vec::new()).await
+            let node = volume.make(parent.0, &name, Kind::Directory, mode.bits(), Vec::new()).await?;
+            volume.give_to(User { uid, gid }, node, false).await
         });
     }
 
@@ -377,13 +386,15 @@ impl Filesystem for Kernel {
         parent: INodeNo,
         name: &OsStr,
         target: &std::path::Path,
-        _: Owner,
+        Owner { uid, gid, .. }: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
         let target = target.as_os_str().as_bytes();
         change!(self, request, reply, |volume, name, target| {
-            volume.make(parent.0, &name, Kind::Symlink, Kind::Symlink.default_mode(), target).await
+            let node =
+                volume.make(parent.0, &name, Kind::Symlink, Kind::Symlink.default_mode(), target).await?;
+            volume.give_to(User { uid, gid }, node, false).await
         });
     }
 
@@ -428,13 +439,14 @@ impl Filesystem for Kernel {
         _: Mode,
         flags: OpenFlags,
         _: bool,
-        _: Owner,
+        Owner { uid, gid, .. }: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
         let files = self.files.clone();
         change!(self, request, reply, |volume, name| {
-            let (node, file) = volume.create(parent.0, &name, mode.bits(), open_flags(flags)).await?;
+            let (node, file) = volume.clone().create(parent.0, &name, mode.bits(), open_flags(flags)).await?;
+            let node = volume.give_to(User { uid, gid }, node, true).await?;
             Ok((node, replies::file_flags(&file), files.add(file)))
         });
     }

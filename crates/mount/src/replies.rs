@@ -12,39 +12,32 @@ use bytes::Bytes;
 use fuser::*;
 use plait_client::Kind;
 use plait_client::Span;
-use rustix::process::{getegid, geteuid};
+
 use tokio::sync::OwnedMutexGuard;
 
 use crate::errors::Result;
 use crate::times::system_time;
-use crate::volume::{Caching, NAME, Node, Obstacle, OpenDir, OpenFile, Space, Volume};
+use crate::volume::{Caching, NAME, Node, Obstacle, OpenDir, OpenFile, Space, User, Volume};
 
 /// Programs size their buffers by this.
 const BUFFER: u32 = 256 << 10;
 /// The unit of `df`, and the least that it counts for a file.
 const UNIT: u64 = 4096;
 
-/// Gives the kernel files' attributes. This process's user and group own every file.
+/// Gives the kernel files' attributes.
 #[derive(Clone)]
 pub struct Attributes {
     volume: Arc<Volume>,
-    uid: u32,
-    gid: u32,
 }
 
 impl Attributes {
     pub fn new(volume: Arc<Volume>) -> Self {
-        Self { volume, uid: geteuid().as_raw(), gid: getegid().as_raw() }
-    }
-
-    /// No `chown` has an effect. Root's succeeds, since `tar` and `cp -a` expect it to.
-    pub fn allows_chown(&self, uid: Option<u32>, gid: Option<u32>) -> bool {
-        self.uid == 0 || (uid.is_none_or(|uid| uid == self.uid) && gid.is_none_or(|gid| gid == self.gid))
+        Self { volume }
     }
 
     fn of(&self, Node { ino, stat, links, linked_at }: &Node) -> FileAttr {
         self.volume.note_size(*ino, stat.size);
-        let mtime = system_time(stat.mtime);
+        let (mtime, User { uid, gid }) = (system_time(stat.mtime), self.volume.ownership.of(stat));
         FileAttr {
             ino: INodeNo(*ino),
             size: stat.size,
@@ -60,8 +53,8 @@ impl Attributes {
             kind: file_type(stat.kind),
             perm: stat.mode & 0o7777,
             nlink: *links,
-            uid: self.uid,
-            gid: self.gid,
+            uid,
+            gid,
             rdev: 0,
             blksize: BUFFER,
             flags: 0,

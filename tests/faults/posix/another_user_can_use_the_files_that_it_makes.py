@@ -1,4 +1,3 @@
-# xfail
 # needs root
 """Root mounts with `--allow-other` and makes a folder of mode 1777. Another user makes a file and a folder there, and must be able
 to append to the file, write in the folder and remove both. With `control` the shared folder is on a local disk."""
@@ -18,10 +17,17 @@ if "control" not in sys.argv:
 shared = MNT / "shared"
 shared.mkdir()
 shared.chmod(0o1777)
+(shared / "roots").touch()
+(shared / "roots").chmod(0o666)
+(shared / "given").mkdir()
+os.chown(shared / "given", 65534, 65534)
 for name, command in {
     "create a file (control)": "echo a > f",
     "append to it": "echo b >> f && test $(wc -l < f) = 2",
     "write in its own folder": "mkdir d && echo x > d/y",
+    "own them": 'test "$(stat -c %u:%g f d d/y | uniq)" = 65534:65534',
+    "write in a folder that root gave it": "echo x > given/y",
+    "not take root's file": "setfattr -n user.plait.owner -v 65534:65534 roots; ! rm -f roots",
     "remove them": "rm -rf f d",
 }.items():
     done = run(

@@ -11,6 +11,7 @@ mod files;
 mod internal;
 mod locks;
 mod names;
+mod ownership;
 mod space;
 #[cfg(test)]
 mod tests;
@@ -27,12 +28,14 @@ use plait_model::Time;
 use tokio::sync::Notify;
 
 pub use self::attrs::Changes;
-pub use self::files::{Caching, IN_BACKGROUND, OpenFile};
+pub use self::files::{Caching, OpenFile};
 use self::files::{FileState, Files};
 use self::locks::Locks;
 pub use self::locks::{Obstacle, Target};
 use self::names::Names;
 pub use self::names::{Closes, OpenDir};
+use self::ownership::Ownership;
+pub use self::ownership::User;
 pub use self::space::Space;
 use self::writes::{WriteState, Writes};
 pub use self::xattrs::awaited_by;
@@ -64,6 +67,7 @@ pub struct Volume {
     pub root: OnceLock<Root>,
     /// Whether modes are checked here: root needs no check, and a shared mount leaves it to the kernel.
     checks_modes: bool,
+    pub ownership: Ownership,
     turns: Turns,
     locks: Locks,
     names: Names,
@@ -103,6 +107,7 @@ impl Volume {
             kernel: OnceLock::new(),
             root: OnceLock::new(),
             checks_modes: private && !rustix::process::geteuid().is_root(),
+            ownership: Ownership::new(!private),
             turns: Turns::default(),
             locks: Locks::default(),
             names: Names::new(closes),
@@ -111,7 +116,7 @@ impl Volume {
         }
     }
 
-    /// The mount's user owns every file, so only the owner's bits count.
+    /// In a private mount its user owns every file, so only the owner's bits count.
     fn permit(&self, stat: &Stat, access: AccessFlags) -> Result<()> {
         let granted = AccessFlags::from_bits_truncate((stat.mode >> 6).into());
         ensure(!self.checks_modes || granted.contains(access), Errno::EACCES)

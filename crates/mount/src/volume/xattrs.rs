@@ -9,6 +9,7 @@ use plait_client::Error;
 use plait_model::limits;
 use plait_model::xattr::{NAMESPACE, decode, encode, key_of};
 
+use super::ownership::OWNER;
 use super::writes::Intent;
 use super::{Changes, Volume};
 use crate::errors::{Result, ensure, errno};
@@ -50,7 +51,8 @@ impl Volume {
 
     /// The names, each followed by a NUL.
     pub async fn list_xattrs(&self, ino: u64) -> Result<Vec<u8>> {
-        let keys = self.getattr(ino).await?.stat.meta.into_keys().filter(|key| !key.contains('\0'));
+        let keys =
+            self.getattr(ino).await?.stat.meta.into_keys().filter(|key| !key.contains('\0') && key != OWNER);
         Ok(keys.flat_map(|key| format!("{NAMESPACE}{key}\0").into_bytes()).collect())
     }
 
@@ -63,6 +65,7 @@ impl Volume {
         flags: XattrFlags,
     ) -> Result<()> {
         let key = key_of(name).filter(|_| ino != ROOT).ok_or(Errno::ENOTSUP)?;
+        ensure(key != OWNER, Errno::EPERM)?;
         let _pin = self.pin(ino).await;
         let node = self.node_to_change(ino).await?;
         self.permit(&node.stat, AccessFlags::W_OK)?;

@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 
 use self::appends::HeldAppend;
 use self::mappings::Resizings;
-pub use self::page_reads::IN_BACKGROUND;
+
 use self::page_reads::PageReads;
 pub use self::pages::Caching;
 use self::pages::Pages;

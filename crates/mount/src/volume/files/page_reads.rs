@@ -3,23 +3,27 @@
 //! A read that would show something new first has all older pages dropped, and such reads take turns. The kernel locks
 //! the pages that it is reading, and dropping waits for those. So the reads that wait are left out, and each new one
 //! starts the dropping over. That ends, since none of them is answered meanwhile.
+//!
+//! The mount must know of every locked page, so it has the kernel send these reads in the foreground. Of those in the
+//! background it would hold some back.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::INodeNo;
+use fuser::{Errno, INodeNo};
+use futures::FutureExt;
 use futures::future::join_all;
 use plait_model::Ranges;
 use tokio::sync::watch;
 
 use super::pages::FileVersion;
-use crate::errors::Result;
+use crate::errors::{Result, ensure};
 use crate::version::Version;
 use crate::volume::{OpenFile, Volume};
 
-/// How many reads and write-backs of pages the kernel sends at a time. It holds others back, with their pages locked.
-pub const IN_BACKGROUND: u16 = 64;
+/// The kernel splits a longer read-ahead into requests of this length, and locks the pages of all before the first.
+const LONGEST: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct PageReads {
@@ -56,8 +60,8 @@ fn unlocked(waiting: &[(u64, Range<u64>)], ino: u64) -> Ranges {
 }
 
 impl Volume {
-    /// Drops the file's pages, but for those of waiting reads. False if the kernel may be holding a read back.
-    async fn drop_around_reads(self: &Arc<Self>, ino: u64) -> bool {
+    /// Drops the file's pages, but for those of waiting reads.
+    async fn drop_around_reads(self: &Arc<Self>, ino: u64) {
         let is_mapped = self.with_pages(ino, |pages| pages.may_be_changed()) == Some(true);
         if let Some((root, path)) =
             self.root.get().zip(self.path_of(ino).ok().flatten()).filter(|_| is_mapped)
@@ -68,7 +72,7 @@ impl Volume {
         let mut waiting = self.files.page_reads.waiting.subscribe();
         let noted = self.with_pages(ino, |pages| pages.begin_dropping());
         let _dropping = Dropping(self, ino);
-        let is_crowded = |all: &[_]| all.len() >= IN_BACKGROUND.into();
+
         loop {
             let parts = unlocked(&waiting.borrow(), ino);
             let to_drop = parts.clone();
@@ -77,46 +81,35 @@ impl Volume {
                     _ = kernel.inval_inode(INodeNo(ino), part.start as i64, (part.end - part.start) as i64);
                 }
             });
-            let is_blocked = async {
-                let now = waiting.wait_for(|all| is_crowded(all) || unlocked(all, ino) != parts).await;
-                now.is_ok_and(|all| is_crowded(&all))
-            };
             tokio::select! {
                 () = dropped => break,
-                is_crowded = is_blocked => if is_crowded {
-                    return false;
-                },
+                () = waiting.wait_for(|all| unlocked(all, ino) != parts).map(drop) => {}
             }
         }
         self.with_pages(ino, |pages| pages.note_dropped(noted.unwrap_or(0)));
-        true
     }
 
-    /// Brings another file than the one that is read up to date. False if old pages of it may be left.
-    async fn renew_pages(self: &Arc<Self>, ino: u64) -> bool {
-        let Some(now) = self.pages_due(ino).await else { return true };
-        if self.with_pages(ino, |pages| pages.are_from(now)) == Some(false)
-            && !self.drop_around_reads(ino).await
-        {
-            return false;
+    /// Brings another file than the one that is read up to date.
+    async fn renew_pages(self: &Arc<Self>, ino: u64) {
+        let Some(now) = self.pages_due(ino).await else { return };
+        if self.with_pages(ino, |pages| pages.are_from(now)) == Some(false) {
+            self.drop_around_reads(ino).await;
         }
         if let Some((_, size)) = now {
             let (volume, mut waiting) = (self.clone(), self.files.page_reads.waiting.subscribe());
             // Raising the size can wait for a read, and no part of it can be left out.
             tokio::select! {
                 _ = tokio::spawn(async move { volume.tell_size(ino, size).await }) => {}
-                _ = waiting.wait_for(|all| {
-                    all.len() >= IN_BACKGROUND.into() || all.iter().any(|(other, _)| *other == ino)
-                }) => {}
+                _ = waiting.wait_for(|all| all.iter().any(|(other, _)| *other == ino)) => {}
             }
         }
-        true
     }
 
     /// The version from which to answer a read of these pages. From then on they count as the kernel's.
     async fn version_for_pages(self: &Arc<Self>, ino: u64, range: Range<u64>) -> Result<Arc<Version>> {
         let reads = &self.files.page_reads;
         reads.waiting.send_modify(|all| all.push((ino, range.clone())));
+        let may_lock_more = range.end - range.start >= LONGEST && !self.session.is_snapshot();
         let mut waiting = Some(Waiting(reads, (ino, range)));
         let state_of = |version: &Version| -> FileVersion { (version.stat.lineage, version.stat.size) };
 
@@ -128,6 +121,8 @@ impl Volume {
             return Ok(version);
         }
 
+        // No program hears of a read-ahead that fails. The kernel then asks for the page that it needs.
+        ensure(!may_lock_more, Errno::EAGAIN)?;
         let mut checked = reads.turn.lock().await;
         let news = self.session.horizon().news;
         let version = self.version_now(ino).await?;
@@ -138,13 +133,12 @@ impl Volume {
             let others =
                 others.into_iter().filter(|&other| other != ino).map(|other| self.renew_pages(other));
             let own = async {
-                self.with_pages(ino, |pages| pages.are_from(Some(now))) != Some(false)
-                    || self.drop_around_reads(ino).await
+                if self.with_pages(ino, |pages| pages.are_from(Some(now))) == Some(false) {
+                    self.drop_around_reads(ino).await;
+                }
             };
-            let (others, own) = futures::join!(join_all(others), own);
-            if own && !others.contains(&false) {
-                *checked = news;
-            }
+            futures::join!(join_all(others), own);
+            *checked = news;
         }
         // What the mount has written itself leaves no page out of date, but only a state tells that they are current.
         if self.with_pages(ino, |pages| pages.add_state(now)) == Some(true) {
