@@ -47,3 +47,5 @@ These were in [open findings](open-findings.md). Each was fixed, ends in [`plait
 | A follower skips a log that a put of its heading began and another put ended | It [looks like a status file](bugs/stalls/a_slow_follower_of_a_status_file_keeps_up.md), whose old versions a follower must skip. |
 
 A pipelined write could pass a `Session::mv` across directories or of a directory. [Every move now takes its turn](bugs/renames/an_append_stays_behind_its_sessions_rename.md).
+
+With 64 reads of pages waiting, a page could be older than one that was read before. [Pages are now read in the foreground](bugs/posix/pages_never_go_behind_another_page.md).

@@ -329,26 +329,26 @@ def test_pages_never_go_back_for_any_of_several_readers(resting, arden):
 
 def test_pages_never_go_back_while_hundreds_of_reads_wait(cluster, container, arden, tmp_path):
     size = 8 << 20
-    arden.put_many({"data": b"0", "marker": bytes(size)})
+    arden.put("f", bytes(size))
     with cluster.spawn("arden", "mount", "--after", arden.token(), container, tmp_path) as process:
         try:
             eventually(lambda: os.path.ismount(tmp_path))
-            with (
-                opened(tmp_path / "data", os.O_RDONLY) as data,
-                opened(tmp_path / "marker", os.O_RDONLY) as marker,
-                ThreadPoolExecutor(101) as pool,
-            ):
-                assert sent(data, 0, 1) == b"0"
+            with opened(tmp_path / "f", os.O_RDONLY) as file, ThreadPoolExecutor(101) as pool:
+                # With read-ahead, the kernel would skip the hints once many reads wait.
+                os.posix_fadvise(file, 0, 0, os.POSIX_FADV_RANDOM)
+                assert sent(file, size - 1, 1) == bytes(1)
                 process.send_signal(signal.SIGSTOP)
                 try:
-                    arden.write_at("data", 0, b"1")
-                    arden.write_at("marker", 0, b"1")
+                    arden.write_at("f", size - 1, b"1")
+                    arden.write_at("f", 0, b"1")
                     arden.publish()
-                    seen = pool.submit(lambda: (sent(marker, 0, 1), sent(data, 0, 1)))
+                    seen = pool.submit(lambda: (sent(file, 0, 1), sent(file, size - 1, 1)))
                     time.sleep(0.3)
                     for start in range(1 << 20, size, 70 << 10)[:100]:
                         pages = range(start, start + (64 << 10), 12 << 10)
-                        pool.submit(list, (os.posix_fadvise(marker, at, 1, os.POSIX_FADV_WILLNEED) for at in pages))
+                        pool.submit(
+                            list, (os.posix_fadvise(file, at, 1, os.POSIX_FADV_WILLNEED) for at in pages)
+                        )
                     time.sleep(0.5)
                 finally:
                     process.send_signal(signal.SIGCONT)

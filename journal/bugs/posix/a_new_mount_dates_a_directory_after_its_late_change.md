@@ -21,4 +21,8 @@ directory in each of three `plait run`s. That is a wrong mtime in every mount, i
 only if the directory was listed at this site between its time and its arrival. But listings leave no record, so each would have to write one, also from a read-only credential. Taking any local write in that time for a listing
 dates nearly every remote change by its arrival in a busy container, later than the targets that its own site built from it. The claim stands for reads that write nothing.
 
+**A third look** assumed that arrivals were stored for free. That is still not enough. The stale target travels to the site that added the file, where the file arrived at time 1 and the target has time 3, so `make` misses
+it there. That site would have to date a directory by the arrival of any write that had not seen its last change, in any directory. A plain file's late write has the same flaw, so the manual's advice to name the files
+as inputs was wrong. It now names tokens.
+
 **Test.** The test of this name in `tests/test_known_issues.py`, expected to fail.

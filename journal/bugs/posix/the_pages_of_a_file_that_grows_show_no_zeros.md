@@ -16,4 +16,14 @@ That is reasoned too: this time no zeros showed with or without it. 0.8.0 passed
 **Why no fix is complete.** A `sendfile` may take the last page, lose its processor, and read the size after a whole append. The kernel takes that page out of the cache before it tells the mount of the write, so the mount
 can neither fill it nor learn who holds it. It could refuse to give a partly filled page, but a mapping's fault is the same request, and would get `SIGBUS`.
 
+**A second look** tried to refute that, by reasoning about the kernel's source.
+
+| Idea | Why it fails |
+| --- | --- |
+| Append through the kernel's pages, which then get the bytes before the size rises | The kernel splits such a write at pages, so appends no longer stay whole. The page is also wrong if another's append came first. |
+| Give readers an inode of their own, and store the new bytes in its last page | A store raises the size before it copies, and the reader does not lock the page. |
+| Wait for whoever holds the old page | No notice waits for a reference, and no request marks the end of a `sendfile`. |
+
+Any rise of the size can meet a held page, so others' appends can in principle show zeros too. The claim stands. It ends with a kernel whose `sendfile` honours `FOPEN_DIRECT_IO`.
+
 **Test.** `test_the_pages_of_a_file_that_grows_show_no_zeros[True-sent]` in `tests/test_mount_pages.py`, marked as expected to fail.

@@ -22,4 +22,7 @@ So a rule for each process fails too. On a local disk such a marker shows beside
 of a log or a database, and the marker would still stand beside no data. It could keep the fence for only the process that had the error, but a shell script's marker comes from another process, and a service's next file from
 the same. The claim stands: the program has had the error, and only it knows what its next file means.
 
+**A third look** considered keeping the refused writes, and sending them before the marker once there is room. The program stopped at its first error, so the rest of its file was never given to the mount, and the
+file would still be partial. Those writes would also take the room that the program had just made.
+
 **Test.** The test of this name in `tests/test_known_issues.py`, expected to fail.
