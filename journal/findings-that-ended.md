@@ -6,6 +6,7 @@ These were in [open findings](open-findings.md). Each was fixed, ends in [`plait
 
 | Finding | What came of it |
 | --- | --- |
+| A follower skipped the log between two moves of a link, and one that a put of its heading began and another put ended | Reproduced in seven forms, and [fixed](bugs/views/a_follow_gives_each_log_that_its_name_led_to.md). The second had been said to have no fix. |
 | A batch with blocks of an abandoned write was not mended | Reproduced and [fixed](bugs/store/flipped_bits_in_an_abandoned_write_are_mended.md) for batches of 0.10.0 and later. |
 | An added node's first disk could go unnoticed | [Fixed](bugs/copies/an_added_node_that_lost_its_first_disk_is_no_witness.md). |
 | A restored site's rename did not count as late if its own blocks lay above the floor | Reproduced in two forms, and [fixed](bugs/renames/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md). |
@@ -44,7 +45,7 @@ These were in [open findings](open-findings.md). Each was fixed, ends in [`plait
 | Finding | Reason |
 | --- | --- |
 | A buffered Arrow stream that is dropped on a return, a thread that `atexit` stops, and a pool's earlier call each save half a file | [Their closes cannot be told apart](fsspec-saves-only-on-purpose.md#closes-that-cannot-be-told-apart) from those of healthy programs. |
-| A follower skips a log that a put of its heading began and another put ended | It [looks like a status file](bugs/stalls/a_slow_follower_of_a_status_file_keeps_up.md), whose old versions a follower must skip. |
+| Former nodes serve a client that has an old file, and hears no present node in time | [The client cannot tell them from a site with a paused node](former-keys.md#slow-answers). Where it can, it waits. A later answer ends the session with an error. |
 
 A pipelined write could pass a `Session::mv` across directories or of a directory. [Every move now takes its turn](bugs/renames/an_append_stays_behind_its_sessions_rename.md).
 
