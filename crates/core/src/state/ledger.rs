@@ -27,6 +27,8 @@ pub struct Ledger {
     pub freed: u64,
     /// `None` until the disk has reported.
     space: Option<Space>,
+    /// Bytes that were on their way to the disk when it last reported, which it may not have counted.
+    unreported: u64,
     writing: VecDeque<(LaneId, Range<Offset>, Now)>,
     stalled_until: Now,
     pub delays: Delays,
@@ -42,6 +44,7 @@ impl Ledger {
             giving_up: None,
             freed: 0,
             space: None,
+            unreported: 0,
             writing,
             stalled_until,
             delays,
@@ -67,6 +70,7 @@ impl Ledger {
 
     pub fn set_space(&mut self, free: u64, total: u64) {
         self.space = Some(Space { free, total, ..self.space() });
+        self.unreported = self.backlog();
     }
 
     pub fn room(&self) -> Room {
@@ -83,7 +87,7 @@ impl Ledger {
 
     /// A full disk still takes other sites' data until this, because their deletes come behind it.
     pub fn takes_foreign(&self, bytes: u64) -> bool {
-        !self.would_have_less_than(4, if self.is_full() { bytes } else { 0 })
+        !self.would_have_less_than(4, if self.is_full() { bytes + self.unreported } else { 0 })
     }
 
     /// From here on it takes only the records that may make room.
@@ -179,4 +183,26 @@ impl Ledger {
 
 fn overlap(a: &Range<Offset>, b: &Range<Offset>) -> bool {
     a.start < b.end && b.start < a.end
+}
+
+#[cfg(test)]
+mod tests {
+    use plait_model::{NodeId, SiteId};
+
+    use super::*;
+
+    #[test]
+    fn a_report_that_lacks_queued_writes_does_not_offer_their_room_again() {
+        const MIB: u64 = 1 << 20;
+        let mut disk = Ledger::new(BTreeMap::new(), Thinning::default());
+        let lane = LaneId::new(NodeId { site: SiteId(0), number: 0 }, 1);
+        disk.set_space(4 * MIB, 64 * MIB);
+        assert!(disk.takes_foreign(2 * MIB));
+        disk.begin(lane, 0..2 * MIB, 2 * MIB, Now::default());
+        disk.set_space(4 * MIB, 64 * MIB);
+        assert!(!disk.takes_foreign(MIB));
+        disk.synced(lane, 0..2 * MIB);
+        disk.set_space(3 * MIB, 64 * MIB);
+        assert!(disk.takes_foreign(MIB));
+    }
 }
