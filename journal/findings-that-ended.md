@@ -50,3 +50,5 @@ These were in [open findings](open-findings.md). Each was fixed, ends in [`plait
 A pipelined write could pass a `Session::mv` across directories or of a directory. [Every move now takes its turn](bugs/renames/an_append_stays_behind_its_sessions_rename.md).
 
 With 64 reads of pages waiting, a page could be older than one that was read before. [Pages are now read in the foreground](bugs/posix/pages_never_go_behind_another_page.md).
+
+`cp` onto a hard link could empty its source if another program joined the names meanwhile. [A look-up now joins them](bugs/posix/copying_a_file_onto_its_hard_link_keeps_its_bytes.md).

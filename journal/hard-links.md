@@ -3,44 +3,60 @@
 The site stores a link as a copy that shares its bytes, since each path belongs to a shard of its own. Up to 0.8.0 only the mount that had made a link knew of it.
 A write through another mount changed one name, in silence.
 
-## Options
+## How the names find each other
 
 None but the last was built, so there are no numbers for the others.
 
 | Option | Why not |
 | --- | --- |
-| File ids | Another index. |
+| File ids | Another index, and a plain append still could not find its file. |
 | Refuse `link` | zarr, Cromwell, git and lock files use it. |
 | Mark both names, and refuse changes in place from other mounts | A file whose other names are gone must stay writable, so it needs the list of names all the same. And a later step could not `touch` an output that an earlier one had linked. |
-| A register of names for each identity | It needs paths that no listing, quota or snapshot shows. |
+| A register of names for each identity | It needs rows that no listing, quota or snapshot shows, and that nothing would prune. It would end the limit on names, and keep names together that two sites rename at once, so it is the next thing to try. |
 | Change one name, and copy it over the others at `close` | A put replaces. Two sites that append through a name each would lose one append, or swap the files. |
 | **Each name lists the others** | Chosen. |
 
-## The design
-
-An earlier note rejected the list, because any other writer's rename would make it wrong. But all renames are planned in one place, which has the file's list at hand. So a
-rename or link tells the other names in the same atomic change. A removal tells nobody: a listed name counts only while it has the same identity.
+All renames are planned in one place, which has the file's list at hand. So a rename or link tells the other names in the same atomic change. A removal tells nobody: a listed name
+counts only while it has the same identity. A writer follows the lists of all the names that it finds, since two links that were made at once know only their source.
 
 The record that tells a name is no change of the file. It leaves the last operation and the times alone. Otherwise a backup with `cp -al` would fail the jobs that write to the files.
 
-Before a mount opens a file for writing or sets its attributes, it makes the listed names one inode. From there on, the code for a mount's own links does the work. A file without a
-list costs nothing more.
+Two names that move at once each tell the other's old path. So the rename of a listed file takes one more lock, of which a site has one, and a link shares the lock on its source's name.
 
-Only names with the same bytes are joined, and the mount compares them. A write at an offset into a name with other bytes would leave a mixture that nobody wrote, and `O_TRUNC` would destroy
-what only that name had. The comparison reads both files once for each mount, or up to their first difference.
+A list has 32 names. When it is full, a link first drops those that have gone. Past that it counts the names that it lacks, and a change is refused unless the mount can account for
+all. To refuse the 34th link instead would break `cp -al` backups, and Cromwell's staging of one input for many jobs.
 
-When another mount changes a linked file that is open here, the names used to part, and the writer got `ESTALE`. With every mount joining them, that would fail all who share a lock file or a log that a
-backup has linked. So they stay one inode if the same session changed all of them last, and they have one size and the same last bytes.
+## How they stay alike
 
-Python and the command look before most other changes, so they have the list. Attributes go to every listed name with the file's identity. A change of bytes is refused while such a name exists:
-sending it to all would need the mount's handling of names that differ for a moment, and a save in mode "r+" is a put, which ends the link. Neither compares bytes, since a name that another mount's
-append has not reached yet would pass for a file of its own. The price is that a Python job cannot open for appending a log that a backup has linked.
+The first design, in `831ee5fa`, sent an operation to each name, and compared bytes to tell whether names were still one file. Appends then reached two names in different orders, a quota
+admitted one and refused the other, and each such accident parted the names for good. Now:
+
+1. **A change is one operation, with a record for each name.** It has one key and one block, and is admitted whole. Every view has it under all names or none. The bytes are stored once.
+2. **A name's history says what it has.** That is the count and the hash of the keys of its writes, which the index had already, and which a link or rename now carries along. No bytes are compared.
+   That is cheap enough for a look-up, so `cp` sees one inode.
+3. **A name that is behind is caught up.** A writer cannot know of a link that is made while it has the file open. Its `close` looks at the file anyway, and so sees the new name. One atomic change
+   through the open file gives that the fullest name's pieces and history. Any mount does the same before it changes the file or removes a name.
+
+The catching up writes at offsets, so two mounts may do it at once. An append that it has not seen is overwritten under that name. The histories then differ again, and the appender's `close` repeats it.
+Appending the missing pieces would double them instead.
+
+A name is overwritten only if it has had fewer writes, and is also younger, or unchanged at its path, or has no block of its own. Otherwise it gets a branch number, which makes it another file, and the mount logs that.
+
+### Rewrites
+
+`O_TRUNC` is a record by path, and later writes name its key. Sent to a link's other names, it overwrote a file that another site had put there. As a truncation through the open file it let two writers mix.
+
+The obvious record, a rewrite that is void in another file, is not enough: the writes that name its key would pass in any file that began before it. Giving them both keys would touch every place that judges a write.
+So the rewrite and its writes name an *alias* of the file's beginning: the same time, and a session a random multiple of 2^20 higher. Puts and deletes void it like the beginning itself, and the existing rule
+that the last truncation admits its own writer picks one version. Two rewriters draw the same alias once in 2^24 times.
 
 ## What is left
 
-- Python's plain calls change one name. They read nothing, so they cannot know the others. A put from Python or the command replaces one name, as a rename would.
-- A writer that opened the file before the link was made elsewhere, or at a site that has not seen the link, changes only the names that it knows. To refuse it would fail a job for another's backup. To catch
-  the new name up takes a put, with the losses above.
-- Two names that are renamed at the same moment each tell the other's old path.
-- Links that earlier releases made have no list.
-- A list has 32 names or 8 KiB. Past that, other mounts refuse changes while a listed name lasts. If all those are gone, an older one that remains is missed.
+- **Python's plain `append` and `write_at` make the name a file of its own**, as a put does. They are acknowledged without a read, also at a site that can serve none, so they can neither learn the other names nor be refused.
+  Voiding them afterwards would hide the log of any job that a backup has linked. A mount could catch the others up, but until then users would see two files, and one's rewrite would destroy the other.
+- **Across sites a name can be behind until the next change.** The writer has closed before the link arrives, and neither may wait for the other. A read could catch the name up, but readers may lack the right to write.
+- Two sites that at once rename two names, or link and rename one, part them. So does Python's plain `rename`, which takes no lock.
+- Links that 0.8.0 made have no list.
+
+A case that passed on 0.8.0 has another mount append to a link, and then expects `echo > OTHER_NAME` to spare that. Once the append reaches all names, only a refusal of that ordinary rewrite could meet it, and a local disk fails it too.
+`rewriting_a_file_spares_what_replaced_its_hard_link` has it with `by-mount`, and expects what a disk gives.

@@ -25,7 +25,6 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 - After `--let-in`, a full site that had early views of a lost rename lists the freed bytes of its late file as missing. It is never "caught up", and `declare-lost` cannot give them up. No file is affected.
   `no_early_view_shows_such_a_file_once_its_bytes_can_be_freed` shows it if it is made to settle.
 - "Caught up" can be false if a node dies and two disks at another site are replaced within about a second.
-- If another program joins the names of a hard link between `cp`'s look at them and its `O_TRUNC`, `cp` onto that link empties its source. Only calls made by hand have shown it.
 
 ## Progress
 

@@ -152,16 +152,12 @@ def test_a_close_at_exit_after_sys_exit_1_saves_nothing(cluster, container, arde
         assert later.get("f") == b"old", PROMISE
 
 
-@pytest.mark.parametrize("writer", ["plain call", "opened before the link"])
-def test_a_change_reaches_all_names_of_a_hard_link_or_is_refused(mount, arden, writer):
-    mine, other = mount(), mount()
-    (mine / "a").write_bytes(b"old")
-    with opened(mine / "a", os.O_WRONLY | os.O_APPEND) as file:
-        os.link(other / "a", other / "b")
-        arden.wait_for(token(other), PATIENCE)
-        with contextlib.suppress(OSError, ValueError):
-            arden.append("a", b"!") if writer == "plain call" else os.write(file, b"!")
-    arden.wait_for(token(mine), PATIENCE)
+def test_a_change_reaches_all_names_of_a_hard_link_or_is_refused(mount, arden):
+    ((top := mount()) / "a").write_bytes(b"old")
+    os.link(top / "a", top / "b")
+    arden.wait_for(token(top), PATIENCE)
+    with contextlib.suppress(OSError, ValueError):
+        arden.append("a", b"!")
     assert arden.get("a") == arden.get("b"), PROMISE
 
 

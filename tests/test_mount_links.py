@@ -6,6 +6,7 @@ import fcntl
 import os
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import fsspec
@@ -75,10 +76,9 @@ def test_a_reader_of_one_name_sees_a_write_through_another(mount):
     one, two = mount(), mount()
     (one / "a").write_text("old")
     os.link(one / "a", one / "b")
-    with opened(two / "b", os.O_RDONLY) as reader:
-        # These are the calls of `cp b a`, which must not empty its source.
-        with pytest.raises(OSError, match="busy"):
-            (two / "a").write_text("new")
+    # By this `cp b a` knows that it would empty its source.
+    assert (two / "b").samefile(two / "a")
+    with opened(two / "b", os.O_RDONLY) as reader, opened(two / "a", os.O_RDONLY):
         assert os.pread(reader, 9, 0) == b"old"
         with opened(two / "a", os.O_WRONLY) as writer:
             os.write(writer, b"new")
@@ -91,11 +91,14 @@ def test_a_change_that_cannot_reach_all_names_is_refused(mount):
     one, two = mount(), mount()
     (one / "a").write_text("old")
     os.link(one / "a", one / "b")
-    with opened(two / "a", os.O_RDONLY), opened(two / "b", os.O_RDONLY), pytest.raises(OSError, match="busy"):
-        (two / "a").write_text("new")
-    names = ["b", *map(str, range(32))]
+    names = ["b", *map(str, range(70))]
     for name in names[1:]:
         os.link(one / "a", one / name)
+    with pytest.raises(OSError, match="Too many links"):
+        (two / "a").write_text("new")
+    for name in names[-33:]:
+        (one / name).unlink()
+    del names[-33:]
     with pytest.raises(OSError, match="Too many links"):
         (two / "a").write_text("new")
     assert {path.read_text() for path in two.iterdir()} == {"old"}
@@ -105,6 +108,85 @@ def test_a_change_that_cannot_reach_all_names_is_refused(mount):
         (one / name).unlink()
     (two / "a").write_text("new")
     assert (one / "a").read_text() == "new"
+
+
+def stored(session, tops, names):
+    for top in tops:
+        session.wait_for(os.getxattr(top, "user.plait.token").decode(), PATIENCE)
+    return session.get_many(list(names))
+
+
+@pytest.mark.parametrize("flags", [os.O_APPEND, 0], ids=["appends", "overwrites"])
+def test_a_busy_writer_reaches_the_links_that_another_mount_makes_meanwhile(mount, arden, flags):
+    mine, other = mount(), mount()
+    expected = b""
+    with opened(mine / "a", os.O_WRONLY | os.O_CREAT | flags) as file, ThreadPoolExecutor() as pool:
+        for name in "bcdef":
+            linking = pool.submit(os.link, other / "a", other / name)
+            is_last = False
+            while not is_last:
+                is_last = linking.done()
+                os.pwrite(file, data := os.urandom(100), 0)
+                expected = expected + data if flags else data
+            linking.result()
+    assert set(stored(arden, [mine], "abcdef")) == {expected}
+
+
+@pytest.mark.parametrize("then", ["touch b", "rm a", "echo other > c; mv c a"])
+def test_a_link_catches_up_with_a_writer_that_could_not_know_of_it(mount, arden, then):
+    mine, other = mount(), mount()
+    (mine / "a").write_text("old and long")
+    with opened(mine / "a", os.O_WRONLY) as file:
+        os.link(other / "a", other / "b")
+        os.write(file, b"new")
+        os.getxattr(other, f"user.plait.after.{os.getxattr(mine, 'user.plait.token').decode()}")
+        subprocess.run(["sh", "-ec", then], cwd=other, check=True)
+        assert stored(arden, [mine, other], "b") == [b"new and long"]
+
+
+@pytest.mark.parametrize(
+    "calls",
+    [["rename a c", "rename b d"], ["link a c", "link a d"], ["link a c", "rename a d"]],
+    ids=" and ".join,
+)
+def test_names_that_two_mounts_change_at_once_stay_one_file(mount, arden, calls):
+    def call(folder, words):
+        verb, old, new = words.split()
+        with contextlib.suppress(FileNotFoundError):
+            getattr(os, verb)(folder / old, folder / new)
+
+    tops = [mount(), mount(), mount()]
+    for number in range(10):
+        one, two, three = folders = [top / str(number) for top in tops]
+        one.mkdir()
+        (one / "a").write_text("old")
+        if "rename b d" in calls:
+            os.link(one / "a", one / "b")
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(call, folders, calls))
+        (two / "a").unlink(missing_ok=True)
+        (three / "d").write_text("new")
+        assert set(stored(arden, tops, [f"{number}/{name}" for name in os.listdir(one)])) == {b"new"}
+
+
+def test_rewrites_by_several_mounts_at_once_leave_one_version(cluster, container, arden, tmp_path):
+    def rewrite(file, data):
+        with contextlib.suppress(OSError), open(file, "wb", buffering=0) as out:
+            for byte in data:
+                out.write(bytes([byte]))
+
+    outputs = [b"A" * 12, b"b" * 3]
+    with contextlib.ExitStack() as stack:
+        one, two = tops = [
+            stack.enter_context(mounted(cluster, "arden", container, tmp_path / it, code=mock.ANY))
+            for it in "12"
+        ]
+        (one / "a").touch()
+        os.link(one / "a", one / "b")
+        for _ in range(30):
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(rewrite, [one / "a", two / "b"], outputs))
+            assert stored(arden, tops, "ab") in [[output] * 2 for output in outputs]
 
 
 @pytest.mark.parametrize("flags", [os.O_APPEND, os.O_TRUNC], ids=["a log", "a lock file"])
@@ -172,10 +254,7 @@ def test_a_write_that_a_renamed_name_of_a_hard_link_lacks_is_refused(
         assert (top / "c").read_bytes() == b"old"
         (kept,) = {"a", "b"} - {renamed}
         (top / kept).write_bytes(b"again")
-        assert [(other / name).read_bytes() for name in (kept, "c")] == [
-            b"again",
-            b"old" if writes_on else b"again",
-        ]
+        assert [(other / name).read_bytes() for name in (kept, "c")] == [b"again"] * 2
 
 
 @pytest.mark.parametrize("changed, other", ["ab", "ba"])

@@ -49,6 +49,7 @@ pub use append::Appender;
 pub use bytes::Bytes;
 pub use direct::Direct;
 pub use follow::{Follow, Followed};
+pub use hard_links::{are_all_names, are_level};
 pub use locks::Claim;
 pub use lost::{LostWrite, LostWrites};
 pub use place::Purpose;

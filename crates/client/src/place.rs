@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use futures::future::try_join_all;
 use plait_model::change::meta_bytes;
 use plait_model::path::ancestors;
 use plait_model::query::Stat;
@@ -187,16 +186,7 @@ impl Session {
             self.latest().add_entry_times(std::slice::from_mut(&mut stat)).await?;
             self.start_keeping_dir(&path, stat.mtime).await?.await?;
         }
-        let others = self.latest().other_names(&stat).await?;
-        let change = Change::SetAttrs { mode, mtime, meta };
-        // Another name may go to another file meanwhile, which must be spared.
-        let others = others
-            .into_iter()
-            .filter_map(|it| Some((it.path, change.clone().to_file(it.lineage.opening()?))));
-        let set = async |(name, change)| self.start_change(name, change).await?.await;
-        try_join_all([(path, change.clone())].into_iter().chain(others).map(set).collect::<Vec<_>>())
-            .await
-            .map(drop)
+        self.change_all_names(&stat, Change::SetAttrs { mode, mtime, meta }).await
     }
 
     /// [`Self::rename`] by the rules of `rename(2)`: a directory replaces only an empty directory, and nothing

@@ -265,7 +265,7 @@ impl Reader {
     }
 
     /// Adds the rest of a long file's layout to its start, which this fixed view gave.
-    async fn whole_layout(&self, mut file: File) -> Result<File> {
+    pub(crate) async fn whole_layout(&self, mut file: File) -> Result<File> {
         let (mut offset, mut has_more_sessions) =
             (Piece::total_size(&file.pieces), file.moved.seen.len() >= limits::LAYOUT);
         while offset < file.stat.size || has_more_sessions {
@@ -420,7 +420,11 @@ impl Session {
     }
 
     /// Queues one atomic change.
-    async fn queue_whole(&self, drafts: Vec<Draft>, timeout: std::time::Duration) -> Result<Pending> {
+    pub(crate) async fn queue_whole(
+        &self,
+        drafts: Vec<Draft>,
+        timeout: std::time::Duration,
+    ) -> Result<Pending> {
         let _shut = self.0.gate.shut().await;
         // A change in several parts may follow nothing that is unacknowledged.
         if drafts.len() > 1 {

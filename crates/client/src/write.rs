@@ -305,10 +305,19 @@ impl Upload {
     }
 
     pub(crate) async fn store(
-        mut self,
+        self,
         path: impl AsRef<[u8]>,
         change: impl FnOnce(Vec<Piece>) -> Change,
     ) -> Result<Pending> {
+        let session = self.session.clone();
+        session.queue(self.into_draft(path, change).await?).await
+    }
+
+    pub(crate) async fn into_draft(
+        mut self,
+        path: impl AsRef<[u8]>,
+        change: impl FnOnce(Vec<Piece>) -> Change,
+    ) -> Result<Draft> {
         self.check_whole()?;
         self.stage_packed(0).await?;
         self.await_staged(0).await?;
@@ -316,7 +325,7 @@ impl Upload {
         let vouchers = self.pieces.iter().filter_map(|&(_, voucher)| voucher).collect();
         let pieces = self.pieces.into_iter().map(|(piece, _)| piece).collect();
         let draft = draft(path, change(pieces), last_block(last))?;
-        self.session.queue(Draft { lease: self.lease, vouchers, ..draft }).await
+        Ok(Draft { lease: self.lease, vouchers, ..draft })
     }
 }
 

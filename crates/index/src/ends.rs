@@ -35,7 +35,8 @@ enum Ending {
     /// By a put or a delete.
     Replaced,
     Moved(Mask),
-    Rewritten,
+    /// With what it names, if it came through an open file.
+    Rewritten(Option<OrderKey>),
     /// It also stands for the truncations up to `last`, which all name `born`.
     Truncated {
         born: OrderKey,
@@ -47,7 +48,8 @@ impl End {
     pub fn of(key: OrderKey, position: Position, value: &[u8]) -> Option<Self> {
         let how = match record::verb(value)? {
             Verb::Put | Verb::Delete => Ending::Replaced,
-            Verb::Rewrite => Ending::Rewritten,
+            Verb::Rewrite => Ending::Rewritten(None),
+            Verb::ToFile { born, how: Amends::Rewrite } => Ending::Rewritten(Some(born)),
             Verb::ToFile { born, how: Amends::TruncateToZero } => Ending::Truncated { born, last: key },
             Verb::MovedAway => {
                 let mut mask = Mask::default();
@@ -78,7 +80,7 @@ impl End {
     pub fn voids(&self, born: OrderKey, write: OrderKey) -> bool {
         let (began, is_renamed) = match &self.how {
             Ending::Replaced if self.key < write => (self.key, false),
-            Ending::Moved(mask) if !mask.hides(write) => (born, mask.hides(born)),
+            Ending::Moved(mask) if !mask.hides(write) => (born, mask.takes_file(born)),
             _ => return false,
         };
         !Incarnation::begun_at(began).admits(Write { born, has_offset: false, is_renamed })
@@ -129,8 +131,9 @@ impl Ends {
     /// A truncation can void the writes of a rewriter, unless its own file has ended, which may be before the rewrite.
     fn earliest_needed(&self, born: OrderKey) -> OrderKey {
         let later = || self.ends.iter().take_while(|end| end.key >= born);
-        let is_rewritten = later().any(|end| matches!(end.how, Ending::Rewritten));
-        later().filter_map(End::truncator).filter(|_| is_rewritten).fold(born, OrderKey::min)
+        let is_rewritten = later().any(|end| matches!(end.how, Ending::Rewritten(_)));
+        let named = |end: &End| if let Ending::Rewritten(born) = end.how { born } else { end.truncator() };
+        later().filter_map(named).filter(|_| is_rewritten).fold(born, OrderKey::min)
     }
 
     pub fn can_judge(&self, born: OrderKey) -> bool {
@@ -174,7 +177,8 @@ impl Ends {
 
     /// The rewrites and truncations that make a write at an offset void, down to the last that would admit it.
     pub fn emptyings(&self, born: OrderKey, write: OrderKey) -> impl Iterator<Item = &End> {
-        let is_rewrite = |end: &&End| matches!(end.how, Ending::Rewritten);
+        let has_file = move |born, end: &End| !self.ends.iter().any(|it| it.voids(born, end.key));
+        let is_rewrite = move |end: &&End| matches!(end.how, Ending::Rewritten(born) if born.is_none_or(|born| has_file(born, end)));
         let [newest, oldest] = [write, born].map(|key| self.ends.partition_point(|end| end.key >= key));
         let between = self.ends.get(newest..oldest).unwrap_or_default();
         // Truncations that follow no rewrite change nothing.
@@ -184,8 +188,8 @@ impl Ends {
             let file =
                 Incarnation::begun_at(born).rewritten_at(between[place..].iter().find(is_rewrite)?.key);
             match end.how {
-                Ending::Rewritten => Some((place, file)),
-                Ending::Truncated { born, .. } if !self.ends.iter().any(|it| it.voids(born, end.key)) => {
+                Ending::Rewritten(None) => Some((place, file)),
+                Ending::Rewritten(Some(born)) | Ending::Truncated { born, .. } if has_file(born, end) => {
                     Some((place, file.truncated_by(born)))
                 }
                 _ => None,

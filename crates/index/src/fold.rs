@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use plait_model::change::meta_bytes;
-use plait_model::incarnation::{Incarnation, Write};
+use plait_model::incarnation::{self, Incarnation, Write};
 use plait_model::origin::Identity;
 use plait_model::query::{Lineage, Stat};
 use plait_model::stencil::Stencil;
-use plait_model::ties::{Relisting, Ties};
+use plait_model::ties::{History, Relisting, Ties};
 use plait_model::{Block, Change, Kind, Meta, Moved, OrderKey, Path, Piece, Ranges, SessionId, Time, limits};
 
 use crate::record::Record;
@@ -41,6 +41,15 @@ impl Mask {
 
     pub fn hides(&self, key: OrderKey) -> bool {
         Some(key) <= self.through || self.seen.get(&key.session).is_some_and(|&time| key.time <= time)
+    }
+
+    /// Whether it hides the beginning of the file that a write names, perhaps by an [alias](incarnation::alias).
+    pub fn takes_file(&self, born: OrderKey) -> bool {
+        let (lowest, is_meant) =
+            (incarnation::around(born).start().session, |key| incarnation::are_aliases(key, born));
+        self.through.is_some_and(|through| born <= through || is_meant(through))
+            || (self.seen.range(lowest..=born.session))
+                .any(|(&session, &time)| born.time <= time && is_meant(OrderKey { session, ..born }))
     }
 
     /// The highest key of this session that it hides by name.
@@ -91,7 +100,7 @@ impl Edit {
 impl Shape {
     /// Whether a change for the file that began at `born` applies here, or is void.
     pub fn admits(&self, born: OrderKey, change: &Change, mask: &Mask) -> bool {
-        self.file.admits(Write { born, has_offset: change.has_offset(), is_renamed: mask.hides(born) })
+        self.file.admits(Write { born, has_offset: change.has_offset(), is_renamed: mask.takes_file(born) })
             && (self.regular || matches!(change, Change::SetAttrs { .. }))
     }
 
@@ -136,6 +145,7 @@ impl Shape {
             _ => Incarnation::begun_at(key),
         };
         let file = match record.to_file {
+            Some(born) if record.rewrites_open_file => file.rewritten_at(key).truncated_by(born),
             Some(born) if record.truncates_to_zero => file.truncated_by(born),
             _ if matches!(change, Change::Rewrite) => file.rewritten_at(key),
             _ => file,
@@ -201,8 +211,8 @@ impl Inode {
 
     pub fn into_stat(self, path: Path) -> Stat {
         let Self { kind, size, mtime, dated, mode, meta, last, born, rewritten, taken, digest, .. } = self;
-        let (readmitted, origin) = (self.readmitted, self.origin);
-        let lineage = Lineage { born: Some(born), rewritten, readmitted, taken, digest, origin };
+        let (readmitted, writes, origin) = (self.readmitted, self.writes, self.origin);
+        let lineage = Lineage { born: Some(born), rewritten, readmitted, taken, digest, writes, origin };
         let mut ties = self.ties;
         if let Some(until) = self.joined {
             ties.add_root(&path, born.time, until);
@@ -292,6 +302,7 @@ impl State {
                 inode.meta = std::mem::take(&mut attrs.meta);
                 inode.origin = plait_model::origin::take(&mut inode.meta);
                 inode.ties = Ties::take(&mut inode.meta);
+                inode.ties.begin_history(key);
                 mtime = attrs.mtime.unwrap_or(mtime);
             }
             Change::Delete => self.inode = None,
@@ -332,6 +343,18 @@ impl State {
             // No view has a session's write without its earlier put.
             if is_by_path && inode.origin.is_some() && key.session != inode.born.session {
                 inode.joined = Some(key.time);
+            }
+            // The later parts of a link or a rename are in the history that its put has brought.
+            if key.time != inode.born.time {
+                if let Some(History { writes, digest: hash, .. }) = &mut inode.ties.history {
+                    (*writes, *hash) = (writes.saturating_add(1), digest(*hash, key));
+                }
+                // A write by path reaches no other name. A mount follows its rewrite up.
+                let changes_bytes = !edit.written.is_empty() || edit.size != edit.was;
+                if is_by_path && changes_bytes && !inode.ties.names().is_empty() && *change != Change::Rewrite
+                {
+                    inode.ties.branch = key.time;
+                }
             }
             inode.writes += 1;
             inode.note(key);

@@ -80,7 +80,7 @@ impl Rename {
 
     /// Whether it took the file that began at `born`.
     pub fn took(&self, born: OrderKey) -> bool {
-        born >= self.began && self.mask.hides(born) && !self.earlier.hides(born)
+        born >= self.began && self.mask.takes_file(born) && !self.earlier.takes_file(born)
     }
 
     /// Whether the file that it took is the one for such a write. One at an offset has already lost to a rewrite.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use plait_model::change::{Freight, Verb};
 use plait_model::codec::{self, Damaged};
 use plait_model::cut::{EVERY_LOG, keep_highest};
+use plait_model::incarnation;
 use plait_model::lost::vacant;
 use plait_model::ranges::LaneRanges;
 use plait_model::stencil::Stencil;
@@ -86,6 +87,8 @@ pub struct Record {
     pub seen: Option<Arc<Vec<Position>>>,
     /// It is an [`plait_model::change::Amendment::TruncateToZero`].
     pub truncates_to_zero: bool,
+    /// And an [`plait_model::change::Amendment::Rewrite`].
+    pub rewrites_open_file: bool,
     pub old_truncation: Option<OldTruncation>,
     /// The mode of the file, if this begins one and is no put.
     pub mode: Option<u16>,
@@ -126,6 +129,7 @@ impl Record {
             Arc::new(seen)
         });
         let (truncates_to_zero, old_truncation) = (change.truncates_to_zero(), OldTruncation::of(&change));
+        let rewrites_open_file = change.rewrites_open_file();
         let mode = if let Change::RewriteAs { mode } = change { Some(mode) } else { None };
         let (freight, parts) = (change.freight().cloned().map(Box::new), change.parts());
         let ((mut change, to_file), mut vacant) = (change.split_file(), None);
@@ -142,6 +146,7 @@ impl Record {
             stencil,
             seen,
             truncates_to_zero,
+            rewrites_open_file,
             old_truncation,
             mode,
             freight,
@@ -404,9 +409,10 @@ pub fn has_beginning(
     let (mut cursor, mut pieces) = (Cursor::name_from(table, name, &from)?, 0);
     while let Some((row, value)) = cursor.row() {
         let (key, position) = key::parse_record(row)?;
-        if key != born {
+        if !incarnation::around(born).contains(&key) {
             break;
-        } else if counts(position)
+        } else if incarnation::are_aliases(key, born)
+            && counts(position)
             && !is_lost(absent.lost, position)
             && let Some(mut copy) = Record::decode(key, position, value)
         {

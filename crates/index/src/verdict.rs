@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use plait_model::cut::keep_highest;
+use plait_model::incarnation::{are_aliases, around};
 use plait_model::lost::Group;
 use plait_model::ranges::LaneRanges;
 use plait_model::retained::Kept;
@@ -151,7 +152,8 @@ impl Descent {
     /// Whether later records have overwritten or taken these bytes of the last, which are in `block`.
     fn covers(&self, bytes: &Range<u64>, block: Block) -> bool {
         let covers_in = |born: OrderKey| match *bytes == (0..u64::MAX) {
-            true => self.emptied.contains(&born),
+            _ if self.emptied.range(around(born)).any(|&emptied| are_aliases(emptied, born)) => true,
+            true => false,
             false => [self.decided_in.get(&born), self.patched.get(&(born, block))]
                 .into_iter()
                 .flatten()

@@ -160,7 +160,7 @@ impl Version {
 
     /// Whether a truncation for the file that began at `born` is void, if it comes above the floor.
     pub fn has_ended(&self, born: OrderKey) -> bool {
-        self.floor > Some(born) || self.mask.hides(born)
+        self.floor > Some(born) || self.mask.takes_file(born)
     }
 
     /// Whether the record came through an open file that is not the one in `shape`, or would put lost bytes in the

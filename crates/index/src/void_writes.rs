@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use plait_model::change::Verb;
+use plait_model::incarnation::{are_aliases, around};
 use plait_model::topology::Lost;
 use plait_model::{OrderKey, Position};
 
@@ -103,7 +104,7 @@ impl<'a> VoidWrites<'a> {
     pub fn rests_on(&self, record: &Record) -> bool {
         let may_end = supersedes(&record.change) && !record.change.has_offset();
         (may_end && self.path.lowest_cause.is_some_and(|lowest| record.key >= lowest))
-            || self.path.beginnings.contains(&record.key)
+            || self.path.beginnings.range(around(record.key)).any(|&born| are_aliases(born, record.key))
     }
 
     /// Whether the last record is in a late file.

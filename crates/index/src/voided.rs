@@ -171,7 +171,7 @@ impl Voids {
             match verb {
                 Verb::ToFile { born, how } => {
                     marks.add(name);
-                    if how == Amends::TruncateToZero {
+                    if matches!(how, Amends::TruncateToZero | Amends::Rewrite) {
                         self.end(table, name, (key, position), &mut rows)?;
                     }
                     let ends = self.ends(table, name, born)?;

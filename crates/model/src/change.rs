@@ -251,6 +251,11 @@ pub enum Amendment {
     TruncateToZero {
         seen: Option<Vec<Position>>,
     },
+    /// Such a truncation that is also a [rewrite](Change::Rewrite). It names its file by a new
+    /// [alias](crate::incarnation::alias), and only those later writes at offsets count that do so too.
+    Rewrite {
+        seen: Option<Vec<Position>>,
+    },
 }
 
 impl From<Amendment> for Change {
@@ -263,6 +268,7 @@ impl From<Amendment> for Change {
             Amendment::Truncate { size } => Change::Truncate { size },
             Amendment::SetAttrs { mode, mtime, meta } => Change::SetAttrs { mode, mtime, meta },
             Amendment::TruncateToZero { .. }
+            | Amendment::Rewrite { .. }
             | Amendment::Empty { .. }
             | Amendment::Clear
             | Amendment::StartOver { .. } => Change::Truncate { size: 0 },
@@ -332,7 +338,10 @@ impl Change {
         match self {
             Change::ToFile { amendment: Amendment::Empty { seen }, .. } => Some(seen),
             Change::ToFile {
-                amendment: Amendment::TruncateToZero { seen } | Amendment::StartOver { seen },
+                amendment:
+                    Amendment::TruncateToZero { seen }
+                    | Amendment::Rewrite { seen }
+                    | Amendment::StartOver { seen },
                 ..
             } => seen.as_deref(),
             _ => None,
@@ -341,6 +350,11 @@ impl Change {
 
     pub fn truncates_to_zero(&self) -> bool {
         matches!(self, Change::ToFile { amendment: Amendment::TruncateToZero { .. }, .. })
+            || self.rewrites_open_file()
+    }
+
+    pub fn rewrites_open_file(&self) -> bool {
+        matches!(self, Change::ToFile { amendment: Amendment::Rewrite { .. }, .. })
     }
 
     /// The same change, for only the file that began at `born`. One that only a path can take stays as it is.

@@ -3,7 +3,31 @@
 //! Such a write names the operation that began its file or, if the file has been rewritten, its
 //! [opening](Incarnation::opening). The last truncation to nothing decides whose writes at offsets count.
 
+use std::ops::RangeInclusive;
+
 use crate::OrderKey;
+
+/// An [alias] adds a multiple of this to a key's session, and less than `REACH`. One in 2^40 pairs of sessions differ so.
+const STEP: u64 = 1 << 20;
+const REACH: u64 = 1 << 44;
+
+/// Another key for the file that began at `born`, which tells one [rewriter's](crate::change::Amendment::Rewrite) writes
+/// from another's. The rewrite's own key would not do: a file that had taken the path by then would admit them.
+pub fn alias(born: OrderKey, random: u64) -> OrderKey {
+    let choices = (u64::MAX - born.session).min(REACH - 1) / STEP;
+    OrderKey { session: born.session + random.checked_rem(choices).map_or(0, |it| (it + 1) * STEP), ..born }
+}
+
+/// Where the keys lie that may [stand for](are_aliases) the same operation as `born`.
+pub fn around(born: OrderKey) -> RangeInclusive<OrderKey> {
+    let with = |session| OrderKey { session, ..born };
+    with(born.session.saturating_sub(REACH))..=with(born.session.saturating_add(REACH))
+}
+
+/// Whether each is the key of the same operation, or an [alias] of that.
+pub fn are_aliases(one: OrderKey, other: OrderKey) -> bool {
+    around(one).contains(&other) && one.session.abs_diff(other.session).is_multiple_of(STEP)
+}
 
 /// What a write through an open file says of itself.
 #[derive(Clone, Copy, Debug)]

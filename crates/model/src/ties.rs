@@ -5,7 +5,9 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::compat::ties_of_version_1;
 use crate::origin::{Descent, Identity};
+use crate::query::Stat;
 use crate::{Meta, Path, Time, codec};
 
 /// In a put, all of the file's ties. It sorts early, so it stays in the put of a file whose metadata takes several records.
@@ -13,7 +15,7 @@ const TIES: &str = "\0ties";
 /// In a change of attributes, a [`Relisting`].
 const RELISTING: &str = "\0names";
 /// The form in which both are stored.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// How many further roots a file carries.
 pub const MOST_ROOTS: usize = 16;
@@ -26,7 +28,7 @@ const STORED_BYTES: usize = 5 * NAME_BYTES;
 /// A path at which a write would have begun the file, had a rename or a link not just brought it there. A view that lacks
 /// the rename takes it for a file that began there between these times, and someone may have locked it as such.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Root {
+pub(crate) struct Root {
     root: u64,
     from: Time,
     until: Time,
@@ -34,16 +36,47 @@ struct Root {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ties {
-    roots: Vec<Root>,
+    pub(crate) roots: Vec<Root>,
     /// It has had more than [`MOST_ROOTS`].
     pub lacks_roots: bool,
     /// The other names of a hard link, oldest first. A name stays listed when it is removed or replaced.
-    names: Vec<Path>,
-    /// It has had more names than it lists.
-    pub lacks_names: bool,
+    pub(crate) names: Vec<Path>,
+    /// How many more names it has been given. Nothing tells it which of them are left.
+    pub unlisted: u32,
+    /// Names of one hard link have the same. One that gets another is a file of its own.
+    pub branch: u64,
+    /// Its [history](Stat::history), if it has taken that over from another name.
+    pub history: Option<History>,
 }
 
-/// What a link or a rename changes in the list of one of the file's other names.
+/// The operations that have made a file's bytes, under any of its names. Names with the same have the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// Only those with the same can be compared. It is zero unless [0.9.0](Ties::begin_history) linked or renamed the name.
+    pub since: u64,
+    pub writes: u64,
+    /// A hash of their keys.
+    pub digest: u64,
+}
+
+impl Stat {
+    pub fn history(&self) -> History {
+        self.ties.history.unwrap_or(History {
+            since: 0,
+            writes: self.lineage.writes,
+            digest: self.lineage.digest,
+        })
+    }
+
+    /// Whether the two are names of one hard link. One may lack changes whose writers did not know of it.
+    pub fn is_link_of(&self, other: &Self) -> bool {
+        [self, other].iter().all(|name| !name.ties.names.is_empty())
+            && self.ties.branch == other.ties.branch
+            && self.is_akin_to(other)
+    }
+}
+
+/// What a link or a rename changes in the list of one of the file's other names. A branch or a history in `new` replaces its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Relisting {
     pub gone: Ties,
@@ -60,8 +93,13 @@ impl Ties {
         self.names.push(name);
         while self.names.len() > MOST_NAMES || self.name_bytes() > NAME_BYTES {
             self.names.remove(0);
-            self.lacks_names = true;
+            self.unlisted = self.unlisted.saturating_add(1);
         }
+    }
+
+    /// Whether it could list `more` as well.
+    pub fn has_room_for(&self, more: &Path) -> bool {
+        self.names.len() < MOST_NAMES && self.name_bytes() + more.as_bytes().len() <= NAME_BYTES
     }
 
     pub fn remove_name(&mut self, name: &Path) {
@@ -105,7 +143,7 @@ impl Ties {
     }
 
     pub fn take(meta: &mut Meta) -> Self {
-        let ties = meta.get(TIES).and_then(|value| from_text(value));
+        let ties = meta.get(TIES).and_then(|value| from_text(value, ties_of_version_1::ties));
         ties.inspect(|_| _ = meta.remove(TIES)).unwrap_or_default()
     }
 
@@ -116,12 +154,19 @@ impl Ties {
 
     /// Whether a put's metadata has them in this entry.
     pub(crate) fn are_in(name: &str, value: &str) -> bool {
-        name == TIES && from_text::<Self>(value).is_some()
+        name == TIES && from_text(value, ties_of_version_1::ties).is_some()
     }
 
     pub fn relist(&mut self, Relisting { gone, new }: Relisting) {
-        gone.names.iter().for_each(|name| self.remove_name(name));
-        self.lacks_names |= new.lacks_names;
+        for name in &gone.names {
+            // A rename of one that it does not list.
+            let is_unlisted = !self.names.contains(name) && !new.names.is_empty();
+            self.unlisted = self.unlisted.saturating_sub(is_unlisted.into());
+            self.remove_name(name);
+        }
+        self.unlisted = self.unlisted.saturating_add(new.unlisted).saturating_sub(gone.unlisted);
+        self.branch = if new.branch == 0 { self.branch } else { new.branch };
+        self.history = new.history.or(self.history);
         new.names.into_iter().for_each(|name| self.add_name(name));
     }
 }
@@ -139,7 +184,7 @@ impl Relisting {
     pub fn of(change: &crate::Change) -> Option<Self> {
         match change {
             crate::Change::SetAttrs { mode: None, mtime: None, meta } if meta.len() == 1 => {
-                from_text(meta.get(RELISTING)?.as_ref()?)
+                from_text(meta.get(RELISTING)?.as_ref()?, ties_of_version_1::relisting)
             }
             _ => None,
         }
@@ -150,13 +195,13 @@ fn to_text(value: &impl Serialize) -> String {
     codec::wrap(VERSION, value).iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-fn from_text<T: DeserializeOwned>(text: &str) -> Option<T> {
+fn from_text<T: DeserializeOwned>(text: &str, older: fn(&[u8]) -> Option<T>) -> Option<T> {
     if text.len() > STORED_BYTES {
         return None;
     }
     let byte = |at: usize| u8::from_str_radix(text.get(at..at + 2)?, 16).ok();
     let bytes: Vec<_> = (0..text.len()).step_by(2).map(byte).collect::<Option<_>>()?;
-    codec::unwrap(VERSION, &bytes, "a file's ties").ok()
+    codec::unwrap(VERSION, &bytes, "a file's ties").ok().or_else(|| older(&bytes))
 }
 
 #[cfg(test)]
@@ -174,10 +219,10 @@ mod tests {
             (0..fit).for_each(|number| ties.add_name(name(number, len)));
             (0..2 * MOST_ROOTS)
                 .for_each(|number| ties.add_root(&name(number / 2, len), Time::MAX - 1, Time::MAX));
-            assert!(!ties.lacks_names && !ties.lacks_roots);
+            assert!(ties.unlisted == 0 && !ties.lacks_roots);
             ties.add_name(name(fit, len));
             ties.add_root(&name(MOST_ROOTS, len), 0, 0);
-            assert!(ties.lacks_names && ties.lacks_roots);
+            assert!(ties.unlisted == 1 && ties.lacks_roots);
             assert_eq!(ties.names, Vec::from_iter((1..=fit).map(|number| name(number, len))));
 
             let mut meta = Meta::new();
@@ -188,6 +233,14 @@ mod tests {
             assert_eq!(relisting.to_change().check(), Ok(()));
             assert_eq!(Relisting::of(&relisting.to_change()), Some(relisting));
         }
+    }
+
+    #[test]
+    fn version_1_is_read() {
+        let names = vec![name(1, 2)];
+        let stored = codec::wrap(1, &(Vec::<Root>::new(), false, &names, true));
+        let mut meta = Meta::from([(TIES.into(), stored.iter().map(|byte| format!("{byte:02x}")).collect())]);
+        assert_eq!(Ties::take(&mut meta), Ties { names, unlisted: u32::MAX, ..Ties::default() });
     }
 
     #[test]

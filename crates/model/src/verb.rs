@@ -43,6 +43,7 @@ pub enum Amends {
     Clear,
     StartOver,
     TruncateToZero,
+    Rewrite,
 }
 
 impl Verb {

@@ -100,6 +100,24 @@ impl Witness {
     }
 }
 
+/// Where an operation goes. See [`Op`].
+#[derive(Clone)]
+pub struct Target {
+    pub path: Path,
+    pub born: Option<OrderKey>,
+    pub twins: Vec<(Path, OrderKey)>,
+}
+
+impl Target {
+    pub fn only(path: &Path, born: Option<OrderKey>) -> Self {
+        Self { path: path.clone(), born, twins: Vec::new() }
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = (&Path, Option<OrderKey>)> {
+        [(&self.path, self.born)].into_iter().chain(self.twins.iter().map(|(path, born)| (path, Some(*born))))
+    }
+}
+
 pub struct Op {
     pub seq: Seq,
     pub path: Path,
@@ -107,13 +125,16 @@ pub struct Op {
     pub edit: Edit,
     /// Where the only file that it may change began. Without that, it goes to whatever has the path.
     pub born: Option<OrderKey>,
+    /// The other names of a hard link, each with its `born`.
+    pub twins: Vec<(Path, OrderKey)>,
     queued: Instant,
 }
 
 impl Op {
-    /// Whether later operations on the file name its key.
+    /// Whether its key becomes part of the file's lineage.
     pub fn begins_file(&self) -> bool {
-        self.born.is_none() && !matches!(self.edit, Edit::SetAttrs { .. } | Edit::Delete)
+        self.edit == Edit::Rewrite
+            || (self.born.is_none() && !matches!(self.edit, Edit::SetAttrs { .. } | Edit::Delete))
     }
 
     pub fn changes_names(&self) -> bool {
@@ -144,11 +165,13 @@ impl Backlog {
         self.bytes < ROOM
     }
 
-    pub fn push(&mut self, path: Path, born: Option<OrderKey>, witness: Witness, edit: Edit) -> Seq {
+    pub fn push(&mut self, Target { path, born, twins }: Target, witness: Witness, edit: Edit) -> Seq {
         self.bytes += edit.len();
         let apart = match self.ops.back_mut() {
             Some(tail)
-                if tail.path == path && witness.ino().is_some_and(|ino| tail.witness.ino() == Some(ino)) =>
+                if tail.path == path
+                    && tail.twins == twins
+                    && witness.ino().is_some_and(|ino| tail.witness.ino() == Some(ino)) =>
             {
                 tail.edit.absorb(edit)
             }
@@ -156,7 +179,15 @@ impl Backlog {
         };
         if let Some(edit) = apart {
             (self.last, self.bytes) = (self.last + 1, self.bytes + OVERHEAD);
-            self.ops.push_back(Op { seq: self.last, path, witness, edit, born, queued: Instant::now() });
+            self.ops.push_back(Op {
+                seq: self.last,
+                path,
+                witness,
+                edit,
+                born,
+                twins,
+                queued: Instant::now(),
+            });
         }
         self.last
     }
@@ -192,7 +223,7 @@ mod tests {
     fn sent(writes: impl IntoIterator<Item = (&'static str, Edit)>) -> Vec<Edit> {
         let mut backlog = Backlog::default();
         for (path, edit) in writes {
-            let seq = backlog.push(Path::file(path).unwrap(), None, Witness::File(2), edit);
+            let seq = backlog.push(Target::only(&Path::file(path).unwrap(), None), Witness::File(2), edit);
             backlog.hurry(seq);
         }
         let next = || if let Next::Send(op) = backlog.next(Instant::now()) { Some(op.edit) } else { None };

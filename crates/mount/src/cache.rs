@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use plait_client::{Event, Horizon, Path, Stat};
 use plait_model::query::{Entries, Lineage};
+use plait_model::ties::Ties;
 use plait_model::{OrderKey, SessionId, Time};
 use rustc_hash::FxHashMap;
 
@@ -247,6 +248,11 @@ impl Cache {
                 || (is_same_file(Some(born), stat) && stat.lineage.rewritten < Some(born))
         };
         match self.entry(path).and_then(|entry| entry.stat.clone()) {
+            Some(stat) if *edit == Edit::Rewrite && is_same_file(Some(born), &stat) => {
+                let mut rewritten = predict(path, Some(stat), edit);
+                rewritten.stat.iter_mut().for_each(|stat| stat.lineage.readmitted = Some(born));
+                rewritten
+            }
             Some(stat) if takes_it(&stat) => predict(path, Some(stat), edit),
             stat => Prediction { stat, stamps_mtime: None, begins_file: false, is_unsure: true },
         }
@@ -341,8 +347,11 @@ impl Cache {
         };
         // Another's write may lie below the mount's last.
         let agrees = |known: &Stat| {
-            let digest = if known.lineage.digest == 0 { stat.lineage.digest } else { known.lineage.digest };
-            *stat == Stat { lineage: Lineage { digest, ..known.lineage }, ..known.clone() }
+            let Stat { lineage: Lineage { digest, writes, .. }, ties: Ties { history, .. }, .. } =
+                *if known.lineage.digest == 0 { stat } else { known };
+            let mut known = Stat { lineage: Lineage { digest, writes, ..known.lineage }, ..known.clone() };
+            known.ties.history = history;
+            *stat == known
         };
         stat.last.map(|last| last.session) == self.own
             && known.is_none_or(|known| known.last > stat.last || agrees(known))

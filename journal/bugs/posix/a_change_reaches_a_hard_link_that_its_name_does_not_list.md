@@ -10,6 +10,6 @@
 | 33 later links were made and removed. | Removed names stay listed, and push the old one out. `EMLINK` comes only while a listed name exists. |
 | Another program in the writer's mount has had the file open for writing since before the link. | A mount gathers no names while the inode has a writer. |
 
-**Fix.** None yet.
+**Fix.** A mount follows every list, also while the inode has a writer. A link drops removed names from a full list, and a list that has overflowed counts the names that it lacks.
 
-**Test.** The case of this name, expected to fail.
+**Test.** The case of this name, and `test_names_that_two_mounts_change_at_once_stay_one_file`.

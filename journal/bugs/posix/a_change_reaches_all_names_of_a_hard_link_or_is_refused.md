@@ -4,6 +4,6 @@
 
 **Cause.** The site keeps a file for each name, and the writer sends its change to the names that it knows. A plain call reads nothing, and a mount gathers the names when it opens the file.
 
-**Fix.** None. [Hard links without file ids](../../hard-links.md) has the options and the other cases.
+**Fix.** The mount catches the new name up by `fsync` or `close`. For the plain call there is [none](../../hard-links.md#what-is-left).
 
-**Test.** `test_a_change_reaches_all_names_of_a_hard_link_or_is_refused` in `tests/test_known_issues.py`, expected to fail.
+**Test.** `test_a_busy_writer_reaches_the_links_that_another_mount_makes_meanwhile`, and the test of this name in `tests/test_known_issues.py`, which is expected to fail.

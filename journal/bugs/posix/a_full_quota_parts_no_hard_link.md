@@ -5,8 +5,8 @@
 **How it shows.** An append fits the quota for one name of a hard link, but not for both. The program gets `EDQUOT`. One name keeps the append and the other lacks it,
 while the writer's mount shows the new size for both.
 
-**Cause.** The site admits each name's record by itself. Why the mount keeps the size has not been traced.
+**Cause.** The site admits each name's record by itself. The mount shows the first name's size for all.
 
-**Fix.** None yet.
+**Fix.** The append is [one operation](../../hard-links.md#how-they-stay-alike) on all names, which is refused whole.
 
-**Test.** The case of this name, expected to fail.
+**Test.** The case of this name.

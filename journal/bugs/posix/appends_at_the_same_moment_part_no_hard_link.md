@@ -8,6 +8,6 @@ every append succeeds and reaches only one. In 5 of 52 short rounds, an append t
 **Cause.** An append is a record for each name, so concurrent ones can reach the names in different orders. Names with different bytes count as separate files.
 The append that reaches only the other name has not been traced.
 
-**Fix.** None yet. Appends under `flock` reach both names.
+**Fix.** An append is [one operation](../../hard-links.md#how-they-stay-alike) on all names, with one key.
 
-**Test.** The case of this name, expected to fail.
+**Test.** The case of this name.

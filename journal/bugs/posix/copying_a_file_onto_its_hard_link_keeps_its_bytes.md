@@ -7,6 +7,7 @@
 **Cause.** The second mount shows the names as two inodes until it changes one, so `cp` does not see that they are one file. It opens `u` for reading and
 `v` with `O_TRUNC`. That opening joins the names and empties both, before `cp` has read anything.
 
-**Fix.** `O_TRUNC` gets `EBUSY` while another name is open as a separate inode. One inode number from the start would be exact, but each look-up of a link would then compare bytes.
+**Fix.** A look-up gives a name the inode of another that the mount knows, so `cp` refuses as on a disk. The first fix, `EBUSY` for `O_TRUNC` while another name is open as a separate inode,
+failed if a third program joined them in between. It remains for names that are not alike yet.
 
-**Test.** The case of this name.
+**Test.** The case of this name, and `test_a_reader_of_one_name_sees_a_write_through_another`.

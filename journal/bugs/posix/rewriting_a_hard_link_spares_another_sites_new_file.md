@@ -9,8 +9,6 @@ A mount's append, `truncate`, `fallocate` and changes of attributes spare the ne
 **Cause.** An opening with `O_TRUNC` and Python's `set_attrs` go to each listed name by its path, and so apply to whichever file has that path in the end.
 That is right for the name that the program gave, but not for the others.
 
-**Fix.** Both go through the file that the writer saw, and are void in any other. For a linked file `O_TRUNC` is now an `ftruncate(0)`.
-
-**Cost.** Two writers that rewrite one linked file at the same moment can mix their bytes, as on a local disk. One whose own name was replaced meanwhile gets `ESTALE`.
+**Fix.** Both go through the file that the writer saw, and are void in any other. For `O_TRUNC` that took [a record of its own](two_rewrites_of_a_hard_link_leave_one_version.md).
 
 **Test.** The case of this name.

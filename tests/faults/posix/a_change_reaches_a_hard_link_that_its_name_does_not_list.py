@@ -1,6 +1,5 @@
-# xfail
-# also: removed; xfail
-# also: held; xfail
+# also: removed
+# also: held
 """An append through a mount must reach every name of a hard link, or be refused. Two sites each link one file at
 the same time, and the append comes once both links show. With `removed` 33 later links have come and gone. With
 `held` another program in the appender's mount has had the file open since before the link. In the control the

@@ -1,4 +1,3 @@
-# xfail
 """An append to a hard link fits the quota once, but not for both names. They must keep the same bytes, and the
 mount must show the sizes that the site has. In the control the append fits for both."""
 

@@ -1,5 +1,4 @@
-# xfail sometimes
-"""Three mounts append to a log that a backup has linked. Each append that succeeds must be in both names. In the
+"""Three mounts append to a log that a backup has linked. Each append must succeed, and be in both names. In the
 control they append under `flock`."""
 
 import fcntl
@@ -12,7 +11,7 @@ up(nodes=3)
 mounts = [mount("c", TMP / name) for name in "abc"]
 (mounts[0] / "log").touch()
 os.link(mounts[0] / "log", mounts[0] / "backup")
-saved, end = set(), now() + 3
+saved, failed, end = set(), set(), now() + 3
 
 
 def append(place, line):
@@ -25,12 +24,12 @@ def append(place, line):
 def work(number):
     while now() < end:
         line = f"{number}:{now()}"
-        if not refused(attempt(lambda: append(mounts[number], line))):
-            saved.add(line)
+        (failed if refused(attempt(lambda: append(mounts[number], line))) else saved).add(line)
 
 
 threads(work, 3)
 for name in ("log", "backup"):
     missing = saved - set((mounts[0] / name).read_text().split())
     check(f"appends that {name} lacks", saved and not missing, f"{len(missing)} of {len(saved)}")
-verdict("each append that succeeded in both names")
+check("appends that failed", not failed, len(failed))
+verdict("each append in both names")

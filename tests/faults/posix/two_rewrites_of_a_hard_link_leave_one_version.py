@@ -1,4 +1,3 @@
-# xfail
 """Two sites open one file with `O_TRUNC` in a partition, and then each writes its output. The file has a second name.
 One whole output must win. Control: the second name is a copy."""
 
@@ -27,4 +26,6 @@ session = at()
 for place in here, there:
     session.wait_for(os.getxattr(place, "user.plait.token").decode())
 check("the file", session.get("f") in outputs, session.get("f"))
+if "control" not in sys.argv:
+    check("its other name", session.get("backup") == session.get("f"), session.get("backup"))
 verdict("one whole output")

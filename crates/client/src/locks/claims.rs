@@ -239,6 +239,11 @@ impl Session {
         self.acquire(Wants::default().above(path), self.0.timeout).await
     }
 
+    /// Keeps others from moving or removing `path`. Any number of sessions can do so at once.
+    pub async fn hold_name(&self, path: &Path) -> Result<Claim> {
+        self.acquire(Wants::default().name(path, Span::whole(false)), self.0.timeout).await
+    }
+
     /// Like [`Self::put_with`], but of all sessions of the site that create a path at once, only one succeeds.
     pub async fn create(&self, path: impl AsRef<[u8]>, data: impl Into<Bytes>, attrs: Attrs) -> Result<()> {
         let claim = self.claim(&path).await?;

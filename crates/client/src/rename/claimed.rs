@@ -49,6 +49,8 @@ pub struct Rename {
     to: Path,
     rules: RenameRules,
     claim: Option<Claim>,
+    /// The site's one right to rename hard links. Two names that moved at once would each tell the other's old path.
+    links: Option<Claim>,
     sent: Vec<Sent>,
 }
 
@@ -58,7 +60,8 @@ impl Rename {
     pub async fn claim(session: &Session, from: Path, to: Path, rules: RenameRules) -> Result<Self> {
         session.check_writable()?;
         let (from, to) = (Path::file(from)?, Path::file(to)?);
-        let mut rename = Self { session: session.clone(), from, to, rules, claim: None, sent: Vec::new() };
+        let mut rename =
+            Self { session: session.clone(), from, to, rules, claim: None, links: None, sent: Vec::new() };
         rename.acquire().await.map(|()| rename)
     }
 
@@ -129,6 +132,27 @@ impl Rename {
         kind: Relocation,
         mut each: impl FnMut(&Stat) -> Result<()>,
     ) -> Result<Option<Renamed>> {
+        let mut needs_links = false;
+        let renamed = self.attempt(kind, &mut each, &mut needs_links).await;
+        if !needs_links {
+            return renamed;
+        }
+        let wants = Wants::default().name(&Path::file("renames of hard links")?, Span::PROMPT_RESERVATION);
+        self.links = Some(self.session.acquire(wants, self.session.0.timeout).await?);
+        let renamed = self.attempt(kind, each, &mut false).await;
+        if let Some(links) = self.links.take().filter(|_| !matches!(renamed, Err(Error::Unavailable(_)))) {
+            _ = links.release().await;
+        }
+        renamed
+    }
+
+    /// It writes nothing if it finds that it `needs_links`.
+    async fn attempt(
+        &mut self,
+        kind: Relocation,
+        mut each: impl FnMut(&Stat) -> Result<()>,
+        needs_links: &mut bool,
+    ) -> Result<Option<Renamed>> {
         let (session, mut first) = (&self.session, None);
         // It is made here, so that it speaks of a read that begins here.
         let look = (!self.rules.is_dir).then(|| session.await_announced_promptly(&self.from));
@@ -141,11 +165,16 @@ impl Rename {
             }
         };
         let note = |stat: &Stat| {
+            if self.links.is_none() && stat.ties.names().iter().any(|name| name.below(&self.from).is_none()) {
+                *needs_links = true;
+                return Err(unexpected());
+            }
             first.get_or_insert_with(|| stat.clone());
             each(stat)
         };
         let ends = [self.from.as_bytes(), self.to.as_bytes()];
         let outcome = match session.start_relocating(news, ends, kind, note).await {
+            _ if *needs_links => return Ok(None),
             Ok(None) => return Ok(None),
             Ok(Some(pending)) => {
                 let key = pending.key();

@@ -27,6 +27,7 @@ impl Links {
     /// The ties of `source` once it is renamed to `to`.
     pub fn rename(&mut self, source: &Stat, to: &Path) -> Ties {
         let mut ties = source.ties.clone();
+        ties.history = (!ties.names().is_empty()).then(|| source.history());
         // Whatever had those names is replaced.
         let (replaced, others): (Vec<_>, Vec<_>) =
             source.ties.names().iter().partition(|name| is_within(name, &self.to));
@@ -47,6 +48,7 @@ impl Links {
     /// The ties of a new name of `source`.
     pub fn link(&mut self, source: &Stat, to: &Path) -> Ties {
         let mut ties = source.ties.clone();
+        ties.history = Some(source.history());
         ties.remove_name(to);
         ties.add_name(source.path.clone());
         for name in source.ties.names().iter().chain([&source.path]).filter(|name| !is_within(name, &self.to))

@@ -40,7 +40,7 @@ struct Charge {
 }
 
 fn charge_of(op: &Op) -> Charge {
-    let carried = op.payload.as_ref().map_or(0, |payload| payload.decoded_len());
+    let carried = op.payload.as_ref().map_or(0, |payload| payload.decoded_len()) * op.edits.len().max(1);
     let mut charge = Charge { usage: Usage { bytes: carried as u64, files: 0 }, may_create: false };
     // A rename only moves what it names. A copy's put has the whole size of its later parts.
     let moves = op.edits.iter().any(|edit| edit.change.moved().is_some());

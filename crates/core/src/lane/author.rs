@@ -238,10 +238,11 @@ impl Author {
             .payload
             .as_ref()
             .map(|payload| payload.stored_at(self.lane, self.end + self.data.len() as u64));
-        if let Some(edit) = op.edits.first_mut()
-            && let Some(piece) = staged.take()
-        {
-            edit.change.pieces_mut().ok_or(Error::Invalid("this change takes no data".into()))?.push(piece);
+        if let Some(piece) = staged.take_if(|_| !op.edits.is_empty()) {
+            let takes_none = || Error::Invalid("this change takes no data".into());
+            for edit in &mut op.edits {
+                edit.change.pieces_mut().ok_or_else(takes_none)?.push(piece);
+            }
         }
         let mark = self.changes.len();
         let records = self.encode(&container, &mut op).inspect_err(|_| self.changes.truncate(mark))?;

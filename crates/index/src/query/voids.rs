@@ -76,7 +76,7 @@ impl<'a> Notes<'a> {
         let file = (voided::name(value)?.to_vec(), born);
         if !self.restored.contains_key(&file) {
             let (version, absent) = (now.version(&file.0)?, Absent::declared(sight.lost));
-            let write = Write { born, has_offset: false, is_renamed: version.mask.hides(born) };
+            let write = Write { born, has_offset: false, is_renamed: version.mask.takes_file(born) };
             let is_there = version.state.shape.file.admits(write)
                 && record::has_beginning(table, &file.0, born, absent, |at| sight.has(at))?.0;
             self.restored.insert(file.clone(), is_there);

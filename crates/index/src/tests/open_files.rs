@@ -1,6 +1,7 @@
 //! Writes that may be void, in every order of arrival.
 
 use plait_model::change::{Amendment, Amends, Verb};
+use plait_model::incarnation::alias;
 use plait_model::late::{Departure, Fills};
 use plait_model::query::{Detail, Found, Query};
 use plait_model::{Attrs, Change, Kind, LaneId, Moved, OrderKey, codec};
@@ -231,9 +232,42 @@ fn a_truncation_of_a_replaced_file_voids_no_write_to_its_successor() {
     assert_always(&records, Some(&[10]), 2);
 }
 
+fn rewrite_as(born: OrderKey) -> Change {
+    Change::ToFile { born, amendment: Amendment::Rewrite { seen: None } }
+}
+
+#[test]
+fn of_two_rewrites_through_open_files_the_later_wins() {
+    let born = key(1, 2);
+    for [one, other] in [[1, 2], [2, 1]].map(|it| it.map(|random| alias(born, random))) {
+        let records = [
+            (born, append(30, 4)),
+            (key(2, 0), rewrite_as(one)),
+            (key(3, 1), rewrite_as(other)),
+            (key(4, 1), write_at(0, 20).to_file(other)),
+            (key(5, 0), write_at(8, 10).to_file(one)),
+            (key(6, 2), append(31, 4).to_file(born)),
+        ];
+        assert_always(&records, Some(&[20, 31]), 1);
+    }
+}
+
+#[test]
+fn a_rewrite_through_a_replaced_file_spares_its_successor() {
+    let (born, successor) = (key(1, 2), key(2, 0));
+    let records = [
+        (born, append(30, 4)),
+        (successor, put(Vec::new())),
+        (key(3, 1), rewrite_as(alias(born, 0))),
+        (key(4, 0), write_at(0, 10).to_file(successor)),
+        (key(5, 1), write_at(0, 20).to_file(alias(born, 0))),
+    ];
+    assert_always(&records, Some(&[10]), 2);
+}
+
 #[test]
 fn the_writes_that_are_listed_as_void_are_those_that_the_fold_passes_over() {
-    for seed in 0..400 {
+    for seed in 0..800 {
         let (mut rng, mut in_order) = (SmallRng::seed_from_u64(seed), Script::new(Replica::in_memory()));
         let (mut records, mut names, mut void) = (Vec::new(), Vec::new(), 0);
         for time in 1..40 {
@@ -242,6 +276,9 @@ fn the_writes_that_are_listed_as_void_are_those_that_the_fold_passes_over() {
                 (0, _) | (_, None) => put(Vec::new()),
                 (1..4, _) => Change::Rewrite,
                 (4..11, Some(born)) => to_zero(born),
+                (11..14, Some(born)) if seed >= 400 => {
+                    rewrite_as(*names.push_mut(alias(born, rng.random_range(0..99))))
+                }
                 (_, Some(born)) => write_at(0, time).to_file(born),
             };
             let key = key(time, time % 3);

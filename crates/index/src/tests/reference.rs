@@ -142,7 +142,8 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
                 mtime = attrs.mtime.unwrap_or(mtime);
                 let (size, meta, last) = (bytes(pieces).len() as u64, attrs.meta.clone(), Some(key));
                 let dated = if attrs.kind == Kind::Directory { key.time } else { 0 };
-                let lineage = Lineage { born: Some(key), digest: digest(0, key), ..Lineage::default() };
+                let lineage =
+                    Lineage { born: Some(key), digest: digest(0, key), writes: 1, ..Lineage::default() };
                 let stat = Some(Stat { size, mtime, mode, meta, last, lineage, dated, ..fresh(attrs.kind) });
                 file = Folded {
                     stat,
@@ -188,6 +189,7 @@ pub fn fold<'a>(records: impl Iterator<Item = &'a Written>, path: &str) -> Folde
             stat.lineage.readmitted = to_file.filter(|&born| Some(born) < stat.lineage.rewritten);
         }
         stat.lineage.digest = digest(stat.lineage.digest, key);
+        stat.lineage.writes += 1;
     }
     if let Some(Stat { lineage, .. }) = &mut file.stat {
         let moves = changes.values().filter_map(|change| change.moved());

@@ -1,7 +1,7 @@
 //! The inodes that the kernel knows. Each stands for a path until its file is removed or replaced.
 //!
 //! The site has no hard links. One is a copy there, and a further name of the inode here, which gets every change that is
-//! made through the mount. It becomes a file of its own when someone else changes it and not the others.
+//! made through the mount. It becomes a file of its own when a write by path changes it and not the others.
 
 mod directory;
 mod open;
@@ -9,19 +9,20 @@ mod table;
 mod twins;
 mod unconfirmed;
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use fuser::Errno;
 use plait_client::{Kind, Path, Stat};
-use plait_model::{OrderKey, SessionId, Time};
+use plait_model::{OrderKey, SessionId, Time, incarnation};
 
 pub use self::directory::Anchor;
 use self::directory::Directory;
 use self::open::Open;
-pub use self::table::Inodes;
+pub use self::table::{Inodes, is_still_linked};
 use self::unconfirmed::Unconfirmed;
-use crate::backlog::Edit;
+use crate::backlog::{Edit, Target};
 use crate::errors::{Result, ensure};
 use crate::numbers::Slot;
 use crate::predict::{UNSTAMPED, is_same_file, predict};
@@ -45,10 +46,12 @@ pub struct Inode {
     pub stat: Stat,
     /// Its other names, each as last seen.
     pub twins: Vec<Stat>,
-    /// When it last got a twin. The kernel may have found it under another name than the one that is left.
+    /// The kernel may have found it under another name than the one that is left.
+    pub has_had_twins: bool,
+    /// When this mount last linked it.
     pub linked_at: Option<Time>,
-    /// The last operation on it when it got the first of its twins, and the mount's last by then.
-    shared_since: (Option<OrderKey>, u64),
+    /// How many of its names this mount has removed since there were too many to list.
+    pub unlinked: u32,
     /// The names that someone else has taken from it while it was open for writing, if it has had twins. Each is with
     /// where it began. A renamed one lives on, and gets no more of its writes.
     pub taken: Vec<(Path, OrderKey)>,
@@ -71,8 +74,9 @@ impl Inode {
             open: Open::new(stat.size),
             stat,
             twins: Vec::new(),
+            has_had_twins: false,
             linked_at: None,
-            shared_since: (None, 0),
+            unlinked: 0,
             taken: Vec::new(),
             former: None,
             link: Link::Named,
@@ -96,15 +100,32 @@ impl Inode {
             .collect()
     }
 
-    /// Its later changes wait for the key of a rewrite that has just been queued.
-    pub fn rewrite(&mut self) {
-        [&mut self.stat]
-            .into_iter()
-            .chain(&mut self.twins)
-            .for_each(|name| (name.lineage.rewritten, name.lineage.readmitted) = (UNSTAMPED, None));
+    /// Those, as the target of one operation.
+    pub fn target(&self) -> Target {
+        let twins = self.twins.iter().filter_map(|twin| Some((twin.path.clone(), twin.lineage.opening()?)));
+        let born = self.stat.lineage.opening().filter(|_| !self.stat.is_dir());
+        Target { path: self.stat.path.clone(), born, twins: twins.collect() }
     }
 
-    fn names(&self) -> impl Iterator<Item = &Stat> {
+    /// A rewrite goes to whatever has the path in the end. That of a hard link must spare a file that has taken one of its names.
+    pub fn target_of_rewrite(&self) -> Target {
+        let random = RandomState::new().hash_one(());
+        let alias = |Stat { lineage, .. }: &Stat| {
+            let born = if lineage.readmitted.is_some() { lineage.born } else { lineage.opening() };
+            Some(incarnation::alias(born.filter(|_| born != UNSTAMPED).or(lineage.born)?, random))
+        };
+        let twins: Vec<_> = self.twins.iter().filter_map(|it| Some((it.path.clone(), alias(it)?))).collect();
+        Target { path: self.stat.path.clone(), born: alias(&self.stat).filter(|_| !twins.is_empty()), twins }
+    }
+
+    /// Its later changes follow a rewrite that has just been queued.
+    pub fn rewrite(&mut self, target: &Target) {
+        for (name, (_, born)) in [&mut self.stat].into_iter().chain(&mut self.twins).zip(target.names()) {
+            (name.lineage.rewritten, name.lineage.readmitted) = (UNSTAMPED, born);
+        }
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &Stat> {
         [&self.stat].into_iter().chain(&self.twins)
     }
 
@@ -112,15 +133,11 @@ impl Inode {
         [&mut self.stat].into_iter().chain(&mut self.twins).find(|name| name.path == *path)
     }
 
-    /// Whether the mount has written to several of its names, and so may have covered another writer's change to one.
-    pub fn has_shared_writes(&self) -> bool {
-        !self.twins.is_empty() && self.writes.written() > self.shared_since.1
-    }
-
-    /// If `now` is news of one of several names, the key above which another writer's change makes that a file of its own.
-    pub fn parts_above(&self, now: &Stat) -> Option<Option<OrderKey>> {
-        let name = self.names().find(|name| name.path == now.path)?;
-        (!self.twins.is_empty() && name != now).then(|| name.lineage.born.max(self.shared_since.0))
+    /// Whether `now` shows a change of bytes under one of several names. Only a look at all of them tells what that means.
+    pub fn needs_all_names(&self, now: &Stat) -> bool {
+        let has_changed = |old: &Stat| old.path == now.path && old.lineage != now.lineage;
+        // Without a digest it is the mount's own prediction.
+        !self.twins.is_empty() && now.lineage.digest != 0 && self.names().any(has_changed)
     }
 
     pub fn is_named(&self) -> bool {
@@ -173,6 +190,6 @@ impl Inode {
             || new == UNSTAMPED
             || (old == UNSTAMPED && is_own);
         self.stat.kind == now.kind
-            && (same || (self.linked_at.is_none() && (self.open.handles() == 0 || now.kind != Kind::File)))
+            && (same || (!self.has_had_twins && (self.open.handles() == 0 || now.kind != Kind::File)))
     }
 }

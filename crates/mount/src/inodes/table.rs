@@ -8,6 +8,7 @@ use std::time::Instant;
 use fuser::Errno;
 use plait_client::{Path, Stat};
 use plait_model::incarnation::{Incarnation, Write};
+use plait_model::query::Lineage;
 use plait_model::{OrderKey, SessionId};
 use rustc_hash::FxHashMap;
 
@@ -20,7 +21,7 @@ use crate::scratch::Scratch;
 use crate::version::Version;
 
 /// `now` may have been found before an operation of this mount was stamped or, if it is being written, queued.
-fn update(name: &mut Stat, now: &Stat, is_being_written: bool) {
+pub(super) fn update(name: &mut Stat, now: &Stat, is_being_written: bool) {
     let (old, new) = (name.lineage, now.lineage);
     name.clone_from(now);
     if new.born == UNSTAMPED {
@@ -32,18 +33,15 @@ fn update(name: &mut Stat, now: &Stat, is_being_written: bool) {
 }
 
 /// Whether someone else has emptied the file since it was `old`, so that its writers' offsets mean nothing.
-fn is_taken_over(old: &Stat, now: &Stat) -> bool {
+pub(super) fn is_taken_over(old: &Stat, now: &Stat) -> bool {
     let file = Incarnation { began: old.lineage.opening(), ..now.lineage.incarnation() };
     let is_void = |born| !file.admits(Write { born, has_offset: true, is_renamed: false });
     file.rewritten != UNSTAMPED && file.began.is_some_and(is_void)
 }
 
-/// Whether only this mount has changed a name since it was `old`, as far as its last change tells.
-fn is_untouched(old: &Stat, now: &Stat, own: SessionId) -> bool {
-    // An operation that is still queued has no session.
-    let is_own = |key: Option<OrderKey>| key.is_some_and(|key| [own, 0].contains(&key.session));
-    (now.last == old.last || is_own(now.last))
-        && (now.lineage.born == old.lineage.born || is_own(now.lineage.born))
+/// Whether one of a hard link's names is still that.
+pub fn is_still_linked(old: &Stat, now: &Stat) -> bool {
+    is_same_file(old.lineage.born, now) && old.ties.branch == now.ties.branch
 }
 
 pub struct Inodes {
@@ -132,15 +130,12 @@ impl Inodes {
         (ino, inode)
     }
 
-    /// Gives an inode the name of a copy that was just made of it.
+    /// Gives an inode another name of its file.
     pub fn add_twin(&mut self, ino: u64, copy: Stat) {
         self.detach(&copy.path, |_| Link::Stale);
         if let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) {
             self.by_path.insert(copy.path.clone(), ino);
-            inode.linked_at = Some(copy.last.unwrap_or_default().time);
-            if inode.twins.is_empty() {
-                inode.shared_since = (inode.stat.last, inode.writes.written());
-            }
+            inode.has_had_twins = true;
             inode.twins.push(copy);
         }
     }
@@ -188,9 +183,11 @@ impl Inodes {
     pub fn forget(&mut self, ino: u64, lookups: u64) {
         let Some(inode) = self.by_number.get_mut(&ino).filter(|_| ino != ROOT) else { return };
         inode.lookups = inode.lookups.saturating_sub(lookups);
-        if inode.lookups == 0 && inode.open.handles() == 0 && inode.twins.is_empty() {
+        // Look-ups would join its names again only one by one.
+        let keeps_links = !inode.twins.is_empty() && inode.linked_at.is_some();
+        if inode.lookups == 0 && inode.open.handles() == 0 && !keeps_links {
             let Some(inode) = self.by_number.remove(&ino).filter(Inode::is_named) else { return };
-            self.by_path.remove(&inode.stat.path);
+            inode.names().for_each(|name| _ = self.by_path.remove(&name.path));
             let slot = self.slot(&inode.stat.path);
             self.numbers.moved(ino, inode.slot, slot);
         }
@@ -198,11 +195,6 @@ impl Inodes {
 
     /// Takes in what is now at `path`, from a question that was asked in the path's turn, while `ino` stood for it.
     pub fn observe(&mut self, ino: u64, path: &Path, now: Option<&Stat>) {
-        self.observe_with(ino, path, now, false);
-    }
-
-    /// `is_touched` if another writer is known to have changed that one of several names.
-    pub fn observe_with(&mut self, ino: u64, path: &Path, now: Option<&Stat>, is_touched: bool) {
         let Some(inode) = self.by_number.get_mut(&ino).filter(|inode| inode.is_named()) else { return };
         let (is_linked, is_first) = (!inode.twins.is_empty(), inode.stat.path == *path);
         let is_being_written = inode.open.writers() > 0;
@@ -211,8 +203,11 @@ impl Inodes {
         let is_changed = is_first && now != Some(old);
         let is_same = now.is_some_and(|now| is_same_file(born, now));
         match now {
-            Some(now) if is_linked && !is_touched && is_untouched(old, now, self.own) => {
-                update(old, now, is_being_written)
+            Some(now) if is_linked && is_still_linked(old, now) => {
+                // A write must follow the same rewrite under each name, so only `observe_all` takes one in.
+                let Lineage { rewritten, readmitted, .. } = old.lineage;
+                update(old, now, is_being_written);
+                old.lineage = Lineage { rewritten, readmitted, ..old.lineage };
             }
             // The names are now two files, and nothing tells by which a writer has opened it.
             Some(_) if is_linked && is_same && is_being_written => return self.detach_all(ino),
@@ -232,7 +227,7 @@ impl Inodes {
             // It may come back, with programs still inside. The volume tells it from a successor.
             None if inode.stat.is_dir() => {}
             _ => {
-                let born = born.filter(|_| is_being_written && inode.linked_at.is_some());
+                let born = born.filter(|_| is_being_written && inode.has_had_twins);
                 inode.taken.extend(born.map(|born| (path.clone(), born)));
                 return self.detach(path, |_| Link::Stale);
             }
@@ -275,6 +270,10 @@ impl Inodes {
     }
 
     pub fn unlink(&mut self, path: &Path) {
+        if let Some(inode) = self.at(path).and_then(|ino| self.by_number.get_mut(&ino)) {
+            let has_too_many = inode.names().any(|name| name.ties.unlisted > 0);
+            inode.unlinked += u32::from(has_too_many);
+        }
         self.detach(path, |inode| {
             // The bytes that it lacks can no longer be fetched, and must not read as zeros.
             inode.open.version.take_if(|version| version.stat.size < inode.stat.size);

@@ -1,28 +1,36 @@
-//! A change that another mount has made to all names of a hard link.
+//! Takes in what one view shows of all the names of a hard link.
 
-use plait_client::Stat;
-use plait_model::OrderKey;
+use plait_client::{Path, Stat};
 
 use super::Inodes;
+use super::table::{is_still_linked, is_taken_over, update};
 
 impl Inodes {
-    /// Takes in what is now at each of the inode's names, which stay one file. `last` is the last of the other's changes.
-    /// False if its names are no longer these, or one is newer here.
-    pub fn observe_all(&mut self, ino: u64, mut now: Vec<Stat>, last: Option<OrderKey>) -> bool {
-        let Ok(inode) = self.get(ino) else { return false };
-        let follows = |(old, now): (&Stat, &Stat)| {
-            old.path == now.path
-                && old.lineage.born == now.lineage.born
-                && old.lineage.rewritten <= now.lineage.rewritten
-        };
-        if inode.links() as usize != now.len() || !inode.names().zip(&now).all(follows) {
-            return false;
+    /// `found` has what is at each of the inode's names. It is read by one that has the most changes.
+    pub fn observe_all(&mut self, ino: u64, found: &[(Path, Option<Stat>)]) {
+        let Ok(inode) = self.get(ino) else { return };
+        let (is_being_written, mut is_taken) = (inode.open.writers() > 0, false);
+        let (mut linked, mut others) = (Vec::new(), Vec::new());
+        for (path, now) in found {
+            match inode.name_mut(path).zip(now.as_ref()).filter(|(old, now)| is_still_linked(old, now)) {
+                Some((old, now)) => {
+                    // A rewrite of the mount's own may be newer than the view.
+                    is_taken |= now.lineage.rewritten >= old.lineage.rewritten && is_taken_over(old, now);
+                    update(old, now, is_being_written);
+                    linked.push(now);
+                }
+                None => others.push((path, now.as_ref())),
+            }
         }
-        // Its first name takes the change as an only name would.
-        inode.twins.clear();
-        inode.shared_since.0 = inode.shared_since.0.max(last);
-        let first = now.remove(0);
-        self.observe(ino, &first.path, Some(&first));
-        self.get(ino).map(|inode| inode.twins = now).is_ok()
+        if is_taken {
+            inode.open.note_takeover();
+        }
+        let rank = |name: &&Stat| (name.history().writes, name.path == inode.stat.path);
+        if let Some(fullest) = linked.into_iter().max_by_key(rank)
+            && let Some(twin) = inode.twins.iter_mut().find(|twin| twin.path == fullest.path)
+        {
+            std::mem::swap(&mut inode.stat, twin);
+        }
+        others.into_iter().for_each(|(path, now)| self.observe(ino, path, now));
     }
 }

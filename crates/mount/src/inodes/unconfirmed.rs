@@ -30,7 +30,7 @@ pub struct Unconfirmed {
     /// When a write may next ask the site whether someone has. `None` while one does.
     check_at: Option<Instant>,
     /// For its last write that the session has stamped: the path, where the file there began, and the key. It is the
-    /// one to the first name, so a twin's comes next.
+    /// same under all its names.
     last_write: Option<(Path, OrderKey, OrderKey)>,
     /// Those of them that gave it bytes, for each path that it had.
     fills: Vec<(Path, Fills)>,

@@ -168,12 +168,10 @@ impl Volume {
                 self.queue_for(state, node.ino, edit)?;
                 is_queued = true;
             } else {
-                let targets = inode.targets();
+                let target = inode.target();
                 self.make_explicit(state, &stat)?;
-                for (path, born) in targets {
-                    outcomes.push(self.commit(state, &path, born, edit.clone()));
-                    changed.insert(path);
-                }
+                outcomes.push(self.commit_at(state, &target, edit.clone()));
+                changed.extend(target.names().map(|(path, _)| path.clone()));
                 if matches!(edit, Edit::Truncate(1..)) {
                     state.inodes.get(node.ino)?.writes.note_filled(state.writes.last());
                 }

@@ -91,17 +91,19 @@ impl Volume {
         }
         let (asked, known) = (Instant::now(), self.state.lock().inodes.at(path));
         let mut found = self.stat(path).await?;
-        let mut is_touched = false;
-        if let Some((ino, found)) = known.zip(found.as_ref()) {
-            self.yield_to_successor(ino, found).await?;
-            is_touched = self.is_touched(ino, Some(found)).await?;
+        if let Some((ino, now)) = known.zip(found.as_ref()) {
+            self.yield_to_successor(ino, now).await?;
+            if self.state.lock().inodes.get(ino).is_ok_and(|inode| inode.needs_all_names(now)) {
+                let mut names = self.look_at_all_names(ino).await?.into_iter();
+                found = names.find(|(name, _)| name == path).map_or(found, |(_, newer)| newer);
+            }
         } else if let Some(ino) = known {
             found = self.emptied_dir(ino, path).await?;
         }
         turn.share(asked, found.clone());
         let inodes = &mut self.state.lock().inodes;
         if let Some(ino) = known {
-            inodes.observe_with(ino, path, found.as_ref(), is_touched);
+            inodes.observe(ino, path, found.as_ref());
         }
         Ok(then(inodes, found))
     }

@@ -75,7 +75,7 @@ pub struct Op {
     pub time: Time,
     pub deps: Deps,
     pub edits: Vec<Edit>,
-    /// Becomes the last piece of the first edit. Without an edit it is staged, and the
+    /// Becomes the last piece of every edit. Without an edit it is staged, and the
     /// acknowledgement says where.
     pub payload: Option<Payload>,
     /// The next operation belongs to the same atomic change.

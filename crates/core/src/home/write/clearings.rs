@@ -29,6 +29,7 @@ type File = (Container, Path);
 pub struct Truncation {
     key: OrderKey,
     born: OrderKey,
+    rewrites: bool,
 }
 
 struct Clearing {
@@ -52,9 +53,10 @@ pub struct Clearings {
 pub fn truncations_in(log: &Log, op: &Op) -> Vec<(Path, Truncation)> {
     let key = OrderKey { time: op.time, session: log.session.wrapping_add(op.part.into()) };
     let truncation = |edit: &Edit| match edit.change {
-        Change::ToFile { born, amendment: Amendment::TruncateToZero { seen: None } } => {
-            Some((edit.path.clone(), Truncation { key, born }))
-        }
+        Change::ToFile {
+            born,
+            amendment: Amendment::TruncateToZero { seen: None } | Amendment::Rewrite { seen: None },
+        } => Some((edit.path.clone(), Truncation { key, born, rewrites: edit.change.rewrites_open_file() })),
         _ => None,
     };
     op.edits.iter().filter_map(truncation).collect()
@@ -121,13 +123,14 @@ fn may_write(cx: &Context) -> bool {
 fn store_again(cx: &mut Context, author: &mut Author, file: &File, clearing: Clearing, response: Response) {
     let Response { value: Value::Stats(stats), decided_by: mut seen, .. } = response else { return };
     let (deps, Clearing { truncation, principal, .. }) = (clearing.deps(), clearing);
-    let Truncation { key, born } = truncation;
+    let Truncation { key, born, rewrites } = truncation;
     if !stats.iter().flatten().any(|stat| !stat.is_dir() && stat.lineage.continues(born)) {
         return;
     }
     seen.truncate(limits::PIECES);
     let (container, path) = file.clone();
-    let amendment = Amendment::TruncateToZero { seen: Some(seen) };
+    let seen = Some(seen);
+    let amendment = if rewrites { Amendment::Rewrite { seen } } else { Amendment::TruncateToZero { seen } };
     let edit = Edit { path, change: Change::ToFile { born, amendment } };
     let mut log = Log::new(caller::OWN, author.new_log(), key.session, container, principal);
     let op = Op { time: key.time, deps, edits: vec![edit], ..Op::default() };

@@ -14,7 +14,6 @@ use crate::backlog::{Edit, Witness};
 use crate::errors::{Result, ensure};
 use crate::inodes::{Inode, Link};
 use crate::predict::UNSTAMPED;
-use crate::volume::attrs::Changes;
 use crate::volume::writes::Intent;
 use crate::volume::{Caching, Node, OpenFile, Volume};
 use crate::writes::Rests;
@@ -171,11 +170,7 @@ impl Volume {
                 return Ok(file);
             }
         }
-        if truncates && !self.twins_of(ino)?.is_empty() {
-            // A rewrite goes to whatever has a path in the end, and a link's name may have gone to another file.
-            file.takeovers = self.state.lock().inodes.get(ino)?.open.takeovers();
-            self.change(&node, Changes { size: Some(0), is_write: true, ..Changes::default() }).await?;
-        } else if truncates {
+        if truncates {
             self.room().await;
             let state = &mut *self.state.lock();
             let inode = state.inodes.get(ino)?;

@@ -53,14 +53,20 @@ impl Volume {
             let asked = self.ask_after(written).await;
             let taken = Version::take(&self.session, &path, size).await?.map(Arc::new);
             let now = taken.as_ref().map(|version| &version.stat);
-            let is_touched = self.is_touched(ino, now).await?;
+            let needs_all =
+                self.state.lock().inodes.get(ino).map(|it| now.is_some_and(|now| it.needs_all_names(now)))?;
+            if needs_all {
+                self.look_at_all_names(ino).await?;
+            }
 
             let state = &mut *self.state.lock();
             match &taken {
                 Some(version) => state.cache.learn(&path, Some(version.stat.clone()), asked),
                 None => state.cache.doubt(&path),
             }
-            state.inodes.observe_with(ino, &path, now, is_touched);
+            if !needs_all {
+                state.inodes.observe(ino, &path, now);
+            }
             let inode = state.inodes.get(ino)?;
             // Otherwise it has lost that name, and may have another.
             if inode.is_named() && inode.stat.path == path {

@@ -2,9 +2,10 @@
 
 use std::ffi::OsStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::Errno;
-use plait_client::{Error, Path, Stat};
+use plait_client::{Claim, Error, Path, Stat};
 use plait_model::OrderKey;
 
 use crate::aliases;
@@ -12,6 +13,9 @@ use crate::errors::{Result, ensure, errno};
 use crate::inodes::Link;
 use crate::volume::writes::Intent;
 use crate::volume::{Node, Volume};
+
+/// How long a link keeps the claim of its new name, while it waits for a rename of the old.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Volume {
     /// A name that the inode still has.
@@ -46,7 +50,17 @@ impl Volume {
         self.catch_up_inode(ino).await?;
         self.name_of(ino).await?;
         let to = self.vacancy(parent, name).await?;
-        let claim = self.claim(parent, &to).await?;
+        let source = self.node_or_last(ino).await?.stat;
+        self.session.make_room_for_name(&source, &to).await.map_err(errno)?;
+        let claims = loop {
+            // A rename may have the one and wait for the other.
+            let holding = tokio::time::timeout(PATIENCE, self.session.hold_name(&source.path));
+            match futures::join!(self.claim(parent, &to), holding) {
+                (claim, Ok(held)) => break [claim?, held.map_err(errno)?],
+                (claim, Err(_)) => drop(claim?),
+            }
+            self.session.outwait_renames(&source.path).await.map_err(errno)?;
+        };
         self.state.lock().writes.check_open()?;
         self.drain().await;
         self.admit(Intent::Change).await?;
@@ -54,7 +68,7 @@ impl Volume {
         let linking = tokio::spawn(async move {
             let _alone = alone;
             let copied = self.copy(ino, &to).await;
-            let released = claim.release().await.map_err(errno);
+            let released = futures::future::try_join_all(claims.map(Claim::release)).await.map_err(errno);
             self.state.lock().cache.doubt_name(&to);
             let (from, key) = copied?;
             released?;
@@ -63,10 +77,12 @@ impl Volume {
             futures::try_join!(self.announce_entry(&to), self.announce(&from))?;
             let stat = self.stat(&to).await?.ok_or(Errno::ENOENT)?;
             let inodes = &mut self.state.lock().inodes;
-            if stat.last == key {
+            let branch = inodes.get(ino)?.stat.ties.branch;
+            if stat.lineage.born == key && stat.ties.branch == branch {
                 inodes.add_twin(ino, stat.clone());
+                inodes.get(ino)?.linked_at = key.map(|key| key.time);
             } else {
-                // Someone else has changed the new name already.
+                // Someone else has made the new name another file already.
                 inodes.detach(&to, |_| Link::Stale);
             }
             let (ino, inode) = inodes.remember(&stat);

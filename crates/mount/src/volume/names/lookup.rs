@@ -24,8 +24,8 @@ impl Volume {
         let may_be_free =
             self.path_in(parent, name).is_some_and(|path| self.cached(&path).flatten().is_none());
         let creates = may_be_free.then(creates).flatten();
-        let _pin = self.pin_name(parent, name).await;
-        let (_, path) = self.child(parent, name, AccessFlags::X_OK).await?;
+        let mut _pin = self.pin_name(parent, name).await;
+        let (_, mut path) = self.child(parent, name, AccessFlags::X_OK).await?;
         // The site may yet refuse what is queued.
         let written = self.state.lock().cache.written(&path);
         self.acknowledged(written).await;
@@ -46,6 +46,12 @@ impl Volume {
             self.catch_up(&path, futures::future::join(look(), holding)).await?;
             // That may have shown that the directory has gone.
             self.child(parent, name, AccessFlags::X_OK).await?;
+        }
+        if self.join_known_twin(&path).await? {
+            // It must cover the other names too.
+            drop(_pin);
+            _pin = self.pin_name(parent, name).await;
+            path = self.child(parent, name, AccessFlags::X_OK).await?.1;
         }
         self.check_first_name(&path).await?;
         let node = self.node_at(&path).await?.ok_or(missing)?;

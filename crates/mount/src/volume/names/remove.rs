@@ -15,13 +15,14 @@ use crate::volume::Volume;
 
 impl Volume {
     /// The inode at `path`, if a program has it open.
-    fn open_at(&self, path: &Path) -> Option<u64> {
+    pub(super) fn open_at(&self, path: &Path) -> Option<u64> {
         let inodes = &mut self.state.lock().inodes;
         inodes.at(path).filter(|&ino| inodes.get(ino).is_ok_and(|inode| inode.open.handles() > 0))
     }
 
-    /// Keeps the bytes of an open file that is about to lose its name. Nobody may write meanwhile.
+    /// Keeps the bytes of an open or linked file that is about to lose its name. Nobody may write meanwhile.
     pub(super) async fn preserve(&self, path: &Path) -> Result<()> {
+        self.hand_to_twins(path).await?;
         let Some(ino) = self.open_at(path) else { return Ok(()) };
         // `ESTALE` means that someone else has taken the name from it already.
         self.version(ino).await.map(drop).or_else(|errno| ensure(errno == Errno::ESTALE, errno))
@@ -45,7 +46,9 @@ impl Volume {
         }
         self.admit_removal(parent, &path).await?;
         self.preserve(&path).await?;
+        let ino = self.state.lock().inodes.at(&path);
         self.remove(&dir, &path, claim, pin)?.await?;
+        self.clear_list(ino).await;
         self.free_lost_names().await;
         self.announce_entry(&path).await
     }

@@ -167,7 +167,7 @@ impl Volume {
     pub(super) async fn check_in_use(&self, top: &Path) -> Result<()> {
         let paths = {
             let inodes = &mut self.state.lock().inodes;
-            let is_in_use = |it: &Inode| it.stat.is_dir() || it.open.handles() > 0 || it.has_shared_writes();
+            let is_in_use = |it: &Inode| it.stat.is_dir() || it.open.handles() > 0;
             let own = inodes.at(top).and_then(|ino| inodes.get(ino).ok()).is_some_and(|it| is_in_use(it));
             let below = inodes.below(top).filter(|(_, it)| is_in_use(it)).map(|(path, _)| path);
             below.chain(own.then_some(top)).cloned().collect()

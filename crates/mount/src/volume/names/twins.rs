@@ -1,146 +1,211 @@
-//! The names of a hard link are files of their own at the site, so others can change or rename each by itself.
+//! The names of a hard link are files of their own at the site, and each [lists](plait_model::ties) the others.
 //!
-//! Each [lists](plait_model::ties) the others. Before a mount changes one, it makes them one inode.
-
-use std::time::Duration;
+//! The mount makes them one inode, and a change is one operation on all its names. A name that has missed one, because
+//! the writer did not know of it, is caught up by the next mount that changes the file, saves it or removes a name.
 
 use fuser::Errno;
 use futures::future::try_join_all;
-use plait_client::{Path, Reader, Stat};
-use plait_model::limits;
+use plait_client::{Path, Stat, are_all_names, are_level};
+use plait_model::ties::Relisting;
 
 use crate::errors::{Result, ensure, errno, warn};
+use crate::inodes::{Inode, Inodes, is_still_linked};
 use crate::volume::Volume;
 
-/// How often the names are looked at, while others are changing them.
-const ATTEMPTS: usize = 8;
-const PAUSE: Duration = Duration::from_millis(20);
-/// A change that is older has reached all the names that it ever will.
-const RECENT: Duration = Duration::from_secs(2);
-
-/// Concurrent appends can reach two names in different orders. That shows in so many of their last bytes.
-const TAIL: u64 = 256 << 10;
-
-/// Compares them from the offset `from`.
-async fn have_same_bytes(view: &Reader, one: &Stat, other: &Stat, from: u64) -> plait_client::Result<bool> {
-    if one.size != other.size {
-        return Ok(false);
-    }
-    for offset in (from..one.size).step_by(limits::REPLY) {
-        let read = |stat: &'_ Stat| view.read(stat.path.clone(), offset, Some(limits::REPLY as u64));
-        let (one, other) = futures::try_join!(read(one), read(other))?;
-        if one.data != other.data {
-            return Ok(false);
-        }
-    }
-    Ok(true)
-}
+/// How often the names are looked at, while others' writes pass some by. The last of those writers catches them up.
+const ATTEMPTS: usize = 4;
 
 impl Volume {
     /// Comes before a change, which goes to all names that the inode has. Gives it those that are one file with it.
     pub(in crate::volume) async fn check_twins(&self, ino: u64, empties: bool) -> Result<()> {
-        self.drop_changed_twins(ino).await?;
-        self.gather_twins(ino, empties).await
-    }
-
-    /// The file, and the names that it lists and the inode lacks. It gets none in the middle of a writer's work.
-    async fn missing_twins(&self, ino: u64) -> Result<(Stat, Vec<Path>)> {
-        self.node_or_last(ino).await?;
-        let inodes = &mut self.state.lock().inodes;
-        let inode = inodes.get(ino)?;
-        let (own, is_at_rest) = (inode.stat.clone(), inode.is_named() && inode.open.writers() == 0);
-        let is_missing = |name: &&Path| is_at_rest && inodes.at(name) != Some(ino);
-        let names = own.ties.names().iter().filter(is_missing).cloned().collect();
-        Ok((own, names))
-    }
-
-    /// Gives the inode the listed names that are still its links. One that has other bytes is a file of its own.
-    async fn gather_twins(&self, ino: u64, empties: bool) -> Result<()> {
-        let mut differed = Vec::new();
-        for attempt in 1..=ATTEMPTS {
-            let (known, names) = self.missing_twins(ino).await?;
-            if names.is_empty() {
-                return Ok(());
-            }
-            try_join_all(names.iter().map(|name| self.catch_up(name, async {})).collect::<Vec<_>>()).await?;
-            let written =
-                names.iter().chain([&known.path]).map(|name| self.state.lock().cache.written(name)).max();
-            self.acknowledged(written.unwrap_or(0)).await;
-            let view = self.session.view().await.map_err(errno)?;
-            let mut found = view.stat_many(names.iter().chain([&known.path])).await.map_err(errno)?;
-            let Some(own) = found.pop().flatten().filter(|own| own.ties.names() == known.ties.names()) else {
-                self.state.lock().cache.doubt(&known.path);
-                continue;
-            };
-            let (mut same, mut differ) = (Vec::new(), Vec::new());
-            for other in found.into_iter().flatten().filter(|other| other.is_akin_to(&own)) {
-                let is_same = !differed.contains(&other)
-                    && have_same_bytes(&view, &own, &other, 0).await.map_err(errno)?;
-                if is_same { same.push(other.path) } else { differ.push(other) }
-            }
-            if differ == differed || attempt == ATTEMPTS || !self.may_be_changing(&own, &differ).await? {
-                return self.add_twins(ino, &own, &same, empties).await;
-            }
-            tokio::time::sleep(PAUSE).await;
-            differed = differ;
+        let names = self.level_twins(ino).await?;
+        if !are_all_names(&names, self.state.lock().inodes.get(ino)?.unlinked) {
+            let path = &names[0].path;
+            warn(format!(
+                "{path:?} has had too many hard links to be changed in place; replace it with a copy"
+            ));
+            return Err(Errno::EMLINK);
         }
-        Err(Errno::EBUSY)
+        self.add_twins(ino, names, empties).await
     }
 
-    /// Whether another mount's change may have reached one of the names, and not yet the next.
-    async fn may_be_changing(&self, own: &Stat, others: &[Stat]) -> Result<bool> {
-        let since = self.session.site_time().await.map_err(errno)?.saturating_sub(RECENT.as_nanos() as u64);
-        let mut last = others.iter().chain([own]).filter_map(|name| name.last);
-        Ok(last.any(|key| key.time > since && key.session != self.session.id()))
+    /// Follows writes, which have missed the names that others have given the file since it was opened.
+    pub(in crate::volume) async fn reach_new_twins(&self, ino: u64) -> Result<()> {
+        let mut names = self.level_twins(ino).await?;
+        names.retain(|name| self.open_at(&name.path).is_none_or(|open| open == ino));
+        self.add_twins(ino, names, false).await.or_else(|errno| ensure(errno == Errno::ESTALE, errno))
+    }
+
+    /// Comes before the removal of a name, which may be the only one that has all of the file's writes.
+    pub(super) async fn hand_to_twins(&self, path: &Path) -> Result<()> {
+        let (ino, own, mut others) = {
+            let inodes = &self.state.lock().inodes;
+            let own = inodes.stat_at(path).filter(|own| !own.ties.names().is_empty());
+            let Some((ino, own)) = inodes.at(path).zip(own) else { return Ok(()) };
+            let others: Vec<_> = own.ties.names().iter().map(|name| inodes.stat_at(name).cloned()).collect();
+            (ino, own.clone(), others)
+        };
+        let seem_level = |others: &[Option<Stat>]| {
+            let links = others.iter().flatten().filter(|other| other.is_link_of(&own));
+            let links = links.filter(|other| other.history().since == own.history().since);
+            are_level(&links.chain([&own]).cloned().collect::<Vec<_>>())
+        };
+        if !others.iter().all(|it| it.as_ref().is_some_and(|it| it.is_link_of(&own))) || !seem_level(&others)
+        {
+            others = self.session.latest().stat_many(own.ties.names()).await.map_err(errno)?;
+        }
+        if seem_level(&others) {
+            return Ok(());
+        }
+        // A full site must let files go.
+        let is_full = |errno| errno == Errno::ENOSPC || errno == Errno::EDQUOT;
+        self.level_twins(ino).await.map(drop).or_else(|errno| ensure(is_full(errno), errno))
+    }
+
+    /// Follows the removal of a name. If the file had too many to list, and this mount has removed all but one, it tells that one.
+    pub(super) async fn clear_list(&self, ino: Option<u64>) {
+        let is_last = |inode: &mut Inode| inode.unlinked > 0 && inode.links() == 1;
+        let Some(ino) = ino.filter(|&ino| self.state.lock().inodes.get(ino).is_ok_and(is_last)) else {
+            return;
+        };
+        let clear = async {
+            let _pin = self.pin(ino).await;
+            let names = self.level_twins(ino).await?;
+            let unlinked = self.state.lock().inodes.get(ino)?.unlinked;
+            let [last @ Stat { path, .. }] = &names[..] else { return Ok(()) };
+            let Some(born) = last.lineage.born.filter(|_| are_all_names(&names, unlinked)) else {
+                return Ok(());
+            };
+            self.state.lock().inodes.get(ino)?.unlinked = 0;
+            let change =
+                Relisting { gone: last.ties.clone(), ..Relisting::default() }.to_change().to_file(born);
+            self.session.start_change(path, change).await.map_err(errno)?.await.map_err(errno)?;
+            self.state.lock().cache.doubt(path);
+            self.announce(path).await
+        };
+        // If it fails, changes of the file stay refused.
+        _ = clear.await;
+    }
+
+    /// Finds all the names of a linked file, and catches up those that lack writes. Nothing for any other file.
+    async fn level_twins(&self, ino: u64) -> Result<Vec<Stat>> {
+        let (mut names, mut asked) = (Vec::<Stat>::new(), Vec::new());
+        for _ in 0..ATTEMPTS {
+            let node = self.node_or_last(ino).await?;
+            if node.links == 0 || (node.links == 1 && node.stat.ties.names().is_empty()) {
+                return Ok(Vec::new());
+            }
+            asked.extend(self.twins_of(ino)?);
+            asked.extend(node.stat.ties.names().iter().chain([&node.stat.path]).cloned());
+            asked.extend(names.iter().map(|name| name.path.clone()));
+            asked.sort_unstable();
+            asked.dedup();
+            try_join_all(asked.iter().map(|name| self.catch_up(name, async {})).collect::<Vec<_>>()).await?;
+            self.await_writes_to(&asked).await;
+            let view = self.session.view().await.map_err(errno)?;
+            names = view.hard_links(&node.stat.path, &asked).await.map_err(errno)?;
+            if !names.first().is_some_and(|own| is_still_linked(&node.stat, own)) {
+                self.state.lock().cache.doubt(&node.stat.path);
+                names.clear();
+            } else if names.iter().all(|name| asked.binary_search(&name.path).is_ok()) {
+                let changed = self.session.level(&view, &mut names).await.map_err(errno)?;
+                changed.iter().for_each(|name| self.state.lock().cache.doubt(name));
+                try_join_all(changed.iter().map(|name| self.announce(name)).collect::<Vec<_>>()).await?;
+                if changed.is_empty() {
+                    break;
+                }
+            }
+        }
+        Ok(names)
+    }
+
+    async fn await_writes_to(&self, names: &[Path]) {
+        let written = names.iter().map(|name| self.state.lock().cache.written(name)).max();
+        self.acknowledged(written.unwrap_or(0)).await;
+    }
+
+    /// Brings all of the inode's names up to date by one view, and gives what is at each.
+    pub(in crate::volume) async fn look_at_all_names(&self, ino: u64) -> Result<Vec<(Path, Option<Stat>)>> {
+        // The mount makes no name this long, so the turn is the inode's own.
+        let all_names = Path::file(format!("{ino:0>256}")).expect("it is a path");
+        let _turn = self.turns.take(&all_names).await;
+        let paths: Vec<_> =
+            self.state.lock().inodes.get(ino)?.names().map(|name| name.path.clone()).collect();
+        self.await_writes_to(&paths).await;
+        let found = self.session.latest().stat_many(&paths).await.map_err(errno)?;
+        let found: Vec<_> = paths.into_iter().zip(found).collect();
+        self.state.lock().inodes.observe_all(ino, &found);
+        Ok(found)
     }
 
     /// `ESTALE` if the file's name has gone to another of its inodes, where the kernel finds it at the next try.
-    async fn add_twins(&self, ino: u64, own: &Stat, names: &[Path], empties: bool) -> Result<()> {
-        if own.ties.lacks_names && !names.is_empty() {
-            warn(format!("{:?} cannot be changed in place, since it has too many hard links", own.path));
-            return Err(Errno::EMLINK);
-        }
-        let mut found = Vec::new();
-        for name in names {
-            self.state.lock().cache.doubt(name);
-            found.extend(self.look(name, |_, found| found).await?.filter(|found| found.is_akin_to(own)));
-        }
-        if found.is_empty() {
-            return Ok(());
-        }
-        let own = self.node_or_last(ino).await?.stat;
-        let inodes = &mut self.state.lock().inodes;
-        // Another call may have gathered the names first.
-        ensure(inodes.get(ino)?.is_named(), Errno::ESTALE)?;
-        found.extend(inodes.get(ino)?.twins.iter().cloned().chain([own]));
-        // Programs that have the file open must see the change, so theirs is the inode that stays.
-        let mut open: Vec<_> = found.iter().filter_map(|name| inodes.at(&name.path)).collect();
-        open.retain(|&ino| inodes.get(ino).is_ok_and(|inode| inode.open.handles() > 0));
-        let stays = open.first().copied().unwrap_or(ino);
-        if open.iter().any(|&other| other != stays) {
-            warn(format!("{:?} cannot be changed while several of its names are open", found[0].path));
-            return Err(Errno::EBUSY);
-        } else if empties && stays != ino {
-            // `cp` has seen two inodes, and is about to read the one that this would empty.
-            warn(format!("{:?} cannot be emptied while another of its names is open", found[0].path));
-            return Err(Errno::EBUSY);
-        }
-        for name in found {
-            if inodes.at(&name.path) != Some(stays) {
-                inodes.add_twin(stays, name);
+    async fn add_twins(&self, ino: u64, names: Vec<Stat>, empties: bool) -> Result<()> {
+        let Some(Stat { path, .. }) = names.first() else { return Ok(()) };
+        let (stays, is_current) = {
+            let inodes = &mut self.state.lock().inodes;
+            // Another call may have gathered the names first.
+            ensure(inodes.get(ino)?.is_named(), Errno::ESTALE)?;
+            // Programs that have the file open must see the change, so theirs is the inode that stays.
+            let mut open: Vec<_> = names.iter().filter_map(|name| inodes.at(&name.path)).collect();
+            open.retain(|&ino| inodes.get(ino).is_ok_and(|inode| inode.open.handles() > 0));
+            let stays = open.first().copied().unwrap_or(ino);
+            if open.iter().any(|&other| other != stays) {
+                warn(format!("{path:?} cannot be changed while several of its names are open"));
+                return Err(Errno::EBUSY);
+            } else if empties && stays != ino {
+                // `cp` has seen two inodes, and is about to read the one that this would empty.
+                warn(format!("{path:?} cannot be emptied while another of its names is open"));
+                return Err(Errno::EBUSY);
             }
+            for name in &names {
+                // It may have been removed and linked again.
+                let is_known = inodes.stat_at(&name.path).is_some_and(|known| is_still_linked(known, name));
+                if inodes.at(&name.path) != Some(stays) || !is_known {
+                    inodes.add_twin(stays, name.clone());
+                }
+            }
+            let is_current = inodes.get(stays)?.links() as usize == names.len()
+                && names.iter().all(|name| inodes.stat_at(&name.path) == Some(name));
+            (stays, is_current)
+        };
+        if !is_current {
+            self.look_at_all_names(stays).await?;
         }
         ensure(stays == ino, Errno::ESTALE)
     }
 
-    /// Lets go of the inode's other names that someone else has changed.
-    async fn drop_changed_twins(&self, ino: u64) -> Result<()> {
-        let twins = self.twins_of(ino)?;
-        let check = async |path: &Path| {
-            self.catch_up(path, async {}).await?;
-            self.look(path, |_, _| ()).await
+    /// Gives a name that is looked up to the inode of one that it lists. Programs such as `cp` must see that they are one file.
+    pub(super) async fn join_known_twin(&self, path: &Path) -> Result<bool> {
+        let is_free = |inodes: &mut Inodes| {
+            let own = inodes.at(path).and_then(|ino| inodes.get(ino).ok());
+            own.is_none_or(|inode| inode.open.handles() == 0 && inode.twins.is_empty())
         };
-        try_join_all(twins.iter().map(check).collect::<Vec<_>>()).await.map(drop)
+        let likely = |inodes: &mut Inodes, found: Option<Stat>| {
+            let Some(own) = found.filter(|own| !own.ties.names().is_empty() && is_free(inodes)) else {
+                return Vec::new();
+            };
+            let known = own.ties.names().iter().filter_map(|name| inodes.stat_at(name));
+            known
+                .filter(|it| it.is_akin_to(&own) && it.ties.branch == own.ties.branch)
+                .map(|it| it.path.clone())
+                .collect()
+        };
+        for other in self.look(path, likely).await? {
+            let both = [path.clone(), other];
+            self.await_writes_to(&both).await;
+            let found = self.session.latest().stat_many(&both).await.map_err(errno)?;
+            let inodes = &mut self.state.lock().inodes;
+            if let [Some(own), Some(twin)] = &found[..]
+                && own.is_link_of(twin)
+                && own.history() == twin.history()
+                && inodes.stat_at(&twin.path).is_some_and(|known| is_still_linked(known, twin))
+                && let Some(ino) = inodes.at(&twin.path).filter(|_| is_free(inodes))
+            {
+                inodes.add_twin(ino, own.clone());
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Makes the next look at the inode show what other mounts have closed under any of its names.
@@ -165,50 +230,5 @@ impl Volume {
 
     pub(in crate::volume) fn twins_of(&self, ino: u64) -> Result<Vec<Path>> {
         Ok(self.state.lock().inodes.get(ino)?.twins.iter().map(|twin| twin.path.clone()).collect())
-    }
-
-    /// Whether another writer has changed one of several names, and not all. `now` does not show that if a write of the mount's followed.
-    pub(in crate::volume) async fn is_touched(&self, ino: u64, now: Option<&Stat>) -> Result<bool> {
-        let since = now.and_then(|now| self.state.lock().inodes.get(ino).ok()?.parts_above(now));
-        let Some((now, since)) = now.zip(since) else { return Ok(false) };
-        Ok(self.session.last_change_by_others(&now.path).await.map_err(errno)? > since
-            && !self.follow_all_names(ino, now).await?)
-    }
-
-    /// Whether another writer has made the same change to all of the inode's names as to the one that is `now`. It then takes that in.
-    async fn follow_all_names(&self, ino: u64, now: &Stat) -> Result<bool> {
-        let (names, written, attempts) = self.state.lock().inodes.get(ino).map(|inode| {
-            // To part them costs nothing while nobody writes, since the next change gathers them again.
-            (inode.targets(), inode.writes.written(), if inode.open.writers() > 0 { ATTEMPTS } else { 0 })
-        })?;
-        for _ in 0..attempts {
-            self.acknowledged(written).await;
-            let paths = names.iter().map(|(path, _)| path);
-            let asks: Vec<_> = paths.clone().map(|path| self.session.last_change_by_others(path)).collect();
-            let lasts = try_join_all(asks).await.map_err(errno)?;
-            let view = self.session.view().await.map_err(errno)?;
-            let found = view.stat_many(paths).await.map_err(errno)?;
-            let Some(mut found) = found.into_iter().collect::<Option<Vec<_>>>() else { break };
-            let mut is_same =
-                lasts.iter().all(|last| last.map(|it| it.session) == lasts[0].map(|it| it.session));
-            for other in &found[1..] {
-                let from = other.size.saturating_sub(TAIL);
-                is_same = is_same
-                    && (other.mode, &other.meta) == (found[0].mode, &found[0].meta)
-                    && have_same_bytes(&view, &found[0], other, from).await.map_err(errno)?;
-            }
-            if is_same {
-                // A change that `now` lacks must count as news at the next look.
-                let has_all = found.iter().any(|name| name.path == now.path && name.last == now.last);
-                found.iter_mut().filter(|name| name.path == now.path).for_each(|name| name.clone_from(now));
-                return Ok(self.state.lock().inodes.observe_all(
-                    ino,
-                    found,
-                    lasts.into_iter().max().flatten().filter(|_| has_all),
-                ));
-            }
-            tokio::time::sleep(PAUSE).await;
-        }
-        Ok(false)
     }
 }

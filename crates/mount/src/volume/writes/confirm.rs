@@ -40,6 +40,7 @@ impl Volume {
         if is_parted {
             self.state.lock().inodes.detach_all(ino);
         }
+        self.reach_new_twins(ino).await?;
         let has_ended =
             |inode: &mut Inode| matches!(inode.link, Link::Stale) && inode.writes.refused().is_none();
         if !self.state.lock().inodes.get(ino).map(has_ended)?
@@ -63,7 +64,7 @@ impl Volume {
         let (last_write, may_end) = {
             let inodes = &mut self.state.lock().inodes;
             let inode = inodes.get(ino)?;
-            (inode.writes.last_write(), inode.writes.is_handed_over() && inode.linked_at.is_none())
+            (inode.writes.last_write(), inode.writes.is_handed_over() && !inode.has_had_twins)
         };
         let Some((path, born, key)) = last_write else { return Ok(false) };
         let fate = self.session.fate(&path, born, Some(key)).await.map_err(errno)?;

@@ -8,12 +8,13 @@ use std::time::Instant;
 use fuser::Errno;
 use futures::FutureExt;
 use plait_client::{Attrs, Error, Kind, Path, Pending, Session, Write};
+use plait_model::change::Amendment;
 use plait_model::{Change, OrderKey};
 use tokio::sync::oneshot;
 
 use super::fence::Loss;
 use super::{Progress, WriteState};
-use crate::backlog::{Edit, Next, Op, Seq, Witness};
+use crate::backlog::{Edit, Next, Op, Seq, Target, Witness};
 use crate::errors::{Result, errno};
 use crate::inodes::Link;
 use crate::predict::UNSTAMPED;
@@ -21,9 +22,8 @@ use crate::volume::{State, Volume};
 
 struct Sent {
     seq: Seq,
-    path: Path,
+    target: Target,
     witness: Witness,
-    born: Option<OrderKey>,
     len: usize,
     /// `None` if it was never given to the session.
     pending: Option<Pending>,
@@ -39,6 +39,10 @@ impl Volume {
         witness: Witness,
         edit: Edit,
     ) -> Result<Seq> {
+        self.queue_at(state, &Target::only(path, born), witness, edit)
+    }
+
+    fn queue_at(&self, state: &mut State, target: &Target, witness: Witness, edit: Edit) -> Result<Seq> {
         state.writes.check_open()?;
         let inode = witness.ino().map(|ino| state.inodes.get(ino)).transpose()?;
         if let Some(refused) = inode.as_ref().and_then(|inode| inode.writes.refused()) {
@@ -49,30 +53,28 @@ impl Volume {
         if let (Some(ino), Edit::Truncate(0)) = (witness.ino(), &edit) {
             state.writes.fence.drop_unreported(ino);
         }
-        let prediction = match born {
-            Some(born) => state.cache.predict_in(path, born, &edit),
-            None => state.cache.predict(path, &edit),
+        let predict = |(path, born)| match born {
+            Some(born) => (path, state.cache.predict_in(path, born, &edit)),
+            None => (path, state.cache.predict(path, &edit)),
         };
-        let seq = state.writes.backlog.push(path.clone(), born, witness, edit);
-        state.cache.write(path, seq, prediction);
+        let predictions: Vec<_> = target.names().map(predict).collect();
+        let seq = state.writes.backlog.push(target.clone(), witness, edit);
+        predictions.into_iter().for_each(|(path, prediction)| state.cache.write(path, seq, prediction));
         if let Some(inode) = inode {
-            inode.writes.note_queued(seq, born.is_none(), fills);
+            inode.writes.note_queued(seq, target.born.is_none(), fills);
             inode.open.version.take_if(|_| changes_bytes);
         }
         self.writes.queued.notify_one();
         Ok(seq)
     }
 
-    /// Queues a change through an open file, for each of its names.
+    /// Queues a change through an open file. It is one operation on all of its names.
     pub(in crate::volume) fn queue_for(&self, state: &mut State, ino: u64, edit: Edit) -> Result<()> {
-        let (mut targets, rewrites) = (state.inodes.get(ino)?.targets(), edit == Edit::Rewrite);
-        targets.iter_mut().filter(|_| rewrites).for_each(|(_, born)| *born = None);
-        let edits = std::iter::repeat_n(edit, targets.len());
-        targets.iter().zip(edits).try_for_each(|((path, born), edit)| {
-            self.queue(state, path, *born, Witness::File(ino), edit).map(drop)
-        })?;
+        let (inode, rewrites) = (state.inodes.get(ino)?, edit == Edit::Rewrite);
+        let target = if rewrites { inode.target_of_rewrite() } else { inode.target() };
+        self.queue_at(state, &target, Witness::File(ino), edit)?;
         if rewrites {
-            state.inodes.get(ino)?.rewrite();
+            state.inodes.get(ino)?.rewrite(&target);
         }
         Ok(())
     }
@@ -85,9 +87,18 @@ impl Volume {
         born: Option<OrderKey>,
         edit: Edit,
     ) -> impl Future<Output = Result<()>> + use<> {
+        self.commit_at(state, &Target::only(path, born), edit)
+    }
+
+    pub(in crate::volume) fn commit_at(
+        &self,
+        state: &mut State,
+        target: &Target,
+        edit: Edit,
+    ) -> impl Future<Output = Result<()>> + use<> {
         let (caller, outcome) = oneshot::channel();
         let queued = self
-            .queue(state, path, born, Witness::Caller(caller), edit)
+            .queue_at(state, target, Witness::Caller(caller), edit)
             .map(|seq| state.writes.backlog.hurry(seq));
         async move {
             queued?;
@@ -182,9 +193,10 @@ impl Volume {
             let inode = inode.filter(|inode| op.born.is_none() || !matches!(inode.link, Link::Stale));
             inode.and_then(|inode| inode.writes.refused()).or(fence.stops(&op))
         };
-        let Op { seq, path, witness, edit, born, .. } = op;
+        let Op { seq, path, witness, edit, born, twins, .. } = op;
         let session = if matches!(witness, Witness::Nobody) { &self.session } else { series };
-        let mut sent = Sent { seq, path: path.clone(), witness, born, len: edit.len(), pending: None };
+        let target = Target { path: path.clone(), born, twins };
+        let mut sent = Sent { seq, target, witness, len: edit.len(), pending: None };
         if let Some(code) = stopped {
             let cause = std::io::Error::from_raw_os_error(code.code()).to_string().to_lowercase();
             self.lose(&mut sent, format!("an earlier write was refused: {cause}"), code);
@@ -192,23 +204,26 @@ impl Volume {
             let mode =
                 sent.witness.ino().and_then(|ino| Some(self.state.lock().inodes.get(ino).ok()?.stat.mode));
             let started = match (&sent.witness, edit) {
-                (_, Edit::Rewrite) if let Some(mode) = mode => {
+                (_, Edit::Rewrite) if let Some(mode) = mode.filter(|_| born.is_none()) => {
                     session.start_change(&path, Change::RewriteAs { mode }).await
                 }
                 (Witness::Nobody, Edit::Put(Attrs { kind: Kind::Directory, mtime: Some(mtime), .. }, _)) => {
                     session.start_keeping_dir(&path, mtime).await
                 }
-                (_, edit) => Self::start(session, &path, born, edit).await,
+                (_, edit) => Self::start(session, &sent.target, edit).await,
             };
             match started {
                 Ok(started) => {
                     let key = sent.pending.insert(started).key();
                     let State { cache, inodes, writes: WriteState { backlog, .. }, .. } =
                         &mut *self.state.lock();
-                    cache.stamp(&path, seq, key);
-                    if let Some(inode) = sent.witness.ino().and_then(|ino| inodes.get(ino).ok())
-                        && inode.twins.iter().all(|twin| twin.path != path)
-                    {
+                    for (path, _) in sent.target.names() {
+                        cache.stamp(path, seq, key);
+                        if cache.is_begun_by(path, seq) {
+                            inodes.stamp(path, key);
+                        }
+                    }
+                    if let Some(inode) = sent.witness.ino().and_then(|ino| inodes.get(ino).ok()) {
                         inode.writes.note_stamped(&path, born.unwrap_or(key), key);
                         if fills {
                             inode.writes.note_fill(&path, born.unwrap_or(key), has_offset, key);
@@ -220,9 +235,6 @@ impl Volume {
                     if begins_file {
                         backlog.stamp(&path, key);
                     }
-                    if cache.is_begun_by(&path, seq) {
-                        inodes.stamp(&path, key);
-                    }
                 }
                 Err(error) => self.lose(&mut sent, error.to_string(), errno(error)),
             }
@@ -231,37 +243,34 @@ impl Volume {
         sent
     }
 
-    async fn start(
-        session: &Session,
-        path: &Path,
-        born: Option<OrderKey>,
-        edit: Edit,
-    ) -> plait_client::Result<Pending> {
-        if born == UNSTAMPED {
-            return Err(Error::NotFound(path.clone()));
-        }
-        let write = |offset: Option<u64>| match born {
-            Some(born) => Write::ToFile { born, offset },
-            None => offset.map_or(Write::Append, Write::At),
+    async fn start(session: &Session, target: &Target, edit: Edit) -> plait_client::Result<Pending> {
+        let (path, no_file) = (&target.path, || Error::NotFound(target.path.clone()));
+        let Some(born) = target.born else {
+            let change = |change| session.start_change(path, change);
+            return match edit {
+                Edit::Put(attrs, data) => session.start(path, Write::Put(attrs), data).await,
+                Edit::Append(data) => session.start(path, Write::Append, data).await,
+                Edit::WriteAt(offset, data) => session.start(path, Write::At(offset), data).await,
+                Edit::Patch(..) => Err(no_file()),
+                Edit::Truncate(size) => change(Change::Truncate { size }).await,
+                Edit::SetAttrs { mode, mtime, meta } => change(Change::SetAttrs { mode, mtime, meta }).await,
+                Edit::Rewrite => change(Change::Rewrite).await,
+                Edit::Delete => change(Change::Delete).await,
+            };
         };
-        let change = |change: Change| match born {
-            Some(born) => session.start_change(path, change.to_file(born)),
-            None => session.start_change(path, change),
+        let (pieces, nothing) = (Vec::new(), Vec::new());
+        let (amendment, data) = match edit {
+            _ if target.names().any(|(_, born)| born == UNSTAMPED) => return Err(no_file()),
+            Edit::Append(data) => (Amendment::Append { pieces }, data),
+            Edit::WriteAt(offset, data) => (Amendment::WriteAt { offset, pieces }, data),
+            Edit::Patch(offset, data, stencil) => (Amendment::Patch { offset, pieces, stencil }, data),
+            Edit::Truncate(0) => (Amendment::TruncateToZero { seen: None }, nothing),
+            Edit::Truncate(size) => (Amendment::Truncate { size }, nothing),
+            Edit::SetAttrs { mode, mtime, meta } => (Amendment::SetAttrs { mode, mtime, meta }, nothing),
+            Edit::Rewrite => (Amendment::Rewrite { seen: None }, nothing),
+            Edit::Put(..) | Edit::Delete => return Err(no_file()),
         };
-        match edit {
-            Edit::Put(attrs, data) => session.start(path, Write::Put(attrs), data).await,
-            Edit::Append(data) => session.start(path, write(None), data).await,
-            Edit::WriteAt(offset, data) => session.start(path, write(Some(offset)), data).await,
-            Edit::Patch(offset, data, stencil) => {
-                let born = born.ok_or_else(|| Error::NotFound(path.clone()))?;
-                session.start(path, Write::Patch { born, offset, stencil }, data).await
-            }
-            Edit::Truncate(0) if let Some(born) = born => session.start_emptying(path, born).await,
-            Edit::Truncate(size) => change(Change::Truncate { size }).await,
-            Edit::SetAttrs { mode, mtime, meta } => change(Change::SetAttrs { mode, mtime, meta }).await,
-            Edit::Rewrite => change(Change::Rewrite).await,
-            Edit::Delete => change(Change::Delete).await,
-        }
+        session.start_amending((path, born), &target.twins, amendment, data.into()).await
     }
 
     fn settle(&self, sent: &mut VecDeque<Sent>, outcome: plait_client::Result<()>) {
@@ -277,14 +286,13 @@ impl Volume {
 
     fn lose(&self, sent: &mut Sent, cause: String, errno: Errno) {
         if let Some(ino) = sent.witness.ino() {
-            let born = sent.born.filter(|_| sent.born != UNSTAMPED);
-            self.state
-                .lock()
-                .writes
-                .fence
-                .raise(&sent.path, Loss { ino, born, len: sent.len, errno, is_told: false });
+            let fence = &mut self.state.lock().writes.fence;
+            for (path, born) in sent.target.names() {
+                let born = born.filter(|_| born != UNSTAMPED);
+                fence.raise(path, Loss { ino, born, len: sent.len, errno, is_told: false });
+            }
         }
-        self.report(&sent.path, std::mem::take(&mut sent.witness), cause, errno);
+        self.report(&sent.target.path, std::mem::take(&mut sent.witness), cause, errno);
     }
 
     pub(in crate::volume) fn refuse(&self, path: &Path, witness: Witness, error: Error) {
