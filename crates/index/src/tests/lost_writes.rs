@@ -316,3 +316,48 @@ fn an_unsaved_file_in_a_log_that_is_held_back_is_listed_until_it_is_dismissed() 
     script.cut.lanes.entry(LaneId(1)).or_default().held.remove(&1);
     assert_eq!(listed(&script.now()), []);
 }
+
+/// As a directory's rename puts it.
+fn moved_in(id: u64) -> Change {
+    let (mut attrs, pieces) = (plait_model::Attrs::default(), vec![data(id, 4)]);
+    plait_model::lost::vacant::insert(&mut attrs.meta, &pieces);
+    Change::Put { attrs, pieces }
+}
+
+#[test]
+fn a_file_that_a_directorys_rename_replaces_is_kept_until_it_is_dismissed() {
+    let in_status = |script: &Script| match script.now().ask(Query::Voided).found {
+        Found::Voided(files) => files.len(),
+        _ => panic!("no list"),
+    };
+    let losers =
+        [(put(vec![data(200, 4)]), Form::File), (append(200, 4), Form::Appends), (moved_in(200), Form::File)];
+    for ((loser, form), comes_last) in losers.into_iter().flat_map(|it| [(it.clone(), false), (it, true)]) {
+        let mut script = script();
+        script.write(0, 2, "f", Change::Delete);
+        let mut both = [(1, 3, loser), (2, 4, moved_in(300))];
+        both.rotate_left(comes_last.into());
+        both.into_iter().for_each(|(writer, time, change)| store(&mut script, writer, time, change));
+        let copy = vec![(form, bytes(&[data(200, 4)]))];
+        assert_eq!(
+            (copies(&script.now()), kept(&script), in_status(&script)),
+            (copy.clone(), vec![200, 300], 1)
+        );
+        script.write(0, 5, "f", Change::Delete);
+        assert_eq!((kept(&script), copies(&script.now())), (vec![200], copy));
+        let [file] = listed(&script.now()).try_into().unwrap();
+        dismiss(&mut script, 6, &file);
+        assert_eq!((copies(&script.now()), kept(&script), in_status(&script)), (vec![], vec![], 0));
+    }
+}
+
+#[test]
+fn a_directorys_rename_that_is_made_twice_displaces_nothing() {
+    let mut script = script();
+    script.write(0, 2, "f", Change::Delete);
+    store(&mut script, 1, 3, moved_in(200));
+    store(&mut script, 2, 4, moved_in(200));
+    assert_eq!((copies(&script.now()), kept(&script)), (vec![], vec![200]));
+    script.write(0, 5, "f", Change::Delete);
+    assert_eq!((copies(&script.now()), kept(&script)), (vec![], vec![]));
+}
