@@ -99,7 +99,8 @@ proptest! {
         let index = outline.decode().unwrap();
         let claims = index.claims.iter().flat_map(codec::encode);
         let mut rest = codec::encode(&(&index.unproven, index.sealed.unwrap()));
-        rest.extend(Some(&index.cleared).filter(|it| !it.is_empty()).iter().flat_map(codec::encode));
+        let optional = [codec::encode(&index.cleared), codec::encode(&index.staged)];
+        rest.extend(optional[..optional.iter().rposition(|it| it[..] != [0]).map_or(0, |last| last + 1)].concat());
         prop_assert_eq!(codec::encode(&index).into_iter().chain(claims).chain(rest).collect::<Vec<_>>(), outline.index);
     }
 
