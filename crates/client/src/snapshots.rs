@@ -1,7 +1,9 @@
 //! Snapshots: cuts with names, which every site keeps until they are deleted.
 
+use std::sync::Arc;
+
 use plait_model::snapshot::Snapshot;
-use plait_model::{Change, Deps, Path, View};
+use plait_model::{Change, Cut, Deps, Path, View};
 use plait_protocol::Error;
 use plait_protocol::session::Draft;
 use plait_protocol::wire::client::{At, Call, Edit, Read, Value};
@@ -29,14 +31,25 @@ impl Session {
         }
         let published =
             self.call(Call::Read { at: At::Published(Deps::default()), read: Read::View }).await?;
-        let cut = published.view.ok_or_else(unexpected)?.cut;
+        let record = self.record_snapshot(folder, published.view.ok_or_else(unexpected)?.cut).await?;
+        let mut made = self.snapshots_named(Some(name)).await?.into_iter();
+        made.find(|snapshot| snapshot.record == record).ok_or_else(|| Error::NoSnapshot(self.describe(name)))
+    }
+
+    /// Names a cut of any site. The snapshot, and the session's later writes, show once a site has all of that cut.
+    pub async fn create_snapshot_of(&self, name: &str, cut: Arc<Cut>) -> Result<()> {
+        let folder = Snapshot::folder(&self.0.container, Some(name)).map_err(Error::Invalid)?;
+        self.check_writable()?;
+        self.record_snapshot(folder, cut).await.map(drop)
+    }
+
+    async fn record_snapshot(&self, folder: Path, cut: Arc<Cut>) -> Result<Path> {
         let lease = Some(self.lease(Some(cut)));
         let record =
             folder.join(format!("{:016x}", self.port().act(|machine, _| machine.unique_number())))?;
         let edits = vec![Edit { path: record.clone(), change: Change::Delete }];
         self.queue(Draft { edits, lease, snapshot: true, ..Draft::default() }).await?.await?;
-        let mut made = self.snapshots_named(Some(name)).await?.into_iter();
-        made.find(|snapshot| snapshot.record == record).ok_or_else(|| Error::NoSnapshot(self.describe(name)))
+        Ok(record)
     }
 
     /// The container's snapshots, oldest first.

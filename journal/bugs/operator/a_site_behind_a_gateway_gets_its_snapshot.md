@@ -6,8 +6,6 @@
 
 **Cause.** A snapshot takes a session, and a gateway carries none. Nothing compared the sites.
 
-**Fix.** The command refuses until a site that takes a snapshot has all that the other shows.
-
-**Cost.** The operator waits for that, or runs the command at the other site.
+**Fix.** At first the command refused until a site that takes a snapshot had all that the other shows. That site now [names the other's cut](a_site_without_views_gets_its_snapshot.md).
 
 **Test.** The case of this name.

@@ -2,14 +2,19 @@
 //!
 //! The declaration lets in logs without what they had read. One may replace or delete a flushed file in the belief that
 //! its bytes have moved on, by a rename or a copy that is lost. Nothing tells that from a write that was meant to end it.
+//!
+//! A site that gives no views, or that the operator cannot reach, has another site name its cut. That snapshot shows
+//! once the cut's records have arrived or are declared lost.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use plait_client::Error;
 use plait_model::status::{Inventory, Status};
 use plait_model::topology::{Lost, Site};
-use plait_model::{LaneId, Offset};
+use plait_model::{Cut, LaneId, Offset};
 
 use super::cluster::Cluster;
 use super::proof;
@@ -18,9 +23,16 @@ use crate::show;
 /// How long a site's nodes may take to read the rest of a lane. They go on for the next try.
 const READING: Duration = Duration::from_secs(30);
 
-/// Takes snapshots of each container that has a held-back log, or a record beyond what is `lost`. Unless `force`, they
-/// must have all that any site shows.
-pub async fn keep(cluster: &Cluster, lost: &[Lost], force: bool) -> Result<()> {
+/// The cuts of sites that can take no snapshot themselves.
+#[derive(Default)]
+pub struct Unnamed {
+    containers: BTreeSet<String>,
+    cuts: Vec<(String, Arc<Cut>)>,
+}
+
+/// Takes snapshots of each container that has a held-back log, or a record beyond what is `lost`. Unless `force`, a failure
+/// is a refusal. If no site gives views, it returns the cuts to name after the declaration.
+pub async fn keep(cluster: &Cluster, lost: &[Lost], force: bool) -> Result<Unnamed> {
     let insist = |outcome: Result<()>| match outcome {
         Err(error) if force => {
             eprintln!("plait: {error:#}");
@@ -46,33 +58,54 @@ pub async fn keep(cluster: &Cluster, lost: &[Lost], force: bool) -> Result<()> {
         insist(cluster.status(&site.name).await.map(|status| {
             let logs = status.held_back.iter().chain(&status.stranded);
             containers.extend(logs.filter_map(|log| log.container.clone()));
-            match gives_views(site, &status) {
-                true if cluster.session(&site.name).is_ok() => takers.push(site),
-                false if has_published_a_loss(inventory, &status) => {}
-                _ => others.push((site, &*inventory.cut)),
+            match gives_views(site, &status) && cluster.session(&site.name).is_ok() {
+                true => takers.push((site, &inventory.cut)),
+                false => others.push((site.name.clone(), inventory.cut.clone())),
             }
         }))?;
     }
-    if containers.is_empty() {
-        return Ok(());
-    }
-    for (site, cut) in others {
-        insist(proof::shown_elsewhere(cluster, site, cut, &takers).await)?;
-    }
-    for site in takers {
+    for (site, _) in &takers {
         insist(keep_at(cluster, site, &containers).await)?;
     }
-    Ok(())
+    others.retain(|(_, cut)| !cut.lanes.is_empty() && !takers.iter().any(|(_, theirs)| theirs.covers(cut)));
+    let mut unnamed = Unnamed { containers, cuts: others };
+    if let Some((site, _)) = takers.first() {
+        insist(std::mem::take(&mut unnamed).name_at(cluster, site).await)?;
+    }
+    Ok(unnamed)
+}
+
+impl Unnamed {
+    /// Nothing that those cuts show is freed until a retention window after their sites give views.
+    pub async fn name(self, cluster: &Cluster) -> Result<()> {
+        let reached = cluster.written().live_sites().find(|site| cluster.session(&site.name).is_ok());
+        let named = self.name_at(cluster, reached.context("no site answers")?).await;
+        named.context("the loss is declared, but what the sites showed before is in no snapshot")
+    }
+
+    async fn name_at(self, cluster: &Cluster, at: &Site) -> Result<()> {
+        for (site, cut) in self.cuts {
+            let name = new_name()?;
+            for container in &self.containers {
+                match cluster
+                    .session_in(&at.name, container)
+                    .await?
+                    .create_snapshot_of(&name, cut.clone())
+                    .await
+                {
+                    // The cut is from old disks, and the other sites have gone on for a whole window since.
+                    Err(Error::Expired(_)) => {}
+                    made => report(made.map_err(Into::into), &site, container, &name)?,
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 fn gives_views(site: &Site, status: &Status) -> bool {
     let ready: BTreeSet<_> = status.nodes.iter().filter(|it| it.up).flat_map(|it| &it.ready_shards).collect();
     status.waiting.is_none() && ready.len() >= usize::from(site.shards)
-}
-
-/// No site can show such a cut before the declaration, unless it does already.
-fn has_published_a_loss(inventory: &Inventory, status: &Status) -> bool {
-    status.missing.iter().any(|gap| gap.lane.parse().is_ok_and(|lane| gap.from < inventory.cut.upto(lane)))
 }
 
 /// Adds the containers that the nodes of `inventory` have in a lane beyond `stop`, where some site's cut ends.
@@ -104,20 +137,28 @@ async fn keep_at(
     Site { name: site, .. }: &Site,
     containers: &BTreeSet<String>,
 ) -> Result<()> {
-    let name = format!("before-loss-{}", SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros());
+    let name = new_name()?;
     for container in containers {
         let create = async {
             let session = cluster.session_in(site, container).await?;
             session.create_snapshot(&name).await?;
             anyhow::Ok(session.close().await?)
         };
-        create.await.with_context(|| {
-            format!("{site} took no snapshot of {container}, where waiting logs may replace flushed files")
-        })?;
-        show::line(format_args!(
-            "{container}@{name} keeps what {site} shows now, since waiting logs may replace flushed files. \
-             Copy what you need, and free it with `plait snapshot delete {container} {name}`"
-        ))?;
+        report(create.await, site, container, &name)?;
     }
     Ok(())
+}
+
+fn new_name() -> Result<String> {
+    Ok(format!("before-loss-{}", SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros()))
+}
+
+fn report(made: Result<()>, site: &str, container: &str, name: &str) -> Result<()> {
+    made.with_context(|| {
+        format!("{site} took no snapshot of {container}, where waiting logs may replace flushed files")
+    })?;
+    show::line(format_args!(
+        "{container}@{name} keeps what {site} shows now, since waiting logs may replace flushed files. \
+         Copy what you need, and free it with `plait snapshot delete {container} {name}`"
+    ))
 }

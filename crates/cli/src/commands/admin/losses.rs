@@ -13,6 +13,7 @@ use plait_model::topology::Lost;
 use plait_model::{LaneId, Ranges};
 
 use super::cluster::Cluster;
+use super::last_views::Unnamed;
 use super::{Confirm, Place, last_views, proof};
 use crate::commands::status::held_back;
 use crate::show;
@@ -52,11 +53,11 @@ impl DeclareLost {
             ))?;
         }
         describe_silence(&statuses)?;
-        let (vanishing, mut lost) =
-            (self.listed(&statuses, |gap| self.let_in || !gap.unpublished), Vec::new());
-        if !vanishing.is_empty() {
-            lost = self.prove(&mut cluster, &statuses, &vanishing).await?;
-        }
+        let vanishing = self.listed(&statuses, |gap| self.let_in || !gap.unpublished);
+        let (lost, unnamed) = match vanishing.is_empty() {
+            true => Default::default(),
+            false => self.prove(&mut cluster, &statuses, &vanishing).await?,
+        };
         let ends = vanishing != listed;
         topology.lost.extend(lost.iter().cloned());
         topology.ended.retain(|&it| it != lane || !self.let_in);
@@ -70,6 +71,7 @@ impl DeclareLost {
         if !lost.is_empty() {
             show::line(format_args!("declared {} of lane {lane} lost", proof::size(&lost)))?;
         }
+        unnamed.name(&cluster).await?;
         if ends { self.describe_end(&statuses) } else { Ok(()) }
     }
 
@@ -87,8 +89,13 @@ impl DeclareLost {
         status.held_back.iter().chain(&status.stranded).filter(|log| log.awaits(&lane)).collect()
     }
 
-    /// Asks the operator, and then every node. Gives the parts of `ranges` that none has.
-    async fn prove(&self, cluster: &mut Cluster, statuses: &[Status], ranges: &Ranges) -> Result<Vec<Lost>> {
+    /// Asks the operator, and then every node. Gives the parts of `ranges` that none has, and the cuts that still need snapshots.
+    async fn prove(
+        &self,
+        cluster: &mut Cluster,
+        statuses: &[Status],
+        ranges: &Ranges,
+    ) -> Result<(Vec<Lost>, Unnamed)> {
         for status in statuses {
             match self.waiting(status) {
                 logs if logs.is_empty() => {
@@ -112,8 +119,8 @@ impl DeclareLost {
         }
         let lost =
             proof::loss(cluster, ranges.iter().map(|range| (self.lane, range)).collect(), self.force).await?;
-        last_views::keep(cluster, &lost, self.force).await?;
-        Ok(lost)
+        let unnamed = last_views::keep(cluster, &lost, self.force).await?;
+        Ok((lost, unnamed))
     }
 
     fn describe_end(&self, statuses: &[Status]) -> Result<()> {

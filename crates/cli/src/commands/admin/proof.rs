@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use plait_model::ranges::LaneRanges;
 use plait_model::status::{Holdings, Inventory, inventory};
 use plait_model::topology::{Lost, Site};
-use plait_model::{Cut, NodeId, SiteId, Topology};
+use plait_model::{NodeId, SiteId, Topology};
 
 use super::cluster::Cluster;
 
@@ -161,21 +161,4 @@ pub async fn loss(cluster: &Cluster, listed: LaneRanges, force: bool) -> Result<
         names(topology, &damaged)
     );
     Ok(inventory::declaration(&lost, &sites))
-}
-
-/// One of `others` must come to show `cut`, which is that of a site that can take no snapshot.
-pub async fn shown_elsewhere(cluster: &Cluster, site: &Site, cut: &Cut, others: &[&Site]) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        let theirs = try_join_all(others.iter().map(|other| cluster.inventory(other.id))).await?;
-        if theirs.iter().any(|inventory| inventory.cut.covers(cut)) {
-            return Ok(());
-        }
-        ensure!(
-            Instant::now() < deadline,
-            "{} has files that waiting logs may replace, and that no site which can take a snapshot shows yet",
-            site.name
-        );
-        tokio::time::sleep(POLL).await;
-    }
 }
