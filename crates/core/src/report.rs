@@ -1,6 +1,7 @@
 //! Gathers what the node's roles have to tell the cutter in a round.
 
-use plait_protocol::wire::round::{Card, Poll};
+use plait_model::LaneId;
+use plait_protocol::wire::round::{Card, OPEN, Poll};
 
 use crate::Node;
 use crate::round::voter::Progress;
@@ -9,7 +10,15 @@ impl Node {
     pub(super) fn progress(&mut self, poll: &Poll) -> Progress {
         let cx = &mut self.cx;
         let offers = self.keepers.offers(cx, poll.is_brief);
-        let (holdings, tails) = self.holder.advertised(cx, &self.keepers);
+        let (mut holdings, mut tails) = self.holder.advertised(cx, &self.keepers);
+        // Early sessions end by how far the survivors have a retired site's lanes. So those have an open end only while
+        // batches wait for the disk.
+        let is_over = |&mut (lane, _): &mut (LaneId, _)| {
+            cx.topology().is_retired(lane.author().site) && self.keepers.waiting().all(|it| it.0 != lane)
+        };
+        for (lane, tail) in tails.extract_if(.., is_over) {
+            holdings.entry(lane).and_modify(|held| held.remove(tail..OPEN));
+        }
         let (incarnation, lanes) = (self.voter.witness.incarnation, self.home.lanes().to_vec());
         let card = Card {
             incarnation,

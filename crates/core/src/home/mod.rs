@@ -42,7 +42,7 @@ use crate::locks::{Locks, Turn};
 use crate::round::voter::Voter;
 use crate::state::caller::{self, Caller};
 use crate::state::context::Context;
-use crate::state::cuts::is_stranded;
+use crate::state::cuts::stays_stranded;
 use crate::state::io::{ConnId, Principal};
 use crate::state::refusal::Refusal;
 
@@ -319,8 +319,9 @@ impl Home {
     }
 
     fn end_stranded_sessions(&mut self, cx: &mut Context) {
-        let is_over =
-            |(conn, seen): &(&ConnId, &EarlyCut)| !self.clients.contains_key(conn) || is_stranded(cx, seen);
+        let is_over = |(conn, seen): &(&ConnId, &EarlyCut)| {
+            !self.clients.contains_key(conn) || stays_stranded(cx, seen)
+        };
         let over: Vec<_> = cx.lookout().seen.iter().filter(is_over).map(|(&conn, _)| conn).collect();
         for conn in over {
             cx.forget_early_views(conn);

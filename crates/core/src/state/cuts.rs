@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use plait_model::cut::Elsewhere;
-use plait_model::{Cut, CutName, LaneCut, LaneId};
+use plait_model::topology::Site;
+use plait_model::{Cut, CutName, LaneId, Offset};
 use plait_protocol::early::EarlyCut;
 use plait_protocol::wire::client::{Basis, Response, Value};
 use plait_protocol::wire::peer::CutRef;
@@ -37,20 +38,35 @@ pub fn is_forsaken(stored: &Cut, later: &Cut, bar: &Cut) -> bool {
     !stored.covers(bar) && later.covers(bar) && !later.covers(stored)
 }
 
-/// Whether `cut` has more of a retired site's writes than any site that is left has published. Those may never come,
-/// and the floor no longer waits for them. So their reader must end: what it wrote would stay hidden, and what it
-/// reads may be freed.
-pub fn is_stranded(cx: &Context, cut: &EarlyCut) -> bool {
+/// The retired sites' lanes of which `cut` has more than any site that is left is known to have published, and how far
+/// that is.
+fn unpublished<'a>(cx: &'a Context, cut: &'a EarlyCut) -> impl Iterator<Item = (LaneId, Offset)> {
     let known = &cx.cuts().known;
-    let is_beyond = |(&lane, seen): (&LaneId, &LaneCut)| {
-        let mut others = cx.other_sites().filter_map(|site| cx.cuts().elsewhere.0.get(&site.id));
-        cx.topology().is_retired(lane.author().site)
-            && known.upto(lane) < seen.upto
-            && others.all(|theirs| theirs.upto(lane) < seen.upto)
+    let may_have_any = cx.is_caught_up() && cx.topology().sites.iter().any(|site| site.retired);
+    let lanes = may_have_any.then(|| cut.assume_arrived().lanes.differing(&known.lanes));
+    lanes.into_iter().flatten().filter_map(|(&lane, seen)| {
+        let others = cx.other_sites().filter_map(|site| cx.cuts().elsewhere.0.get(&site.id));
+        let published = others.map(|theirs| theirs.upto(lane)).fold(known.upto(lane), Offset::max);
+        (cx.topology().is_retired(lane.author().site) && published < seen.upto).then_some((lane, published))
+    })
+}
+
+/// Whether `cut` has writes of a retired site that may never come. The floor no longer waits for them, so what it
+/// shows may be freed.
+pub fn is_stranded(cx: &Context, cut: &EarlyCut) -> bool {
+    unpublished(cx, cut).next().is_some()
+}
+
+/// Whether every site that is left has said, since the retirement, that it cannot go on with one of those lanes. The cut's
+/// reader must then end, since what it wrote would stay hidden.
+pub fn stays_stranded(cx: &Context, cut: &EarlyCut) -> bool {
+    let is_informed =
+        |node| cx.directory().listings().get(&node).is_some_and(|it| it.card.topology >= cx.topology_stamp());
+    let has_spoken = |site: &Site| {
+        cx.directory().contacts().get(&site.id).is_some_and(|it| it.reachable && is_informed(it.cutter))
     };
-    cx.is_caught_up()
-        && cx.topology().sites.iter().any(|site| site.retired)
-        && cut.assume_arrived().lanes.differing(&known.lanes).any(is_beyond)
+    unpublished(cx, cut).any(|(lane, published)| !cx.directory().is_on_offer(lane, published))
+        && cx.other_sites().all(has_spoken)
 }
 
 impl Cuts {

@@ -95,9 +95,22 @@ impl Oracle {
     /// Whether an early session wrote it, and a site that it may have read from is gone. It is due again
     /// once the operator has declared that site's data lost.
     pub(super) fn may_be_stranded(&self, op: OpId) -> bool {
-        self.sessions[self.history.ops[op].session].early
-            && !self.destroyed.is_empty()
-            && (self.lost.is_empty() || self.has_ended_lanes)
+        let session = &self.sessions[self.history.ops[op].session];
+        match session.early {
+            true => !self.destroyed.is_empty() && (self.lost.is_empty() || self.has_ended_lanes),
+            false => self.has_ended_lanes && self.has_viewed_the_forgotten(session),
+        }
+    }
+
+    /// Whether one of its views had a retired site's write that its own site has lost since, and no other has.
+    fn has_viewed_the_forgotten(&self, session: &Session) -> bool {
+        let mut places =
+            session.viewed.iter().flat_map(|op| &self.history.ops[op].attempts).map(|it| it.last);
+        self.disks.has_lost_one(session.site)
+            && places.any(|Position { lane, end, .. }| {
+                self.retired.contains(&lane.author().site)
+                    && !self.sites.iter().any(|&site| self.is_stored(site, lane, end - 1))
+            })
     }
 
     /// Whether the session has had an early view with more of a retired site's lanes than any other site shows.

@@ -168,6 +168,25 @@ fn an_early_session_outlasts_a_retirement_if_a_survivor_has_all_that_it_saw() {
     });
 }
 
+#[test]
+fn and_if_that_survivor_is_heard_only_afterwards() {
+    case(&[THREE, THREE, THREE], async |sim| {
+        sim.world().lose(|_, to, it| to.site == HOME.site && matches!(it, Message::Shipped { .. }));
+        let unheard = sim.world().lose(|from, to, _| from.site == THIRD.site && to.site == HOME.site);
+        publish(sim, node(0, 0), "input", "1").await;
+        let client = sim.open_early(HOME).await.unwrap();
+        sees(sim, &client, "input", "1").await;
+        sim.world().destroy_site(LOST);
+        sim.retire(LOST).await;
+        sim.sleep(SOON).await;
+        sim.world().heal([unheard]);
+        sim.sleep(SOON).await;
+        client.put("output", "2").await.unwrap();
+        sim.world().heal_all();
+        client.flush(AGES).await.unwrap();
+    });
+}
+
 /// An early session that has read `input`, which never leaves its site.
 async fn early_reader(sim: &Sim) -> Client {
     stop_shipping(sim, |lane| lane.author().site == LOST);
