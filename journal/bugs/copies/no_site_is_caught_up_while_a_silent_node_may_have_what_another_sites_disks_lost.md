@@ -14,6 +14,7 @@ is heard or removed, and no site is caught up meanwhile. Nodes that start take t
 
 **Cost.** After a power cut at one site, a dead node at another keeps the status from "caught up" until it is removed. No read, write or flush waits for that.
 
-**Not covered.** The node's own site must have noticed its silence by the time that the doubts end, which takes about a second. Replacing two disks takes longer.
+**A second form.** The doubts could end before word of the node's death had come, which takes about a second. A longer wait would have rested on a clock. Digests now carry
+a roll call: each node that the sender lists as up has answered since it had the receiver's listings up to some step. After any restart, another site's nodes count as silent until such a call has followed it.
 
-**Test.** The test of this name in `crates/sim/tests/sim/last_copies.rs`, and the two after it.
+**Test.** The test of this name in `crates/sim/tests/sim/last_copies.rs`, and the three after it.

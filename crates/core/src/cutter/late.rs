@@ -7,8 +7,8 @@
 //! taken without them if another site has published it, since the sites would otherwise differ, or if its site is retired and
 //! another session depends on it. At a site that goes on, such a session's writes came back with it, and wait with it.
 //!
-//! A site that was vouched for, and has heard no other since, cannot know the floor. There a record passes for late if
-//! it names bytes that the site lacks, until the bar shows otherwise.
+//! A site that was vouched for, and has since heard no other that is as old, cannot know the floor. There a record
+//! passes for late if it names bytes that no site is known to have, until the bar shows otherwise.
 //!
 //! A late record that no batch has cleared was never acknowledged, as when its node stood still or died before it had a
 //! second copy. If its bytes are nowhere and it has not been shown, it is given up, and nobody waits for it.
@@ -69,7 +69,9 @@ impl Late {
                 && promised.into_iter().chain([floor]).any(|floor| borrowed.is_passed_by(floor));
             let may_be_freed = sites.is_bar_unknown(cx) && {
                 let uncopied = uncopied.get_or_init(|| census::uncopied(cx, roster, base, Presence::Up));
-                borrowed.ranges.iter().any(|(lane, range)| uncopied.of(lane).bytes_within(range) > 0)
+                let is_nowhere =
+                    |(lane, range)| uncopied.of(lane).within(range).any(|it| sites.all_lack(lane, it));
+                borrowed.ranges.iter().any(is_nowhere)
             };
             let is_timely = !borrowed.is_passed_by(floor)
                 && !may_be_freed

@@ -330,7 +330,8 @@ impl Cutter {
             // Only a majority is sure to have all that the site has stored.
             Lasting::Ask(id) if self.quorate && self.has_had_quorum => {
                 let past = self.heard.past_of(cx, from.site, &self.base);
-                if let Some(to) = cx.way_to(from.site, self.sites.contacts(cx.now()).get(&from.site).copied())
+                if let Some(to) =
+                    cx.way_to(from.site, self.sites.contacts(cx.now(), &self.roster).get(&from.site).copied())
                 {
                     self.heard.tell(cx, to, id, past);
                 }
@@ -494,7 +495,7 @@ impl Cutter {
             clock: self.roster.clock(cx),
             topology: cx.topology_stamp(),
             news: briefings::for_all(self.roster.news(announced, None)),
-            contacts: self.sites.contacts(cx.now()),
+            contacts: self.sites.contacts(cx.now(), &self.roster),
             rations: rationing::rations(cx, self.roster.reports().map(|(_, report)| &report.demands)),
             index_wait: Pressure::of_site(self.roster.reports().filter_map(|(_, report)| report.index_wait)),
             unindexed: self.gate.overdue(cx.now(), cx.pace().feed_patience()),

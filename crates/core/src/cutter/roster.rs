@@ -36,6 +36,8 @@ pub struct Roster {
     /// The nodes of all sites, each with the step at which it last changed.
     listings: BTreeMap<NodeId, (u64, Listing)>,
     pub step: u64,
+    /// The last step that listed a new process.
+    pub last_start: u64,
 }
 
 impl Roster {
@@ -43,7 +45,7 @@ impl Roster {
     pub fn new(cx: &Context, silent: Option<NodeId>) -> Self {
         let listings =
             cx.directory().listings().iter().map(|(&node, listing)| (node, (1, listing.clone()))).collect();
-        let mut roster = Self { attendees: BTreeMap::new(), listings, step: 1 };
+        let mut roster = Self { attendees: BTreeMap::new(), listings, step: 1, last_start: 1 };
         roster.review(cx);
         if let Some(node) = silent.filter(|&node| node != cx.me() && roster.attendees.contains_key(&node)) {
             roster.set_presence(node, Presence::Down);
@@ -62,6 +64,9 @@ impl Roster {
     pub fn list(&mut self, node: NodeId, listing: Listing) {
         if self.listing(node) != Some(&listing) {
             self.step += 1;
+            if self.listing(node).is_none_or(|old| old.card.incarnation != listing.card.incarnation) {
+                self.last_start = self.step;
+            }
             self.listings.insert(node, (self.step, listing));
         }
     }
@@ -150,6 +155,13 @@ impl Roster {
     pub fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> + Clone {
         let up = self.attendees.iter().filter(|(node, _)| self.presence(**node) == Presence::Up);
         up.filter_map(|(&node, attendee)| Some((node, attendee.report.as_deref()?)))
+    }
+
+    /// Whether each node that is up has answered a poll which was sent after `time`.
+    pub fn has_heard_all_since(&self, time: Now) -> bool {
+        self.attendees.iter().all(|(&node, attendee)| {
+            self.presence(node) != Presence::Up || attendee.report.as_ref().is_some_and(|it| it.polled > time)
+        })
     }
 
     pub fn reports_to(&self, round: CutName) -> impl Iterator<Item = (NodeId, &Report)> + Clone {

@@ -9,7 +9,7 @@ use plait_model::ranges::LaneRanges;
 use plait_model::{Cut, LaneId, NodeId, Offset, Ranges, SiteId};
 use plait_protocol::wire::TopologyStamp;
 use plait_protocol::wire::peer::Errand;
-use plait_protocol::wire::round::{Contact, Digest, Precedence};
+use plait_protocol::wire::round::{Contact, Digest, Precedence, RollCall};
 use plait_protocol::{Now, ms};
 
 use super::census;
@@ -40,6 +40,12 @@ pub struct OtherSite {
     received: (u64, u64),
     /// The step up to which it has ours.
     acknowledged: u64,
+    /// When the roll call under way began, and what we had received by then.
+    calling: (Now, (u64, u64)),
+    /// Our last that has ended.
+    roll_call: RollCall,
+    /// The step of our listings that its last one followed.
+    called_after: u64,
     underway: Underway,
     pub cut: Arc<Cut>,
     /// It covers the parts of that cut which the site does not have with their bytes.
@@ -79,8 +85,8 @@ pub struct Sites {
     pub others: BTreeMap<SiteId, OtherSite>,
     /// Another site has told this cutter its bar.
     pub has_told_bar: bool,
-    /// An earlier cutter had heard another site.
-    were_heard: bool,
+    /// A site that is as old as this one has told its bar, to this cutter or an earlier one.
+    knows_bar: bool,
     sending: Every,
 }
 
@@ -90,30 +96,38 @@ impl Sites {
         let others = inherited.map(|(&site, contact)| {
             (site, OtherSite { cutter: Some(contact.cutter), ..OtherSite::default() })
         });
-        let were_heard = !cx.directory().contacts().is_empty();
+        let knows_bar = cx.directory().contacts().keys().any(|&site| site <= cx.last_older_site());
         Self {
             since: cx.now(),
             others: others.collect(),
             has_told_bar: false,
-            were_heard,
+            knows_bar,
             sending: Every::default(),
         }
     }
 
-    pub fn contacts(&self, now: Now) -> BTreeMap<SiteId, Contact> {
+    pub fn contacts(&self, now: Now, roster: &Roster) -> BTreeMap<SiteId, Contact> {
         let contact = |other: &OtherSite| {
             Some(Contact {
                 cutter: other.cutter?,
                 reachable: now < other.heard.unwrap_or(self.since) + UNREACHABLE_AFTER,
                 straight: other.is_heard(now, self.since) && !other.is_deaf,
+                is_current: other.called_after >= roster.last_start,
             })
         };
         self.others.iter().filter_map(|(&site, other)| Some((site, contact(other)?))).collect()
     }
 
-    /// Whether the other sites may have freed anything, for all that this one has heard since it started.
+    /// Whether the other sites may have freed anything, for all that this one has heard since it started. One that is
+    /// retired may have too, and one that was added may know only what this site has told it.
     pub fn is_bar_unknown(&self, cx: &Context) -> bool {
-        !self.has_told_bar && !self.were_heard && cx.other_sites().next().is_some()
+        !self.knows_bar && cx.topology().sites.len() > 1
+    }
+
+    /// Whether some part of `range` is at no other site, by their last word.
+    pub fn all_lack(&self, lane: LaneId, range: Range<Offset>) -> bool {
+        let lacking = self.others.values().map(|other| other.lacking(lane, range.clone()));
+        lacking.reduce(|a, b| a.without(&a.without(&b))).is_none_or(|everywhere| !everywhere.is_empty())
     }
 
     /// Whether the site has been heard, or has had the time for that.
@@ -131,6 +145,7 @@ impl Sites {
     pub fn digest(&mut self, cx: &mut Context, roster: &mut Roster, term: u64, from: NodeId, digest: Digest) {
         cx.share_topology(from, digest.topology);
         self.has_told_bar |= digest.bar.is_some();
+        self.knows_bar |= digest.bar.is_some() && from.site <= cx.last_older_site();
         cx.raise_bar(digest.bar.clone());
         let other = self.others.entry(from.site).or_default();
         let recent = other.heard.is_some_and(|heard| cx.now() < heard + SEEK_AFTER);
@@ -149,6 +164,10 @@ impl Sites {
             other.received = (digest.term, digest.news.upto);
             let theirs = digest.news.listings.into_iter().filter(|(node, _)| node.site == from.site);
             theirs.for_each(|(node, listing)| roster.list(node, listing));
+        }
+        let RollCall { received, step } = digest.roll_call;
+        if received.0 == term && other.received.0 == digest.term && other.received.1 >= step {
+            other.called_after = received.1.max(other.called_after);
         }
         if other.uncovered.len() >= MOST_UNCOVERED {
             let mut keep = false;
@@ -212,7 +231,7 @@ impl Sites {
         self.others.retain(|&site, _| topology.site(site).is_some_and(|site| !site.retired));
         let mut lacks = census::lacks(cx, roster, cut);
         lacks.coarsen(MOST_LACKS);
-        let (here, contacts) = (cx.me().site, self.contacts(cx.now()));
+        let (here, contacts) = (cx.me().site, self.contacts(cx.now(), roster));
         for site in topology.sites.iter().filter(|site| site.id != here) {
             let Some(to) = cx.way_to(site.id, contacts.get(&site.id).copied()) else { continue };
             let other = self.others.entry(site.id).or_default();
@@ -222,6 +241,10 @@ impl Sites {
                 let gateways: Vec<_> = topology.gateways(site.id).map(|(node, _)| node).collect();
                 let told = cx.pick(&gateways).unwrap_or(to);
                 cx.send_topology(told);
+            }
+            if roster.has_heard_all_since(other.calling.0) {
+                let (_, received) = std::mem::replace(&mut other.calling, (cx.now(), other.received));
+                other.roll_call = RollCall { received, step: roster.step };
             }
             let news = other.underway.pass(cx.now(), roster.news(other.acknowledged, Some(here)));
             let digest = Digest {
@@ -236,6 +259,7 @@ impl Sites {
                 bar: (news.since == 0).then(|| cx.floor().pledge.bar.clone()),
                 news,
                 received: other.received,
+                roll_call: other.roll_call,
                 hears,
                 topology: cx.topology_stamp(),
             };

@@ -2,7 +2,8 @@
 //!
 //! A node can store such a write and die before its own site hears of it. That hides nothing while the writer's site has
 //! the write. But if two machines there are in doubt at once, or it is retired, both its copies may be gone without a
-//! trace. No site is caught up then until those nodes have been heard, or removed.
+//! trace. No site is caught up then until those nodes have been heard, or removed. A node that has only just died is still
+//! listed as up, so its site's word counts only after a roll call that began later.
 
 use std::collections::BTreeSet;
 
@@ -23,6 +24,11 @@ pub struct Unheard {
 fn is_silent(cx: &Context, node: NodeId) -> bool {
     cx.topology().member(node).is_some()
         && (!cx.directory().is_up(node) || cx.testimony(node) == Testimony::Silent)
+}
+
+fn may_be_silent(cx: &Context, node: NodeId) -> bool {
+    let is_stale = cx.directory().contacts().get(&node.site).is_some_and(|contact| !contact.is_current);
+    is_silent(cx, node) || (is_stale && cx.topology().member(node).is_some())
 }
 
 fn retired_sites(cx: &Context) -> usize {
@@ -46,7 +52,7 @@ fn awaited_by(cx: &Context, site: &Site) -> BTreeSet<NodeId> {
     if may_have_lost_a_write(cx, site) {
         nodes.extend(cx.topology().member_ids().filter(|node| node.site != site.id));
     }
-    nodes.retain(|&node| is_silent(cx, node));
+    nodes.retain(|&node| may_be_silent(cx, node));
     nodes
 }
 
@@ -72,7 +78,7 @@ impl Unheard {
         if std::mem::replace(&mut self.retired_sites, retired_sites(cx)) < self.retired_sites {
             self.nodes.extend(cx.topology().member_ids());
         }
-        self.nodes.retain(|&node| is_silent(cx, node));
+        self.nodes.retain(|&node| may_be_silent(cx, node));
         self.nodes.extend(awaited_by(cx, cx.site()));
     }
 

@@ -17,7 +17,7 @@ pub struct Directory {
     moved: BTreeMap<Duty, NodeId>,
     /// The homes that the cutter has given to this site's shards.
     pinned: BTreeMap<ShardId, Vec<NodeId>>,
-    /// Rises with every change.
+    /// Rises with every change of whom to ask.
     pub revision: u64,
     /// Rises with each word that a node of this site is in doubt anew. What it confirmed before may be gone.
     pub restarts: u32,
@@ -102,8 +102,9 @@ impl Directory {
 
     pub fn set_contacts(&mut self, contacts: &BTreeMap<SiteId, Contact>) {
         if self.contacts != *contacts {
+            let way = |(&site, it): (&SiteId, &Contact)| (site, it.cutter, it.reachable, it.straight);
+            self.revision += u64::from(self.contacts.iter().map(way).ne(contacts.iter().map(way)));
             self.contacts.clone_from(contacts);
-            self.revision += 1;
         }
     }
 

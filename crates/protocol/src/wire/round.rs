@@ -399,6 +399,8 @@ pub struct Contact {
     pub reachable: bool,
     /// The two cutters hear each other. If only one does, it may be through a third node.
     pub straight: bool,
+    /// Each node that is listed as up there has answered since the last restart of a node at any site.
+    pub is_current: bool,
 }
 
 /// What one site's cutter tells another's.
@@ -422,9 +424,17 @@ pub struct Digest {
     pub bar: Option<Arc<Cut>>,
     /// The term and step up to which it has the receiver's listings.
     pub received: (u64, u64),
+    pub roll_call: RollCall,
     /// The receiver's digests reach it.
     pub hears: bool,
     pub topology: TopologyStamp,
+}
+
+/// Each node that the sender lists as up at its `step` has answered since it had `received` that much.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RollCall {
+    pub received: (u64, u64),
+    pub step: u64,
 }
 
 /// Lets a node tell a poll that is new from one that was long on its way. The times are the cutter's own.

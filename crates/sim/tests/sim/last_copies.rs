@@ -578,14 +578,15 @@ fn an_acknowledged_rename_of_bytes_that_a_restored_site_never_had_again_is_liste
     });
 }
 
-/// One node of the other site stores a write, and dies before anyone knows that. The writer's site has not published it.
-async fn leave_a_copy_on_a_silent_node(sim: &Sim) -> NodeId {
+/// One node of the other site stores a write, which the writer's site has not published. Gives the nodes that have it, and
+/// the fault that keeps them from saying so.
+async fn store_unknown_to_the_cutters(sim: &Sim) -> (Vec<NodeId>, u64) {
     let writer = open(sim, HOME).await;
     writer.put("first", "opens the stream").await.unwrap();
     writer.flush(SOON).await.unwrap();
     sim.sleep(ms(1000)).await;
-    let stored = |node| sim.world().stored_bytes(node);
-    let before = [0, 1, 2].map(|number| stored(node(1, number)));
+    let (nodes, stored) = (sim.world().nodes(), |node| sim.world().stored_bytes(node));
+    let before: Vec<_> = nodes.into_iter().map(|node| (node, stored(node))).collect();
     let mute = sim.world().lose(|from, _, it| match it {
         Message::Copy { .. } | Message::Copied { .. } => from.site != HOME.site,
         _ => !matches!(it, Message::Shipped { .. } | Message::Pull(_)),
@@ -593,13 +594,18 @@ async fn leave_a_copy_on_a_silent_node(sim: &Sim) -> NodeId {
     writer.put("f", "acknowledged").await.unwrap();
     writer.kill();
     sim.sleep(ms(200)).await;
-    let holders: Vec<_> = (0..3).filter(|&it| stored(node(1, it)) > before[usize::from(it)]).collect();
+    (before.into_iter().filter(|&(node, bytes)| stored(node) > bytes).map(|it| it.0).collect(), mute)
+}
+
+/// That node dies before anyone knows what it has, and so does the writer's site.
+async fn leave_a_copy_on_a_silent_node(sim: &Sim) -> NodeId {
+    let (mut holders, mute) = store_unknown_to_the_cutters(sim).await;
+    holders.retain(|node| node.site != HOME.site);
     assert_eq!(holders.len(), 1);
-    sim.world().end_process(node(1, holders[0]), Crash::Kill);
+    sim.world().end_process(holders[0], Crash::Kill);
     (0..3).for_each(|number| sim.world().end_process(node(0, number), Crash::Kill));
     sim.world().heal([mute]);
-    sim.sleep(SOON).await;
-    node(1, holders[0])
+    holders[0]
 }
 
 async fn is_not_caught_up_until(sim: &Sim, holder: NodeId) {
@@ -623,6 +629,7 @@ fn no_site_is_caught_up_while_a_silent_node_may_have_what_another_sites_disks_lo
     unsettled_case(&[THREE, THREE], async |sim| {
         sim.sleep(ms(1000)).await;
         let holder = leave_a_copy_on_a_silent_node(sim).await;
+        sim.sleep(SOON).await;
         wipe(sim, 0);
         // None of the processes that saw the loss is left.
         for number in 0..3 {
@@ -633,10 +640,30 @@ fn no_site_is_caught_up_while_a_silent_node_may_have_what_another_sites_disks_lo
     });
 }
 
+/// The writer's site keeps its cutter, and word of the death reaches it only after its doubts have ended.
+#[test]
+fn nor_if_those_disks_are_replaced_before_its_silence_is_known() {
+    for delay in [0, 100, 300].map(ms) {
+        unsettled_case(&[Shape::of(5), THREE], async move |sim| {
+            sim.sleep(ms(1000)).await;
+            let (holders, mute) = store_unknown_to_the_cutters(sim).await;
+            let [first, second, far] = holders[..] else { panic!("{holders:?}") };
+            sim.world().end_process(far, Crash::Kill);
+            [first, second].into_iter().for_each(|node| restart_with(sim, node, None));
+            sim.world().heal([mute]);
+            let slow = sim.world().lose(|from, to, _| from.site != HOME.site && to.site == HOME.site);
+            sim.sleep(delay).await;
+            sim.world().heal([slow]);
+            is_not_caught_up_until(sim, far).await;
+        });
+    }
+}
+
 #[test]
 fn nor_while_it_may_have_what_a_retired_site_wrote() {
     unsettled_case(&[THREE, THREE], async |sim| {
         let holder = leave_a_copy_on_a_silent_node(sim).await;
+        sim.sleep(SOON).await;
         sim.world().destroy_site(HOME.site);
         sim.retire(HOME.site).await;
         is_not_caught_up_until(sim, holder).await;

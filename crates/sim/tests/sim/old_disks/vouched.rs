@@ -22,7 +22,7 @@ async fn disks_with_a_hollow_file(sim: &Sim) -> Vec<(NodeId, Disk)> {
 }
 
 /// Restarts the second site on `disks` while it is cut off, vouches for it, and renames "f" over "g" there.
-async fn rename_after_vouching(sim: &Sim, disks: Vec<(NodeId, Disk)>) {
+async fn rename_while_apart(sim: &Sim, disks: Vec<(NodeId, Disk)>) -> Vec<u64> {
     let apart = sim.world().isolate(FAR.site);
     restore(sim, disks);
     fill(sim, FAR.site.0, Fullness::Roomy);
@@ -32,6 +32,11 @@ async fn rename_after_vouching(sim: &Sim, disks: Vec<(NodeId, Disk)>) {
     renamer.rename("f", "g").await.unwrap();
     renamer.kill();
     sim.sleep(SOON).await;
+    apart.into()
+}
+
+async fn rename_after_vouching(sim: &Sim, disks: Vec<(NodeId, Disk)>) {
+    let apart = rename_while_apart(sim, disks).await;
     sim.world().heal(apart);
     sim.sleep(AGES).await;
 }
@@ -49,6 +54,31 @@ fn a_vouched_site_publishes_no_rename_of_freed_bytes() {
         let status = sim.status_of(FAR.site).await.unwrap();
         assert!(status.held_back.iter().any(|log| !log.lacks.is_empty()), "{status:?}");
     });
+}
+
+/// A site that is added then knows no more of what was freed.
+#[test]
+fn nor_once_the_site_that_freed_them_is_retired_unheard() {
+    for has_successor in [false, true] {
+        case(&[BRIEF, BRIEF], async move |sim| {
+            let disks = disks_with_a_hollow_file(sim).await;
+            delete(sim, HOME, "f").await;
+            space_is_freed(sim, HOME).await;
+            rename_while_apart(sim, disks).await;
+            sim.world().destroy_site(HOME.site);
+            if has_successor {
+                sim.add_site(BRIEF).await;
+                sim.sleep(AGES).await;
+            }
+            sim.retire(HOME.site).await;
+            sim.sleep(AGES).await;
+            restart_site(sim, FAR.site);
+            sim.sleep(AGES).await;
+            let status = sim.status_of(FAR.site).await.unwrap();
+            assert!(status.held_back.iter().any(|log| !log.lacks.is_empty()), "{status:?}");
+            assert_eq!(read(sim, FAR, "g").await.unwrap(), "good");
+        });
+    }
 }
 
 #[test]
