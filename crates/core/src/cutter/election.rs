@@ -94,7 +94,9 @@ impl Election {
         }
         let goes_first =
             |&node: &NodeId| node > cx.me() && cx.directory().is_up(node) && Some(node) != self.last_cutter;
-        let rank = cx.members().filter(goes_first).count() as u32;
+        // A cutter that has restarted lets another go first, which can tell if it keeps crashing.
+        let has_restarted = !cx.is_caught_up() && !cx.cuts().known.terms.is_empty();
+        let rank = cx.members().filter(goes_first).count() as u32 + u32::from(has_restarted);
         let most = cx.members().count() / NODES_PER_STRETCH;
         let stretch = (self.unrest(cx.now()) / UNREST.0).min(most as f64).max(1.0);
         let silent =
