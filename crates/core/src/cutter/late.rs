@@ -18,12 +18,13 @@
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use plait_model::ranges::LaneRanges;
 use plait_model::{Cut, LaneId, LogId, Offset, Position};
 use plait_protocol::wire::round::{Need, NeedKind, Offer, Presence};
 
-use super::census;
+use super::census::Census;
 use super::checks::{Checks, Moment, Wanted};
 use super::roster::Roster;
 use super::sites::Sites;
@@ -55,7 +56,7 @@ impl Late {
         let (before, mut copies) = (std::mem::take(&mut self.seen), BTreeMap::new());
         let given_up = std::mem::take(&mut self.given_up);
         (self.waiting, self.hopeless) = Default::default();
-        let uncopied = OnceCell::new();
+        let (whole, is_up) = (OnceCell::new(), |node| roster.presence(node) == Presence::Up);
         for (lane, (log, need)) in
             offers.iter().flat_map(|(it, _)| it.needs.iter().map(|need| (it.lane, need)))
         {
@@ -68,9 +69,14 @@ impl Late {
                 && may_be_uncleared
                 && promised.into_iter().chain([floor]).any(|floor| borrowed.is_passed_by(floor));
             let may_be_freed = sites.is_bar_unknown(cx) && {
-                let uncopied = uncopied.get_or_init(|| census::uncopied(cx, roster, base, Presence::Up));
-                let is_nowhere =
-                    |(lane, range)| uncopied.of(lane).within(range).any(|it| sites.all_lack(lane, it));
+                let whole = whole.get_or_init(|| Census::whole(roster, is_up));
+                let is_nowhere = |(lane, range): (_, Range<_>)| {
+                    let offered = offers.iter().filter(|it| it.0.lane == lane).map(|it| it.1);
+                    let lacking = whole.gaps(cx, lane, range, usize::MAX);
+                    let has_come =
+                        |gap: &Range<_>| offered.clone().chain([base.upto(lane)]).any(|end| end > gap.start);
+                    lacking.iter().filter(has_come).any(|gap| sites.all_lack(lane, gap))
+                };
                 borrowed.ranges.iter().any(is_nowhere)
             };
             let is_timely = !borrowed.is_passed_by(floor)
@@ -106,7 +112,6 @@ impl Late {
             let passed = || (base.upto(lane) >= need.end).then(|| cx.next_id());
             let since = before.get(&position).copied().flatten().or_else(passed);
             self.seen.insert(position, since);
-            let is_up = |node| roster.presence(node) == Presence::Up;
             let mut gaps = |wanted| {
                 let Some(since) = since else { return borrowed.ranges.clone() };
                 let copies = copies

@@ -145,7 +145,7 @@ impl Sites {
     pub fn digest(&mut self, cx: &mut Context, roster: &mut Roster, term: u64, from: NodeId, digest: Digest) {
         cx.share_topology(from, digest.topology);
         self.has_told_bar |= digest.bar.is_some();
-        self.knows_bar |= digest.bar.is_some() && from.site <= cx.last_older_site();
+        self.knows_bar |= self.has_told_bar && digest.knows_bar && from.site <= cx.last_older_site();
         cx.raise_bar(digest.bar.clone());
         let other = self.others.entry(from.site).or_default();
         let recent = other.heard.is_some_and(|heard| cx.now() < heard + SEEK_AFTER);
@@ -257,6 +257,7 @@ impl Sites {
                 lacks: lacks.clone(),
                 forgotten: other.has_forgotten.then(|| other.covered.clone()),
                 bar: (news.since == 0).then(|| cx.floor().pledge.bar.clone()),
+                knows_bar: self.knows_bar || site.id <= cx.last_older_site(),
                 news,
                 received: other.received,
                 roll_call: other.roll_call,

@@ -422,6 +422,8 @@ pub struct Digest {
     pub news: News,
     /// Comes with the first listings, so that a new or emptied site has it before it fetches anything.
     pub bar: Option<Arc<Cut>>,
+    /// The receiver is as old as the sender, or such a site has told the sender its bar.
+    pub knows_bar: bool,
     /// The term and step up to which it has the receiver's listings.
     pub received: (u64, u64),
     pub roll_call: RollCall,
