@@ -8,7 +8,7 @@ use plait_model::{Cut, CutName, SiteId, Time};
 use plait_protocol::Now;
 
 use super::history::{OpId, OpSet};
-use super::{Excuse, Oracle};
+use super::{Excuse, Oracle, SessionNumber};
 use crate::ms;
 
 /// A write wins over those that were published at its site this long before it started.
@@ -54,6 +54,16 @@ impl Oracle {
         let shown = self.within(&self.cuts[&name].clone().into());
         let published = &mut self.freshness.site(site).published;
         shown.iter().for_each(|op| _ = published.entry(op).or_insert(self.now));
+    }
+
+    /// A refresh that `began` then has returned.
+    pub fn refreshed(&mut self, number: SessionNumber, began: Now) {
+        self.checks.count("refreshes");
+        let session = &self.sessions[number];
+        let mut due = self.freshness.published(session.site, began);
+        let lacking = due.find(|&op| !session.viewed.has(op) && !self.history.ops[op].is_lost());
+        let lacking = lacking.map(|op| self.history.ops[op].key);
+        assert!(lacking.is_none(), "fresh: session {number} lacks {lacking:?} after a refresh");
     }
 
     pub(super) fn note_told(&mut self, site: SiteId, others: &[SiteId], until: Now) {

@@ -286,7 +286,8 @@ impl Actor {
             0..30 => self.pipeline(1).await,
             30..38 => self.pipeline(sim.random(2..6)).await,
             38..44 => self.amend().await,
-            44..58 => client.get_in_reach(&reader, &[self.file()]).await,
+            44..48 => client.refresh().await,
+            48..58 => client.get_in_reach(&reader, &[self.file()]).await,
             58..62 => client.get_in_reach(&reader, &[self.file(), self.file(), LOG.into()]).await,
             62..65 => {
                 let (file, offset, len) = (self.file(), sim.random(0..9), Some(sim.random(0..9)));
