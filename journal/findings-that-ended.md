@@ -8,6 +8,11 @@ These were in [open findings](open-findings.md). Each was fixed, ends in [`plait
 | --- | --- |
 | A follower skipped the log between two moves of a link, and one that a put of its heading began and another put ended | Reproduced in seven forms, and [fixed](bugs/views/a_follow_gives_each_log_that_its_name_led_to.md). The second had been said to have no fix. |
 | A batch with blocks of an abandoned write was not mended | Reproduced and [fixed](bugs/store/flipped_bits_in_an_abandoned_write_are_mended.md) for batches of 0.10.0 and later. |
+| Seed 7000940: a retirement let in a vouched site's rename of freed bytes | [Fixed](bugs/renames/nor_once_the_site_that_freed_them_is_retired_unheard.md), also where a new site is added first. |
+| Seed 7001387: a retirement ended an early session that had lost nothing | [Fixed](bugs/views/and_if_that_survivor_is_heard_only_afterwards.md). |
+| Seed 7002210: an ordinary session's write was stranded after a restore | The oracle's error. It now excuses that while a lane is ended, if the session viewed a retired site's write that no site still stores. |
+| "Caught up" was false if a node died and two disks elsewhere were replaced at once | Reproduced and [fixed](bugs/copies/no_site_is_caught_up_while_a_silent_node_may_have_what_another_sites_disks_lost.md). |
+| No snapshot from `declare-lost` had what only a site without views showed | Reproduced and [fixed](bugs/operator/a_site_without_views_gets_its_snapshot.md). |
 | An added node's first disk could go unnoticed | [Fixed](bugs/copies/an_added_node_that_lost_its_first_disk_is_no_witness.md). |
 | A restored site's rename did not count as late if its own blocks lay above the floor | Reproduced in two forms, and [fixed](bugs/renames/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md). |
 | A dropped rename got in if the next batch was declared lost and the cutter changed | Reproduced and [fixed](bugs/operator/a_dropped_rename_stays_dropped_when_a_later_range_is_declared_lost.md). |

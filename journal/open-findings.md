@@ -5,8 +5,6 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 
 ## Data
 
-- No snapshot from `declare-lost` has what only a site without views shows. That now concerns only `--let-in` and published ranges. The command refuses until another site
-  shows as much, unless it is forced or that site has published the lost range. Nobody has tried to reproduce it.
 - A restored site's rename of new blocks [still does not count as late](bugs/renames/an_acknowledged_rename_from_a_backup_makes_the_same_late_file_everywhere.md) in two narrow cases: a clock that was ahead, and a backup from the cluster's first retention window.
 - At a site of more than three nodes, the check before an upgrade can miss a hard link of 0.6.0, since a node sees only its own shards.
 - Of a Python file that is never finalised, what a compressor or a foreign wrapper still buffers is not kept. The process fails.
@@ -24,7 +22,6 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 - The status can list a write as void for 7 days though it applied, if its file has since been deleted or replaced. That takes a declared loss that brought the file back, or a write that reached a replica before the truncation that admits it.
 - After `--let-in`, a full site that had early views of a lost rename lists the freed bytes of its late file as missing. It is never "caught up", and `declare-lost` cannot give them up. No file is affected.
   `no_early_view_shows_such_a_file_once_its_bytes_can_be_freed` shows it if it is made to settle.
-- "Caught up" can be false if a node dies and two disks at another site are replaced within about a second.
 
 ## Progress
 
@@ -89,14 +86,11 @@ At `a720105d`, none of 300 seeds from 1,000,000,000 failed, and one of 900 from 
 | --- | --- |
 | 6000584 | A read times out on a destroyed site's bytes, of which the reader's site has no copy, while the third site is cut off. Its disks are small. Partly traced. |
 
-At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four were traced, by their traces and by reading, and no fix has been tried:
+At `05307d3e`, 13 of 5,000 seeds from 7,000,000 failed. Four causes were traced, and this one is left:
 
 | Seed | What fails | To try |
 | --- | --- | --- |
-| 7000940 | A restored, vouched site holds a rename of freed bytes back only until its last other site is retired. | Count retired sites in `Sites::is_bar_unknown`. |
-| 7001387, and nine with its message | A retirement ends an early session although a survivor has just published all that it saw. Nodes hear of that only with a later proposal. | End it once each survivor in reach has been heard since the retirement. |
 | 7003892 | After a declared loss, `plait lost` lists a write that is also in a late file. | Leave out a write that a rename in the view leaves behind. |
-| 7002210 | The oracle's error: an ordinary session's write can be stranded too, after a restore. | Excuse it while a lane is ended. |
 
 The oracle does not model that a truncation's second copy takes appends even if it turns out void, so a rare seed could fail on that.
 
