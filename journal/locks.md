@@ -55,7 +55,7 @@ says so in its vote. The home node then runs a roundup by the [witness rule](wit
 | It has started, and too few of those that helped it had kept track | All locks | Held-back logs, and unsealed writes under a lock |
 
 A voter takes over its helpers' knowledge, so one restart beside one dead node costs nothing at a site of five. Removals and renames ask for no proof.
-Look-ups do not either, so they can miss a closed, unpublished write whose two disks are absent after most of a panel has restarted.
+Look-ups do not either, but after most of a panel has restarted they [need all machines but one](bugs/views/a_look_up_misses_no_closed_write_whose_two_disks_are_absent.md).
 
 ## Cost
 

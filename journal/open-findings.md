@@ -12,10 +12,6 @@ and [those that have ended](findings-that-ended.md) have a file of their own.
 ## Answers
 
 - A write that is confirmed during a rename is in a late file if the renamer stops for over 10 s, or if Python's appender gets no answer from the panel for 2 s.
-- After most of a site restarts with nodes absent, a look-up in a mount can miss a closed, unpublished write whose two disks are both absent.
-  [`a_look_up_misses_no_closed_write_whose_two_disks_are_absent`](bugs/views/a_look_up_misses_no_closed_write_whose_two_disks_are_absent.md)
-- A site of two that grows and is then cut off from the others can serve a stale view after three more faults.
-  [`a_grown_site_of_two_that_was_cut_off_does_not_trust_an_emptied_newcomer`](bugs/views/a_grown_site_of_two_that_was_cut_off_does_not_trust_an_emptied_newcomer.md)
 - A directory's rename raised `ExpiredError` though it took effect, once, when most of its site lost power. It was not reproduced. By reading it was a resent rename, and that path now looks again.
 - While an emptied node sought a lost range, the status once left it out of `missing` for about 5 s. It did not say "caught up" meanwhile. The simulation did not show it for a site's own lane, for a retired site's,
   or for lost bytes alone. `a_lost_range_stays_listed_while_an_emptied_node_seeks_it` keeps the second.

@@ -128,8 +128,13 @@ impl Session {
     }
 
     /// Like [`Self::await_announced`], but passes over early sessions, and so never waits for another site.
-    pub fn await_announced_promptly(&self, path: &Path) -> impl Future<Output = Result<bool>> + use<> {
+    pub fn await_closed(&self, path: &Path) -> impl Future<Output = Result<bool>> + use<> {
         self.ask_announced(path, Tellers::NotEarly)
+    }
+
+    /// Like [`Self::await_closed`], but does not wait for machines that have been absent since a restart either.
+    pub(crate) fn await_announced_promptly(&self, path: &Path) -> impl Future<Output = Result<bool>> + use<> {
+        self.ask_announced(path, Tellers::InReach)
     }
 
     /// Like [`Self::await_announced`], but also waits for the absent nodes that [`Self::claim`] would.

@@ -73,6 +73,9 @@ pub enum Error {
     /// Writes to it may have had no effect.
     #[error("{0:?} was replaced, deleted or renamed while it was open")]
     Stale(Path),
+    /// A node's word that waiting will not help. Callers get it as [`Error::Unavailable`], at once.
+    #[error("unavailable: {0}")]
+    NeedsOperator(String),
 }
 
 impl Error {

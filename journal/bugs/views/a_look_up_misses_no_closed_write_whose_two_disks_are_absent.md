@@ -1,17 +1,18 @@
-# A look-up misses a closed write whose two disks are absent
+# A look-up missed a closed write whose two disks were absent
 
-**Open.**
+**How it showed.** A site of five lost power just after a file was closed, before that was published. The three nodes without a copy came back. A mount's look-up then said that the file did not exist.
 
-**How it shows.** A site of five loses power just after a file is closed, before that is published. The three nodes without a copy come back. A mount's look-up then says that the file does not exist, against close-to-open.
-It shows once either node returns, and nobody can create its name meanwhile.
+**Cause.** The name's panel had forgotten the close. After a restart its voters waited only for a roundup that does without a minority that is down.
 
-**Cause.** The name's panel has forgotten the close. After a restart its voters wait only for a roundup that does without a minority that is down.
+**Fix.** The three disks are the same whether or not there was such a write, so the look-up is refused. A voter that may have forgotten a close answers no look until a roundup
+has heard all machines but one, or an operator vouches. Once the two have been absent for 10 s, the call fails at once and names the command.
 
-**Options.** Neither was built. The three disks are the same whether or not there was such a write, so without more on disk the only right answer is to refuse.
-
-| Option | Cost |
+| Other options | Cost |
 | --- | --- |
-| Every look-up waits for a proof, as a creation does (`Tellers::Proven`). | No mount can read any file while those nodes are absent. |
+| Every look-up waits for a proof, as a creation does. | No mount reads any file while even one node is absent after a power cut. |
 | The panel stores each announcement. | A sync on a majority for each `close`. |
+| Voters store which nodes' writes have lately been announced. | At a busy site that is all of them. |
 
-**Test.** The test of this name in the simulator, which is expected to fail.
+So beside one absent machine a look-up still takes the other disks for current.
+
+**Test.** The test of this name in the simulator.

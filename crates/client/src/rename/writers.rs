@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use plait_model::{Path, path};
 use plait_protocol::Error;
@@ -50,7 +51,8 @@ impl Session {
     pub(crate) async fn meet_renames(&self, path: &Path) -> Result<()> {
         if if_prompt(self.announce(path)).await.is_some() {
             self.outwait_renames(path).await?;
-            if_prompt(try_join_all([path, &outermost(path)].map(|name| self.await_announced(name)))).await;
+            let look = |name| self.await_announced(name).or_else(|_| self.await_announced_promptly(name));
+            if_prompt(try_join_all([path, &outermost(path)].map(look))).await;
         }
         Ok(())
     }

@@ -29,7 +29,12 @@ pub struct Quorum {
 impl Quorum {
     /// `None` while the round should wait for more reports.
     pub fn of(cx: &Context, roster: &Roster, round: CutName) -> Option<Self> {
-        let reports = roster.reports_to(round);
+        let counting: Vec<_> = roster.reports_to(round).map(|(_, it)| it).filter(|it| it.counts).collect();
+        let is_unheard = |node, by: &Report| by.novices.contains(&(node, None));
+        // An added node has no vote until the others could tell it from a later process on an emptied disk.
+        let reports = roster
+            .reports_to(round)
+            .filter(|&(node, it)| it.has_data || !counting.iter().any(|by| is_unheard(node, by)));
         let (all, current) = (reports.clone().count(), reports.clone().filter(|(_, it)| it.counts).count());
         let is_current = meet_every_majority(cx, current);
         // A node that is only slow may spare the site from asking another.
@@ -38,19 +43,22 @@ impl Quorum {
             return None;
         }
         let voters: Voters = reports.clone().map(|(node, it)| (node, it.witness)).collect();
-        let is_stranger =
-            |node| current > 0 && reports.clone().all(|(_, it)| !it.counts || it.strangers.contains(&node));
+        let is_stranger = |node| current > 0 && counting.iter().all(|by| is_unheard(node, by));
         let is_whole = cx.members().all(|node| voters.contains_key(&node) || is_stranger(node));
         let is_novice = |node: &NodeId| {
+            let process = voters.get(node).map(|it| it.incarnation);
+            let is_first =
+                |&(it, first): &(NodeId, _)| it == *node && (process.is_none() || first == process);
             let knows_no_better = |(from, it): (NodeId, &Report)| match it.counts {
-                true => it.novices.contains(node),
+                true => it.novices.iter().any(is_first),
                 false => from != *node || !it.has_data,
             };
             reports.clone().all(knows_no_better)
         };
         let elders = cx.members().filter(|node| !is_novice(node)).count();
         // The other half may have published with a new node whose disk has since been emptied. Another site is asked that.
-        let is_half = 2 * current == elders && current > 0 && cx.other_sites().next().is_some();
+        let certified = reports.clone().filter(|(node, it)| it.is_certified && !it.counts && is_novice(node));
+        let is_half = 2 * current == elders && current > 0 && current + certified.count() >= cx.majority();
         let is_current_but_for_growth = 2 * current > elders || is_half;
         let with_data = reports.filter(|(_, it)| it.has_data).count();
         Some(Self { voters, is_current, with_data, is_current_but_for_growth, is_whole })

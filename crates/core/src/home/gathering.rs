@@ -50,6 +50,7 @@ impl Gatherings {
                     let view = cx.cuts().published.as_ref().map(|(_, cut)| View::from(cut.clone()));
                     Ok(Response { view, ..response })
                 }
+                None if let Some(error) = roundup.impasse(cx, voter) => Err(error),
                 None if cx.now() < *since + GIVE_UP_AFTER => return true,
                 None if voter.is_stale(cx) => Err(voter.holdup(cx)),
                 None => match roundup.holdup(cx) {

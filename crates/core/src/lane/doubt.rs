@@ -12,6 +12,7 @@ use plait_protocol::wire::roundup::{self, DoubtId};
 
 use super::newcomers::Newcomers;
 use super::roundup::Roundup;
+use crate::round::arbiter::Arbiter;
 use crate::round::voter::Voter;
 use crate::state::context::Context;
 use crate::state::pace::Every;
@@ -21,6 +22,7 @@ pub struct Doubts {
     /// The doubts that are older than the roundup. It ends no others: some nodes may have answered before those began.
     earlier: BTreeMap<NodeId, DoubtId>,
     newcomers: Newcomers,
+    arbiter: Arbiter,
     reviewing: Every,
 }
 
@@ -39,6 +41,7 @@ impl Doubts {
             roundup: None,
             earlier: BTreeMap::new(),
             newcomers: Newcomers::new(cx),
+            arbiter: Arbiter::default(),
             reviewing: Every::default(),
         }
     }
@@ -49,6 +52,8 @@ impl Doubts {
             roundup::Roundup::Cleared(doubt) if from.site == cx.me().site => {
                 cx.doubt_mut().take_if(|own| doubt.is_none_or(|doubt| doubt == *own));
             }
+            roundup::Roundup::Certify { process } => self.arbiter.asked(cx, from, process),
+            roundup::Roundup::Certified { process } => self.arbiter.certified(cx, from, process),
             _ => self.roundup.iter_mut().for_each(|roundup| roundup.receive(cx, from, message)),
         }
     }
@@ -60,7 +65,8 @@ impl Doubts {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, voter: &Voter) {
+    pub fn tick(&mut self, cx: &mut Context, voter: &mut Voter) {
+        self.arbiter.tick(cx, voter);
         self.newcomers.tick(cx, voter);
         if !self.reviewing.due(cx.now(), cx.pace().heartbeat) {
             return;

@@ -77,6 +77,8 @@ pub struct Roundup {
     held: BTreeMap<LaneId, Ranges>,
     /// Drawn once enough have answered, for a cut that covers those which they had.
     ticket: Option<Ticket>,
+    /// The nodes that had not answered when a ticket was drawn.
+    skipped: BTreeSet<NodeId>,
     /// How far a cut has to take the site's lanes.
     goal: Option<BTreeMap<LaneId, Offset>>,
     exempt: BTreeMap<(LaneId, LogId), Exempt>,
@@ -102,6 +104,7 @@ impl Roundup {
             seals,
             held,
             ticket,
+            skipped: BTreeSet::new(),
             goal,
             exempt,
             sealed,
@@ -161,6 +164,17 @@ impl Roundup {
         )))
     }
 
+    /// See [`Voter::impasse`].
+    pub fn impasse(&self, cx: &Context, voter: &Voter) -> Option<Error> {
+        let awaits_nodes = !self.is_lenient && self.ticket.is_none() && self.goal.is_none();
+        // An operator may just have started one.
+        (awaits_nodes && cx.now() > self.began + cx.pace().suspicion).then(|| voter.impasse(cx))?
+    }
+
+    pub fn did_without(&self, node: NodeId) -> bool {
+        self.skipped.contains(&node)
+    }
+
     fn silent(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
         cx.members().filter(|node| !self.heard.contains_key(node))
     }
@@ -182,6 +196,7 @@ impl Roundup {
     pub fn advance(&mut self, cx: &mut Context, voter: &mut Voter) -> bool {
         if self.ticket.is_none() && self.has_heard_enough(cx) {
             self.ticket = Some(voter.draw_ticket(cx));
+            self.skipped.extend(self.silent(cx).collect::<Vec<_>>());
         }
         let is_served = self.ticket.is_some_and(|ticket| voter.is_served(ticket));
         let cut = cx.cuts().published.as_ref().map(|(_, cut)| cut.clone());
@@ -192,6 +207,7 @@ impl Roundup {
                 let Self { awaits_held, is_lenient, awaits_passages, .. } = *self;
                 *self = Self {
                     goal,
+                    skipped: std::mem::take(&mut self.skipped),
                     awaits_held,
                     is_lenient,
                     awaits_passages,

@@ -46,6 +46,8 @@ pub type Holder = (SessionId, Container);
 enum Stage {
     /// With the basis and container of a session that wants something.
     Polling(Option<(Basis, Option<Ticket>, Container)>),
+    /// Likewise for a look.
+    Looking((Basis, Option<Ticket>, Container)),
     /// The lock is granted, and the answer waits for a cut with what earlier holders wrote.
     Granted {
         basis: Basis,
@@ -160,7 +162,11 @@ impl Locks {
         };
         let panels = self.panels(cx);
         let wanting = wanting.map(|(ticket, basis)| (basis, ticket, holder.1.clone()));
-        self.calls.insert(caller, Stage::Polling(wanting));
+        let stage = match wanting {
+            Some(wanting) if matches!(question, Question::Look(_)) => Stage::Looking(wanting),
+            _ => Stage::Polling(wanting),
+        };
+        self.calls.insert(caller, stage);
         self.polls.begin(cx, &panels, Asker::Call(caller), lock_of(holder, key), question);
     }
 
@@ -250,7 +256,7 @@ impl Locks {
         self.voter.advance(cx, &panels, voter);
         for (asker, decision) in std::mem::take(&mut self.polls.decided) {
             match asker {
-                Asker::Call(caller) => self.decided(cx, caller, decision),
+                Asker::Call(caller) => self.decided(cx, voter, caller, decision),
                 Asker::Writes(conn, grant) => {
                     self.fences.entry(conn).and_modify(|(_, fence)| fence.answered(grant, decision));
                 }
@@ -303,8 +309,18 @@ impl Locks {
         });
     }
 
-    fn decided(&mut self, cx: &mut Context, caller: Caller, decision: Decision) {
-        let Some(Stage::Polling(wanting)) = self.calls.remove(&caller) else { return };
+    fn decided(&mut self, cx: &mut Context, voter: &Voter, caller: Caller, decision: Decision) {
+        let wanting = match self.calls.remove(&caller) {
+            Some(Stage::Looking(_))
+                if matches!(decision, Decision::No(_))
+                    && let Some(error) = voter.impasse(cx) =>
+            {
+                return cx.finish(caller, Err(error));
+            }
+            Some(Stage::Looking(wanting)) => Some(wanting),
+            Some(Stage::Polling(wanting)) => wanting,
+            _ => return,
+        };
         match (decision, wanting) {
             (Decision::Yes(mut legacy, floors), Some((basis, ticket, container))) => {
                 keep_highest(&mut legacy.wrote);
@@ -336,12 +352,13 @@ fn finish(cx: &mut Context, voter: &mut Voter, caller: Caller, stage: &mut Stage
         floors.extend(cx.cuts().published.as_ref().map(|&(name, _)| name));
     }
     let result = match stage {
-        Stage::Polling(_) => return false,
+        Stage::Polling(_) | Stage::Looking(_) => return false,
         Stage::Pausing(until) if cx.now() < *until => {
             cx.wake_at(*until);
             return false;
         }
         Stage::Pausing(_) => Ok(Value::Nothing.into()),
+        Stage::Granted { proof: Some(proof), .. } if let Some(error) = proof.impasse(cx, voter) => Err(error),
         Stage::Granted { proof: Some(_), since, .. } if cx.now() < *since + GIVE_UP_AFTER => return false,
         Stage::Granted { proof: Some(_), .. } if voter.is_stale(cx) => Err(voter.holdup(cx)),
         Stage::Granted { proof: Some(proof), .. } => match proof.holdup(cx) {

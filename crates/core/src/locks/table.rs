@@ -43,6 +43,8 @@ pub struct Table {
     pub next_proof: u64,
     /// The votes before its own, which it has not recovered, may have been on any lock.
     pub has_lapse: bool,
+    /// They may have told of a write that is only on two machines which the voter has not heard since.
+    pub misses_closes: bool,
 }
 
 impl Table {
@@ -81,9 +83,11 @@ impl Table {
                 Verdict::Yes(Legacy::default())
             }
             Question::Check { .. } => Verdict::Unknown,
+            Question::Look(Tellers::All | Tellers::NotEarly) if self.misses_closes => Verdict::NotYet,
             Question::Look(tellers) => {
+                let awaits_early = matches!(tellers, Tellers::All | Tellers::Proven);
                 let holds = self.others(lock, session).map(|(_, entry)| &entry.hold);
-                let holds = holds.filter(|hold| tellers != Tellers::NotEarly || !hold.is_early);
+                let holds = holds.filter(|hold| awaits_early || !hold.is_early);
                 let wrote = holds.filter_map(|hold| hold.wrote).collect();
                 let proof = if tellers == Tellers::Proven {
                     self.proof_for(self.others(lock, session).map(|(_, entry)| entry))
@@ -150,7 +154,7 @@ impl Table {
     pub fn proven(&mut self, number: u64) {
         let covered = self.entries.values_mut().filter(|entry| entry.proven_by <= number);
         covered.for_each(|entry| entry.hold.proof = Proof::None);
-        self.has_lapse = false;
+        (self.has_lapse, self.misses_closes) = (false, false);
     }
 
     fn proof_for<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Proof {

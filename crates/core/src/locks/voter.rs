@@ -2,12 +2,13 @@
 //! what they have granted, and finds a cut with all that earlier holders wrote. It does so once it is a witness, or
 //! when it is first asked.
 //!
-//! That roundup does without nodes that are down, so that look-ups go on. Where it may have missed a holder's write, votes
-//! ask for a [`Proof`] with each grant, until the voter has finished one of its own.
+//! That roundup does without nodes that are down, so that removals and renames go on. Look-ups need all machines but one.
+//! Where it may have missed a holder's write, votes ask for a [`Proof`] with each grant, until the voter has finished one of its own.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use plait_model::status::Testimony;
 use plait_model::{Cut, CutName, NodeId, Position, SessionId};
 use plait_protocol::wire::locks::*;
 use plait_protocol::wire::peer::{Channel, Message, RequestId};
@@ -54,10 +55,16 @@ pub struct LockVoter {
     ticked: Now,
 }
 
+/// Whether both copies of a write from before this process may be on silent nodes. An operator may vouch that none is.
+fn may_hide_a_close(cx: &Context, is_silent: impl Fn(NodeId) -> bool) -> bool {
+    let testimony = |node| if is_silent(node) { Testimony::Silent } else { Testimony::Witness };
+    cx.doubt().is_some() && !cx.site().hiding(testimony).is_empty()
+}
+
 impl LockVoter {
     pub fn new(cx: &Context) -> Self {
         let (mut table, helping, waiting, sweeping): (Table, _, _, _) = Default::default();
-        (table.next_roundup, table.has_lapse) = (1, true);
+        (table.next_roundup, table.has_lapse, table.misses_closes) = (1, true, true);
         Self {
             phase: Phase::Unasked,
             table,
@@ -176,6 +183,7 @@ impl LockVoter {
             self.table.needed_roundup = self.table.next_roundup;
             (self.table.has_lapse, self.proof) =
                 (!recovery.is_whole(cx.me(), panels, self.former.as_deref()), None);
+            self.table.misses_closes &= self.table.has_lapse;
             self.prove(cx);
             (self.phase, self.former) = (Phase::Voting(self.table.next_roundup), None);
         }
@@ -183,7 +191,8 @@ impl LockVoter {
             self.table.proven(self.table.next_proof - 1);
             (self.floor, self.next_floor) = (cx.cuts().published.clone(), None);
         }
-        if self.roundup.take_if(|roundup| roundup.advance(cx, voter)).is_some() {
+        if let Some(roundup) = self.roundup.take_if(|roundup| roundup.advance(cx, voter)) {
+            self.table.misses_closes &= may_hide_a_close(cx, |node| roundup.did_without(node));
             self.table.last_roundup = self.table.next_roundup - 1;
             (self.floor, self.next_floor) = (cx.cuts().published.clone(), None);
             for (from, asks) in std::mem::take(&mut self.waiting) {
@@ -225,6 +234,9 @@ impl LockVoter {
             self.table.settle(|passage| cx.topology().member(passage.home).is_none());
             for (home, process) in self.table.awaited() {
                 cx.send(home, Message::Locks(LockMessage::Settle { process }));
+            }
+            if self.table.misses_closes && !may_hide_a_close(cx, |node| !cx.directory().is_up(node)) {
+                self.table.needed_roundup = self.table.next_roundup;
             }
             self.prove(cx);
             self.end_transition(cx, panels);

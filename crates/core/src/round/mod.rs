@@ -1,7 +1,9 @@
 //! Rounds: how a site agrees on nothing, and still gives every session a closed, published cut.
 
+pub mod arbiter;
 pub mod briefings;
 pub mod echoes;
+mod impasse;
 pub mod relay;
 pub mod topologies;
 pub mod voter;

@@ -15,6 +15,7 @@ use plait_protocol::wire::round::*;
 use plait_protocol::{Error, Now};
 
 use super::echoes::Echoes;
+use super::impasse::Impasse;
 use crate::state::context::Context;
 
 /// No cutter's term. The stored cut has it until a disk that was empty has caught up, since a site that waits
@@ -77,6 +78,10 @@ pub struct Voter {
     newest: Option<NodeId>,
     /// The later members that it has known to have caught up.
     seasoned: BTreeSet<NodeId>,
+    /// The first process of each later member that it has heard of.
+    first_heard: BTreeMap<NodeId, u64>,
+    /// See [`super::arbiter`].
+    pub is_certified: bool,
     /// Drawn at the start. The node counts toward majorities once it is served.
     first_ticket: Ticket,
     drawn: Ticket,
@@ -99,6 +104,7 @@ pub struct Voter {
     pub site_topology: TopologyStamp,
     /// The last round in which the site had hollow copies, until a later one has none.
     hollow_in: Option<CutName>,
+    impasse: Impasse,
 }
 
 impl Voter {
@@ -112,6 +118,8 @@ impl Voter {
             had_data,
             newest: cx.members().max(),
             seasoned: BTreeSet::new(),
+            first_heard: BTreeMap::new(),
+            is_certified: false,
             first_ticket,
             drawn: first_ticket,
             served: None,
@@ -126,6 +134,7 @@ impl Voter {
             informed_at: None,
             site_topology: (0, 0),
             hollow_in: None,
+            impasse: Impasse::default(),
         }
     }
 
@@ -185,6 +194,11 @@ impl Voter {
             false => "its node is not with a majority, as when most of its site is down",
         };
         Error::Unavailable(format!("{reason}; see `plait status`"))
+    }
+
+    /// Why a call that needs all that the site has acknowledged fails without waiting.
+    pub fn impasse(&self, cx: &Context) -> Option<Error> {
+        self.impasse.error(cx).filter(|_| !self.is_stale(cx))
     }
 
     /// Whether it has all that was published `within` this time.
@@ -332,6 +346,7 @@ impl Voter {
             followed.step = news.upto;
             let cluster = cx.cluster_mut();
             cluster.directory.update(&cluster.topology, news.listings.iter().cloned());
+            self.impasse.review(cx);
             cx.wake_now();
         }
         followed.step >= news.upto
@@ -350,14 +365,18 @@ impl Voter {
         let added = cx.members().filter(|&node| Some(node) > self.newest);
         let has_data = |node: &NodeId| cx.directory().listings().get(node).is_some_and(|it| it.card.has_data);
         self.seasoned.extend(added.clone().filter(has_data));
+        for node in added.clone().filter(|&node| cx.directory().has_card(node)) {
+            self.first_heard.entry(node).or_insert(cx.directory().listings()[&node].card.incarnation);
+        }
+        let novices = added.filter(|node| !self.seasoned.contains(node));
         let report = Report {
             polled: poll.echo.sent,
             round,
             witness: self.witness,
             counts: self.counts(),
             has_data: self.has_data(),
-            strangers: added.clone().filter(|&node| !cx.directory().has_card(node)).collect(),
-            novices: added.filter(|node| !self.seasoned.contains(node)).collect(),
+            novices: novices.map(|node| (node, self.first_heard.get(&node).copied())).collect(),
+            is_certified: self.is_certified,
             is_vouched: self.is_vouched,
             policy: poll
                 .policy

@@ -4,6 +4,8 @@
 //! which they stored it. A node that has started cannot know that. It is in doubt until every other has been heard
 //! since, and the site has published all that they held.
 
+use std::collections::BTreeSet;
+
 use crate::NodeId;
 use crate::topology::Site;
 
@@ -33,6 +35,22 @@ impl Site {
             return Vec::new();
         }
         unsure.map(|(node, _)| node).filter(|&node| testimony(node) == Testimony::Silent).collect()
+    }
+
+    /// What an operator can do about nodes that are [hiding](Self::hiding).
+    pub fn cure(&self, hiding: &[NodeId]) -> String {
+        let silent = self.members().filter(|(node, _)| hiding.contains(node));
+        let machines: BTreeSet<_> = silent.map(|(_, member)| &member.machine).collect();
+        match hiding {
+            [first, ..] if machines.len() > 1 => format!(
+                "start one, or give up such writes with `plait admin remove DIR {}-{} --force`",
+                self.name, first.number
+            ),
+            _ => format!(
+                "start it, or if the other disks are current, run `plait admin vouch DIR {}`",
+                self.name
+            ),
+        }
     }
 }
 

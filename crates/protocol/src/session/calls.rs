@@ -96,6 +96,9 @@ impl<W> Session<W> {
 
     pub(super) fn answered(&mut self, now: Now, id: CallId, mut result: Result<Response, Error>) {
         let Some(calling) = self.calls.remove(&id) else { return };
+        if let Err(Error::NeedsOperator(reason)) = result {
+            result = Err(Error::Unavailable(reason));
+        }
         if self.bookmarks.took_whole_cut(id, &result) {
             return;
         }

@@ -290,6 +290,8 @@ pub enum Tellers {
     All,
     /// An early session's may stay hidden until its inputs have come from another site.
     NotEarly,
+    /// Likewise, and it does without what a restart has left only on absent machines.
+    InReach,
     /// Also those that only a [`Proof`] finds, as the claim of the name will.
     Proven,
 }

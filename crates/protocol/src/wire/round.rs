@@ -170,10 +170,10 @@ pub struct Report {
     /// The node has caught up: a round that began after this process did has been published.
     pub counts: bool,
     pub has_data: bool,
-    /// The members that were added while it ran, and of which no cutter has told it since.
-    pub strangers: Vec<NodeId>,
-    /// Those that were added while it ran, and that it has never known to have data.
-    pub novices: Vec<NodeId>,
+    /// The members that were added while it ran, and that it has never known to have data, each with the first process that it heard of.
+    pub novices: Vec<(NodeId, Option<u64>)>,
+    /// Another site says that no other process of this node can have gone on with half of the site.
+    pub is_certified: bool,
     /// An operator is telling the node that the site's disks are current.
     pub is_vouched: bool,
     /// Its policy, if the poll gave the digest of another.

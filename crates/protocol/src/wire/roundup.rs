@@ -46,6 +46,13 @@ pub enum Roundup {
         author: u64,
         lanes: [(LaneId, Offset); 2],
     },
+    /// From an added node to another site: is this the only process of mine that has asked?
+    Certify {
+        process: u64,
+    },
+    Certified {
+        process: u64,
+    },
     /// An operator vouches for the receiver's site through the sender. That counts only with the receiver's `token`.
     Vouch {
         id: RequestId,

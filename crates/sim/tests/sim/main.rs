@@ -1,5 +1,6 @@
 //! Scripted cases and a few hundred random seeds. The oracle checks every promise throughout each.
 
+mod absent;
 mod access;
 mod adoption;
 mod balancing;

@@ -63,7 +63,7 @@ impl Volume {
         if !self.names.is_close_to_open() {
             return Ok(());
         }
-        let asking = self.ask_panel(|| self.session.await_announced_promptly(path));
+        let asking = self.ask_panel(|| self.session.await_closed(path));
         let (is_behind, above, _) = futures::join!(asking, self.catch_up_above(path), meanwhile);
         if is_behind? | above? {
             self.state.lock().cache.doubt(path);
@@ -74,7 +74,7 @@ impl Volume {
     /// Likewise for the directories above `path`. True if earlier answers may lack a change to them.
     pub(super) async fn catch_up_above(&self, path: &Path) -> Result<bool> {
         let Some(top) = top_above(path) else { return Ok(false) };
-        let is_behind = self.ask_panel(|| self.session.await_announced_promptly(&top)).await?;
+        let is_behind = self.ask_panel(|| self.session.await_closed(&top)).await?;
         if is_behind {
             self.doubt_above(path);
         }
@@ -93,8 +93,7 @@ impl Volume {
         meanwhile: impl Future,
     ) -> Result<bool> {
         let key = entries_of(dir);
-        let is_behind =
-            futures::join!(self.ask_panel(|| self.session.await_announced_promptly(&key)), meanwhile).0?;
+        let is_behind = futures::join!(self.ask_panel(|| self.session.await_closed(&key)), meanwhile).0?;
         if is_behind {
             self.state.lock().cache.doubt_listing(dir);
         }

@@ -1,0 +1,52 @@
+//! When a call stops waiting for silent nodes that may hide a write, and says what an operator has to do.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use plait_model::NodeId;
+use plait_model::status::Testimony;
+use plait_protocol::{Error, Now, ms};
+
+use crate::state::context::Context;
+
+/// A node that only restarts is back within this time, and one that can leave its doubt has done so.
+const PATIENCE: Duration = ms(10_000);
+
+/// The nodes that are no witnesses, and since when each has been as it is.
+#[derive(Default)]
+pub struct Impasse(BTreeMap<NodeId, (Testimony, Now)>);
+
+impl Impasse {
+    /// Follows each change of the directory.
+    pub fn review(&mut self, cx: &Context) {
+        let unsure = |node| {
+            let testimony = Some(cx.testimony(node)).filter(|&it| it != Testimony::Witness)?;
+            let known = self.0.get(&node).filter(|known| known.0 == testimony);
+            Some((node, known.copied().unwrap_or((testimony, cx.now()))))
+        };
+        self.0 = cx.members().filter_map(unsure).collect();
+    }
+
+    /// The nodes that would hide a write even if all that have lately failed or started were witnesses.
+    pub fn nodes(&self, cx: &Context) -> Vec<NodeId> {
+        if self.0.len() < 2 {
+            return Vec::new();
+        }
+        // An operator's word reaches all nodes at once, and the directory only with the next round.
+        let is_vouched = cx.doubt().is_none() && cx.testimony(cx.me()) == Testimony::InDoubt;
+        cx.site().hiding(|node| match self.0.get(&node) {
+            Some((Testimony::InDoubt, _)) if is_vouched => Testimony::Witness,
+            Some(&(testimony, since)) if cx.now() > since + PATIENCE => testimony,
+            _ => Testimony::Witness,
+        })
+    }
+
+    pub fn error(&self, cx: &Context) -> Option<Error> {
+        let nodes = Some(self.nodes(cx)).filter(|nodes| !nodes.is_empty())?;
+        let names: Vec<_> = nodes.iter().take(8).map(|&node| cx.topology().node_name(node)).collect();
+        let (names, cure) = (names.join(", "), cx.site().cure(&nodes));
+        Some(Error::NeedsOperator(format!(
+            "no answer from {names}, which may hold the only copies of a write; {cure}"
+        )))
+    }
+}
