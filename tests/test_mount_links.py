@@ -239,10 +239,11 @@ def test_a_write_that_a_renamed_name_of_a_hard_link_lacks_is_refused(
     cluster, container, mount, tmp_path, renamed, is_noticed, writes_on
 ):
     other = mount()
-    with mounted(cluster, "arden", container, tmp_path / "mine", code=int(writes_on)) as top:
+    fails = writes_on and not is_noticed
+    with mounted(cluster, "arden", container, tmp_path / "mine", code=int(fails)) as top:
         (top / "a").touch()
         os.link(top / "a", top / "b")
-        outcome = pytest.raises(OSError, match="Stale") if writes_on else contextlib.nullcontext()
+        outcome = pytest.raises(OSError, match="Stale") if fails else contextlib.nullcontext()
         with outcome, opened(top / renamed, os.O_WRONLY | os.O_APPEND) as file:
             os.write(file, b"old")
             os.fsync(file)
@@ -251,8 +252,8 @@ def test_a_write_that_a_renamed_name_of_a_hard_link_lacks_is_refused(
                 assert not (top / renamed).exists()
             if writes_on:
                 os.write(file, b" new")
-        assert (top / "c").read_bytes() == b"old"
         (kept,) = {"a", "b"} - {renamed}
+        assert {(other / name).read_bytes() for name in (kept, "c")} == {b"old new" if writes_on else b"old"}
         (top / kept).write_bytes(b"again")
         assert [(other / name).read_bytes() for name in (kept, "c")] == [b"again"] * 2
 

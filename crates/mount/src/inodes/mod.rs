@@ -48,11 +48,13 @@ pub struct Inode {
     pub twins: Vec<Stat>,
     /// The kernel may have found it under another name than the one that is left.
     pub has_had_twins: bool,
+    /// It has got twins in the middle of its writes, and its first name may be the only one that has them all.
+    pub is_uneven: bool,
     /// When this mount last linked it.
     pub linked_at: Option<Time>,
     /// How many of its names this mount has removed since there were too many to list.
     pub unlinked: u32,
-    /// The names that someone else has taken from it while it was open for writing, if it has had twins. Each is with
+    /// The names that someone else has taken from it while it had unconfirmed writes, if it has had twins. Each is with
     /// where it began. A renamed one lives on, and gets no more of its writes.
     pub taken: Vec<(Path, OrderKey)>,
     /// The name that a twin has stood in for, until the file changes. Its version may be of that name.
@@ -75,6 +77,7 @@ impl Inode {
             stat,
             twins: Vec::new(),
             has_had_twins: false,
+            is_uneven: false,
             linked_at: None,
             unlinked: 0,
             taken: Vec::new(),

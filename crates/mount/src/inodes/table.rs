@@ -211,6 +211,7 @@ impl Inodes {
             }
             // The names are now two files, and nothing tells by which a writer has opened it.
             Some(_) if is_linked && is_same && is_being_written => return self.detach_all(ino),
+            _ if is_first && is_being_written && inode.is_uneven => return self.detach_all(ino),
             Some(now)
                 if is_first
                     && inode.can_be(now, self.own)
@@ -227,7 +228,8 @@ impl Inodes {
             // It may come back, with programs still inside. The volume tells it from a successor.
             None if inode.stat.is_dir() => {}
             _ => {
-                let born = born.filter(|_| is_being_written && inode.has_had_twins);
+                let has_unconfirmed = is_being_written && inode.writes.written() > inode.writes.handed_over();
+                let born = born.filter(|_| has_unconfirmed && inode.has_had_twins);
                 inode.taken.extend(born.map(|born| (path.clone(), born)));
                 return self.detach(path, |_| Link::Stale);
             }

@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use plait_client::{Path, Stat, are_all_names, are_level};
 use plait_model::ties::Relisting;
 
+use crate::backlog::Seq;
 use crate::errors::{Result, ensure, errno, warn};
 use crate::inodes::{Inode, Inodes, is_still_linked};
 use crate::volume::Volume;
@@ -18,22 +19,44 @@ const ATTEMPTS: usize = 4;
 impl Volume {
     /// Comes before a change, which goes to all names that the inode has. Gives it those that are one file with it.
     pub(in crate::volume) async fn check_twins(&self, ino: u64, empties: bool) -> Result<()> {
-        let names = self.level_twins(ino).await?;
-        if !are_all_names(&names, self.state.lock().inodes.get(ino)?.unlinked) {
-            let path = &names[0].path;
+        self.gather_twins(ino, empties, |names| {
+            if are_all_names(names, self.state.lock().inodes.get(ino)?.unlinked) {
+                return Ok(());
+            }
             warn(format!(
-                "{path:?} has had too many hard links to be changed in place; replace it with a copy"
+                "{:?} has had too many hard links to be changed; replace it with a copy",
+                names[0].path
             ));
-            return Err(Errno::EMLINK);
-        }
-        self.add_twins(ino, names, empties).await
+            Err(Errno::EMLINK)
+        })
+        .await
     }
 
     /// Follows writes, which have missed the names that others have given the file since it was opened.
     pub(in crate::volume) async fn reach_new_twins(&self, ino: u64) -> Result<()> {
-        let mut names = self.level_twins(ino).await?;
-        names.retain(|name| self.open_at(&name.path).is_none_or(|open| open == ino));
-        self.add_twins(ino, names, false).await.or_else(|errno| ensure(errno == Errno::ESTALE, errno))
+        let gathering = self.gather_twins(ino, false, |names| {
+            names.retain(|name| self.open_at(&name.path).is_none_or(|open| open == ino));
+            Ok(())
+        });
+        gathering.await.or_else(|errno| ensure(errno == Errno::ESTALE, errno))
+    }
+
+    /// Catches up all of the file's names, and gives the inode those that `choose` leaves.
+    async fn gather_twins(
+        &self,
+        ino: u64,
+        empties: bool,
+        choose: impl Fn(&mut Vec<Stat>) -> Result<()>,
+    ) -> Result<()> {
+        loop {
+            // A write can still merge into one that has not been sent.
+            let written = self.writes.progress().sent;
+            let mut names = self.level_twins(ino).await?;
+            choose(&mut names)?;
+            if !self.add_twins(ino, names, empties, written).await? {
+                return Ok(());
+            }
+        }
     }
 
     /// Comes before the removal of a name, which may be the only one that has all of the file's writes.
@@ -139,8 +162,10 @@ impl Volume {
     }
 
     /// `ESTALE` if the file's name has gone to another of its inodes, where the kernel finds it at the next try.
-    async fn add_twins(&self, ino: u64, names: Vec<Stat>, empties: bool) -> Result<()> {
-        let Some(Stat { path, .. }) = names.first() else { return Ok(()) };
+    /// True if a new name may lack writes, because more have followed those up to `written`.
+    async fn add_twins(&self, ino: u64, names: Vec<Stat>, empties: bool, written: Seq) -> Result<bool> {
+        let Some(Stat { path, .. }) = names.first() else { return Ok(false) };
+        let mut is_uneven = false;
         let (stays, is_current) = {
             let inodes = &mut self.state.lock().inodes;
             // Another call may have gathered the names first.
@@ -162,8 +187,10 @@ impl Volume {
                 let is_known = inodes.stat_at(&name.path).is_some_and(|known| is_still_linked(known, name));
                 if inodes.at(&name.path) != Some(stays) || !is_known {
                     inodes.add_twin(stays, name.clone());
+                    is_uneven = stays == ino && inodes.get(ino)?.writes.written() > written;
                 }
             }
+            inodes.get(stays)?.is_uneven = is_uneven;
             let is_current = inodes.get(stays)?.links() as usize == names.len()
                 && names.iter().all(|name| inodes.stat_at(&name.path) == Some(name));
             (stays, is_current)
@@ -171,7 +198,7 @@ impl Volume {
         if !is_current {
             self.look_at_all_names(stays).await?;
         }
-        ensure(stays == ino, Errno::ESTALE)
+        ensure(stays == ino, Errno::ESTALE).map(|()| is_uneven)
     }
 
     /// Gives a name that is looked up to the inode of one that it lists. Programs such as `cp` must see that they are one file.

@@ -35,12 +35,11 @@ impl Volume {
     /// Refuses the file's further writes if someone else has ended it, unless that has cost none of those so far.
     pub(in crate::volume) async fn confirm(&self, ino: u64) -> Result<()> {
         let _pin = self.pin(ino).await;
-        self.node_or_last(ino).await?;
+        self.reach_new_twins(ino).await?;
         let is_parted = self.has_left_twin(ino).await?;
         if is_parted {
             self.state.lock().inodes.detach_all(ino);
         }
-        self.reach_new_twins(ino).await?;
         let has_ended =
             |inode: &mut Inode| matches!(inode.link, Link::Stale) && inode.writes.refused().is_none();
         if !self.state.lock().inodes.get(ino).map(has_ended)?
